@@ -37,9 +37,9 @@ pub fn found(id: u64, founders: Vec<(String, u64)>, shards: u32) -> Cluster {
             nodes[1..].reverse();
         }
         let first_hash = ((u64::from(ordinal) << 32) / u64::from(shards)) as u32;
-        Shard { id, first_hash, founders: nodes.clone(), nodes }
+        Shard { id, first_hash, founders: nodes.clone(), nodes, ..Shard::default() }
     };
-    let member = |(id, (address, founding_disk))| Member { id, address, founding_disk };
+    let member = |(id, (address, founding_disk))| Member { id, address, founding_disk, ..Member::default() };
     let mut cluster = Cluster {
         id,
         members: (1..).zip(founders).map(member).collect(),
@@ -64,7 +64,7 @@ pub(crate) fn check(admin: &Admin) -> Result<(), Error> {
     let change = match &admin.kind {
         Some(admin::Kind::CreateTopic(change) | admin::Kind::SetTopic(change)) => change,
         Some(admin::Kind::DeleteTopic(name)) => return name::check_label("topic", name.as_bytes()),
-        None => return Err(Error::new(Code::BadRequest, "this node does not know that kind of change")),
+        _ => return Err(Error::new(Code::BadRequest, "this node does not know that kind of change")),
     };
     name::check_label("topic", change.name.as_bytes())?;
     if change.add_groups.len().max(change.remove_groups.len()) > MAX_GROUPS {
@@ -103,6 +103,7 @@ pub(crate) fn apply(before: &Cluster, admin: &Admin) -> Result<Cluster, Code> {
             set(&mut cluster.topics[at], change, &mut cluster.last_id)?;
         }
         admin::Kind::DeleteTopic(name) => drop(cluster.topics.remove(find(name).ok_or(Code::UnknownTopic)?)),
+        _ => return Err(Code::BadRequest),
     }
     let bytes: usize = cluster.topics.iter().map(prost::Message::encoded_len).sum();
     if cluster.topics.len() > MAX_TOPICS || bytes > MAX_TOPICS_BYTES {

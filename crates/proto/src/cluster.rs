@@ -23,6 +23,32 @@ impl Cluster {
         self.members.iter().find(|member| member.id == id.0)
     }
 
+    /// Whether a node was a member once, and has been removed.
+    pub fn has_removed(&self, node: NodeId) -> bool {
+        node.0 <= self.last_node && self.member(node).is_none()
+    }
+
+    /// The shards of which a node has a replica or is to get one, the control group included.
+    pub fn shards_on(&self, node: NodeId) -> impl Iterator<Item = &Shard> {
+        self.shards.iter().filter(move |shard| shard.is_on(node))
+    }
+
+    /// The members for which a node is a witness, or is to be one.
+    pub fn witnessed_by(&self, node: NodeId) -> impl Iterator<Item = &Member> {
+        self.members.iter().filter(move |member| member.witness_ids().any(|witness| witness == node))
+    }
+
+    /// Whether nothing depends on a node, so that it can be removed.
+    pub fn is_emptied(&self, node: NodeId) -> bool {
+        self.shards_on(node).next().is_none() && self.witnessed_by(node).next().is_none()
+    }
+
+    /// Whether no shard is being moved, and no node is changing its witnesses.
+    pub fn is_at_rest(&self) -> bool {
+        !self.shards.iter().any(Shard::is_moving)
+            && self.members.iter().all(|member| member.next_witnesses.is_empty())
+    }
+
     /// A topic by its name, where empty means the default.
     pub fn topic(&self, name: &[u8]) -> Option<&Topic> {
         self.topics.iter().find(|topic| topic.name.as_bytes() == name::or_default(name))
@@ -33,6 +59,28 @@ impl Shard {
     /// The nodes that should hold its replicas, the preferred leader first.
     pub fn node_ids(&self) -> impl Iterator<Item = NodeId> + '_ {
         self.nodes.iter().copied().map(NodeId)
+    }
+
+    /// Those, and then the nodes that it is leaving.
+    pub fn all_node_ids(&self) -> impl Iterator<Item = NodeId> + '_ {
+        self.nodes.iter().chain(&self.leaving).copied().map(NodeId)
+    }
+
+    /// Whether a node has a replica of it, or is to get one.
+    pub fn is_on(&self, node: NodeId) -> bool {
+        self.nodes.contains(&node.0) || self.leaving.contains(&node.0)
+    }
+
+    /// Whether its voters may be other than its nodes.
+    pub fn is_moving(&self) -> bool {
+        !self.joining.is_empty() || !self.leaving.is_empty()
+    }
+}
+
+impl Member {
+    /// Its witnesses and its next ones. Most are among both, and come twice.
+    pub fn witness_ids(&self) -> impl Iterator<Item = NodeId> + '_ {
+        self.witnesses.iter().chain(&self.next_witnesses).copied().map(NodeId)
     }
 }
 

@@ -55,6 +55,8 @@ impl Code {
             Code::Deadline => "no answer came by the deadline; the call may or may not have taken effect",
             Code::SessionForgotten => "the client was away too long to learn what became of the call",
             Code::Closed => "the client has been closed",
+            Code::UnknownNode => "the cluster has no such node; see `runnel cluster status`",
+            Code::Unsafe => "the change would endanger data; add a node, or let this one be emptied first",
         }
     }
 }

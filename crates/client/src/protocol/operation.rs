@@ -184,6 +184,7 @@ fn administer(kind: admin::Kind) -> Result<wire::Call, Error> {
             }
         }
         admin::Kind::DeleteTopic(topic) => name::check_label("topic", topic.as_bytes())?,
+        _ => {}
     }
     Ok(in_shard(ShardId::CONTROL, Kind::Admin(wire::Admin { kind: Some(kind) })))
 }
