@@ -68,7 +68,7 @@ pub fn held(token: u64, round: u64) -> answer::Kind {
 }
 
 pub fn cluster() -> wire::Cluster {
-    let member = |id| wire::Member { id, address: format!("node:{id}"), founding_disk: 0 };
+    let member = |id| wire::Member { id, address: format!("node:{id}"), ..Default::default() };
     let shard = |id| wire::Shard { id, nodes: vec![1, 2, 3], ..wire::Shard::default() };
     let (members, shards) = ((1..=3).map(member).collect(), (0..=1).map(shard).collect());
     wire::Cluster { id: 9, version: 1, members, shards, ..wire::Cluster::default() }

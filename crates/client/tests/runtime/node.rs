@@ -109,11 +109,17 @@ impl Node {
 
     /// Shard 1 has every channel but those whose hash is the highest of all.
     fn welcome(&self) -> wire::Welcome {
-        let shard = |(id, first_hash)| wire::Shard { id, first_hash, nodes: vec![1], founders: vec![1] };
+        let shard = |(id, first_hash)| wire::Shard {
+            id,
+            first_hash,
+            nodes: vec![1],
+            founders: vec![1],
+            ..Default::default()
+        };
         let cluster = wire::Cluster {
             id: 9,
             version: 1,
-            members: vec![wire::Member { id: 1, address: self.address.clone(), founding_disk: 0 }],
+            members: vec![wire::Member { id: 1, address: self.address.clone(), ..Default::default() }],
             shards: [(0, 0), (1, 0), (2, u32::MAX)].map(shard).into(),
             ..wire::Cluster::default()
         };
