@@ -9,6 +9,8 @@
 //! - `leader`: calls, holds and deliveries.
 //! - `replica`: those three together, with elections, members and transfers.
 //! - `broker`: all replicas of a node, with beats, witnesses and checkpoints.
+//!
+//! Apart from these, [`placement`] plans which nodes have which shards.
 
 mod broker;
 pub mod channel;
@@ -24,6 +26,7 @@ mod leader;
 pub mod message;
 pub mod notes;
 pub mod peer;
+pub mod placement;
 mod replica;
 mod state;
 pub mod storage;

@@ -1,0 +1,125 @@
+//! Which nodes have which shards, and the next steps towards a better placement.
+//!
+//! Everything here is a function of its arguments, so any node can carry on where another stopped. The
+//! goals, in order:
+//!
+//! 1. A leaving node is emptied. A replica with nowhere to go stays.
+//! 2. A shard's replicas lie in three zones, or in as many as there are.
+//! 3. Nodes have equally many replicas and preferred leaders, to within one where the zones allow.
+//! 4. Few replicas move.
+//! 5. A node replicates with few others: the aim is at most [`MAX_PEERS`].
+//!
+//! While the sites stay as they are, each answer improves one of 1, 2, 3 and 5 and harms none before
+//! it. So no placement comes twice, and the moves come to rest.
+//!
+//! A zone counts while it has a node that is not leaving. If its nodes are only closed, what belongs
+//! there waits for them. Once all are leaving, its replicas spread over the other zones, and they go
+//! back when it returns. A node without a zone is a zone of its own.
+
+mod chains;
+mod founding;
+mod leaders;
+mod nodes;
+mod peers;
+mod replicas;
+mod seats;
+#[cfg(test)]
+mod tests;
+
+use runnel_proto::NodeId;
+
+pub use founding::found;
+use nodes::Nodes;
+pub use peers::MAX_PEERS;
+pub use seats::{found_control, next_control};
+
+/// Every shard has this many replicas, if there are that many nodes.
+pub const REPLICAS: usize = 3;
+
+/// A node, as far as placement cares. A node that has replicas but no site is taken to be leaving.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Site {
+    pub node: NodeId,
+    /// Empty if none was given.
+    pub zone: String,
+    pub role: Role,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// May take replicas.
+    Open,
+    /// Silent for the moment: it keeps what it has and takes nothing.
+    Closed,
+    /// Draining, or dead for too long: it must be emptied.
+    Leaving,
+}
+
+/// Where a shard is, or will be when its move is over.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Placed {
+    /// The first is the preferred leader, and the second takes over from it.
+    pub nodes: Vec<NodeId>,
+    pub moving: Option<Move>,
+}
+
+/// A replica on its way. One that is added comes from nowhere.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Move {
+    pub from: Option<NodeId>,
+    pub to: NodeId,
+}
+
+/// How many moves may be under way. A change of order is not a move.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Limits {
+    /// Into one node, and as many out of it.
+    pub per_node: usize,
+    /// Keeping peers few takes up to four moves that begin together, so allow at least that many.
+    pub cluster: usize,
+}
+
+/// Why a node can't leave.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Why {
+    #[error("it is not a member of the cluster")]
+    Unknown,
+    #[error("every shard needs {needed} nodes, and only {left} would be left: add a node first")]
+    TooFewNodes { needed: usize, left: usize },
+    #[error("without it a shard's replicas could not lie in {needed} zones: add a node to its zone first")]
+    TooFewZones { needed: usize },
+}
+
+/// The next steps: for each, an index into `shards` and that shard's new nodes. A step replaces a node,
+/// adds one or changes the order, and never concerns a shard in motion.
+///
+/// Take all steps of an answer or none, since some only make sense together. One answer is a bounded
+/// amount of work, so ask again. The placement is at rest when nothing moves and the answer is empty.
+pub fn next_moves(sites: &[Site], shards: &[Placed], limits: Limits) -> Vec<(usize, Vec<NodeId>)> {
+    let nodes = Nodes::new(sites, shards.iter().flat_map(|shard| &shard.nodes));
+    let mut rows: Vec<_> = shards.iter().map(|shard| nodes.row(&shard.nodes)).collect();
+    // A move into a silent node may take for ever, so nothing waits for it.
+    let is_live = |moving: Move| nodes.find(moving.to).is_some_and(|to| nodes.is_open(to));
+    let is_quiet = !shards.iter().filter_map(|shard| shard.moving).any(is_live);
+    let mut changed = replicas::plan(&nodes, shards, &mut rows, limits, is_quiet);
+    // Leaders that were evened out among moving replicas would only have to change again.
+    if changed.is_empty() && is_quiet {
+        changed = leaders::plan(&nodes, &mut rows, |shard| shards[shard].moving.is_none());
+    }
+    changed.into_iter().map(|shard| (shard, nodes.ids(&rows[shard]))).collect()
+}
+
+/// Whether the others could hold every shard with as many replicas, in as many zones. Nodes that are
+/// leaving already are no help, and closed ones are expected back.
+pub fn can_leave(sites: &[Site], node: NodeId) -> Result<(), Why> {
+    let site = sites.iter().find(|site| site.node == node).ok_or(Why::Unknown)?;
+    let mut rest: Vec<Site> = sites.iter().filter(|site| site.node != node).cloned().collect();
+    let without = Nodes::new(&rest, []);
+    let needed = sites.len().min(REPLICAS);
+    if without.staying < needed {
+        return Err(Why::TooFewNodes { needed, left: without.staying });
+    }
+    rest.push(Site { role: Role::Open, ..site.clone() });
+    let needed = Nodes::new(&rest, []).zones.min(REPLICAS);
+    if without.zones < needed { Err(Why::TooFewZones { needed }) } else { Ok(()) }
+}

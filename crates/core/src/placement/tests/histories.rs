@@ -1,0 +1,99 @@
+//! Moves and peers as clusters of real sizes grow, shrink and heal.
+
+use super::world::{Effort, World, in_turn, spread};
+use crate::placement::*;
+
+/// The cost of some changes, each of which was allowed to come to rest.
+#[derive(Debug, Default)]
+struct Tally {
+    moves: usize,
+    /// The replicas that nodes gained on balance: no plan could have moved fewer.
+    needed: usize,
+    returns: usize,
+    reorders: usize,
+    rounds: usize,
+    most_peers: usize,
+}
+
+impl Tally {
+    fn settle(&mut self, world: &mut World) {
+        let before = world.replicas();
+        let effort: Effort = world.settle();
+        self.moves += effort.moves.len();
+        self.needed +=
+            world.replicas().iter().map(|(node, now)| now.saturating_sub(before[node])).sum::<usize>();
+        self.returns += effort.returns();
+        self.reorders += effort.reorders;
+        self.rounds += effort.rounds;
+        self.most_peers = self.most_peers.max(world.most_peers());
+    }
+}
+
+/// Adds nodes, so many at a time.
+fn grow(from: usize, to: usize, at_once: usize, zones: usize, shards: u32) -> (World, Tally) {
+    let (mut world, mut tally) = (World::even(from, zones, shards), Tally::default());
+    for nth in from..to {
+        world.join(in_turn(nth, zones));
+        if (nth + 1 - from).is_multiple_of(at_once) {
+            tally.settle(&mut world);
+        }
+    }
+    (world, tally)
+}
+
+/// Any node leaves, or one joins the smallest zone, or both. The size stays within a fifth.
+fn churn(nodes: usize, changes: usize, zones: usize, shards: u32) -> (World, Tally) {
+    let (mut world, mut tally) = (World::even(nodes, zones, shards), Tally::default());
+    for _ in 0..changes {
+        let (kind, count) = (world.below(3), world.sites.len());
+        if kind != 0 && count > nodes - nodes / 5 {
+            let nth = world.below(count);
+            world.sites[nth].role = Role::Leaving;
+        }
+        if kind != 1 && count < nodes + nodes / 5 {
+            let size = |zone: &usize| {
+                let open = world.sites.iter().filter(|site| site.role == Role::Open);
+                open.filter(|site| site.zone == super::world::site(0, *zone).zone).count()
+            };
+            world.join((1..=zones).min_by_key(size).unwrap_or(0));
+        }
+        tally.settle(&mut world);
+    }
+    (world, tally)
+}
+
+/// `cargo test -p runnel-core --lib placement::tests::histories::table -- --ignored --nocapture`
+#[test]
+#[ignore = "prints figures"]
+fn table() {
+    type History = fn(usize) -> (World, Tally);
+    let histories: [(&str, History); 13] = [
+        ("3 to 12 at once, 240", |zones| grow(3, 12, 9, zones, 240)),
+        ("3 to 12 singly, 240", |zones| grow(3, 12, 1, zones, 240)),
+        ("3 to 40 singly, 240", |zones| grow(3, 40, 1, zones, 240)),
+        ("40 to 41, 240", |zones| grow(40, 41, 1, zones, 240)),
+        ("40 to 41, 1000", |zones| grow(40, 41, 1, zones, 1000)),
+        ("40 to 200 at once, 240", |zones| grow(40, 200, 160, zones, 240)),
+        ("40 to 200 at once, 1000", |zones| grow(40, 200, 160, zones, 1000)),
+        ("40 to 200 singly, 1000", |zones| grow(40, 200, 1, zones, 1000)),
+        ("300 changes at 12, 240", |zones| churn(12, 300, zones, 240)),
+        ("300 changes at 40, 240", |zones| churn(40, 300, zones, 240)),
+        ("300 changes at 40, 1000", |zones| churn(40, 300, zones, 1000)),
+        ("300 changes at 200, 1000", |zones| churn(200, 300, zones, 1000)),
+        ("30 changes at 200, 4000", |zones| churn(200, 30, zones, 4000)),
+    ];
+    let line = |(name, history): (&str, History), zones| {
+        let (world, Tally { moves, needed, returns, reorders, rounds, most_peers }) = history(zones);
+        let mean = world.peers().iter().sum::<usize>() as f64 / world.sites.len() as f64;
+        let gaps = [world.replicas(), world.leaders()].map(|counts| spread(counts.values().copied()));
+        format!(
+            "{name:26} zones {zones}: {moves:6} moves, {:.2} of need, {returns:4} returns, {reorders:5} reorders, \
+             {rounds:5} rounds, peers {mean:4.1} most {most_peers:2}, gaps {gaps:?}",
+            moves as f64 / needed as f64
+        )
+    };
+    std::thread::scope(|scope| {
+        let runs = [0, 3].map(|zones| histories.map(|history| scope.spawn(move || line(history, zones))));
+        runs.into_iter().flatten().for_each(|run| println!("{}", run.join().unwrap()));
+    });
+}

@@ -1,0 +1,3 @@
+mod goals;
+mod histories;
+mod world;
