@@ -9,6 +9,7 @@ use anyhow::{Context, Result};
 use humantime_serde::re::humantime::Timestamp;
 
 use crate::load::Share;
+use crate::measure::meter;
 use crate::report::{Measurements, Report};
 use crate::run::{self, Brokers, Options};
 use crate::scenario::Scenario;
@@ -17,7 +18,7 @@ use crate::scenario::Scenario;
 #[derive(Clone, Debug, clap::Args)]
 pub struct Args {
     /// A scenario file, such as scenarios/smoke.toml
-    #[arg(required_unless_present = "merge")]
+    #[arg(required_unless_present_any = ["merge", "meter"])]
     scenario: Option<PathBuf>,
     /// Use this cluster instead of starting one
     #[arg(long, value_name = "ADDRS", value_delimiter = ',')]
@@ -44,17 +45,26 @@ pub struct Args {
     #[arg(long, value_name = "DIR", conflicts_with = "servers")]
     logs: Option<PathBuf>,
     /// Make one part of the load, while other processes make the others
-    #[arg(long, value_name = "I/N", requires_all = ["servers", "start_at"])]
+    #[arg(long, value_name = "I/N", requires_all = ["servers", "start"])]
     part: Option<Share>,
     /// Begin the warm-up at this time, such as 2030-01-01T12:00:00Z, which must be after the preloading
-    #[arg(long, value_name = "TIME")]
+    #[arg(long, value_name = "TIME", group = "start")]
     start_at: Option<Timestamp>,
+    /// Begin the warm-up when all parts with this name have preloaded. Each run needs a new name
+    #[arg(long, value_name = "NAME", group = "start", requires = "servers")]
+    meet: Option<String>,
     /// Save the raw measurements, for --merge
     #[arg(long, value_name = "FILE")]
     save: Option<PathBuf>,
     /// Run nothing, and report on the saved parts of one run
     #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with = "scenario")]
     merge: Vec<PathBuf>,
+    /// Run nothing, and print each second what this machine and the nodes with these folders use
+    #[arg(long, value_name = "DIR", num_args = 1.., conflicts_with_all = ["scenario", "merge"])]
+    meter: Vec<PathBuf>,
+    /// What --meter printed on each of the nodes' machines
+    #[arg(long, value_name = "FILE", num_args = 1.., requires = "merge")]
+    usage: Vec<PathBuf>,
 }
 
 /// Fails with an error if the run could not be made, and with the exit code if it found a violation.
@@ -62,10 +72,16 @@ pub struct Args {
 /// A scenario with partitions replaces the process with the same command in a network namespace, so call
 /// this before doing anything else, and outside any tokio runtime.
 pub fn run(args: Args) -> Result<ExitCode> {
-    let measurements = match &args.scenario {
+    if !args.meter.is_empty() {
+        return meter::run(&args.meter).map(|()| ExitCode::SUCCESS);
+    }
+    let mut measurements = match &args.scenario {
         Some(path) => run::measure(Scenario::load(path, &args.set, args.scale)?, options(&args)?)?,
         None => Measurements::merge(args.merge.iter().map(|path| load(path)).collect::<Result<_>>()?)?,
     };
+    for path in &args.usage {
+        measurements.add_readings(&meter::load(path)?);
+    }
     if let Some(path) = &args.save {
         fs::write(path, serde_json::to_vec(&measurements)?)
             .with_context(|| format!("writing {}", path.display()))?;
@@ -92,6 +108,7 @@ fn options(args: &Args) -> Result<Options> {
         history: args.history.clone(),
         part: args.part.unwrap_or(Share::ALL),
         start_at: args.start_at.map(Into::into),
+        meet: args.meet.clone(),
     })
 }
 

@@ -23,6 +23,10 @@ impl Display {
         Display { bar, phase: "", logged: Instant::now() }
     }
 
+    pub fn say(&self, line: &str) {
+        self.bar.suspend(|| eprintln!("{line}"));
+    }
+
     pub fn show(&mut self, phase: &'static str, done: u64, total: u64, message: String) {
         if self.bar.is_hidden() && (phase != self.phase || self.logged.elapsed() >= LOG_GAP) {
             eprintln!("{phase:>12} {:>3}%  {message}", (100 * done).checked_div(total).unwrap_or(0).min(100));

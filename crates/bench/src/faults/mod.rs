@@ -3,6 +3,7 @@
 mod director;
 mod disturbance;
 pub mod network;
+pub mod outside;
 mod plan;
 
 pub use director::Director;

@@ -1,6 +1,7 @@
 //! What is measured: waits and counts as clients see them, and the use of the machine as the operating
 //! system sees it. All of it can be saved, and added up over threads and processes.
 
+pub mod meter;
 mod tally;
 mod usage;
 mod waits;

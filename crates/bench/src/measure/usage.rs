@@ -11,6 +11,8 @@ use crate::cluster::disk;
 /// One second's use. Times and written bytes are those of that second, and sizes those at its end.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Usage {
+    /// How many node processes were read.
+    pub nodes: u32,
     pub broker_cpu_s: f64,
     pub broker_written_bytes: u64,
     pub broker_rss_bytes: u64,
@@ -20,6 +22,29 @@ pub struct Usage {
     pub generator_cpu_s: f64,
     /// Time for which the hypervisor kept this machine's cores from running.
     pub steal_s: f64,
+    /// All that ran on the nodes' machines, interrupts included. Only `--meter` reads this and the rest.
+    pub machine_cpu_s: f64,
+    pub busiest_machine_cpu_s: f64,
+    /// TCP segments that those machines sent or received.
+    pub packets: u64,
+}
+
+impl Usage {
+    /// Adds another machine's use of the same second.
+    pub fn add(&mut self, other: &Usage) {
+        self.nodes += other.nodes;
+        self.broker_cpu_s += other.broker_cpu_s;
+        self.broker_written_bytes += other.broker_written_bytes;
+        self.broker_rss_bytes += other.broker_rss_bytes;
+        self.largest_node_rss_bytes = self.largest_node_rss_bytes.max(other.largest_node_rss_bytes);
+        self.disk_bytes += other.disk_bytes;
+        self.index_bytes += other.index_bytes;
+        self.generator_cpu_s += other.generator_cpu_s;
+        self.steal_s += other.steal_s;
+        self.machine_cpu_s += other.machine_cpu_s;
+        self.busiest_machine_cpu_s = self.busiest_machine_cpu_s.max(other.busiest_machine_cpu_s);
+        self.packets += other.packets;
+    }
 }
 
 /// Remembers the last reading. What a node uses between that and its death is missed.
@@ -54,6 +79,7 @@ impl Meter {
         (self.generator, self.steal_s) = (generator, steal_s);
         for (pid, node) in pids.iter().filter_map(|&pid| Some((pid, read_process(pid)?))) {
             let earlier = self.nodes.insert(pid, node).unwrap_or_default();
+            usage.nodes += 1;
             usage.broker_cpu_s += node.cpu_s - earlier.cpu_s;
             usage.broker_written_bytes += node.written_bytes.saturating_sub(earlier.written_bytes);
             usage.broker_rss_bytes += node.rss_bytes;
@@ -85,6 +111,6 @@ fn read_steal() -> Option<f64> {
     Some(seconds(fs::read_to_string("/proc/stat").ok()?.split_whitespace().nth(8)?.parse().ok()?))
 }
 
-fn seconds(ticks: u64) -> f64 {
+pub(super) fn seconds(ticks: u64) -> f64 {
     ticks as f64 / rustix::param::clock_ticks_per_second() as f64
 }

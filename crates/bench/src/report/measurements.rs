@@ -6,6 +6,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use crate::faults::Record;
+use crate::measure::meter::Reading;
 use crate::measure::{Tally, Usage};
 use crate::time::Moment;
 
@@ -15,6 +16,8 @@ pub struct Measurements {
     pub seed: u64,
     /// How many processes shared the load.
     pub parts: u64,
+    /// Which of them this is, from 0.
+    pub part: u64,
     pub nodes: usize,
     pub agents: usize,
     /// Those of the nodes and of the generator.
@@ -27,7 +30,7 @@ pub struct Measurements {
     /// In the order in which they began.
     pub faults: Vec<Record>,
     pub tally: Tally,
-    /// For each second, or empty if the nodes were not this process's.
+    /// For each second, or empty where there is no `/proc`.
     pub usage: Vec<Usage>,
     pub counters: Counters,
     /// Of each part's history.
@@ -46,7 +49,9 @@ pub struct Counters {
 
 impl Measurements {
     /// Every part has seen the same nodes and faults, so those are taken from the first.
-    pub fn merge(parts: Vec<Measurements>) -> Result<Measurements> {
+    pub fn merge(mut parts: Vec<Measurements>) -> Result<Measurements> {
+        parts.sort_by_key(|part| part.part);
+        ensure!(parts.is_sorted_by(|a, b| a.part < b.part), "a part is named twice");
         let (count, mut parts) = (parts.len() as u64, parts.into_iter());
         let mut whole = parts.next().context("there is nothing to merge")?;
         ensure!(count == whole.parts, "the run had {} parts, not {count}", whole.parts);
@@ -55,8 +60,21 @@ impl Measurements {
             ensure!(run(&part) == run(&whole), "the parts differ in their scenario, seed or times");
             whole.tally = whole.tally.plus(part.tally);
             whole.cores.1 += part.cores.1;
+            whole.usage.iter_mut().zip(&part.usage).for_each(|(sum, usage)| sum.add(usage));
             whole.judgments.extend(part.judgments);
         }
         Ok(whole)
+    }
+
+    /// Adds what a meter read on one of the nodes' machines, as far as that falls in the measured time.
+    pub fn add_readings(&mut self, readings: &[Reading]) {
+        let first = (self.start.millis() + 500) / 1_000 + 1;
+        self.usage.resize(self.tally.seconds.len(), Usage::default());
+        for Reading { until, usage } in readings {
+            if let Some(sum) = until.checked_sub(first).and_then(|second| self.usage.get_mut(second as usize))
+            {
+                sum.add(usage);
+            }
+        }
     }
 }

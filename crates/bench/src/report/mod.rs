@@ -63,6 +63,11 @@ pub struct Report {
     capacity_per_s: Option<f64>,
     broker_cores: Option<f64>,
     broker_cpu_us_per_msg: Option<f64>,
+    nodes_read: Option<f64>,
+    machine_cores: Option<f64>,
+    machine_cpu_us_per_msg: Option<f64>,
+    busiest_machine_cores: Option<f64>,
+    packets_per_msg: Option<f64>,
     broker_rss_bytes: Option<u64>,
     largest_node_rss_bytes: Option<u64>,
     rss_bytes_per_channel_replica: Option<f64>,
@@ -112,7 +117,11 @@ struct Period {
     max_ms: Option<f64>,
     bystander_p99_ms: Option<f64>,
     generator_lag_p99_ms: Option<f64>,
+    generator_cores: Option<f64>,
     broker_cores: Option<f64>,
+    machine_cores: Option<f64>,
+    busiest_machine_cores: Option<f64>,
+    packets_per_s: Option<f64>,
     broker_rss_bytes: Option<u64>,
     broker_written_bytes_per_s: Option<f64>,
     disk_bytes_held: Option<u64>,
@@ -192,14 +201,25 @@ impl Report {
             capacity_per_s: highest(held.map(|step| Some(step.offered_per_s))),
             broker_cores: whole.broker_cores,
             broker_cpu_us_per_msg: ratio(whole.broker_cores.map(|cores| cores * 1e6), whole.delivered_per_s),
+            nodes_read: mean(of_nodes_only(usage), |usage| usage.nodes.into()),
+            machine_cores: whole.machine_cores,
+            machine_cpu_us_per_msg: ratio(
+                whole.machine_cores.map(|cores| cores * 1e6),
+                whole.delivered_per_s,
+            ),
+            busiest_machine_cores: whole.busiest_machine_cores,
+            packets_per_msg: ratio(whole.packets_per_s, whole.delivered_per_s),
             broker_rss_bytes: whole.broker_rss_bytes,
-            largest_node_rss_bytes: usage.iter().map(|usage| usage.largest_node_rss_bytes).max(),
+            largest_node_rss_bytes: of_nodes_only(usage)
+                .iter()
+                .map(|usage| usage.largest_node_rss_bytes)
+                .max(),
             rss_bytes_per_channel_replica: ratio(whole.broker_rss_bytes.map(|bytes| bytes as f64), replicas),
             broker_written_bytes_per_s: whole.broker_written_bytes_per_s,
             disk_bytes_held: whole.disk_bytes_held,
             generator_lag_p99_ms: whole.generator_lag_p99_ms,
-            generator_cores: mean(usage, |usage| usage.generator_cpu_s),
-            steal_cores: mean(usage, |usage| usage.steal_s),
+            generator_cores: whole.generator_cores,
+            steal_cores: mean(of_nodes_only(usage), |usage| usage.steal_s),
             classes: run
                 .classes
                 .iter()
@@ -256,6 +276,9 @@ impl FaultReport {
 impl Period {
     fn new(at_s: usize, seconds: &[Second], waits: &[Waits], usage: &[Usage]) -> Period {
         let all = Waits::sum(waits);
+        let generator_cores = mean(usage, |usage| usage.generator_cpu_s);
+        let usage = of_nodes_only(usage);
+        let metered = if usage.iter().any(|usage| usage.machine_cpu_s > 0.0) { usage } else { &[] };
         Period {
             at_s,
             offered_per_s: rate(seconds, |second| second.offered),
@@ -266,7 +289,11 @@ impl Period {
             max_ms: all.quantile_ms(1.0),
             bystander_p99_ms: Waits::sum(seconds.iter().map(|second| &second.bystanders)).quantile_ms(0.99),
             generator_lag_p99_ms: Waits::sum(seconds.iter().map(|second| &second.lag)).quantile_ms(0.99),
+            generator_cores,
             broker_cores: mean(usage, |usage| usage.broker_cpu_s),
+            machine_cores: mean(metered, |usage| usage.machine_cpu_s),
+            busiest_machine_cores: mean(metered, |usage| usage.busiest_machine_cpu_s),
+            packets_per_s: mean(metered, |usage| usage.packets as f64),
             broker_rss_bytes: usage.iter().map(|usage| usage.broker_rss_bytes).max(),
             broker_written_bytes_per_s: mean(usage, |usage| usage.broker_written_bytes as f64),
             disk_bytes_held: usage.last().map(|usage| usage.disk_bytes),
@@ -280,6 +307,11 @@ fn worst_window<'a>(seconds: impl IntoIterator<Item = &'a Waits>) -> Option<f64>
     let seconds = Vec::from_iter(seconds);
     let windows = seconds.windows(seconds.len().clamp(1, WINDOW_SECONDS));
     highest(windows.map(|window| Waits::sum(window.iter().copied()).quantile_ms(0.99)))
+}
+
+/// Nothing, if only the generator was read.
+fn of_nodes_only(usage: &[Usage]) -> &[Usage] {
+    if usage.iter().any(|usage| usage.nodes > 0) { usage } else { &[] }
 }
 
 fn highest(figures: impl Iterator<Item = Option<f64>>) -> Option<f64> {

@@ -83,11 +83,19 @@ impl Report {
         };
         let (of_brokers, of_generator, steal) =
             (self.cores_for_brokers, self.cores_for_generator, self.steal_cores);
-        let cores =
-            format!("brokers {brokers:.2} of {of_brokers}, generator {generator:.2} of {of_generator}");
+        let of_brokers = if of_brokers > 0 { format!(" of {of_brokers}") } else { String::new() };
+        let cores = format!("brokers {brokers:.2}{of_brokers}, generator {generator:.2} of {of_generator}");
         row(f, "cores", format!("{cores}, stolen {:.2}", steal.unwrap_or_default()))?;
         if let Some(micros) = self.broker_cpu_us_per_msg {
             row(f, "broker CPU", format!("{micros:.0} µs a message"))?;
+        }
+        if let (Some(micros), Some(busiest), Some(packets)) =
+            (self.machine_cpu_us_per_msg, self.busiest_machine_cores, self.packets_per_msg)
+        {
+            let text = format!(
+                "{micros:.0} µs and {packets:.1} packets a message, {busiest:.2} cores on the busiest"
+            );
+            row(f, "machines", text)?;
         }
         let bytes = |bytes: Option<u64>| BinaryBytes(bytes.unwrap_or_default());
         let (all, largest) = (bytes(self.broker_rss_bytes), bytes(self.largest_node_rss_bytes));

@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::audit::Timing;
+use crate::measure::meter::Reading;
 use crate::measure::{ClassId, NEVER_MS};
 use crate::time::Schedule;
 
@@ -67,11 +68,34 @@ fn each_fault_gets_its_own_stall_and_bystanders_are_apart() {
 fn parts_add_up_and_the_capacity_is_the_highest_step_that_held() {
     let part = |slow_from| Measurements {
         steps: 2,
+        part: u64::from(slow_from < 60),
         ..run(|second, _| Some(if second < slow_from { 10 } else { 200 }))
     };
     assert!(Measurements::merge(vec![part(60)]).is_err());
+    assert!(Measurements::merge(vec![part(60), part(60)]).is_err());
     let report = Report::new(&Measurements::merge(vec![part(60), part(30)]).unwrap());
     assert_eq!((report.timed_messages, report.capacity_per_s), (12_000, Some(200.0)));
     assert_about(report.steps[1].p99_ms, 200.0);
     assert_eq!(Report::new(&Measurements::merge(vec![part(60), part(0)]).unwrap()).capacity_per_s, None);
+}
+
+#[test]
+fn meters_add_up_over_the_measured_seconds_only() {
+    let mut run = run(|_, _| Some(10));
+    run.usage = vec![Usage { generator_cpu_s: 3.0, ..Usage::default() }; 60];
+    assert_eq!((Report::new(&run).generator_cores, Report::new(&run).broker_cores), (Some(3.0), None));
+    for cores in [1.0, 0.5] {
+        let reading = |until| {
+            let machine_cpu_s = if (1_001..=1_060).contains(&until) { cores } else { 99.0 };
+            let usage =
+                Usage { nodes: 1, machine_cpu_s, busiest_machine_cpu_s: machine_cpu_s, ..Usage::default() };
+            Reading { until, usage }
+        };
+        run.add_readings(&Vec::from_iter((990..1_070).map(reading)));
+    }
+    let report = Report::new(&run);
+    assert_eq!(
+        [report.nodes_read, report.machine_cores, report.busiest_machine_cores],
+        [2.0, 1.5, 1.0].map(Some)
+    );
 }

@@ -1,18 +1,19 @@
 //! Takes the workers through a run's phases, and meanwhile reads the machine once a second.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::SocketAddr;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, anyhow, bail};
+use humantime_serde::re::humantime::format_rfc3339_millis;
 use runnel_check::history::Event;
 use runnel_client::NodeId;
 
-use super::Options;
+use super::{Options, meeting, setup};
 use crate::cluster::probe::Survey;
-use crate::faults::{Director, Plan};
+use crate::faults::{Director, Disturbance, Plan, outside};
 use crate::machine::CoreSplit;
 use crate::measure::{Meter, Tally, Usage};
 use crate::progress::Display;
@@ -29,6 +30,7 @@ pub struct Conductor<'a> {
     pub stage: &'a Stage,
     pub plan: &'a Plan,
     pub options: &'a Options,
+    pub disturbance: &'a Disturbance,
     pub workers: Vec<JoinHandle<Result<Tally>>>,
     /// Of a local cluster.
     pub director: Option<Director>,
@@ -51,21 +53,24 @@ impl Conductor<'_> {
         let schedule = self.schedule()?;
         stage.schedule.set(schedule).expect("a run has one schedule");
 
-        let addresses = self.addresses()?;
+        let addresses = setup::addresses(&stage.description)?;
         let folders = self.director.as_ref().map(|it| it.cluster.nodes().map(|node| it.cluster.folder(node)));
-        let meter = folders.map(|folders| Meter::new(folders.collect()));
-        let readings = thread::scope(|scope| {
+        let meter = Meter::new(folders.into_iter().flatten().collect());
+        // Every part would get the same counters, and a thousand questions at once would show in the waits.
+        let counted = if self.options.part.index == 0 { &addresses[..] } else { &[] };
+        let (readings, mut faults) = thread::scope(|scope| {
+            let observer = scope.spawn(|| outside::observe(stage, &schedule, self.disturbance, &addresses));
             let faults = self.director.as_mut().map(|it| scope.spawn(|| it.run(&plan.of_nodes, &schedule)));
-            let readings = watch(stage, &schedule, &addresses, meter, &mut self.display);
+            let readings = watch(stage, &schedule, counted, meter, &mut self.display);
             self.display.show("healing", 0, 1, String::new());
             faults
                 .map_or(Ok(()), |faults| faults.join().expect("the director does not panic"))
-                .map(|()| readings)
+                .map(|()| (readings, observer.join().expect("the observer does not panic")))
         })?;
         let unhealed = if self.director.is_none() { self.await_servers(&addresses) } else { None };
 
         let mut tally = self.read_back(standing)?;
-        let mut faults: Vec<_> = plan.agent_records(&schedule).collect();
+        faults.extend(plan.agent_records(&schedule));
         let mut restarted = BTreeSet::new();
         if let Some(director) = &mut self.director {
             director.check_nodes()?;
@@ -79,13 +84,14 @@ impl Conductor<'_> {
             scenario: scenario.name.clone(),
             seed: stage.seed,
             parts: self.options.part.count,
+            part: self.options.part.index,
             nodes: stage.description.members.len(),
             agents: scenario.agents,
             cores: (cores.brokers.len(), cores.generator.len()),
             classes: scenario.classes.keys().cloned().collect(),
             steps: scenario.steps.len(),
             start: schedule.start,
-            faults_planned: plan.of_nodes.len() + plan.of_agents.len(),
+            faults_planned: plan.of_nodes.len() + plan.of_agents.len() + scenario.outside.len(),
             faults,
             tally,
             counters: counters(&readings.first, &readings.last, &restarted),
@@ -115,33 +121,29 @@ impl Conductor<'_> {
     }
 
     fn schedule(&self) -> Result<Schedule> {
-        let warm_up = match self.options.start_at {
-            None => self.stage.clock.now() + NOTICE,
-            Some(time) => {
+        let warm_up = match (self.options.start_at, &self.options.meet) {
+            (None, None) => self.stage.clock.now() + NOTICE,
+            (None, Some(name)) => meeting::meet(self.stage, name, self.options.part.count)?,
+            (Some(time), _) => {
                 time.duration_since(SystemTime::now() + NOTICE)
                     .context("preloading went on beyond --start-at")?;
                 Moment(0) + time.duration_since(SystemTime::UNIX_EPOCH)?
             }
         };
         let start = warm_up + self.stage.scenario.warm_up;
+        if self.director.is_none() {
+            self.display.say(&format!("the measured time begins at {}", format_rfc3339_millis(start.into())));
+        }
         Ok(Schedule { warm_up, start, end: start + self.stage.scenario.measure })
-    }
-
-    fn addresses(&self) -> Result<Vec<SocketAddr>> {
-        let resolve =
-            |address: &str| address.to_socket_addrs()?.next().with_context(|| format!("resolving {address}"));
-        self.stage.description.members.iter().map(|member| resolve(&member.address)).collect()
     }
 
     /// Whoever harms somebody else's cluster must heal it too. Returns a violation if it is not whole.
     fn await_servers(&self, addresses: &[SocketAddr]) -> Option<String> {
         let (clock, patience) = (self.stage.clock, self.stage.scenario.limits.patience);
-        let give_up = clock.now() + patience;
-        while let Some(reason) = Survey::take(addresses).unready() {
-            if clock.now() > give_up {
-                return Some(format!("the cluster is not whole {patience:?} after the load: {reason}"));
-            }
-            thread::sleep(POLL);
+        // The last messages must not be measured while every part asks every node.
+        thread::sleep(SECOND);
+        if let Some(reason) = setup::await_whole(addresses, patience) {
+            return Some(format!("the cluster is not whole {patience:?} after the load: {reason}"));
         }
         self.stage.record(|| Event::Healed { at: clock.now().into() });
         None
@@ -174,7 +176,7 @@ fn watch(
     stage: &Stage,
     schedule: &Schedule,
     nodes: &[SocketAddr],
-    mut meter: Option<Meter>,
+    mut meter: Meter,
     display: &mut Display,
 ) -> Readings {
     let sleep_until = |at: Moment| thread::sleep(at.since(stage.clock.now()));
@@ -185,7 +187,7 @@ fn watch(
         let message = format!("{} delivered/s, {violations} violations", delivered - earlier);
         display.show(phase, done, total.as_secs(), message);
     };
-    let mut read = || meter.as_mut()?.read(&stage.pids.lock().expect("no holder panics").clone());
+    let mut read = || meter.read(&stage.pids.lock().expect("no holder panics").clone());
     for second in 1..=stage.scenario.warm_up.as_secs() {
         sleep_until(schedule.warm_up + SECOND * second as u32);
         show("warming up", second, stage.scenario.warm_up);
@@ -196,7 +198,10 @@ fn watch(
     let mut usage = vec![];
     for second in 1..=stage.scenario.measure.as_secs() {
         sleep_until(schedule.start + SECOND * second as u32);
-        usage.extend(read());
+        // Several parts may share a machine, and each would count its stolen time.
+        usage.extend(
+            read().map(|usage| Usage { steal_s: if usage.nodes > 0 { usage.steal_s } else { 0.0 }, ..usage }),
+        );
         show("measuring", second, stage.scenario.measure);
     }
     Readings { usage, first, last: Survey::take(nodes) }

@@ -3,6 +3,7 @@
 //! Ctrl-C needs no handling here. However this process ends, its nodes and their data go with it.
 
 mod conductor;
+mod meeting;
 mod setup;
 
 use std::path::{Path, PathBuf};
@@ -40,6 +41,8 @@ pub struct Options {
     pub history: Option<PathBuf>,
     pub part: Share,
     pub start_at: Option<SystemTime>,
+    /// The name under which the parts agree on a start.
+    pub meet: Option<String>,
 }
 
 pub fn measure(scenario: Scenario, options: Options) -> Result<Measurements> {
@@ -50,6 +53,7 @@ pub fn measure(scenario: Scenario, options: Options) -> Result<Measurements> {
         "faults of nodes need a cluster of the run's own; with --servers, drop them by \
          --set 'faults=[]' --set 'draw.kinds=[\"kill_agents\"]'"
     );
+    ensure!(!local || scenario.outside.is_empty(), "`outside` faults need --servers");
     let has_partitions = plan.of_nodes.iter().map(|fault| fault.kind).any(FaultKind::hits_network);
     let network = has_partitions.then(Network::enter).transpose()?;
     let brokers = if local { scenario.cores.brokers } else { 0 };
@@ -79,9 +83,16 @@ pub fn measure(scenario: Scenario, options: Options) -> Result<Measurements> {
             .spawn(move || load::work(stage, &plan, disturbance, share))
     });
     let workers = workers.collect::<Result<_, _>>()?;
-    let director = cluster.map(|cluster| Director::new(cluster, network, stage.clone(), disturbance));
-    let mut conductor =
-        Conductor { stage: &stage, plan: &plan, options: &options, workers, director, display };
+    let director = cluster.map(|cluster| Director::new(cluster, network, stage.clone(), disturbance.clone()));
+    let mut conductor = Conductor {
+        stage: &stage,
+        plan: &plan,
+        options: &options,
+        disturbance: &disturbance,
+        workers,
+        director,
+        display,
+    };
     let outcome = conductor.conduct(&cores);
     let Conductor { director, mut display, .. } = conductor;
     if let (Some(director), Brokers::Local { logs: Some(folder), .. }) = (director, &options.brokers) {

@@ -1,18 +1,23 @@
 //! Everything before the first channel: a whole cluster, the scenario's topics, and the history's header.
 
+use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
-use std::time::Duration;
+use std::thread;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use runnel_check::history::{Event, Header, Writer};
-use runnel_client::{Client, Cluster, Code, TopicChange};
+use runnel_client::{Client, Cluster, Code, Outcome, TopicChange};
 
 use super::{Brokers, Options};
+use crate::cluster::probe::Survey;
 use crate::cluster::{self, LocalCluster};
 use crate::machine::CoreSplit;
 use crate::scenario::Scenario;
 use crate::stage::Stage;
 use crate::time::Clock;
+
+const SURVEY_GAP: Duration = Duration::from_millis(500);
 
 /// `None` if the run uses somebody else's.
 pub fn start_cluster(
@@ -41,6 +46,11 @@ pub fn set_stage(scenario: Scenario, options: &Options, cluster: Option<&LocalCl
     };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let description = runtime.block_on(create_topics(&scenario, &servers))?;
+    if cluster.is_none()
+        && let Some(reason) = await_whole(&addresses(&description)?, scenario.limits.patience)
+    {
+        bail!("the cluster is not whole: {reason}");
+    }
     // All clients of a channel are in one process, and no promise relates two channels.
     let header = Header::new(Duration::ZERO, scenario.limits.clock_tolerance, scenario.limits.patience);
     let create = |path: &_| Writer::create(path, header).context("creating the history");
@@ -67,6 +77,24 @@ pub fn set_stage(scenario: Scenario, options: &Options, cluster: Option<&LocalCl
     Ok(stage)
 }
 
+pub fn addresses(description: &Cluster) -> Result<Vec<SocketAddr>> {
+    let resolve =
+        |address: &str| address.to_socket_addrs()?.next().with_context(|| format!("resolving {address}"));
+    description.members.iter().map(|member| resolve(&member.address)).collect()
+}
+
+/// Returns why the cluster is not whole, if it does not become so in time.
+pub fn await_whole(addresses: &[SocketAddr], patience: Duration) -> Option<String> {
+    let give_up = Instant::now() + patience;
+    loop {
+        let reason = Survey::take(addresses).unready()?;
+        if Instant::now() > give_up {
+            return Some(reason);
+        }
+        thread::sleep(SURVEY_GAP);
+    }
+}
+
 /// Returns the cluster's description once it has them.
 async fn create_topics(scenario: &Scenario, servers: &[String]) -> Result<Arc<Cluster>> {
     let client =
@@ -76,7 +104,7 @@ async fn create_topics(scenario: &Scenario, servers: &[String]) -> Result<Arc<Cl
         let (idle, history, backoff) = (millis(topic.idle), millis(topic.history), millis(topic.backoff));
         let change = TopicChange { name: name.clone(), idle, history, backoff, ..TopicChange::default() };
         match client.create_topic(change.clone()).await {
-            Err(failure) if failure.code() == Code::TopicExists => client.set_topic(change).await,
+            Err(failure) if failure.code() == Code::TopicExists => change_topic(&client, change).await,
             outcome => outcome,
         }
         .with_context(|| format!("creating the topic {name}"))?;
@@ -84,4 +112,14 @@ async fn create_topics(scenario: &Scenario, servers: &[String]) -> Result<Arc<Cl
     let description = client.describe().await?;
     client.close().await;
     Ok(description)
+}
+
+/// Every change goes to every node and client, so a part does not repeat what another has done.
+async fn change_topic(client: &Client, change: TopicChange) -> Outcome<()> {
+    let is_done = client.describe().await?.topic(change.name.as_bytes()).is_some_and(|topic| {
+        let settings =
+            [(change.idle, topic.idle), (change.history, topic.history), (change.backoff, topic.backoff)];
+        settings.iter().all(|&(wanted, present)| wanted.is_none_or(|wanted| wanted == present))
+    });
+    if is_done { Ok(()) } else { client.set_topic(change).await }
 }

@@ -23,6 +23,21 @@ pub struct Fault {
     pub agents: usize,
 }
 
+/// A fault that somebody else causes, in a cluster that is not the run's own.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct OutsideFault {
+    /// At this time or a little after.
+    #[serde(with = "humantime_serde")]
+    pub at: Duration,
+    /// It has begun by the end of this. From then on a whole cluster means that it is over.
+    #[serde(rename = "for", with = "humantime_serde")]
+    pub lasts: Duration,
+    pub nodes: Vec<u32>,
+    /// For the report.
+    pub what: String,
+}
+
 fn one() -> usize {
     1
 }
@@ -84,6 +99,8 @@ pub enum FaultKind {
     KillAgents,
     /// Agents stop running, and so stop reading their sockets.
     FreezeAgents,
+    /// Only in reports: one of a scenario's `outside` faults.
+    Outside,
 }
 
 impl FaultKind {

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use runnel_client::limits::MAX_MESSAGE_BYTES;
 use toml::{Table, Value};
 
-use super::{Action, Activity, Class, Pick, Scenario, Target};
+use super::{Action, Activity, Class, FaultKind, Pick, Scenario, Target};
 use crate::audit::body;
 
 /// Stops files that extend each other.
@@ -50,6 +50,11 @@ impl Scenario {
             ensure!(!matches!(fault.node, Target::Node(node) if !exists(node)), "a fault names no node");
             ensure!(!(fault.kind.hits_disk() && fault.node == Target::All), "disks fail one at a time");
         }
+        let drawn = self.draw.iter().flat_map(|draw| &draw.kinds);
+        let mut kinds = self.faults.iter().map(|fault| &fault.kind).chain(drawn);
+        ensure!(kinds.all(|&kind| kind != FaultKind::Outside), "such faults go in `outside`");
+        let times = self.outside.iter().map(|fault| fault.at).chain([self.measure]);
+        ensure!(times.is_sorted(), "`outside` must be in the order of its times, and within `measure`");
         for (name, class) in &self.classes {
             let sizes = body::MIN_BYTES..=MAX_MESSAGE_BYTES;
             let sound = sizes.contains(&(class.size.mean as usize)) && class.size.sigma >= 0.0;

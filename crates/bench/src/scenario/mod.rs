@@ -13,7 +13,7 @@ use std::time::Duration;
 use serde::Deserialize;
 
 pub use class::{Action, Activity, Arrivals, Class, Conversation, Pick, Preload, Suspender};
-pub use fault::{Draw, Fault, FaultKind, Target};
+pub use fault::{Draw, Fault, FaultKind, OutsideFault, Target};
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -45,6 +45,9 @@ pub struct Scenario {
     #[serde(default)]
     pub faults: Vec<Fault>,
     pub draw: Option<Draw>,
+    /// In the order of their times.
+    #[serde(default)]
+    pub outside: Vec<OutsideFault>,
     #[serde(default)]
     pub read_back: ReadBack,
 }

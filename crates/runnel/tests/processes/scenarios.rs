@@ -1,7 +1,10 @@
 //! `runnel bench` on the scenarios that are short enough, and `runnel check` on the histories that they leave.
 
+use std::fs;
 use std::path::Path;
+use std::process::Command;
 
+use rustix::process::Signal;
 use serde_json::Value;
 
 use crate::harness::program::{Running, run, runnel};
@@ -31,6 +34,37 @@ fn a_minute_of_chaos_breaks_no_promise() {
     let figures = bench_and_check("chaos-short", 0.1);
     assert_eq!(figures["violations"], 0);
     assert!(figures["faults"].as_u64().unwrap() > 0, "{figures}");
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn parts_meet_and_their_results_merge_with_what_a_meter_read() {
+    let (cluster, folder) = (Cluster::start(3), tempfile::tempdir().unwrap());
+    let start = |command: &mut Command| Running::start(command.current_dir(&folder));
+    let mut meter = start(runnel("bench --meter").args(cluster.nodes().map(|node| cluster.folder(node))));
+    let mut usage = meter.read_until("until");
+
+    let file = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/smoke.toml");
+    let outside = r#"outside=[{ at = "1s", for = "1s", nodes = [1], what = "nothing" }]"#;
+    let part = |part| {
+        let words =
+            format!("bench --scale 0.1 --set faults=[] --part {part}/2 --meet test --save {part}.json");
+        start(runnel(&words).args(["--servers", &cluster.servers(), "--set", outside]).arg(&file))
+    };
+    for running in [1, 2].map(part) {
+        running.end_by_itself().ok();
+    }
+    meter.signal(Signal::TERM);
+    usage += &meter.end_by_itself().stdout;
+    fs::write(folder.path().join("usage"), usage).unwrap();
+
+    let printed = start(&mut runnel("bench --merge 2.json 1.json --usage usage --json")).end_by_itself().ok();
+    let figures: Value = serde_json::from_str(printed.lines().last().unwrap()).unwrap();
+    assert_eq!(figures["fault_log"][0]["what"], "nothing");
+    for figure in ["broker_cores", "packets_per_msg", "longest_stall_ms"] {
+        assert!(figures[figure].as_f64().unwrap() > 0.0, "{figure} in {figures}");
+    }
+    part(1).end_by_itself().failed(1, "another run has used --meet test");
 }
 
 #[tokio::test(flavor = "multi_thread")]
