@@ -52,9 +52,15 @@ pub struct Beat {
     /// The sender's time of day.
     #[prost(uint64, tag = "3")]
     pub wall: u64,
-    /// The time that the sender has agreed with its peers, or 0.
+    /// What the sender knows of that clock.
+    #[prost(enumeration = "Trust", tag = "14")]
+    pub trust: i32,
+    /// The earliest that the true time can be, as far as the sender knows, or 0.
     #[prost(uint64, tag = "4")]
-    pub agreed: u64,
+    pub earliest: u64,
+    /// The latest.
+    #[prost(uint64, tag = "15")]
+    pub latest: u64,
     /// The sender's disk.
     #[prost(message, required, tag = "5")]
     pub mark: Mark,
@@ -76,6 +82,17 @@ pub struct Beat {
     /// The sender's replicas of the shards that concern the receiver.
     #[prost(message, repeated, tag = "11")]
     pub replicas: Vec<Report>,
+}
+
+/// What a node knows of its own wall clock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, prost::Enumeration)]
+pub enum Trust {
+    /// Nothing: it has just started, or was paused for long enough to miss a jump.
+    Unknown = 0,
+    /// It agreed with others, and has not jumped since.
+    Right = 1,
+    /// It has jumped or been outvoted, and has not agreed with others since.
+    Wrong = 2,
 }
 
 /// A reading of one process's monotonic clock.

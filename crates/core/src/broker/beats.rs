@@ -10,7 +10,7 @@ use runnel_proto::{NodeId, ShardId};
 
 use super::Broker;
 use crate::config::{BEAT, Instant, LEASE, SLOW_BEAT};
-use crate::host::{Clock, Purpose};
+use crate::host::{Purpose, Reading};
 use crate::notes::{Note, Witnessed};
 use crate::peer::{Beat, Chunk, Item, Kind, Moment};
 use crate::replica::Replica;
@@ -18,9 +18,6 @@ use crate::storage::{Export, Job, Log};
 
 /// A peer that has been silent this long gets no beats that it asked for.
 const FORGOTTEN: Duration = Duration::from_secs(3);
-
-/// A peer's time of day is carried on by this node's monotonic clock, which may be slow, so not for long.
-const READING_LASTS: Duration = Duration::from_millis(350);
 
 impl Broker {
     /// Takes one thing that another node has said.
@@ -102,8 +99,8 @@ impl Broker {
         peer.fit_since = is_fit.then(|| unbroken.unwrap_or(now));
         (peer.heard_at, peer.sent) = (Some(now), beat.sent);
         // Only an echo shows that a reading of the time is not an old one.
-        let is_timely = moment.is_some_and(|moment| now < moment + LEASE);
-        peer.wall = is_timely.then(|| (Clock::reading(beat.wall, now), now)).or(peer.wall);
+        let timely = moment.filter(|&moment| now < moment + LEASE);
+        peer.wall = timely.map(|since| Reading::new(beat.wall, beat.trust(), since, now)).or(peer.wall);
         (peer.health, peer.cluster_version, peer.wants_beats) =
             (beat.health, beat.cluster_version, beat.close);
         peer.run = if beat.health.serving { beat.mark.run } else { peer.run };
@@ -111,10 +108,10 @@ impl Broker {
             self.host.peers.beat_soon(from);
         }
         // A node that has just started may have only a wrong clock and one right one to go by.
-        if !self.host.clock.is_set() && beat.agreed != 0 && is_timely {
-            self.host.clock = Clock::reading(beat.agreed, now);
+        if let Some(since) = timely.filter(|_| !self.host.clock.is_set() && beat.earliest != 0) {
+            self.host.clock.start_from(beat.earliest, beat.latest, since);
         }
-        self.agree_on_time();
+        self.check_time();
         self.witnesses_changed();
 
         if self.host.health.serving {
@@ -129,27 +126,9 @@ impl Broker {
         }
     }
 
-    fn agree_on_time(&mut self) {
-        let (is_set, members) = (self.host.clock.is_set(), self.host.cluster.members.len());
+    pub(super) fn check_time(&mut self) {
         let walls = self.host.peers.all.values().filter_map(|peer| peer.wall);
-        let walls =
-            walls.filter(|(_, at)| !is_set || self.host.now < *at + READING_LASTS).map(|(wall, _)| wall);
-        let mut clocks: Vec<Clock> = walls.chain([self.wall]).collect();
-        let is_enough = match clocks[..] {
-            [_] => members == 1,
-            // The lower of two is never ahead. But a clock that began behind would jump when a third
-            // was heard, and end suspensions early.
-            [theirs, own] => is_set || own.is_near(theirs) || members == 2,
-            _ => true,
-        };
-        // With nothing to agree on, a slow monotonic clock would fall further and further behind.
-        let elapsed = self.host.now - std::mem::replace(&mut self.agreed_at, self.host.now);
-        if clocks.len() == 1 || clocks.len() == 2 && !clocks[0].is_near(clocks[1]) {
-            clocks.iter().for_each(|&clock| self.host.clock.keep_pace(clock, elapsed));
-        }
-        if is_enough {
-            self.host.clock.agree(&mut clocks);
-        }
+        self.host.clock.check(walls, self.host.cluster.members.len());
     }
 
     /// Takes the next step towards serving, if the witnesses now allow it.
@@ -204,7 +183,6 @@ impl Broker {
     }
 
     pub(super) fn tick_peers(&mut self) {
-        self.agree_on_time();
         self.witnesses_changed();
         for node in self.witnessing.witnesses() {
             self.host.peers.tell_mark(node);
@@ -269,8 +247,10 @@ impl Broker {
         Beat {
             sent: Moment { process: self.process, micros: host.now.as_micros() as u64 },
             echo: peer.sent,
-            wall: self.wall.time(host.now),
-            agreed: host.clock.time(host.now),
+            wall: host.clock.wall().0,
+            trust: host.clock.wall().1.into(),
+            earliest: host.clock.earliest(host.now),
+            latest: host.clock.latest(host.now),
             mark: host.peers.mark,
             heard: testimony.heard,
             recorded: testimony.recorded,

@@ -23,7 +23,7 @@ pub use recovery::Start;
 
 use crate::config::{CLIENT_SILENCE, Instant, TICK};
 use crate::counters::Counters;
-use crate::host::{Clock, Host, Load, Turn};
+use crate::host::{Host, Load, Turn};
 use crate::ids::ConnectionId;
 use crate::message::Address;
 use crate::replica::{Chore, Replica};
@@ -93,9 +93,6 @@ pub struct Broker {
     checkpoints: Checkpoints,
     /// Names this start, so that an echo of an earlier one is not taken for one of its own.
     process: u64,
-    wall: Clock,
-    /// When the clocks were last compared.
-    agreed_at: Instant,
     tick_due: Instant,
     /// Replicas that wait for a sync.
     syncing: Vec<ShardId>,
@@ -125,7 +122,11 @@ impl Broker {
             self.host.dazed_until = now + DAZE;
         }
         self.host.now = now;
-        self.wall = Clock::reading(wall, now);
+        let is_new = self.host.clock.wall().0 != wall;
+        self.host.clock.read_wall(wall, now);
+        if is_new {
+            self.check_time();
+        }
     }
 
     /// Does all that has become possible, and appends to the log what that needs.

@@ -8,7 +8,7 @@ use runnel_proto::{NodeId, ShardId};
 
 use super::{Broker, Replicas};
 use crate::config::{Config, Instant};
-use crate::host::{Clock, Host};
+use crate::host::Host;
 use crate::ids::SpaceId;
 use crate::message::Address;
 use crate::notes::Note;
@@ -89,8 +89,6 @@ impl Broker {
             tally: Default::default(),
             checkpoints: Default::default(),
             process: host.random(),
-            wall: Clock::default(),
-            agreed_at: host.now,
             tick_due: host.now,
             syncing: Vec::new(),
             has_chore: Vec::new(),

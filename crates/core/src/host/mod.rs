@@ -9,7 +9,7 @@ use runnel_proto::NodeId;
 use runnel_proto::wire::Cluster;
 
 pub use clients::{Clients, Connection, Turn};
-pub use clock::Clock;
+pub use clock::{Clock, Reading, drift};
 pub use jobs::{Jobs, Purpose};
 pub use peers::Peers;
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use runnel_proto::{NodeId, frame};
 
-use super::Clock;
+use super::Reading;
 use crate::config::Instant;
 use crate::peer::{Health, Item, Kind, Moment};
 use crate::storage::Mark;
@@ -16,8 +16,8 @@ pub struct Peer {
     pub heard_at: Option<Instant>,
     /// From that beat.
     pub sent: Moment,
-    /// Its time of day, and when that last came without delay.
-    pub wall: Option<(Clock, Instant)>,
+    /// The last reading of its wall clock that came without delay.
+    pub wall: Option<Reading>,
     /// The latest run in which it has been heard to serve.
     pub run: u64,
     pub health: Health,

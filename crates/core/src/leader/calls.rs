@@ -28,8 +28,12 @@ impl Leading<'_> {
     /// and will send it again in its order.
     pub fn call(&mut self, connection: ConnectionId, call: &Call) {
         let Some((session, binding)) = self.leader.bindings.of(connection) else { return };
-        let asker = Asker { connection, session, generation: binding.generation, number: call.number };
-        let is_retry = call.number <= binding.proposed;
+        let (generation, is_retry) = (binding.generation, call.number <= binding.proposed);
+        // After a pause the log's time is behind, and whatever was counted from it would end early.
+        if !self.host.clock.is_checked(self.host.now) || !self.leader.put_off.is_empty() {
+            return self.put_off(connection, generation, call);
+        }
+        let asker = Asker { connection, session, generation, number: call.number };
         if call.number == 0 || call.awaited > MAX_AWAITED {
             return self.refuse(
                 connection,
@@ -51,6 +55,30 @@ impl Leading<'_> {
         }
     }
 
+    fn put_off(&mut self, connection: ConnectionId, generation: u64, call: &Call) {
+        let bytes = call.encoded_len() + size_of::<Call>();
+        self.leader.put_off_bytes += bytes as u64;
+        if self.leader.put_off_bytes > self.host.config.backlog_bytes {
+            self.leader.put_off_bytes -= bytes as u64;
+            let why = Error::new(Code::Unavailable, "the node is waiting to hear the time from another");
+            self.unbind(connection);
+            return self.host.clients.dismiss(connection, why);
+        }
+        self.leader.put_off.push((connection, generation, call.clone()));
+    }
+
+    /// Takes the calls that have waited for the clock, unless their clients have opened the shard again.
+    pub(super) fn take_put_off(&mut self) {
+        if self.host.clock.is_checked(self.host.now) {
+            self.leader.put_off_bytes = 0;
+            for (connection, generation, call) in std::mem::take(&mut self.leader.put_off) {
+                if self.leader.bindings.of(connection).is_some_and(|(_, it)| it.generation == generation) {
+                    self.call(connection, &call);
+                }
+            }
+        }
+    }
+
     fn admit(&mut self, asker: Asker, call: &Call, kind: &call::Kind) -> Result<(), Error> {
         let token = Token(call.token);
         let (change, window) = match kind {
@@ -60,7 +88,11 @@ impl Leading<'_> {
             call::Kind::Detach(_) => (Change::Detach, 0),
             call::Kind::Suspend(suspend) => match suspend.end {
                 Some(suspend::End::Until(time)) => (Change::SuspendUntil(time), 0),
-                Some(suspend::End::Duration(duration)) => (Change::SuspendFor(duration), 0),
+                Some(suspend::End::Duration(duration)) => {
+                    // Counted from the latest that it can be now, and not from the log's time.
+                    let doubt = self.host.clock.latest(self.host.now).saturating_sub(self.time());
+                    (Change::SuspendFor(duration.saturating_add(doubt)), 0)
+                }
                 None => return Err(Error::new(Code::BadRequest, "a suspension needs a time or a duration")),
             },
             call::Kind::Resume(_) => (Change::Resume, 0),

@@ -22,7 +22,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use prost::Message;
-use runnel_proto::wire::{Answer, Cluster, Route, Topic, answer, event};
+use runnel_proto::wire::{Answer, Call, Cluster, Route, Topic, answer, event};
 use runnel_proto::{Error, ShardId};
 
 pub use watch::Watch;
@@ -30,7 +30,7 @@ pub use watch::Watch;
 use crate::command::Command;
 use crate::config::{FENCE, Instant, LEASE};
 use crate::consensus::Consensus;
-use crate::host::{Clock, Host};
+use crate::host::{Host, drift};
 use crate::ids::{ConnectionId, LogTime, Map};
 use crate::state::State;
 use crate::storage::JobId;
@@ -51,7 +51,11 @@ pub struct Leader {
     announced: bool,
     lease_until: Instant,
     fenced_until: Option<Instant>,
-    clock: Clock,
+    /// The highest time that it has known to be reached, and when.
+    reached: (LogTime, Instant),
+    /// Calls that wait for the clock to be checked, each with its binding's generation.
+    put_off: Vec<(ConnectionId, u64, Call)>,
+    put_off_bytes: u64,
     /// A replica of this shard is short of disk.
     pub disk_full: bool,
     batches: Batches,
@@ -85,7 +89,9 @@ impl Leader {
             announced: false,
             lease_until: Instant::ZERO,
             fenced_until: Some(now + FENCE),
-            clock: Clock::default(),
+            reached: (0, now),
+            put_off: Vec::new(),
+            put_off_bytes: 0,
             disk_full: false,
             batches: Batches::new(first_index),
             in_flight: VecDeque::new(),
@@ -119,12 +125,16 @@ impl Leader {
 }
 
 impl Leading<'_> {
-    /// The present on the log's clock.
+    /// The present on the log's clock, which is never ahead of the true time. It goes on even if the log
+    /// was once stamped too far ahead, but slowly, so that the true time catches up.
     fn time(&mut self) -> LogTime {
-        let (clock, now) = (&mut self.leader.clock, self.host.now);
-        clock.catch_up(self.host.clock);
-        clock.catch_up(Clock::reading(self.state.summary.time, now));
-        clock.time(now)
+        let ((reached, at), now) = (self.leader.reached, self.host.now);
+        let carried = reached + (now - at - drift(now - at)).as_millis() as u64;
+        let known = self.host.clock.earliest(now).max(self.state.summary.time);
+        if known > carried {
+            self.leader.reached = (known, now);
+        }
+        known.max(carried)
     }
 
     fn route(&self) -> Route {
@@ -189,6 +199,7 @@ impl Leading<'_> {
             return;
         }
         self.propose_topics();
+        self.take_put_off();
         self.retry_held_back();
         self.wake_due();
         self.forget_absent_sessions();

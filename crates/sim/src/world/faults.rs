@@ -67,7 +67,8 @@ impl World {
         self.links.cut.insert((from, to));
     }
 
-    pub(crate) fn mend(&mut self, from: NodeId, to: NodeId) {
+    /// Ends a [cut](Self::cut).
+    pub fn mend(&mut self, from: NodeId, to: NodeId) {
         self.links.cut.remove(&(from, to));
     }
 
@@ -126,7 +127,8 @@ impl World {
         self.node(id).slowness = slowness;
     }
 
-    pub(crate) fn hang_disk(&mut self, id: NodeId) {
+    /// Has a node's disk do nothing at all.
+    pub fn hang_disk(&mut self, id: NodeId) {
         self.fault(FaultKind::Overload, format!("node {id}'s disk hangs"));
         self.node(id).is_hung = true;
     }

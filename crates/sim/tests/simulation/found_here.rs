@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use runnel_client::Code;
 use runnel_client::protocol::{Operation, Suspension};
-use runnel_sim::{Setup, Subject};
+use runnel_sim::{ClientId, Setup, Subject, World};
 
 use crate::cast::*;
 
@@ -98,5 +99,102 @@ fn two_leaders_with_a_backlog_each_still_follow_each_other() {
         world.heal();
         world.run_for(seconds(3));
         world.sent(client);
+    });
+}
+
+/// Every monotonic clock runs at so many hundredths of the true rate.
+fn with_rate(hundredths: u64) -> impl Fn(u64) -> Setup {
+    move |seed| Setup { rate: hundredths * 10_000..hundredths * 10_000 + 1, ..Setup::plain(3, seed) }
+}
+
+/// Suspends the channel, heals, and requires that a message waits for the whole of the suspension.
+fn assert_suspension_lasts(world: &mut World, client: ClientId) {
+    const SPAN: Duration = seconds(8);
+    let (message, asked) = (world.sent(client), world.now());
+    let suspend = world.call(client, &chat(), None, |chat| Operation::Suspend(chat, Suspension::For(SPAN)));
+    world.outcome(suspend).unwrap();
+    world.heal();
+    let hold = world.attached(client);
+    world.await_message(hold, message);
+    assert!(world.now() >= asked + SPAN, "it lasted {:?}", world.now() - asked);
+}
+
+#[test]
+fn a_node_with_a_slow_monotonic_clock_is_paused_while_no_two_clocks_agree() {
+    for (wrong, step) in [(A, -HOUR_MS), (B, -HOUR_MS), (B, -600), (B, 600), (A, 600)] {
+        play_on(with_rate(91), |world, client| {
+            world.kill(C);
+            world.step_clock(wrong, step);
+            world.run_for(seconds(1));
+            [A, B].into_iter().for_each(|node| world.pause(node));
+            world.run_for(seconds(12));
+            [A, B].into_iter().for_each(|node| world.unpause(node));
+            assert_suspension_lasts(world, client);
+        });
+    }
+}
+
+#[test]
+fn a_suspend_waits_at_a_paused_leader() {
+    let script = |world: &mut World, client| {
+        world.sent(client);
+        [A, B, C].into_iter().for_each(|node| world.pause(node));
+        world.run_for(Duration::from_millis(4_900));
+        let suspension = Suspension::For(seconds(5));
+        let suspend = world.call(client, &chat(), None, |chat| Operation::Suspend(chat, suspension));
+        world.run_for(Duration::from_millis(10));
+        world.heal();
+        world.outcome(suspend).unwrap();
+    };
+    [91, 100, 109].into_iter().for_each(|rate| play_on(with_rate(rate), script));
+}
+
+#[test]
+fn one_node_is_away_and_another_has_a_wrong_clock_while_monotonic_clocks_are_slow() {
+    play_on(with_rate(91), |world, client| {
+        world.kill(C);
+        world.step_clock(B, -HOUR_MS);
+        world.run_for(seconds(12));
+        assert_suspension_lasts(world, client);
+    });
+}
+
+#[test]
+fn a_clock_steps_half_a_second_ahead_while_its_node_is_paused_and_cut_off() {
+    play(3, |world, client| {
+        world.kill(C);
+        world.isolate(A);
+        world.pause(A);
+        world.step_clock(A, 500);
+        world.run_for(seconds(8));
+        world.unpause(A);
+        world.run_for(seconds(5));
+        world.mend(A, B);
+        world.mend(B, A);
+        assert_suspension_lasts(world, client);
+    });
+}
+
+#[test]
+fn monotonic_clocks_are_fast() {
+    play_on(with_rate(109), |world, client| {
+        world.run_for(seconds(12));
+        assert_suspension_lasts(world, client);
+    });
+}
+
+#[test]
+fn a_followers_disk_hangs_while_it_is_nearly_full() {
+    play(3, |world, client| {
+        world.fill_disk(C, Some(32 << 10));
+        let is_refused = |world: &mut World| {
+            world.run_for(Duration::from_millis(100));
+            let send = world.send(client, &chat(), 10);
+            world.outcome(send).is_err_and(|failure| failure.code() == Code::DiskFull)
+        };
+        assert!((0..50).any(|_| is_refused(world)));
+        world.hang_disk(C);
+        world.fill_disk(C, None);
+        assert!((0..100).any(|_| !is_refused(world)), "sends are refused for good");
     });
 }
