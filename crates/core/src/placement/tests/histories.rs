@@ -18,7 +18,7 @@ struct Tally {
 impl Tally {
     fn settle(&mut self, world: &mut World) {
         let before = world.replicas();
-        let effort: Effort = world.settle();
+        let effort: Effort = super::trial::settle(world);
         self.moves += effort.moves.len();
         self.needed +=
             world.replicas().iter().map(|(node, now)| now.saturating_sub(before[node])).sum::<usize>();
@@ -96,4 +96,53 @@ fn table() {
         let runs = [0, 3].map(|zones| histories.map(|history| scope.spawn(move || line(history, zones))));
         runs.into_iter().flatten().for_each(|run| println!("{}", run.join().unwrap()));
     });
+}
+
+/// How long an answer takes. Run it like [`table`].
+#[test]
+#[ignore = "prints figures"]
+fn timing() {
+    type Change = fn(&mut World, usize);
+    let changes: [(&str, usize, Change); 6] = [
+        ("at rest", 200, |_, _| {}),
+        ("a join", 200, |world, zones| _ = world.join(in_turn(200, zones))),
+        ("a death", 200, |world, _| world.sites[77].role = Role::Leaving),
+        ("a third dies", 200, |world, _| {
+            world.sites.iter_mut().step_by(3).for_each(|site| site.role = Role::Leaving)
+        }),
+        ("40 to 200", 40, |world, zones| (40..200).for_each(|nth| _ = world.join(in_turn(nth, zones)))),
+        ("a lone zone", 200, |world, zones| _ = world.join(zones + 1)),
+    ];
+    for (zones, (name, nodes, change)) in
+        [0, 2, 3].into_iter().flat_map(|zones| changes.map(|one| (zones, one)))
+    {
+        let mut world = World::even(nodes, zones, 4_096);
+        world.settle();
+        change(&mut world, zones);
+        // The best of three, since other programs may have had the processor.
+        let time = |world: &World| {
+            let once = |_| {
+                let start = std::time::Instant::now();
+                std::hint::black_box(next_moves(&world.sites, &world.shards, world.limits));
+                start.elapsed()
+            };
+            (0..3).map(once).min().unwrap()
+        };
+        let (mut times, mut effort) = (Vec::new(), Effort::default());
+        for nth in 0.. {
+            times.extend((nth < 200 || nth % 20 == 0).then(|| time(&world)));
+            if !world.ask(&mut effort) && !world.wait() {
+                break;
+            }
+        }
+        times.sort();
+        println!(
+            "{name:13} zones {zones}: median {:.1?}, most {:.1?}, afterwards {:.1?}; {} moves, most peers {}",
+            times[times.len() / 2],
+            times[times.len() - 1],
+            time(&world),
+            effort.moves.len(),
+            world.most_peers()
+        );
+    }
 }

@@ -1,3 +1,4 @@
 mod goals;
 mod histories;
+mod trial;
 mod world;
