@@ -15,7 +15,7 @@ use runnel_proto::frame::{self, Caller, PREAMBLE_BYTES};
 use runnel_proto::wire::Cluster;
 
 use crate::greeting::Greeting;
-use crate::{Config, Error, link};
+use crate::{Config, Error, link, versions};
 
 const PAUSE: Duration = Duration::from_millis(20);
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -60,7 +60,11 @@ fn search(
         let mut founders = vec![(config.listen.clone(), own.disk)];
         let mut silent = Vec::new();
         for peer in asked {
-            match ask(peer, own, listener) {
+            let answer = ask(peer, own, listener);
+            if let Ok(greeting) = &answer {
+                versions::check(peer, greeting.versions()).map_err(Error::Config)?;
+            }
+            match answer {
                 Ok(Greeting { cluster: Some(cluster), .. }) => {
                     if !cluster.members.iter().any(|member| member.address == config.listen) {
                         return Err(Error::Config(format!(

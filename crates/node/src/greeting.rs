@@ -1,6 +1,8 @@
-//! The first frame each way on a connection between nodes.
+//! The first frame each way on a connection between nodes. Every release must be able to read every
+//! other's, so fields are only ever added.
 
 use runnel_proto::frame;
+use runnel_proto::versions::{NODE_PROTOCOL, Versions};
 use runnel_proto::wire::Cluster;
 
 #[derive(Clone, PartialEq, prost::Message)]
@@ -18,12 +20,23 @@ pub struct Greeting {
     /// To a node that is still looking.
     #[prost(message, optional, tag = "5")]
     pub cluster: Option<Cluster>,
+    /// The versions that the sender speaks, which [`Greeting::to_frame`] fills in.
+    #[prost(uint32, tag = "14")]
+    pub oldest: u32,
+    #[prost(uint32, tag = "15")]
+    pub newest: u32,
 }
 
 impl Greeting {
     pub fn to_frame(&self) -> Vec<u8> {
         let mut writer = frame::Writer::default();
-        writer.push(self);
+        let Versions { oldest, newest } = NODE_PROTOCOL;
+        writer.push(&Greeting { oldest, newest, ..self.clone() });
         writer.take()
+    }
+
+    /// Version 1 stated none.
+    pub fn versions(&self) -> Versions {
+        Versions { oldest: self.oldest.max(1), newest: self.newest.max(1) }
     }
 }

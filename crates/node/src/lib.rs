@@ -14,6 +14,7 @@ mod network;
 mod overload;
 mod pace;
 mod scribes;
+mod versions;
 
 use std::io;
 use std::net::TcpListener;

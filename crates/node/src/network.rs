@@ -15,7 +15,7 @@ use mio::{Interest, Registry, Token};
 use runnel_core::Broker;
 use runnel_core::ids::ConnectionId;
 use runnel_proto::frame::{self, Caller, PREAMBLE_BYTES};
-use runnel_proto::{Error, NodeId};
+use runnel_proto::{Code, Error, NodeId};
 use rustix::process::{Resource, getrlimit};
 use slab::Slab;
 
@@ -23,6 +23,7 @@ use crate::greeting::Greeting;
 use crate::link::{self, Link};
 use crate::overload::Overload;
 use crate::scribes::Scribes;
+use crate::versions::{self, Complaints};
 
 pub const LISTENER: Token = Token(usize::MAX - 1);
 
@@ -95,6 +96,7 @@ pub struct Network {
     clients_so_far: u64,
     /// Since the last sweep.
     turned_away: u64,
+    complaints: Complaints,
     overload: Overload,
     scribes: Scribes,
     scratch: Vec<u8>,
@@ -116,6 +118,7 @@ impl Network {
             peers: BTreeMap::new(),
             clients_so_far: 0,
             turned_away: 0,
+            complaints: Complaints::default(),
             overload: Overload::default(),
             scribes: Scribes::start()?,
             scratch: vec![0; READ_BYTES],
@@ -268,6 +271,9 @@ impl Network {
 
     fn reject(&mut self, key: usize, error: Error, broker: &mut Broker) {
         tracing::debug!(%error, "closing a connection");
+        if error.code() == Code::WrongVersion && self.complaints.is_due(&error.message, self.now) {
+            tracing::warn!(from = self.remote(key), "{}", error.message);
+        }
         match self.connections.get_mut(key) {
             Some(Connection { party: Party::Client(id), link, .. }) => {
                 link.received.clear();
@@ -277,8 +283,37 @@ impl Network {
         }
     }
 
+    /// The other end's host, for people to read.
+    fn remote(&self, key: usize) -> String {
+        let address = self.connections.get(key).map(|connection| connection.link.outlet.stream.peer_addr());
+        address.and_then(Result::ok).map_or("?".into(), |address| address.ip().to_string())
+    }
+
+    /// Ends a connection with a node that speaks none of this one's versions. Says whether it is such a one.
+    fn refuse_version(&mut self, key: usize, greeting: &Greeting, broker: &mut Broker) -> bool {
+        let (cluster, dialled) = (broker.cluster(), self.connections[key].dialled);
+        let node = dialled.or((greeting.cluster_id == cluster.id).then_some(NodeId(greeting.node)));
+        let whom = match node.and_then(|node| cluster.member(node)) {
+            Some(member) => format!("node {} at {}", member.id, member.address),
+            None => format!("a node on {}", self.remote(key)),
+        };
+        let Err(why) = versions::check(whom, greeting.versions()) else { return false };
+        if self.complaints.is_due(&why, self.now) {
+            tracing::error!("{why}");
+        }
+        self.connections[key].party = Party::Leaving;
+        if dialled.is_none() {
+            // So that the other end can say what is wrong, too.
+            self.send(key, self.greeting(broker).to_frame(), broker);
+        }
+        true
+    }
+
     fn greeted(&mut self, key: usize, frame: Bytes, broker: &mut Broker) -> Result<(), Error> {
         let greeting: Greeting = frame::items(frame).next().transpose()?.unwrap_or_default();
+        if self.refuse_version(key, &greeting, broker) {
+            return Ok(());
+        }
         let (cluster, node, dialled) =
             (broker.cluster(), NodeId(greeting.node), self.connections[key].dialled);
         let is_member =

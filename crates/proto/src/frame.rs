@@ -9,10 +9,9 @@ use bytes::{Buf, BufMut, Bytes, BytesMut};
 use prost::Message;
 
 use crate::limits::MAX_FRAME_BYTES;
+use crate::versions::{CLIENT_PROTOCOL, Misfit, NODE_PROTOCOL, Versions};
 use crate::{Code, Error};
 
-/// The version of the protocol, for clients and between nodes.
-pub const VERSION: u8 = 1;
 /// The length of what a caller sends first.
 pub const PREAMBLE_BYTES: usize = 8;
 
@@ -37,27 +36,31 @@ pub enum Caller {
 }
 
 impl Caller {
-    /// The first bytes that such a caller sends.
+    /// The first bytes that such a caller sends. The last is the oldest version that it speaks.
     pub fn preamble(self) -> [u8; PREAMBLE_BYTES] {
+        let versions = if self == Caller::Client { CLIENT_PROTOCOL } else { NODE_PROTOCOL };
         let mut bytes = [0; PREAMBLE_BYTES];
         bytes[..6].copy_from_slice(MAGIC);
-        bytes[6..].copy_from_slice(&[self as u8, VERSION]);
+        bytes[6..].copy_from_slice(&[self as u8, versions.oldest as u8]);
         bytes
     }
 
-    /// Reads a connection's first bytes.
+    /// Reads a connection's first bytes. A node of any version passes, for its greeting has its range.
     pub fn from_preamble(bytes: &[u8; PREAMBLE_BYTES]) -> Result<Caller, Error> {
         let caller = [Caller::Client, Caller::Node]
             .into_iter()
             .find(|caller| caller.preamble()[..7] == bytes[..7])
             .ok_or_else(|| Error::new(Code::BadFrame, "this port speaks Runnel's protocol"))?;
-        match bytes[7] {
-            VERSION => Ok(caller),
-            other => Err(Error::new(
-                Code::WrongVersion,
-                format!("this node speaks protocol version {VERSION}, not {other}"),
-            )),
-        }
+        let theirs = Versions::only(bytes[7].into());
+        let remedy = match CLIENT_PROTOCOL.agree(theirs) {
+            Err(Misfit::TooOld) if caller == Caller::Client => "upgrade the client",
+            Err(Misfit::TooNew) if caller == Caller::Client => "upgrade the nodes, or use an earlier client",
+            _ => return Ok(caller),
+        };
+        let message = format!(
+            "the client speaks protocol version {theirs}, and the node speaks {CLIENT_PROTOCOL}: {remedy}"
+        );
+        Err(Error::new(Code::WrongVersion, message))
     }
 }
 
@@ -178,6 +181,7 @@ mod tests {
     fn preambles_tell_callers_and_versions_apart() {
         assert_eq!(Caller::from_preamble(b"RUNNELC\x01"), Ok(Caller::Client));
         assert_eq!(Caller::from_preamble(b"RUNNELC\x02").unwrap_err().code(), Code::WrongVersion);
+        assert_eq!(Caller::from_preamble(b"RUNNELN\x09"), Ok(Caller::Node));
         assert_eq!(Caller::from_preamble(b"GET / HT").unwrap_err().code(), Code::BadFrame);
     }
 }

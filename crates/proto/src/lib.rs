@@ -9,6 +9,7 @@ mod ids;
 pub mod limits;
 pub mod name;
 mod position;
+pub mod versions;
 
 /// The messages of `proto/*.proto`.
 #[allow(clippy::large_enum_variant, clippy::doc_lazy_continuation)]

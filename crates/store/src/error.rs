@@ -5,6 +5,7 @@ use std::path::PathBuf;
 
 use runnel_core::ids::SpaceId;
 use runnel_core::storage::Done;
+use runnel_proto::versions::DISK_FORMAT;
 
 /// After any of these the store must not be used again.
 #[derive(Debug, thiserror::Error)]
@@ -32,13 +33,23 @@ pub enum Error {
         file: String,
     },
     /// A later release wrote the folder.
-    #[error("the data folder has format {found}, and this runnel knows only {known}; upgrade it")]
-    NewerFormat {
-        /// The folder's format.
-        found: u32,
-        /// The newest that this release reads.
-        known: u32,
-    },
+    #[error(
+        "the data folder has format {0}, and this runnel reads format {DISK_FORMAT}; nothing has been changed. \
+         Start the later release that wrote it"
+    )]
+    NewerFormat(u32),
+    /// A release wrote the folder that is too long ago.
+    #[error(
+        "the data folder has format {0}, and this runnel reads format {DISK_FORMAT}; nothing has been changed. \
+         Start the earlier release that wrote it, and upgrade one release at a time"
+    )]
+    OlderFormat(u32),
+    /// Something has passed its checksum, so it is as it was written, and is not in the folder's format.
+    #[error(
+        "{0} is intact, but is not in format {DISK_FORMAT}, which this runnel reads; the data has been left as \
+         it is. Start the release that wrote it"
+    )]
+    Unreadable(String),
 }
 
 impl Error {

@@ -8,6 +8,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use prost::Message;
+use runnel_proto::versions::{DISK_FORMAT, Misfit, Versions};
 use runnel_proto::wire::Cluster;
 
 use crate::disk::{Directory, sync_directory};
@@ -16,8 +17,8 @@ use crate::index::Lsm;
 use crate::options::Options;
 use crate::store::{Opened, Store};
 
-/// Of everything in the folder. It rises when an earlier release could misread something.
-const FORMAT: u32 = 1;
+/// What a blank folder gets: the oldest, so that a node can join nodes of the release before.
+const FORMAT: u32 = DISK_FORMAT.oldest;
 
 const LOCK: &str = "lock";
 const IDENTITY: &str = "identity";
@@ -55,9 +56,11 @@ impl Identity {
         if u32::from_le_bytes(*checksum) != crc32fast::hash(body) {
             return Err(damaged());
         }
-        match u32::from_le_bytes(*format) {
-            found if found > FORMAT => Err(Error::NewerFormat { found, known: FORMAT }),
-            _ => Identity::decode(message).map_err(|_| damaged()),
+        let found = u32::from_le_bytes(*format);
+        match DISK_FORMAT.agree(Versions::only(found)) {
+            Err(Misfit::TooNew) => Err(Error::NewerFormat(found)),
+            Err(Misfit::TooOld) => Err(Error::OlderFormat(found)),
+            Ok(_) => Identity::decode(message).map_err(|_| Error::Unreadable("the identity file".into())),
         }
     }
 }
@@ -78,6 +81,7 @@ impl Folder {
             path.parent().map_or(Ok(()), sync_directory)?;
         }
         refuse_foreign(&path)?;
+        refuse_other_format(&path)?;
 
         let mut lock = fs::File::options().create(true).append(true).open(path.join(LOCK))?;
         match lock.try_lock() {
@@ -173,6 +177,14 @@ fn refuse_foreign(path: &Path) -> Result<(), Error> {
     }
 }
 
+/// Nothing may be touched in a folder of another format, not even its lock or an unfinished move.
+fn refuse_other_format(path: &Path) -> Result<(), Error> {
+    match if_present(fs::read(path.join(IDENTITY)))?.map(|bytes| Identity::from_file(&bytes)) {
+        None | Some(Ok(_) | Err(Error::Damaged(_))) => Ok(()),
+        Some(Err(error)) => Err(error),
+    }
+}
+
 fn names(path: &Path) -> io::Result<Vec<String>> {
     fs::read_dir(path)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
 }
@@ -204,8 +216,9 @@ mod tests {
     }
 
     #[test]
-    fn a_newer_format_is_not_taken_for_damage() {
-        let bytes = Identity::default().to_file(FORMAT + 1);
-        assert!(matches!(Identity::from_file(&bytes), Err(Error::NewerFormat { .. })));
+    fn another_format_is_not_taken_for_damage() {
+        let read = |format| Identity::from_file(&Identity::default().to_file(format));
+        assert!(matches!(read(DISK_FORMAT.newest + 1), Err(Error::NewerFormat(_))));
+        assert!(matches!(read(DISK_FORMAT.oldest - 1), Err(Error::OlderFormat(_))));
     }
 }

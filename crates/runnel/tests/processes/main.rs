@@ -24,3 +24,4 @@ mod pauses;
 mod scenarios;
 mod serve;
 mod topics;
+mod versions;

@@ -120,6 +120,10 @@ fn guarded<T>(call: impl FnOnce() -> lsm_tree::Result<T>) -> Result<T, Error> {
     match catch_unwind(AssertUnwindSafe(call)) {
         Ok(Ok(value)) => Ok(value),
         Ok(Err(lsm_tree::Error::Io(error))) => Err(Error::reading("the index", error)),
+        // It comes from the list of tables, whose checksum has been compared before.
+        Ok(Err(lsm_tree::Error::InvalidVersion(version))) => {
+            Err(Error::Unreadable(format!("the index, whose own version is {version},")))
+        }
         Ok(Err(error)) => Err(Error::Damaged(format!("the index: {error:?}"))),
         Err(_) => Err(Error::Damaged("the index could not be decoded".into())),
     }

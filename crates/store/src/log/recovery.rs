@@ -65,7 +65,9 @@ impl Replay {
             }
             let Some(appends) = header.appends(&bytes[offset..]) else { break };
             let appends = frame::decode_appends(header.address, &Bytes::copy_from_slice(appends));
-            let wanted = appends.map_err(|_| damaged(offset))?.into_iter().filter(|(at, _)| *at >= from);
+            let unreadable =
+                |_| Error::Unreadable(format!("the batch at {offset} of {}", segment.file_name()));
+            let wanted = appends.map_err(unreadable)?.into_iter().filter(|(at, _)| *at >= from);
             self.log.extend(wanted.map(|(_, logged)| logged));
             (self.mark, self.number, last) = (header.mark, header.number, Some(offset));
             offset += frame::batch_bytes(header.length as usize);

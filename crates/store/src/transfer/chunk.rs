@@ -111,6 +111,18 @@ mod tests {
     use super::*;
     use proptest::prelude::*;
 
+    /// If this fails, the protocol between nodes has changed: see `docs/versions.md`.
+    #[test]
+    fn the_bytes_of_a_chunk() {
+        let mut writer = ChunkWriter::new(7, 1);
+        writer.push(Item::Summary(b"s"));
+        writer.push(Item::Session(SessionId(2), b"o"));
+        writer.push(Item::Record(Key { topic: TopicId(3), name: b"n" }, b"r"));
+        writer.push(Item::Message(4, b"m"));
+        writer.push(Item::End);
+        assert_eq!(format!("{:x}", writer.finish()), "62115c0807010001730102016f0203016e01720304016d04");
+    }
+
     proptest! {
         #[test]
         fn a_chunk_round_trips_and_no_flipped_bit_passes(

@@ -1,6 +1,7 @@
 //! The whole store, driven as a broker drives it, through crashes, damage and a full disk.
 
 mod folder;
+mod formats;
 mod jobs;
 mod log;
 mod reclaim;

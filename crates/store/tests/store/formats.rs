@@ -1,0 +1,97 @@
+//! The bytes of disk format 2. If one of these tests fails, the format has changed: see `docs/versions.md`.
+
+use std::fs;
+
+use runnel_core::channel::Key;
+use runnel_core::command::{Action, Change, Command, Membership, Origin};
+use runnel_core::ids::{GroupId, ReplicaId, SessionId, SpaceId, TopicId};
+use runnel_core::message::Stored;
+use runnel_core::storage::{EntryHeader, Log, Mark};
+use runnel_proto::{Position, Token, wire};
+use runnel_store::{Folder, Identity};
+
+use crate::rig::TINY;
+
+fn hex(bytes: &[u8]) -> String {
+    bytes.iter().map(|byte| format!("{byte:02x}")).collect()
+}
+
+#[test]
+fn the_identity_file() {
+    let directory = tempfile::tempdir().unwrap();
+    let cluster = Some(wire::Cluster { id: 9, version: 1, ..wire::Cluster::default() });
+    let identity = Identity { disk: 7, address: "a:1".into(), cluster };
+    Folder::lock(directory.path()).unwrap().save_identity(&identity).unwrap();
+    assert_eq!(
+        hex(&fs::read(directory.path().join("identity")).unwrap()),
+        "8991e937020000000907000000000000001203613a311a0b0909000000000000001001"
+    );
+}
+
+#[test]
+fn a_batch_of_the_log() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut opened = Folder::lock(directory.path()).unwrap().open(TINY).unwrap();
+    let header = EntryHeader { space: SpaceId(1), index: 300, term: 2, commit: 299, membership: false };
+    opened.buffer.append_note(b"note");
+    opened.buffer.append_entry(header, b"entry");
+    let promotion = Membership::Promote(ReplicaId(5)).encode();
+    opened.buffer.append_entry(EntryHeader { index: 301, membership: true, ..header }, &promotion);
+    opened.writer.write(opened.buffer.seal(Mark { run: 3, writes: 4 }).unwrap()).unwrap();
+
+    let segment = fs::read(directory.path().join("log/0000000001.log")).unwrap();
+    assert_eq!(
+        hex(&segment[..44]),
+        "0000000001000000010000000000000003000000000000000400000000000000250000008da874ed1a254fed"
+    );
+    assert_eq!(
+        hex(&segment[44..512]).trim_end_matches("00"),
+        "00046e6f74650101ac0202ab0205656e747279608a25960201ad0202ab020202050483abe7"
+    );
+}
+
+#[test]
+fn the_commands_of_an_entry() {
+    let headers = vec![wire::Header { name: "h".into(), value: "v".into() }];
+    let mut message = Vec::new();
+    Stored::encode(&mut message, TopicId(1), b"chat", 1_000, &wire::Send { body: "hi".into(), headers });
+    let origin = Origin { session: SessionId(2), number: 3, awaited: 1 };
+    let key = Key { topic: TopicId(1), name: b"chat" };
+    let change = |change| Command::Call(origin, Action::Change(key, GroupId(2), Token(4), change));
+    let commands = [
+        Command::Open([7; 16]),
+        Command::Forget(SessionId(2)),
+        Command::Topics(b"t"),
+        Command::Call(origin, Action::Admin(b"a")),
+        Command::Call(origin, Action::Send(&message)),
+        change(Change::Commit(Position::new(5, 6))),
+        change(Change::Attach),
+        change(Change::Detach),
+        change(Change::SuspendUntil(5)),
+        change(Change::SuspendFor(5)),
+        change(Change::Resume),
+        change(Change::Fail),
+        change(Change::Delete { force: true }),
+    ];
+    let encoded = commands.map(|command| {
+        let mut bytes = Vec::new();
+        command.encode(&mut bytes);
+        hex(&bytes)
+    });
+    let expected = [
+        "0107070707070707070707070707070707",
+        "0202",
+        "030174",
+        "060203010161",
+        "0402030113cb12d3ba010463686174e80701016801766869",
+        "050203010104636861740204010506",
+        "050203010104636861740204020000",
+        "050203010104636861740204030000",
+        "050203010104636861740204040500",
+        "050203010104636861740204050500",
+        "050203010104636861740204060000",
+        "050203010104636861740204070000",
+        "050203010104636861740204080100",
+    ];
+    assert_eq!(encoded, expected);
+}
