@@ -23,7 +23,9 @@ const STANDING_SUSPENSION: SuspendEnd = SuspendEnd::ForMs(7 * 24 * 3_600_000);
 
 impl Worker {
     pub fn has_room_for_chore(&self) -> bool {
-        self.open_chores < self.chore_window.max(MIN_WINDOW)
+        let own = |all: u64| all.div_ceil(self.share.count).max(1) as usize;
+        self.open_chores
+            < self.chore_window.max(MIN_WINDOW).min(self.stage.scenario.at_once.map_or(MAX_WINDOW, own))
     }
 
     pub fn slow_chores(&mut self) {

@@ -1,7 +1,7 @@
 //! Takes the workers through a run's phases, and meanwhile reads the machine once a second.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::SocketAddr;
+use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, SystemTime};
@@ -11,7 +11,7 @@ use humantime_serde::re::humantime::format_rfc3339_millis;
 use runnel_check::history::Event;
 use runnel_client::NodeId;
 
-use super::{Options, meeting, setup};
+use super::{Options, meeting};
 use crate::cluster::probe::Survey;
 use crate::faults::{Director, Disturbance, Plan, outside};
 use crate::machine::CoreSplit;
@@ -53,7 +53,7 @@ impl Conductor<'_> {
         let schedule = self.schedule()?;
         stage.schedule.set(schedule).expect("a run has one schedule");
 
-        let addresses = setup::addresses(&stage.description)?;
+        let addresses = self.addresses()?;
         let folders = self.director.as_ref().map(|it| it.cluster.nodes().map(|node| it.cluster.folder(node)));
         let meter = Meter::new(folders.into_iter().flatten().collect());
         // Every part would get the same counters, and a thousand questions at once would show in the waits.
@@ -137,13 +137,23 @@ impl Conductor<'_> {
         Ok(Schedule { warm_up, start, end: start + self.stage.scenario.measure })
     }
 
+    fn addresses(&self) -> Result<Vec<SocketAddr>> {
+        let resolve =
+            |address: &str| address.to_socket_addrs()?.next().with_context(|| format!("resolving {address}"));
+        self.stage.description.members.iter().map(|member| resolve(&member.address)).collect()
+    }
+
     /// Whoever harms somebody else's cluster must heal it too. Returns a violation if it is not whole.
     fn await_servers(&self, addresses: &[SocketAddr]) -> Option<String> {
         let (clock, patience) = (self.stage.clock, self.stage.scenario.limits.patience);
         // The last messages must not be measured while every part asks every node.
         thread::sleep(SECOND);
-        if let Some(reason) = setup::await_whole(addresses, patience) {
-            return Some(format!("the cluster is not whole {patience:?} after the load: {reason}"));
+        let give_up = clock.now() + patience;
+        while let Some(reason) = Survey::take(addresses).unready() {
+            if clock.now() > give_up {
+                return Some(format!("the cluster is not whole {patience:?} after the load: {reason}"));
+            }
+            thread::sleep(SECOND);
         }
         self.stage.record(|| Event::Healed { at: clock.now().into() });
         None

@@ -1,23 +1,18 @@
 //! Everything before the first channel: a whole cluster, the scenario's topics, and the history's header.
 
-use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
-use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use runnel_check::history::{Event, Header, Writer};
 use runnel_client::{Client, Cluster, Code, Outcome, TopicChange};
 
 use super::{Brokers, Options};
-use crate::cluster::probe::Survey;
 use crate::cluster::{self, LocalCluster};
 use crate::machine::CoreSplit;
 use crate::scenario::Scenario;
 use crate::stage::Stage;
 use crate::time::Clock;
-
-const SURVEY_GAP: Duration = Duration::from_millis(500);
 
 /// `None` if the run uses somebody else's.
 pub fn start_cluster(
@@ -46,11 +41,6 @@ pub fn set_stage(scenario: Scenario, options: &Options, cluster: Option<&LocalCl
     };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let description = runtime.block_on(create_topics(&scenario, &servers))?;
-    if cluster.is_none()
-        && let Some(reason) = await_whole(&addresses(&description)?, scenario.limits.patience)
-    {
-        bail!("the cluster is not whole: {reason}");
-    }
     // All clients of a channel are in one process, and no promise relates two channels.
     let header = Header::new(Duration::ZERO, scenario.limits.clock_tolerance, scenario.limits.patience);
     let create = |path: &_| Writer::create(path, header).context("creating the history");
@@ -75,24 +65,6 @@ pub fn set_stage(scenario: Scenario, options: &Options, cluster: Option<&LocalCl
         stage.record(|| Event::Healed { at: stage.clock.now().into() });
     }
     Ok(stage)
-}
-
-pub fn addresses(description: &Cluster) -> Result<Vec<SocketAddr>> {
-    let resolve =
-        |address: &str| address.to_socket_addrs()?.next().with_context(|| format!("resolving {address}"));
-    description.members.iter().map(|member| resolve(&member.address)).collect()
-}
-
-/// Returns why the cluster is not whole, if it does not become so in time.
-pub fn await_whole(addresses: &[SocketAddr], patience: Duration) -> Option<String> {
-    let give_up = Instant::now() + patience;
-    loop {
-        let reason = Survey::take(addresses).unready()?;
-        if Instant::now() > give_up {
-            return Some(reason);
-        }
-        thread::sleep(SURVEY_GAP);
-    }
 }
 
 /// Returns the cluster's description once it has them.

@@ -50,6 +50,8 @@ pub struct Scenario {
     pub outside: Vec<OutsideFault>,
     #[serde(default)]
     pub read_back: ReadBack,
+    /// The most channels that are being preloaded or read back at once.
+    pub at_once: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize)]
