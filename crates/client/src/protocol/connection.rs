@@ -28,8 +28,8 @@ const KEEP_ALIVE_SWEEPS: u32 = 20;
 /// Whom a connection is meant to reach.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Target {
-    /// One of the configured servers, by its index, which has not said yet which node it is.
-    Server(usize),
+    /// Whichever node is at its address, and has not said yet which it is.
+    Anyone,
     Node(NodeId),
 }
 
@@ -44,6 +44,7 @@ pub(super) enum Haste {
 pub(super) struct Connection {
     id: ConnectionId,
     pub target: Target,
+    pub address: String,
     pub welcomed: bool,
     pub preamble_sent: bool,
     /// Set before each sweep if the node owes an answer.
@@ -61,10 +62,11 @@ pub(super) struct Connection {
 }
 
 impl Connection {
-    pub fn new(id: ConnectionId, target: Target) -> Connection {
+    pub fn new(id: ConnectionId, target: Target, address: String) -> Connection {
         Connection {
             id,
             target,
+            address,
             welcomed: false,
             preamble_sent: false,
             awaited: false,

@@ -9,7 +9,7 @@ use prost::Message as _;
 use runnel_proto::limits::{self, MAX_HEADERS, MAX_MESSAGE_BYTES, MAX_NAME_BYTES};
 use runnel_proto::wire::call::Kind;
 use runnel_proto::wire::{self, Empty, Header, TopicChange, admin, read, suspend};
-use runnel_proto::{Code, Error, NEVER, Position, ShardId, name};
+use runnel_proto::{Code, Error, NEVER, NodeId, Position, ShardId, name};
 
 use crate::channel::Channel;
 use crate::message::Start;
@@ -56,6 +56,14 @@ pub enum Operation {
     SetTopic(TopicChange),
     /// Removes a topic.
     DeleteTopic(String),
+    /// Has a node's replicas moved to others.
+    DrainNode(NodeId),
+    /// Lets a node have replicas again.
+    UndrainNode(NodeId),
+    /// Forgets a node that has been drained.
+    RemoveNode(NodeId),
+    /// Sets how long a node may be away before its replicas are rebuilt elsewhere.
+    SetHealAfter(Duration),
     /// Asks the control group for the cluster's description.
     Describe,
     /// Ends with the client's own copy of the description, as soon as it has one.
@@ -91,16 +99,19 @@ impl Suspension {
     }
 
     fn into_kind(self) -> Kind {
-        // Rounded up, so that a suspension never ends earlier than was asked.
-        let millis = |span: Duration| match u64::try_from(span.as_nanos().div_ceil(1_000_000)) {
-            Ok(millis) if millis < NUMBER_LIMIT => millis,
-            _ => NEVER,
-        };
         let end = match self {
             Suspension::For(span) => suspend::End::Duration(millis(span)),
             Suspension::Until(time) => suspend::End::Until(millis(time)),
         };
         Kind::Suspend(wire::Suspend { end: Some(end) })
+    }
+}
+
+/// Rounded up, so that a wait never ends earlier than was asked.
+fn millis(span: Duration) -> u64 {
+    match u64::try_from(span.as_nanos().div_ceil(1_000_000)) {
+        Ok(millis) if millis < NUMBER_LIMIT => millis,
+        _ => NEVER,
     }
 }
 
@@ -133,6 +144,10 @@ impl Operation {
             Operation::CreateTopic(topic) => return administer(admin::Kind::CreateTopic(topic)),
             Operation::SetTopic(change) => return administer(admin::Kind::SetTopic(change)),
             Operation::DeleteTopic(name) => return administer(admin::Kind::DeleteTopic(name)),
+            Operation::DrainNode(node) => return administer(admin::Kind::DrainNode(node.0)),
+            Operation::UndrainNode(node) => return administer(admin::Kind::UndrainNode(node.0)),
+            Operation::RemoveNode(node) => return administer(admin::Kind::RemoveNode(node.0)),
+            Operation::SetHealAfter(span) => return administer(admin::Kind::HealAfter(millis(span))),
             Operation::Describe => return Ok(in_shard(ShardId::CONTROL, Kind::Describe(Empty {}))),
             Operation::Ready => return Ok(wire::Call::default()),
         };

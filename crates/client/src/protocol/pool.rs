@@ -1,8 +1,9 @@
 //! The client's connections: at most one to each node, kept up once that node is wanted.
 //!
-//! A node is known by what its `Welcome` says, not by the address that reached it. The configured
-//! servers are tried whenever no node at all is connected, which covers both the start and a cluster
-//! whose members give addresses that the client can't use.
+//! A node is known by what its `Welcome` says, not by the address that reached it. When no node at all is
+//! connected, or those that are lead nowhere, the configured servers and the other members are tried in
+//! turn. So the client finds a cluster whose nodes have all been replaced, if any address that it knows
+//! still answers. A removed member's address is not kept.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -33,7 +34,8 @@ pub(super) struct Pool {
     last_id: u64,
     peers: BTreeMap<NodeId, Peer>,
     servers: Vec<String>,
-    next_server: usize,
+    /// Counts through the servers, and then the members.
+    turn: usize,
     /// A server that fails is followed by the next at once, until each has had a try.
     untried_servers: usize,
     /// Keeps the clients of a node that failed from coming back in step.
@@ -47,7 +49,7 @@ impl Pool {
             connections: BTreeMap::new(),
             last_id: 0,
             peers: BTreeMap::new(),
-            next_server: random.random_range(0..servers.len()),
+            turn: random.random_range(0..servers.len()),
             untried_servers: servers.len(),
             servers,
             random,
@@ -85,17 +87,37 @@ impl Pool {
         }
     }
 
-    /// Tries the next of the configured servers, if no node is connected.
-    pub fn try_server(&mut self, agenda: &mut Agenda) {
-        if self.connections.values().any(|connection| connection.welcomed) {
-            return;
-        }
-        let index = self.next_server;
-        self.next_server = (index + 1) % self.servers.len();
+    /// Whether any node has welcomed the client, and is still connected.
+    pub fn is_connected(&self) -> bool {
+        self.connections.values().any(|connection| connection.welcomed)
+    }
+
+    /// Tries the next of the configured servers, and of the members that are not wanted anyway.
+    pub fn explore(&mut self, cluster: Option<&Cluster>, agenda: &mut Agenda) {
+        let members = cluster.into_iter().flat_map(|cluster| &cluster.members);
+        let unwanted = members.filter(|member| !self.peers.contains_key(&NodeId(member.id)));
+        let addresses: Vec<&String> =
+            self.servers.iter().chain(unwanted.map(|member| &member.address)).collect();
+        let is_free = |turn: &usize| {
+            self.connections
+                .values()
+                .all(|connection| connection.address != *addresses[turn % addresses.len()])
+        };
         self.untried_servers = self.untried_servers.saturating_sub(1);
-        if self.connections.values().all(|connection| connection.target != Target::Server(index)) {
-            self.connect(Target::Server(index), self.servers[index].clone(), agenda);
+        if let Some(turn) = (self.turn..self.turn + addresses.len()).find(is_free) {
+            self.turn = turn % addresses.len() + 1;
+            self.connect(Target::Anyone, addresses[self.turn - 1].clone(), agenda);
         }
+    }
+
+    /// Stops connecting to the nodes that are no longer members, and returns their connections.
+    pub fn forget_removed(&mut self, cluster: &Cluster, agenda: &mut Agenda) -> Vec<ConnectionId> {
+        let removed = self.peers.extract_if(.., |&node, _| cluster.has_removed(node));
+        let connections = removed.filter_map(|(node, peer)| {
+            peer.retry_at.into_iter().for_each(|at| agenda.cancel(at, Timer::Reconnect(node)));
+            peer.connection
+        });
+        connections.collect()
     }
 
     /// Makes a connection the one to `node`, unless that node has already welcomed another.
@@ -123,9 +145,9 @@ impl Pool {
         let Some(connection) = self.connections.remove(&id) else { return };
         agenda.emit(Output::Disconnect(id));
         match connection.target {
-            Target::Node(node) => self.back_off(now, node, agenda),
-            Target::Server(_) if self.untried_servers > 0 => self.try_server(agenda),
-            Target::Server(_) => {}
+            Target::Node(node) if self.peers.contains_key(&node) => self.back_off(now, node, agenda),
+            Target::Anyone if self.untried_servers > 0 && !self.is_connected() => self.explore(None, agenda),
+            Target::Node(_) | Target::Anyone => {}
         }
     }
 
@@ -145,8 +167,9 @@ impl Pool {
 
     /// Whom a connection is for, in words.
     pub fn describe(&self, id: ConnectionId) -> Option<String> {
-        Some(match self.connections.get(&id)?.target {
-            Target::Server(index) => self.servers[index].clone(),
+        let connection = self.connections.get(&id)?;
+        Some(match connection.target {
+            Target::Anyone => connection.address.clone(),
             Target::Node(node) => format!("node {node}"),
         })
     }
@@ -154,7 +177,7 @@ impl Pool {
     fn connect(&mut self, target: Target, address: String, agenda: &mut Agenda) -> ConnectionId {
         self.last_id += 1;
         let id = ConnectionId(self.last_id);
-        self.connections.insert(id, Connection::new(id, target));
+        self.connections.insert(id, Connection::new(id, target, address.clone()));
         agenda.emit(Output::Connect { connection: id, address });
         id
     }

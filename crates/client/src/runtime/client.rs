@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use runnel_proto::wire::{ChannelInfo, Cluster, Header, Paused, Topic, TopicChange};
-use runnel_proto::{Error, Position};
+use runnel_proto::{Error, NodeId, Position};
 
 use super::clock::{Patience, now};
 use super::driver;
@@ -213,6 +213,30 @@ impl Client {
     /// The cluster's members, shards and topics as they are now. It needs the control group's leader.
     pub fn describe(&self) -> Pending<Arc<Cluster>> {
         self.call(Operation::Describe, CLUSTER)
+    }
+
+    /// Has a node's replicas moved to other nodes, and answers as soon as that is decided. It is over when
+    /// the [description](Self::describe) says that the node [is emptied](Cluster::is_emptied). Refused
+    /// with `UNSAFE` if the other nodes could not take them.
+    pub fn drain_node(&self, node: NodeId) -> Pending<()> {
+        self.call(Operation::DrainNode(node), DONE)
+    }
+
+    /// Calls off a drain, or ends it, so that the node gets its share of replicas again.
+    pub fn undrain_node(&self, node: NodeId) -> Pending<()> {
+        self.call(Operation::UndrainNode(node), DONE)
+    }
+
+    /// Forgets a node for good, and has it stop if it runs. Refused with `UNSAFE` until it has been
+    /// [drained](Self::drain_node).
+    pub fn remove_node(&self, node: NodeId) -> Pending<()> {
+        self.call(Operation::RemoveNode(node), DONE)
+    }
+
+    /// Sets how long a node may be away before its replicas are rebuilt on others. It must be at least
+    /// 5 s, and `Duration::MAX` means never.
+    pub fn set_heal_after(&self, duration: Duration) -> Pending<()> {
+        self.call(Operation::SetHealAfter(duration), DONE)
     }
 
     /// The client's own copy of the description, as soon as any node has welcomed it. It needs no leader.

@@ -3,5 +3,6 @@
 mod calls;
 mod connections;
 mod holds;
+mod members;
 mod routing;
 mod stage;

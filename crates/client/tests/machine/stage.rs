@@ -27,6 +27,12 @@ pub struct Stage {
     pub stalled: BTreeSet<u32>,
     /// What nodes say of shard 1 in `Welcome`.
     pub route: wire::Route,
+    /// What they say of the cluster.
+    pub cluster: wire::Cluster,
+    /// Nodes that have an older description.
+    pub stale: BTreeMap<u32, wire::Cluster>,
+    /// The nodes that have taken over others' addresses, by the id of the first.
+    pub successors: BTreeMap<u32, u32>,
     /// Each attempt to connect: when, in milliseconds from the start, and to which node.
     pub dialled: Vec<(u128, u32)>,
     pub pings: Vec<u32>,
@@ -85,6 +91,9 @@ impl Stage {
             mute: BTreeSet::new(),
             stalled: BTreeSet::new(),
             route: route(1, 1),
+            cluster: cluster(),
+            stale: BTreeMap::new(),
+            successors: BTreeMap::new(),
             dialled: Vec::new(),
             pings: Vec::new(),
             readable: Vec::new(),
@@ -265,8 +274,8 @@ impl Stage {
         {
             let reply = match request.kind.unwrap() {
                 request::Kind::Hello(_) => event::Kind::Welcome(wire::Welcome {
-                    node,
-                    cluster: Some(cluster()),
+                    node: self.successors.get(&node).copied().unwrap_or(node),
+                    cluster: Some(self.stale.get(&node).unwrap_or(&self.cluster).clone()),
                     routes: vec![self.route],
                 }),
                 request::Kind::Ping(empty) => {

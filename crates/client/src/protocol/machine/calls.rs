@@ -124,7 +124,7 @@ impl Machine {
             (_, answer) => {
                 let outcome = Reply::from_wire(answer);
                 match &outcome {
-                    Ok(Reply::Cluster(cluster)) => self.learn_cluster(cluster.clone()),
+                    Ok(Reply::Cluster(cluster)) => self.learn_cluster(now, cluster.clone()),
                     _ if call.wire.token != 0 => self.handle_hold_outcome(now, &call, &outcome),
                     _ => {}
                 }

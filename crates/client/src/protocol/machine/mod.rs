@@ -67,6 +67,8 @@ pub struct Machine {
     pool: Pool,
     /// Why the latest connection ended, to explain calls that find no node.
     trouble: Option<String>,
+    /// How many sweeps in a row have found a shard that is needed and not open.
+    stuck_sweeps: u32,
     cluster: Option<Arc<Cluster>>,
     leaders: BTreeMap<ShardId, Leader>,
     sessions: BTreeMap<ShardId, Session>,
@@ -92,6 +94,7 @@ impl Machine {
             phase: Phase::Running,
             agenda: Agenda::default(),
             trouble: None,
+            stuck_sweeps: 0,
             cluster: None,
             leaders: BTreeMap::new(),
             sessions: BTreeMap::new(),
@@ -100,7 +103,7 @@ impl Machine {
             queued: Queued::default(),
             holds: Slab::new(),
         };
-        machine.pool.try_server(&mut machine.agenda);
+        machine.pool.explore(None, &mut machine.agenda);
         machine.agenda.set(now + SWEEP, Timer::Sweep);
         Ok(machine)
     }

@@ -22,6 +22,8 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(250);
 /// A node that answers pings but not an `Open` is given up after this long.
 const OPEN_PATIENCE: Duration = Duration::from_secs(3);
 
+pub(super) const REMOVED: &str = "it has been removed from the cluster";
+
 impl Machine {
     /// The newest description of the cluster that the client has been given.
     pub fn cluster(&self) -> Option<&Arc<Cluster>> {
@@ -32,19 +34,28 @@ impl Machine {
     pub fn locate(&self, channel: &Channel) -> Option<Location> {
         let cluster = self.cluster.as_ref()?;
         let shard = cluster.shard_of(&channel.topic, &channel.name)?;
-        let leader = self.leaders.get(&shard).map(|leader| leader.node);
+        let leader =
+            self.leaders.get(&shard).map(|leader| leader.node).filter(|&node| !cluster.has_removed(node));
         Some(Location { shard, leader, nodes: cluster.shard(shard)?.node_ids().collect() })
     }
 
-    pub(super) fn learn_cluster(&mut self, cluster: Arc<Cluster>) {
+    pub(super) fn learn_cluster(&mut self, now: Instant, cluster: Arc<Cluster>) {
         if self.cluster.as_ref().is_some_and(|known| known.version >= cluster.version) {
             return;
         }
         let used = self.sessions.keys().filter_map(|&shard| cluster.shard(shard));
-        for node in used.flat_map(wire::Shard::node_ids) {
+        for node in used.flat_map(wire::Shard::all_node_ids) {
             self.pool.want(node, &cluster, &mut self.agenda);
         }
+        let removed = self.pool.forget_removed(&cluster, &mut self.agenda);
         self.cluster = Some(cluster);
+        for id in removed {
+            self.handle_disconnected(now, id, REMOVED);
+        }
+        // A shard none of whose nodes could be reached may have moved to some that are connected already.
+        for shard in self.shards_where(|session| session.state() == State::Closed) {
+            self.seek_if_idle(now, shard);
+        }
     }
 
     pub(super) fn learn_route(&mut self, now: Instant, route: Route) {
@@ -173,9 +184,9 @@ impl Machine {
     /// The known leader's connection, or else that of the shard's next node in turn.
     fn likeliest(&mut self, shard: ShardId) -> Option<ConnectionId> {
         let cluster = self.cluster.as_ref()?;
-        let nodes = &cluster.shard(shard)?.nodes;
+        let nodes: Vec<NodeId> = cluster.shard(shard)?.all_node_ids().collect();
         let leader = self.leaders.get(&shard).map(|leader| leader.node);
-        for node in leader.into_iter().chain(nodes.iter().copied().map(NodeId)) {
+        for node in leader.into_iter().chain(nodes.iter().copied()) {
             self.pool.want(node, cluster, &mut self.agenda);
         }
         let search = &mut self.sessions.get_mut(&shard)?.search;
@@ -183,7 +194,7 @@ impl Machine {
             (0..nodes.len()).find_map(|_| {
                 let turn = search.turn % nodes.len();
                 search.turn = turn + 1;
-                self.pool.welcomed(NodeId(nodes[turn]))
+                self.pool.welcomed(nodes[turn])
             })
         })
     }

@@ -10,12 +10,15 @@ use runnel_proto::wire::{self, Event, Request, event, request};
 use runnel_proto::{Code, Error, NodeId, ShardId, frame};
 
 use super::Machine;
+use super::routing::REMOVED;
 use crate::protocol::agenda::{ConnectionId, Timer};
 use crate::protocol::connection::{Haste, SWEEP};
-use crate::protocol::session::State;
+use crate::protocol::session::{Session, State};
 
 /// One write takes no further requests past this size. The rest stay unsent, and so can be refused.
 const FULL_WRITE_BYTES: usize = 256 << 10;
+/// 2 s, which is longer than a failover. The nodes that are connected may be as out of date as the client.
+const STUCK_SWEEPS: u32 = 8;
 
 impl Machine {
     /// A connection has been established.
@@ -125,7 +128,12 @@ impl Machine {
         for id in self.pool.sweep(&mut self.agenda) {
             self.handle_disconnected(now, id, "it does not answer");
         }
-        self.pool.try_server(&mut self.agenda);
+        let is_stuck = |session: &Session| session.is_needed() && !matches!(session.state(), State::Open(_));
+        self.stuck_sweeps = if self.sessions.values().any(is_stuck) { self.stuck_sweeps + 1 } else { 0 };
+        if !self.pool.is_connected() || self.stuck_sweeps >= STUCK_SWEEPS {
+            self.stuck_sweeps = 0;
+            self.pool.explore(self.cluster.as_deref(), &mut self.agenda);
+        }
         self.agenda.set(now + SWEEP, Timer::Sweep);
     }
 
@@ -154,10 +162,13 @@ impl Machine {
             return self.handle_disconnected(now, id, &Error::from(code).to_string());
         }
         let node = NodeId(welcome.node);
+        if self.cluster.as_ref().is_some_and(|cluster| cluster.has_removed(node)) {
+            return self.handle_disconnected(now, id, REMOVED);
+        }
         self.trouble = None;
         self.pool.welcome(now, id, node, &mut self.agenda);
         if let Some(cluster) = welcome.cluster {
-            self.learn_cluster(cluster.into());
+            self.learn_cluster(now, cluster.into());
         }
         for route in welcome.routes {
             self.learn_route(now, route);
@@ -181,7 +192,7 @@ impl Machine {
             event::Kind::Opened(opened) => self.handle_opened(now, id, node, opened),
             event::Kind::Closed(route) => self.handle_closed(now, id, route),
             event::Kind::Route(route) => self.handle_route(now, route),
-            event::Kind::Cluster(cluster) => self.learn_cluster(cluster.into()),
+            event::Kind::Cluster(cluster) => self.learn_cluster(now, cluster.into()),
             _ => {}
         }
     }
