@@ -90,11 +90,10 @@ At fe29e0a, when the first 100,000 had all passed.
 
 - **107168 and 177709: the time followed a clock that had stepped half a second.** The fix just above had let "near" widen with the
   time since the last look. It no longer does. A slow monotonic clock that is paused for seconds, while no two clocks agree, can
-  therefore still fall behind.
+  therefore still fall behind, which [070](070-two-bounds-on-the-time.md) ends.
 - **219064: sends were refused for good.** A node's disk hung while it was nearly full, so it never said that it had room again. A
   follower whose disk is slow or hung no longer counts as full.
 - **132740: "an acknowledged commit was lost"** was the recorder's mistake. The commit was of a group that was then removed and added
   again, within one turn of the control group, so the history never showed it gone. The group's ids, 9 and then 14, settled that. The
   recorder now compares ids.
-- **103950 still fails, and the test is unchanged.** A hold had taken 1,935 messages of its backlog, and was still taking them, when its
-  10 s ran out. The seed has turns of up to 50 ms and sockets of 2 KB. We see no broken promise in it, and have not made it faster.
+- **103950: a hold was still taking its backlog when its 10 s ran out.** Its window allowed no more: see [071](071-a-backlog-through-a-small-window.md).

@@ -97,8 +97,10 @@ impl World {
     }
 
     /// Waits until a hold has been told that it is over, or else is the holder and has all that is not paused.
+    /// A broker may deliver only one window in each round trip, so those round trips don't count.
     fn await_owed(&mut self, reader: ClientId, id: HoldId) {
         let (subject, limit) = (self.hold(id).subject.clone(), self.now() + PATIENCE);
+        let full_before = self.window_full_for(id);
         while subject.is_recorded() && self.hold(id).lost.is_none() {
             let (info, hold) = (self.look_at(reader, &subject), self.hold(id));
             let is_served = info.groups.iter().any(|group| {
@@ -111,6 +113,7 @@ impl World {
             if is_served {
                 return;
             }
+            let limit = limit + (self.window_full_for(id) - full_before);
             assert!(self.now() < limit, "a hold is neither served nor told\n{hold:?}\n{info:?}");
             self.run_for(RETRY_PAUSE);
         }

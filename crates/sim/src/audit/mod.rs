@@ -25,6 +25,7 @@ pub use states::States;
 
 use crate::agenda::Moment;
 use crate::coverage::Coverage;
+use crate::setup::{PROMPT, Setup};
 use copies::CallKey;
 use fences::Fences;
 use windows::Windows;
@@ -34,24 +35,25 @@ pub struct Audit {
     pub notes: Notes,
     pub states: States,
     fences: Fences,
-    windows: Windows,
+    pub windows: Windows,
     /// The calls that brokers have been handed and have not answered.
     calls: HashMap<(ConnectionId, ShardId, u64), Call>,
     sessions: HashMap<(ConnectionId, ShardId), SessionId>,
 }
 
 impl Audit {
-    pub fn new(nodes: u32) -> Audit {
-        let (notes, states, fences, windows, calls, sessions) = Default::default();
-        Audit { copies: Copies::new(nodes), notes, states, fences, windows, calls, sessions }
+    pub fn new(setup: &Setup) -> Audit {
+        let (notes, states, fences, calls, sessions) = Default::default();
+        let windows = Windows::new(2 * setup.latency.end + PROMPT.end);
+        Audit { copies: Copies::new(setup.nodes), notes, states, fences, windows, calls, sessions }
     }
 
-    pub fn asked(&mut self, connection: ConnectionId, request: &Request) {
+    pub fn asked(&mut self, connection: ConnectionId, request: &Request, now: Moment) {
         match &request.kind {
             Some(request::Kind::Call(call)) => {
                 drop(self.calls.insert((connection, ShardId(call.shard), call.number), call.clone()))
             }
-            Some(request::Kind::Credit(credit)) => self.windows.credited(connection, credit),
+            Some(request::Kind::Credit(credit)) => self.windows.credited(connection, credit, now),
             _ => {}
         }
     }
@@ -69,7 +71,7 @@ impl Audit {
                 event::Kind::Delivery(delivery) => {
                     self.copies.assert_message(delivery.message.as_ref().expect("a delivery has a message"));
                     self.fences.assert_open(&delivery, &self.copies, now, coverage);
-                    self.windows.assert_room(connection, &delivery);
+                    self.windows.assert_room(connection, &delivery, now);
                 }
                 _ => {}
             }

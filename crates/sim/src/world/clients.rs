@@ -198,6 +198,10 @@ impl World {
         self.news.push_back(News::Ended);
     }
 
+    pub(crate) fn window_full_for(&self, id: HoldId) -> Duration {
+        self.hold(id).held.map_or(Duration::ZERO, |held| self.audit.windows.full_for(held.shard, held.token))
+    }
+
     pub(super) fn take_soon(&mut self, id: HoldId) {
         let pause = self.chance.span(self.setup.pace.clone());
         self.later(pause, Event::Take(id));

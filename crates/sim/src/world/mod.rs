@@ -126,7 +126,7 @@ impl World {
             bad_disk: None,
             recorded: Cluster::default(),
             bodies: 0,
-            audit: Audit::new(setup.nodes),
+            audit: Audit::new(&setup),
             news: VecDeque::new(),
             history: vec![history::Event::Header(header)],
             coverage: Coverage::default(),

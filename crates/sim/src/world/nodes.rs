@@ -236,7 +236,7 @@ impl World {
                 Input::Requests(connection, requests) => {
                     for request in requests {
                         tracing::debug!(%connection, "gets {request:?}");
-                        self.audit.asked(connection, &request);
+                        self.audit.asked(connection, &request, now);
                         broker.handle_request(connection, request);
                     }
                 }
