@@ -90,8 +90,8 @@ impl Setup {
             pace: if chance.one_in(4) { millis(5)..millis(50) } else { PROMPT },
             socket_bytes: chance.scaled(64..16 << 10) as usize,
             skew: millis(chance.pick(&[0, 2, 100])),
-            // Leases allow for rates that differ by a tenth. The log's time follows a fast clock, so those are slow.
-            rate: chance.pick(&[EXACT, 999_500..1_000_500, 910_000..1_000_000]),
+            // Leases allow for rates that differ by a tenth.
+            rate: chance.pick(&[EXACT, 999_500..1_000_500, 910_000..1_000_000, 1_000_000..1_090_000]),
         }
     }
 }

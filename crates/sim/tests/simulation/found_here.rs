@@ -135,6 +135,18 @@ fn a_node_with_a_slow_monotonic_clock_is_paused_while_no_two_clocks_agree() {
 }
 
 #[test]
+fn nothing_says_which_of_two_clocks_is_right() {
+    play(3, |world, client| {
+        world.kill(C);
+        [A, B].into_iter().for_each(|node| world.pause(node));
+        world.step_clock(A, -350);
+        world.run_for(seconds(12));
+        [A, B].into_iter().for_each(|node| world.unpause(node));
+        assert_suspension_lasts(world, client);
+    });
+}
+
+#[test]
 fn a_suspend_waits_at_a_paused_leader() {
     let script = |world: &mut World, client| {
         world.sent(client);
