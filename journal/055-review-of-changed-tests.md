@@ -45,3 +45,13 @@ They found no panic. Reading found three bugs, and each has a test that failed b
 
 Seed 132740 (see [041](041-bugs-found-by-simulation.md)) led to one more change, at 4cf40d4. Someone who had not written it read it, and found
 the test really wrong and the replacement as strict: a group that keeps its id is judged as before, and no setting's range is wider.
+
+## Later: the end of zeroed spares
+
+ba6476d stopped filling spare files with zeros, and removed the simulator's `Prepare` step, its trap, and a test of the store. Someone
+who had not written it read it. **The step and the trap checked only code that went with them.** What remains of spares runs in
+reclaiming and in the log's sync, which are both still trapped. The other traps are each drawn a little more often.
+
+**The test lost one check of code that remains:** it was the store's only one to require that the log takes a spare. The simulator's
+2,000 seeds still required that, as they do of every counter. The store's crash test required only that a file was recycled, and
+now requires that the log has used one.

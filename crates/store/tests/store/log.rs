@@ -82,7 +82,7 @@ impl Written {
 
 #[test]
 fn a_crash_at_any_change_loses_nothing_that_was_synced() {
-    let (mut torn, mut recycled) = (0, 0);
+    let (mut torn, mut reused) = (0, 0);
     for seed in 0..8 {
         for cut in 0.. {
             let (drive, mut written, random) = (Drive::new(seed), Written::default(), &mut random(seed));
@@ -92,7 +92,7 @@ fn a_crash_at_any_change_loses_nothing_that_was_synced() {
                 drive.fail_after(Some(limit));
                 let result = drive.open(TINY).and_then(|mut opened| {
                     let result = written.work(&mut opened, random);
-                    recycled += counter(&opened.store, "segments_recycled");
+                    reused += counter(&opened.store, "segments_from_spares");
                     result
                 });
                 assert!(matches!(result, Ok(()) | Err(Error::Io(_))), "{result:?}");
@@ -117,7 +117,7 @@ fn a_crash_at_any_change_loses_nothing_that_was_synced() {
             }
         }
     }
-    assert!(torn > 0 && recycled > 0);
+    assert!(torn > 0 && reused > 0);
 }
 
 fn worked(seed: u64) -> (Drive, Written) {
