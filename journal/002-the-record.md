@@ -22,7 +22,7 @@ We chose 2. It costs an eighth more disk on average, and buys a `first()` that i
    read messages unread, and so revive a channel that had died but was still on one replica's disk.
 3. Keep each topic's past settings, and walk a record through those that it has missed when it is next touched.
 
-We chose 3. The list grows by one for each change of `idle`, `history` or groups, and is never trimmed.
+We chose 3. The list grows by one for each change of `idle`, `history` or groups. [Later](075-forgetting-eras.md) we found how to trim it.
 
 **Where messages lie.** The record carries the locations of up to seven messages, and every eighth moves them to an
 index entry of their own. A conversation of four turns is one key, so its death leaves nothing else behind, and a

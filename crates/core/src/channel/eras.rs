@@ -2,6 +2,9 @@
 //!
 //! A change of settings touches no record. A record is instead walked through the eras that it has
 //! missed when it is next looked at, so that what had gone by the time of a change stays gone.
+//!
+//! An era is forgotten once a later one takes away all that it did, so forgetting changes no record.
+//! That leaves at most one era for each pair of `idle` and `history` between two additions of a group.
 
 use runnel_proto::wire::Topic;
 
@@ -10,15 +13,18 @@ use crate::ids::LogTime;
 /// Settings, and when they took effect.
 #[derive(Clone, PartialEq, prost::Message)]
 pub struct Era {
-    /// The time of the entry that brought them.
+    /// The end of the era that is remembered before this one. For the present era, that is when it began.
     #[prost(uint64, tag = "1")]
     pub from: LogTime,
     /// The settings.
     #[prost(message, required, tag = "2")]
     pub topic: Topic,
+    /// How many earlier eras have been forgotten. With its place, that is the number that records know it by.
+    #[prost(uint32, tag = "3")]
+    pub forgotten: u32,
 }
 
-/// All of one topic's eras, the oldest first. There is at least one.
+/// One topic's eras that still matter, the oldest first. There is at least one.
 #[derive(Clone, PartialEq, prost::Message)]
 pub struct Eras {
     #[prost(message, repeated, tag = "1")]
@@ -28,7 +34,7 @@ pub struct Eras {
 impl Eras {
     /// The eras of a new topic.
     pub fn new(topic: Topic, now: LogTime) -> Eras {
-        Eras { all: vec![Era { from: now, topic }] }
+        Eras { all: vec![Era { from: now, topic, forgotten: 0 }] }
     }
 
     /// The era that is in force.
@@ -41,18 +47,59 @@ impl Eras {
         &self.present().topic
     }
 
+    /// The number of the era that is in force.
+    pub(super) fn number(&self) -> u32 {
+        self.number_at(self.all.len() - 1)
+    }
+
+    fn number_at(&self, at: usize) -> u32 {
+        at as u32 + self.all[at].forgotten
+    }
+
+    /// Those that are remembered, from the one with this number on.
+    pub(super) fn since(&self, number: u32) -> &[Era] {
+        let earlier = (0..self.all.len()).take_while(|&at| self.number_at(at) < number).count();
+        &self.all[earlier..]
+    }
+
     /// Whether what was sent at `time` has lived under other settings than the present ones.
     pub fn changed_since(&self, time: LogTime) -> bool {
         self.all.len() > 1 && self.present().from >= time
     }
 
-    /// Takes new settings. Only those that decide what is held need to be remembered for good.
+    /// Takes new settings. Only those that decide what is held begin an era.
     pub fn change(&mut self, topic: &Topic, now: LogTime) {
         let old = self.topic();
         if (old.idle, old.history, &old.groups) != (topic.idle, topic.history, &topic.groups) {
-            self.all.push(Era { from: now, topic: topic.clone() });
+            self.all.push(Era { from: now, topic: topic.clone(), forgotten: self.present().forgotten });
+            self.forget_outdone();
         } else if let Some(present) = self.all.last_mut() {
             present.topic = topic.clone();
         }
+    }
+
+    fn forget_outdone(&mut self) {
+        for at in (0..self.all.len() - 1).rev() {
+            if self.is_outdone(at) {
+                self.all[at].from = self.all.remove(at).from;
+                self.all[at..].iter_mut().for_each(|era| era.forgotten += 1);
+            }
+        }
+    }
+
+    /// Whether a later era, which has ended, takes away all that this one did. No group may be added
+    /// in between, since it starts at whatever is held at that moment.
+    fn is_outdone(&self, at: usize) -> bool {
+        let reach = |at: usize| {
+            let (topic, end) = (&self.all[at].topic, self.all[at + 1].from);
+            (end.saturating_sub(topic.idle), end.saturating_sub(topic.history))
+        };
+        let adds_no_group = |&later: &usize| {
+            let before = &self.all[later - 1].topic.groups;
+            self.all[later].topic.groups.iter().all(|group| before.contains(group))
+        };
+        let (idle, history) = reach(at);
+        let mut later = (at + 1..self.all.len() - 1).take_while(adds_no_group).map(reach);
+        later.any(|later| later.0 >= idle && later.1 >= history)
     }
 }

@@ -6,7 +6,7 @@
 use runnel_proto::wire::Topic;
 use runnel_proto::{Code, Position, Token};
 
-use super::{Cursor, Eras, RUN_LENGTH, Record, Run, Stamp};
+use super::{Cursor, Era, Eras, RUN_LENGTH, Record, Run, Stamp};
 use crate::ids::{GroupId, LogTime, SessionId};
 use crate::message::Location;
 
@@ -32,17 +32,25 @@ impl Record {
     pub fn settle(&mut self, eras: &Eras, now: LogTime, is_open: impl Fn(SessionId) -> bool) {
         if self.cursors.is_empty() && !self.exists() {
             self.regroup(eras.topic());
-        } else {
-            for pair in eras.all.get(self.era as usize..).unwrap_or_default().windows(2) {
-                self.age(&pair[0].topic, pair[1].from);
-                self.regroup(&pair[1].topic);
-            }
+        } else if self.era != eras.number() {
+            self.walk(eras.since(self.era));
         }
-        self.era = eras.all.len() as u32 - 1;
+        self.era = eras.number();
         self.age(eras.topic(), now);
         for cursor in &mut self.cursors {
             if cursor.token != Token(0) && !is_open(cursor.session) {
                 cursor.release();
+            }
+        }
+    }
+
+    /// The record's own era may have been forgotten, so its groups may not be the first one's.
+    #[cold]
+    fn walk(&mut self, eras: &[Era]) {
+        for (at, era) in eras.iter().enumerate() {
+            self.regroup(&era.topic);
+            if let Some(next) = eras.get(at + 1) {
+                self.age(&era.topic, next.from);
             }
         }
     }

@@ -5,9 +5,9 @@ use std::error::Error;
 use goldenscript::{Argument, Command};
 use proptest::prelude::*;
 use runnel_proto::wire::{Group, Topic};
-use runnel_proto::{Code, Token};
+use runnel_proto::{Code, NEVER, Token};
 
-use super::{Eras, Record};
+use super::{Era, Eras, Record};
 use crate::ids::{GroupId, SessionId};
 use crate::message::{Address, Location};
 
@@ -113,7 +113,58 @@ fn stories() {
     }
 }
 
+#[test]
+fn settings_that_change_back_and_forth_leave_few_eras() {
+    let cycles = [
+        vec![topic(100, 40, 1), topic(5_000, 9_000, 1)],
+        vec![topic(NEVER, 40, 1), topic(100, NEVER, 1)],
+        vec![topic(100, 40, 1), topic(100, 40, 2)],
+        vec![topic(100, 40, 1), topic(NEVER, NEVER, 1), topic(7, 900, 1), topic(900, 7, 1)],
+    ];
+    for cycle in cycles {
+        let mut eras = Eras::new(cycle[0].clone(), 0);
+        for (now, topic) in (1..10_000).zip(cycle.iter().cycle()) {
+            eras.change(topic, now);
+            assert!(eras.all.len() <= 2 * cycle.len(), "{cycle:?} leaves {eras:?}");
+        }
+    }
+}
+
 proptest! {
+    #[test]
+    fn forgetting_eras_changes_no_record(steps in prop::collection::vec((0..15u8, 0..90u64, 0..90u64), 0..120)) {
+        let (mut forgetful, mut mindful) = (Shard::new(), Shard::new());
+        // Every record that was ever stored, as if its channel had lain dormant since.
+        let mut dormant = Vec::new();
+        for (kind, a, b) in steps {
+            let (record, token, now) = (mindful.record(), mindful.tokens, mindful.now);
+            let (verb, numbers) = match kind {
+                0..=2 => ("at", [now + a, 0, 0]),
+                3 | 4 => ("send", [0; 3]),
+                5 => ("attach", [0; 3]),
+                6 | 7 => ("commit", [token, record.life, record.last.saturating_sub(a % 2)]),
+                8 => ("suspend", [token, now + a, 0]),
+                9 => ("resume", [token, 0, 0]),
+                _ => {
+                    let long = |time| if time % 7 == 0 { NEVER } else { 2 * time };
+                    let groups = if kind >= 13 { b as u32 % 4 } else { mindful.eras.topic().groups.len() as u32 };
+                    let topic = topic(long(a), long(b), groups);
+                    if topic != *mindful.eras.topic() {
+                        forgetful.eras.change(&topic, now);
+                        mindful.eras.all.push(Era { from: now, topic, forgotten: 0 });
+                    }
+                    ("at", [now, 0, 0])
+                }
+            };
+            prop_assert_eq!(forgetful.act(verb, numbers), mindful.act(verb, numbers));
+            dormant.push(mindful.bytes.clone());
+            for bytes in &dormant {
+                let settled = |shard: &Shard| Shard { bytes: bytes.clone(), ..shard.clone() }.record();
+                prop_assert_eq!(settled(&forgetful), settled(&mindful));
+            }
+        }
+    }
+
     /// One replica may have dropped or rewritten a record at any moment at which another has not.
     #[test]
     fn settling_early_changes_no_later_answer(steps in prop::collection::vec((0..8u8, 0..90u64, 0..90u64), 0..120)) {
