@@ -251,6 +251,7 @@ impl Broker {
         self.host.pulls = replicas().filter(|replica| replica.is_pulling()).count();
         self.replicas.touch_all(|replica| {
             replica.state.table.eviction = eviction;
+            self.host.counters.evictions += replica.state.table.tick();
             replica.replace_if_damaged(&mut self.host);
             replica.tick(&mut self.host, retained);
         });

@@ -13,6 +13,7 @@ use smallvec::SmallVec;
 
 use crate::channel::{Key, Record};
 use crate::codec::{Malformed, Put, Reader};
+use crate::config::TICK;
 use crate::ids::TopicId;
 use crate::storage::Records;
 
@@ -322,12 +323,39 @@ impl Table {
         }
     }
 
-    /// Moves the clock hand on in proportion to the work just done, so that a quiet shard costs
-    /// nothing. Says how many slots went.
+    /// Moves the clock hand on in proportion to the work just done. Says how many slots went.
     pub fn sweep(&mut self, commands: usize) -> u64 {
+        let is_pressed = self.eviction.over_budget || self.eviction.unheld_over_budget;
+        self.move_hand(commands * if is_pressed { 8 } else { 1 })
+    }
+
+    /// Moves it on by a tick's share of a round, so that a shard that has fallen quiet gives its memory
+    /// back too. A round takes as long as a slot may lie unused. Says how many slots went.
+    pub fn tick(&mut self) -> u64 {
+        let ticks = usize::from(self.eviction.age.max(1)) * (1_000 / TICK.as_millis() as usize);
+        let steps = self.slots.len().div_ceil(ticks);
+        let ends_round = self.hand + steps >= self.slots.len();
+        let evicted = self.move_hand(steps);
+        if ends_round && self.len() < self.slots.len() / 2 {
+            self.shrink();
+        }
+        evicted
+    }
+
+    /// A slot's place is its id, so only those at the end can go.
+    fn shrink(&mut self) {
+        let length = self.slots.iter().rposition(|slot| !slot.bytes.is_empty()).map_or(0, |last| last + 1);
+        self.slots.truncate(length);
+        self.slots.shrink_to_fit();
+        self.free.retain(|id| (id.0 as usize) < length);
+        self.free.shrink_to_fit();
+        self.by_key.shrink_to_fit(|id| spread(self.slots[id.0 as usize].hash));
+    }
+
+    fn move_hand(&mut self, steps: usize) -> u64 {
         let Eviction { second, age, over_budget, unheld_over_budget } = self.eviction;
         let mut evicted = 0;
-        for _ in 0..(commands * if over_budget || unheld_over_budget { 8 } else { 1 }).min(self.slots.len()) {
+        for _ in 0..steps.min(self.slots.len()) {
             self.hand = if self.hand + 1 < self.slots.len() { self.hand + 1 } else { 0 };
             let slot = &mut self.slots[self.hand];
             if slot.pins != 0 || slot.flags & (LOADING | DIRTY | SAVING) != 0 || slot.bytes.is_empty() {
@@ -349,5 +377,31 @@ impl Table {
             }
         }
         evicted
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_quiet_table_gives_back_all_but_what_is_pinned_or_unsaved() {
+        let mut table = Table::new(1);
+        let names: Vec<String> = (0..1_000).map(|number| number.to_string()).collect();
+        let key = |at: usize| Key { topic: TopicId(1), name: names[at].as_bytes() };
+        let ids: Vec<SlotId> = (0..names.len()).map(|at| table.pin(key(at))).collect();
+        (0..names.len()).for_each(|at| table.loaded(key(at), &[]).unwrap());
+        table.put(ids[5], &Record::default());
+        ids.iter().filter(|&&id| id != ids[9]).for_each(|&id| table.unpin(id));
+
+        let mut wait = |second| {
+            table.eviction = Eviction { second, age: 2, ..Eviction::default() };
+            (0..200).map(|_| table.tick()).sum::<u64>()
+        };
+        assert_eq!((wait(1), wait(2)), (0, 998));
+        assert_eq!((table.peek(key(5)), table.peek(key(9))), (Some(ids[5]), Some(ids[9])));
+        assert_eq!(table.slots.capacity(), 10);
+        (0..names.len()).for_each(|at| _ = table.pin(key(at)));
+        assert_eq!((table.len(), table.slots.len()), (1_000, 1_000));
     }
 }
