@@ -10,7 +10,7 @@ use bytes::Bytes;
 use prost::Message;
 use runnel_core::channel::decode_run;
 use runnel_core::codec::{Put, Reader};
-use runnel_core::ids::{LogTime, SpaceId};
+use runnel_core::ids::{LogTime, SessionId, SpaceId};
 use runnel_core::message::Address;
 use runnel_core::storage::Saved;
 use runnel_core::summary::{Fate, Summary};
@@ -152,15 +152,13 @@ impl Catalog {
     }
 }
 
-/// A space's summary with its sessions.
+/// A space's summary with its sessions. Nearly every checkpoint has a version of each, and a scan
+/// would read them all, where a lookup stops at the newest.
 pub fn saved(index: &dyn Snapshot, space: SpaceId, summary: &Summary) -> Result<Saved, Error> {
-    let mut sessions = Vec::new();
-    for entry in index.range(keys::sessions(space)) {
-        let (key, value) = entry?;
-        let Ok(IndexKey::Session(_, session)) = IndexKey::decode(&key) else {
-            return Err(Error::malformed("key"));
-        };
-        sessions.push((session, Bytes::copy_from_slice(&value)));
+    let mut sessions = Vec::with_capacity(summary.sessions.len());
+    for session in summary.sessions.iter().copied().map(SessionId) {
+        let value = index.get(&IndexKey::Session(space, session).to_vec())?;
+        sessions.extend(value.map(|value| (session, Bytes::copy_from_slice(&value))));
     }
     Ok(Saved { space, summary: summary.clone(), sessions })
 }

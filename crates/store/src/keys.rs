@@ -142,11 +142,6 @@ pub fn replicated(space: SpaceId) -> Range<Vec<u8>> {
     kinds(space, SUMMARY..RECORD + 1)
 }
 
-/// A space's sessions.
-pub fn sessions(space: SpaceId) -> Range<Vec<u8>> {
-    kinds(space, SESSION..SESSION + 1)
-}
-
 /// A topic's records whose names start with `prefix` and lie above `after`.
 pub fn names(space: SpaceId, topic: TopicId, prefix: &[u8], after: &[u8]) -> Range<Vec<u8>> {
     let key = |name| IndexKey::Record(space, Key { topic, name }).to_vec();

@@ -237,6 +237,8 @@ impl Rig {
         self.sync()?;
         let number = self.checkpoints.len() as u64;
         self.shard.summary.index = number;
+        // The removed ones are listed too, so that one which the index has kept is seen.
+        self.shard.summary.sessions = (1..=number + 1).collect();
         let mut changes = std::mem::take(&mut self.changes);
         (changes.space, changes.summary) = (SPACE, self.shard.summary.clone());
         changes.sessions =
