@@ -3,7 +3,7 @@
 //! A turn reads from every other node, but only so much from clients, who take turns. So a flood of
 //! calls makes its senders wait in their own sockets, and never starves replication or heartbeats.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::net::IpAddr;
 use std::time::{Duration, Instant};
@@ -67,6 +67,8 @@ struct Connection {
     /// The socket may have bytes, and whether it is in the queue of those.
     readable: bool,
     queued: bool,
+    /// When its last write was due, or its next one is.
+    write_at: Instant,
 }
 
 #[derive(Default)]
@@ -99,6 +101,9 @@ pub struct Network {
     complaints: Complaints,
     overload: Overload,
     scribes: Scribes,
+    /// The least time between two small writes to one client, and the writes that wait for it.
+    spacing: Duration,
+    spaced: BTreeSet<(Instant, usize)>,
     scratch: Vec<u8>,
     now: Instant,
 }
@@ -121,6 +126,10 @@ impl Network {
             complaints: Complaints::default(),
             overload: Overload::default(),
             scribes: Scribes::start()?,
+            spacing: Duration::from_millis(
+                std::env::var("RUNNEL_TRIAL_SPACING_MS").map_or(0, |millis| millis.parse().unwrap_or(0)),
+            ),
+            spaced: BTreeSet::new(),
             scratch: vec![0; READ_BYTES],
             now: Instant::now(),
         })
@@ -178,6 +187,7 @@ impl Network {
             heard_at: self.now,
             readable: false,
             queued: false,
+            write_at: self.now,
         });
         Ok(key)
     }
@@ -394,7 +404,13 @@ impl Network {
             // Nobody reports back on these, so the broker goes on counting them. They are too few to matter.
             if connection.unsent < SMALL_WRITE_BYTES && !is_last {
                 broker.handle_backlog(id, connection.unsent);
-                outlets.push(connection.link.outlet.clone());
+                if connection.write_at <= self.now {
+                    connection.write_at = self.now.max(connection.write_at + self.spacing);
+                    match connection.write_at > self.now {
+                        true => drop(self.spaced.insert((connection.write_at, key))),
+                        false => outlets.push(connection.link.outlet.clone()),
+                    }
+                }
                 continue;
             }
             self.flush(key, broker);
@@ -404,6 +420,10 @@ impl Network {
                 let _ = connection.link.outlet.stream.shutdown(std::net::Shutdown::Write);
                 broker.handle_disconnected(id);
             }
+        }
+        while let Some(&(_, key)) = self.spaced.first().filter(|(due, _)| *due <= self.now) {
+            self.spaced.pop_first();
+            outlets.extend(self.connections.get(key).map(|connection| connection.link.outlet.clone()));
         }
         self.scribes.flush(outlets);
     }
