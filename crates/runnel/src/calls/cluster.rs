@@ -23,6 +23,11 @@ pub enum ClusterCommand {
         #[arg(long)]
         shards: bool,
     },
+    /// Wait until another node may be stopped
+    ///
+    /// That is when every node serves, no shard is being moved, every replica has caught up, and every node
+    /// leads its own shards again. A node that has been declared dead, and emptied, is not waited for.
+    Wait(super::wait::Args),
 }
 
 #[derive(Debug, clap::Subcommand)]
@@ -53,10 +58,14 @@ struct Placement<'a> {
     serving: Vec<u32>,
 }
 
-pub async fn status(
-    ClusterCommand::Status { shards }: ClusterCommand,
-    connection: &Connection,
-) -> Result<()> {
+pub async fn run(command: ClusterCommand, connection: &Connection) -> Result<()> {
+    match command {
+        ClusterCommand::Status { shards } => status(shards, connection).await,
+        ClusterCommand::Wait(args) => super::wait::wait(args, connection).await,
+    }
+}
+
+async fn status(shards: bool, connection: &Connection) -> Result<()> {
     let patience = connection.deadline.min(NODE_PATIENCE);
     let cluster = connection.client()?.with_deadline(patience).ready().await.ok();
     let named: Vec<_> = match &cluster {

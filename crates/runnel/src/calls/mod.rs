@@ -6,6 +6,7 @@ mod connection;
 mod json;
 mod messages;
 mod topic;
+mod wait;
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
@@ -57,7 +58,7 @@ pub fn run(command: Command) -> Result<()> {
         Command::Read(call) => call.run(messages::read),
         Command::Channel(call) => call.run(async |args, to| channel::run(args.command, to).await),
         Command::Topic(call) => call.run(async |args, to| topic::run(args.command, to).await),
-        Command::Cluster(call) => call.run(async |args, to| cluster::status(args.command, to).await),
+        Command::Cluster(call) => call.run(async |args, to| cluster::run(args.command, to).await),
         Command::Node(call) => call.run(async |args, to| cluster::vouch(args.command, to).await),
     }
 }

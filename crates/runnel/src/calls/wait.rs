@@ -1,0 +1,134 @@
+//! `runnel cluster wait`: ends with status 0 only once any one node could be stopped at no cost.
+//!
+//! It asks the nodes directly, as `cluster status` does, and changes nothing.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail};
+use futures_util::future::join_all;
+use runnel_client::{Cluster, NodeState, NodeStatus, ReplicaRole, ReplicaStatus, Shard};
+use serde_json::json;
+
+use super::connection::Connection;
+use crate::output::{note, printable};
+
+/// Also how far a replica may be behind its leader. A quiet one hears of a commit with the next beat.
+const GAP: Duration = Duration::from_millis(250);
+/// A cluster in which nothing moves may begin its next moves within a second.
+const STEADY: Duration = Duration::from_millis(1_500);
+const NODE_PATIENCE: Duration = Duration::from_secs(3);
+/// How often it says what it is waiting for.
+const REMARK_GAP: Duration = Duration::from_secs(5);
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// Give up after this long, with status 1
+    #[arg(long, value_name = "DURATION", default_value = "10min", value_parser = humantime::parse_duration)]
+    timeout: Duration,
+}
+
+/// What every member that is not dead said, of a cluster in which nothing moves.
+struct Look {
+    version: u64,
+    /// By shard: how far its leader has applied, and its slowest replica with that one's node.
+    applied: BTreeMap<u32, (u64, (u64, u32))>,
+}
+
+pub async fn wait(Args { timeout }: Args, connection: &Connection) -> Result<()> {
+    let began = Instant::now();
+    let mut remarked_at = began;
+    let mut previous: Option<(Look, Instant)> = None;
+    loop {
+        let (earlier, found) = (previous.take(), look(connection).await?);
+        let obstacle = match found {
+            Err(obstacle) => obstacle,
+            Ok(look) => {
+                let earlier = earlier.filter(|(earlier, _)| earlier.version == look.version);
+                let since = earlier.as_ref().map_or_else(Instant::now, |(_, since)| *since);
+                let lag = earlier.and_then(|(earlier, _)| look.lag_behind(&earlier));
+                if lag.is_none() && since.elapsed() >= STEADY {
+                    let text = "The cluster is at rest, and every replica has caught up.";
+                    return connection.answer(text, json!({ "outcome": "ok" }));
+                }
+                previous = Some((look, since));
+                lag.unwrap_or_else(|| "it has only just come to rest".into())
+            }
+        };
+        if began.elapsed() >= timeout {
+            bail!("the cluster is not ready after {}: {obstacle}", humantime::format_duration(timeout));
+        }
+        if remarked_at.elapsed() >= REMARK_GAP {
+            remarked_at = Instant::now();
+            note!("waiting: {obstacle}");
+        }
+        tokio::time::sleep(GAP).await;
+    }
+}
+
+/// The inner error says what is in the way, and may pass.
+async fn look(connection: &Connection) -> Result<Result<Look, String>> {
+    let Ok(cluster) = connection.client()?.with_deadline(NODE_PATIENCE).ready().await else {
+        return Ok(Err(format!("no node serves at {}", connection.servers.join(", "))));
+    };
+    let living = cluster.members.iter().filter(|member| !member.dead);
+    let statuses = join_all(living.map(async |member| {
+        let status = runnel_client::node_status(&member.address, NODE_PATIENCE).await;
+        status.map_err(|_| format!("node {} at {} does not answer", member.id, member.address))
+    }));
+    let statuses: Result<Vec<_>, _> = statuses.await.into_iter().collect();
+    Ok(statuses.and_then(|statuses| Look::new(&cluster, &statuses)))
+}
+
+impl Look {
+    fn new(cluster: &Cluster, statuses: &[NodeStatus]) -> Result<Look, String> {
+        let moving = cluster.shards.iter().filter(|shard| shard.is_moving()).count();
+        if moving > 0 {
+            return Err(format!("{moving} shards are being moved"));
+        }
+        if let Some(status) = statuses.iter().find(|status| status.state() != NodeState::Serving) {
+            return Err(format!("node {}: {}", status.node, printable(status.detail.as_bytes())));
+        }
+        if !cluster.is_at_rest() || statuses.iter().any(|status| status.cluster_version != cluster.version) {
+            return Err("the cluster's description is still changing".into());
+        }
+        let replicas = statuses
+            .iter()
+            .flat_map(|status| status.replicas.iter().map(|replica| ((replica.shard, status.node), replica)))
+            .collect();
+        let applied = cluster.shards.iter().map(|shard| Ok((shard.id, applied(shard, &replicas)?)));
+        Ok(Look { version: cluster.version, applied: applied.collect::<Result<_, String>>()? })
+    }
+
+    /// Names a replica that has not yet applied what its leader had at an earlier look.
+    fn lag_behind(&self, earlier: &Look) -> Option<String> {
+        self.applied.iter().zip(earlier.applied.values()).find_map(|((shard, (_, slowest)), (owed, _))| {
+            let (applied, node) = slowest;
+            (applied < owed)
+                .then(|| format!("node {node} is {} entries behind in shard {shard}", owed - applied))
+        })
+    }
+}
+
+/// `replicas` is by shard and node.
+fn applied(
+    shard: &Shard,
+    replicas: &BTreeMap<(u32, u32), &ReplicaStatus>,
+) -> Result<(u64, (u64, u32)), String> {
+    let id = shard.id;
+    let of = |node: u32| replicas.get(&(id, node)).ok_or(format!("node {node} has no replica of shard {id}"));
+    let preferred = shard.nodes.first().copied().unwrap_or_default();
+    let leader = of(preferred)?;
+    if leader.role() != ReplicaRole::Leader {
+        return Err(format!("node {preferred} has not been handed shard {id} yet"));
+    }
+    let mut slowest = (leader.applied_index, preferred);
+    for &node in &shard.nodes {
+        let replica = of(node)?;
+        if replica.term != leader.term || !leader.voters.contains(&node) {
+            return Err(format!("node {node} has yet to follow the leader of shard {id}"));
+        }
+        slowest = slowest.min((replica.applied_index, node));
+    }
+    Ok((leader.applied_index, slowest))
+}
