@@ -20,6 +20,17 @@ pub fn free_addresses(nodes: usize) -> Result<Vec<SocketAddr>> {
     listeners.iter().map(|listener| Ok(listener.local_addr()?)).collect()
 }
 
+/// An address for one more node. Those that are `taken` may be down just now.
+pub(super) fn next_address(taken: &[SocketAddr]) -> Result<SocketAddr> {
+    ensure!(taken.len() < MAX_NODES, "a local cluster has at most {MAX_NODES} nodes");
+    loop {
+        let address = listen(taken.len())?.local_addr()?;
+        if !taken.contains(&address) {
+            return Ok(address);
+        }
+    }
+}
+
 fn listen(index: usize) -> Result<TcpListener> {
     let host = if cfg!(target_os = "linux") { index as u8 + 2 } else { 1 };
     let ip = Ipv4Addr::new(127, 0, 0, host);

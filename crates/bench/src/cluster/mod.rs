@@ -2,12 +2,16 @@
 //!
 //! No node outlives the process that started it, even if that one is killed with SIGKILL, and a
 //! temporary data folder goes with the nodes. Every call here blocks.
+//!
+//! Nodes are numbered here in the order in which they were added. That is their id in the cluster too,
+//! unless several were joining at once.
 
 mod addresses;
 pub mod disk;
 mod keeper;
 pub mod probe;
 
+use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::fs::{self, File};
 use std::net::SocketAddr;
@@ -38,6 +42,8 @@ pub struct Options {
     pub broker: PathBuf,
     /// Where the nodes listen. Node 1 is the first.
     pub addresses: Vec<SocketAddr>,
+    /// The nodes are dealt in turn into so many zones, those that join later too. With 0 they have none.
+    pub zones: u32,
     /// A folder that is kept, for the nodes' folders and logs. Without one, a temporary folder.
     pub data: Option<PathBuf>,
     /// Further arguments of every `runnel serve`.
@@ -50,7 +56,14 @@ impl Options {
     /// `nodes` nodes on free loopback ports, in a temporary folder.
     pub fn new(broker: impl Into<PathBuf>, nodes: usize) -> Result<Options> {
         let addresses = free_addresses(nodes)?;
-        Ok(Options { broker: broker.into(), addresses, data: None, serve_args: vec![], cores: vec![] })
+        Ok(Options {
+            broker: broker.into(),
+            addresses,
+            zones: 0,
+            data: None,
+            serve_args: vec![],
+            cores: vec![],
+        })
     }
 }
 
@@ -59,6 +72,9 @@ impl Options {
 pub struct LocalCluster {
     options: Options,
     root: PathBuf,
+    founders: usize,
+    /// Nodes that will never be started again.
+    retired: BTreeSet<NodeId>,
     /// `None` for a node that is down.
     processes: Vec<Option<Child>>,
     keeper: Keeper,
@@ -76,21 +92,53 @@ impl LocalCluster {
         };
         let keeper = Keeper::start(options.data.is_none().then_some(root.as_path()))?;
         let processes = options.addresses.iter().map(|_| None).collect();
-        let mut cluster = LocalCluster { options, root, processes, keeper };
+        let (founders, retired) = (options.addresses.len(), BTreeSet::new());
+        let mut cluster = LocalCluster { options, root, founders, retired, processes, keeper };
         for node in cluster.nodes() {
             cluster.start_node(node)?;
         }
         Ok(cluster)
     }
 
-    /// Every node, up or down.
+    /// Starts a further node, which asks the others to let it join. Does not wait for that.
+    pub fn add_node(&mut self) -> Result<NodeId> {
+        self.options.addresses.push(addresses::next_address(&self.options.addresses)?);
+        self.processes.push(None);
+        let node = NodeId(self.processes.len() as u32);
+        self.start_node(node).map(|()| node)
+    }
+
+    /// Kills a node for good and removes its folder. From then on it is not among [`Self::nodes`].
+    pub fn retire(&mut self, node: NodeId) -> Result<()> {
+        self.kill(node)?;
+        self.retired.insert(node);
+        Ok(fs::remove_dir_all(self.folder(node))?)
+    }
+
+    /// Every node that has not been retired, up or down.
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> + use<> {
+        let retired = self.retired.clone();
+        self.all_nodes().filter(move |node| !retired.contains(node))
+    }
+
+    /// Every node that there has ever been.
+    pub fn all_nodes(&self) -> impl Iterator<Item = NodeId> + use<> {
         (1..=self.processes.len() as u32).map(NodeId)
     }
 
-    /// Where the nodes listen, in the order of their ids.
+    /// Where the nodes listen, in the order of their numbers. Retired ones are included.
     pub fn addresses(&self) -> &[SocketAddr] {
         &self.options.addresses
+    }
+
+    /// Asks every node that has not been retired.
+    pub fn survey(&self) -> Survey {
+        Survey::take(&self.nodes().map(|node| self.address(node)).collect::<Vec<_>>())
+    }
+
+    /// A node's zone, from 1, if there are any.
+    pub fn zone(&self, node: NodeId) -> Option<u32> {
+        Some((node.0 - 1).checked_rem(self.options.zones)? + 1)
     }
 
     /// Where one node listens.
@@ -100,7 +148,7 @@ impl LocalCluster {
 
     /// The addresses as `--servers` and `--peers` take them.
     pub fn servers(&self) -> String {
-        self.addresses().iter().map(SocketAddr::to_string).collect::<Vec<_>>().join(",")
+        self.list(self.nodes())
     }
 
     /// The folder that holds the nodes' folders and logs.
@@ -136,8 +184,13 @@ impl LocalCluster {
         let mut command = Command::new(&self.options.broker);
         command.args(["serve", "--listen", &self.address(node).to_string()]);
         command.arg("--data").arg(self.folder(node));
-        if self.processes.len() > 1 {
-            command.args(["--peers", &self.servers()]);
+        if index(node) >= self.founders {
+            command.args(["--join", &self.list(self.nodes().filter(|&other| other != node))]);
+        } else if self.founders > 1 {
+            command.args(["--peers", &self.list(self.all_nodes().take(self.founders))]);
+        }
+        if let Some(zone) = self.zone(node) {
+            command.args(["--zone", &format!("zone-{zone}")]);
         }
         command.args(&self.options.serve_args);
         command
@@ -167,10 +220,15 @@ impl LocalCluster {
         self.tell_keeper()
     }
 
+    /// Sends a node SIGTERM. Its end is reported by [`Self::exited`].
+    pub fn ask_to_stop(&self, node: NodeId) -> Result<()> {
+        self.signal(node, Signal::TERM)?;
+        self.signal(node, Signal::CONT)
+    }
+
     /// Asks a node to stop with SIGTERM, and waits for it.
     pub fn stop(&mut self, node: NodeId, patience: Duration) -> Result<ExitStatus> {
-        self.signal(node, Signal::TERM)?;
-        self.signal(node, Signal::CONT)?;
+        self.ask_to_stop(node)?;
         let deadline = Instant::now() + patience;
         loop {
             if let Some(status) = self.reap(node)? {
@@ -216,11 +274,15 @@ impl LocalCluster {
             if let Some((node, status)) = self.exited()?.first() {
                 bail!("node {node} ended with {status}:\n{}", self.log_tail(*node));
             }
-            let survey = Survey::take(self.addresses());
+            let survey = self.survey();
             let Some(reason) = survey.unready() else { return Ok(survey) };
             ensure!(Instant::now() < deadline, "the cluster is not ready after {patience:?}: {reason}");
             thread::sleep(POLL);
         }
+    }
+
+    fn list(&self, nodes: impl Iterator<Item = NodeId>) -> String {
+        nodes.map(|node| self.address(node).to_string()).collect::<Vec<_>>().join(",")
     }
 
     fn reap(&mut self, node: NodeId) -> Result<Option<ExitStatus>> {

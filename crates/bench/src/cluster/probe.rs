@@ -13,7 +13,9 @@ use bytes::{Bytes, BytesMut};
 use runnel_proto::frame::{self, Caller};
 use runnel_proto::wire::node_status::State;
 use runnel_proto::wire::replica_status::Role;
-use runnel_proto::wire::{Cluster, Empty, Event, Hello, NodeStatus, ReplicaStatus, Request, event, request};
+use runnel_proto::wire::{
+    Cluster, Empty, Event, Hello, NodeStatus, ReplicaStatus, Request, Shard, event, request,
+};
 use runnel_proto::{NodeId, ShardId};
 
 /// How long a node may be silent before it counts as not answering.
@@ -73,6 +75,15 @@ impl Survey {
         })
     }
 
+    /// Asks the cluster's present members, which may have changed since `addresses` were its members.
+    pub fn take_of_members(addresses: &[SocketAddr]) -> Survey {
+        let survey = Survey::take(addresses);
+        let members = survey.cluster().into_iter().flat_map(|cluster| &cluster.members);
+        let members: Vec<SocketAddr> = members.filter_map(|member| member.address.parse().ok()).collect();
+        let is_news = members.iter().any(|member| !addresses.contains(member));
+        if is_news { Survey::take(&members) } else { survey }
+    }
+
     /// The status of each node that answered.
     pub fn statuses(&self) -> impl Iterator<Item = &NodeStatus> {
         self.answers.iter().filter_map(|(_, answer)| Some(&answer.as_ref().ok()?.status))
@@ -109,6 +120,36 @@ impl Survey {
                 Some(format!("in shard {} only nodes {:?} vote", shard.id, replica.voters))
             }
             Some(_) => None,
+        })
+    }
+
+    /// Like [`Self::unready`], but a replica that a move is adding is not waited for. So `None` means that
+    /// any one disk could be lost, while shards may be moving.
+    pub fn short_of_copies(&self) -> Option<String> {
+        let Some(cluster) = self.cluster().filter(|it| it.shards.iter().any(Shard::is_moving)) else {
+            return self.unready();
+        };
+        for (address, answer) in &self.answers {
+            let Ok(Probed { status, .. }) = answer else { return Some(format!("{address} does not answer")) };
+            let is_receiving =
+                cluster.shards.iter().any(|shard| shard.is_moving() && shard.is_on(NodeId(status.node)));
+            if status.state() == State::Waiting || status.state() == State::CatchingUp && !is_receiving {
+                return Some(format!("{address} is {}: {}", status.state().as_str_name(), status.detail));
+            }
+        }
+        let leading = self.leading();
+        cluster.shards.iter().find_map(|shard| {
+            let Some((_, leader)) = leading.get(&ShardId(shard.id)) else {
+                return Some(format!("shard {} has no leader", shard.id));
+            };
+            let votes = |node: &u32| {
+                let replicas = self.statuses().filter(|it| it.node == *node).flat_map(|it| &it.replicas);
+                replicas.filter(|it| it.shard == shard.id).any(|it| it.role() != Role::Learner)
+            };
+            let is_whole = leader.voters.iter().all(votes)
+                && leader.voters.len()
+                    >= shard.nodes.len().min(shard.nodes.len() + shard.leaving.len() - shard.joining.len());
+            (!is_whole).then(|| format!("shard {} is moving, and short of a voter", shard.id))
         })
     }
 

@@ -4,11 +4,10 @@
 //! that nobody has found, no other disk fails. A fault that has to wait holds up those behind it.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::net::{IpAddr, SocketAddr};
-use std::path::PathBuf;
+use std::net::SocketAddr;
 use std::sync::Arc;
+use std::thread;
 use std::time::Duration;
-use std::{fs, thread};
 
 use anyhow::{Context, Result};
 use rand::SeedableRng;
@@ -17,11 +16,15 @@ use rand::seq::IndexedRandom;
 use runnel_check::history::{self, Event};
 use runnel_client::{NodeId, NodeState, ReplicaRole, ShardId};
 
+use super::changes::Changes;
 use super::disturbance::Disturbance;
-use super::network::{Cut, Link, Network};
+use super::errand::Errand;
+use super::harm::Undo;
+use super::network::Network;
+use super::placement::{CpuReading, Moves, Placement};
 use super::plan::Record;
+use crate::cluster::LocalCluster;
 use crate::cluster::probe::{Survey, probe};
-use crate::cluster::{LocalCluster, disk};
 use crate::scenario::{Fault, FaultKind, Target};
 use crate::stage::Stage;
 use crate::time::{Moment, Schedule};
@@ -30,47 +33,46 @@ use crate::time::{Moment, Schedule};
 const TICK: Duration = Duration::from_millis(20);
 /// A survey costs every node a connection, which should not show in their CPU time.
 const SURVEY_GAP: Duration = Duration::from_millis(250);
-/// A disk that is rolled back by less than a second may go unnoticed, and that is documented.
-const MIN_DISK_AGE: Duration = Duration::from_secs(2);
+/// Each node's CPU is reported for this much of the end of the measured time.
+const LAST_STRETCH: Duration = Duration::from_secs(10);
+/// Soon over, so that it says what it waits for, and does not long outlive this process.
+const WAIT: &str = "cluster wait --timeout 15s";
 
-/// What ends a fault.
 #[derive(Debug)]
-enum Undo {
-    Start,
-    Resume,
-    Mend(Cut),
-    RestartFrom(PathBuf),
-    Nothing,
+pub(super) struct Active {
+    pub node: NodeId,
+    pub record: usize,
+    pub ends: Moment,
+    pub undo: Undo,
 }
 
 #[derive(Debug)]
-struct Active {
-    node: NodeId,
-    record: usize,
-    ends: Moment,
-    undo: Undo,
-}
-
-#[derive(Debug)]
-struct Starting {
-    node: NodeId,
-    record: usize,
-    since: Moment,
+pub(super) struct Starting {
+    pub node: NodeId,
+    pub record: usize,
+    pub since: Moment,
 }
 
 pub struct Director {
     pub cluster: LocalCluster,
-    network: Option<Network>,
-    stage: Arc<Stage>,
-    disturbance: Arc<Disturbance>,
-    random: StdRng,
+    pub(super) network: Option<Network>,
+    pub(super) stage: Arc<Stage>,
+    pub(super) disturbance: Arc<Disturbance>,
+    pub(super) random: StdRng,
     active: Vec<Active>,
-    starting: Vec<Starting>,
-    /// The cluster has been seen to be whole since the last fault.
-    whole: bool,
+    pub(super) starting: Vec<Starting>,
+    /// The cluster has been seen to be whole since the last fault. Shards may be moving.
+    pub(super) whole: bool,
     next_survey: Moment,
-    damaged: Option<NodeId>,
+    pub(super) damaged: Option<NodeId>,
+    pub(super) changes: Changes,
+    /// Only a run that changes members, or has a fault that waits, asks whether the cluster is at rest.
+    asks_for_rest: bool,
+    pub(super) is_at_rest: bool,
+    wait: Errand,
     pub records: Vec<Record>,
+    /// Of a run that asks for rest.
+    pub placement: Option<Placement>,
     /// The nodes whose counters have started again.
     pub restarted: BTreeSet<NodeId>,
     /// Nodes that ended by themselves, and a cluster that did not heal.
@@ -84,19 +86,26 @@ impl Director {
         network: Option<Network>,
         stage: Arc<Stage>,
         disturbance: Arc<Disturbance>,
+        faults: &[Fault],
     ) -> Director {
+        let changes: Vec<Fault> = faults.iter().copied().filter(|it| it.kind.changes_members()).collect();
         Director {
             cluster,
             network,
             random: StdRng::seed_from_u64(stage.seed),
-            stage,
             disturbance,
             active: vec![],
             starting: vec![],
             whole: true,
             next_survey: Moment(0),
             damaged: None,
+            asks_for_rest: !changes.is_empty() || faults.iter().any(|fault| fault.wait),
+            changes: Changes::new(changes, stage.seed, Moves::new(stage.description.clone())),
+            is_at_rest: true,
+            wait: Errand::new(WAIT),
+            stage,
             records: vec![],
+            placement: None,
             restarted: BTreeSet::new(),
             violations: vec![],
         }
@@ -105,13 +114,20 @@ impl Director {
     /// Runs the faults until the measured time ends, undoes what is left, and waits for a whole cluster.
     pub fn run(&mut self, faults: &[Fault], schedule: &Schedule) -> Result<()> {
         let patience = self.stage.scenario.limits.patience;
-        let mut queue = VecDeque::from(faults.to_vec());
+        let mut queue: VecDeque<Fault> =
+            faults.iter().copied().filter(|it| !it.kind.changes_members()).collect();
+        let mut cpu = None;
         loop {
             let now = self.stage.clock.now();
             let over = now >= schedule.end;
             self.check_nodes()?;
-            for active in self.active.extract_if(.., |active| over || active.ends <= now).collect::<Vec<_>>()
-            {
+            self.note_placement(&mut cpu, schedule);
+            let cluster = &self.cluster;
+            let is_due = |it: &mut Active| {
+                let is_stopping = matches!(it.undo, Undo::StartWhenEnded) && cluster.pid(it.node).is_some();
+                (over || it.ends <= now) && !is_stopping
+            };
+            for active in self.active.extract_if(.., is_due).collect::<Vec<_>>() {
                 self.undo(active)?;
             }
             if let Some(&fault) = queue.front().filter(|fault| !over && schedule.start + fault.at <= now)
@@ -120,14 +136,18 @@ impl Director {
                 queue.pop_front();
                 self.begin(&fault, &nodes).with_context(|| format!("in the fault {}", fault.kind.name()))?;
             }
+            self.tend_changes(schedule).context("in a change of members")?;
             let pids = self.cluster.nodes().filter_map(|node| self.cluster.pid(node)).collect();
             *self.stage.pids.lock().expect("no holder panics") = pids;
             let unready = self.watch_recovery();
-            let has_lost_node = self.cluster.nodes().any(|node| self.cluster.pid(node).is_none());
-            if over && (self.whole || has_lost_node) {
+            let unready = self.watch_rest()?.or(unready);
+            let has_lost_node =
+                self.active.is_empty() && self.cluster.nodes().any(|node| self.cluster.pid(node).is_none());
+            if over && (self.whole && self.is_at_rest || has_lost_node) {
                 return Ok(());
             }
-            if let Some(reason) = unready.filter(|_| now > schedule.end + patience) {
+            let unstopped = self.active.first().map(|active| format!("node {} has not stopped", active.node));
+            if let Some(reason) = unready.or(unstopped).filter(|_| now > schedule.end + patience) {
                 self.violations
                     .push(format!("the cluster is not whole {patience:?} after healing: {reason}"));
                 return Ok(());
@@ -136,145 +156,119 @@ impl Director {
         }
     }
 
-    /// A node that has ended by itself is a violation. It stays down, because it may well end again.
+    /// A node that has ended without being stopped or removed is a violation. It stays down, because it
+    /// may well end again.
     pub fn check_nodes(&mut self) -> Result<()> {
         for (node, status) in self.cluster.exited()? {
+            let was_asked =
+                |active: &Active| active.node == node && matches!(active.undo, Undo::StartWhenEnded);
+            if status.success() && self.active.iter().any(was_asked) {
+                continue;
+            }
+            if status.success() && self.changes.expects_exit(node) {
+                self.retire(node)?;
+                continue;
+            }
             self.violations
                 .push(format!("node {node} ended with {status}:\n{}", self.cluster.log_tail(node)));
-            self.active.retain(|active| active.node != node || matches!(active.undo, Undo::Mend(_)));
-            self.starting.retain(|starting| starting.node != node);
+            self.forget_faults(node);
             self.whole = false;
         }
         Ok(())
     }
 
-    /// Whom a fault hits, or `None` if it has to wait.
-    fn choose(&mut self, fault: &Fault) -> Option<Vec<NodeId>> {
+    pub(super) fn retire(&mut self, node: NodeId) -> Result<()> {
+        self.forget_faults(node);
+        self.damaged.take_if(|damaged| *damaged == node);
+        self.cluster.retire(node)
+    }
+
+    fn forget_faults(&mut self, node: NodeId) {
+        self.active.retain(|active| active.node != node || matches!(active.undo, Undo::Mend(_)));
+        self.starting.retain(|starting| starting.node != node);
+    }
+
+    /// Those that are up, and have no fault.
+    pub(super) fn free_nodes(&self) -> Vec<NodeId> {
         let is_free = |node: &NodeId| {
             self.cluster.pid(*node).is_some() && self.active.iter().all(|active| active.node != *node)
         };
-        let free: Vec<NodeId> = self.cluster.nodes().filter(is_free).collect();
-        let nodes = self.cluster.addresses().len();
-        if fault.kind.hits_disk() && !self.whole {
+        self.cluster.nodes().filter(is_free).collect()
+    }
+
+    /// Whether a node has a fault, or has yet to serve after one.
+    pub(super) fn is_recovering(&self, node: NodeId) -> bool {
+        !self.free_nodes().contains(&node) || self.starting.iter().any(|starting| starting.node == node)
+    }
+
+    /// Whom a fault hits, or `None` if it has to wait.
+    fn choose(&mut self, fault: &Fault) -> Option<Vec<NodeId>> {
+        if fault.kind.hits_disk() && !self.whole || fault.wait && !self.is_at_rest {
             return None;
         }
-        let node = match (fault.node, self.damaged.filter(|_| fault.kind.hits_disk())) {
-            (Target::All, _) => return (free.len() == nodes).then_some(free),
-            (_, Some(damaged)) => damaged,
-            (Target::Node(node), _) => NodeId(node),
-            _ if free.len() < nodes && free.len() <= nodes / 2 + 1 => return None,
-            (Target::Any, _) => *free.choose(&mut self.random)?,
-            (Target::Leader, _) => {
-                let addresses: Vec<SocketAddr> =
-                    free.iter().map(|&node| self.cluster.address(node)).collect();
-                let survey = Survey::take(&addresses);
-                let busiest = survey.statuses().max_by_key(|status| {
-                    status.replicas.iter().filter(|replica| replica.role() == ReplicaRole::Leader).count()
-                });
-                NodeId(busiest?.node)
+        let mut free = self.free_nodes();
+        let nodes = self.cluster.nodes().count() + self.changes.destroyed();
+        let is_at_limit = free.len() < nodes && free.len() <= nodes / 2 + 1;
+        free.retain(|&node| !(fault.kind.hits_disk() && self.changes.is_removing(node)));
+        let hit = match (fault.node, self.damaged.filter(|_| fault.kind.hits_disk())) {
+            (Target::All, _) => self.cluster.nodes().collect(),
+            (Target::Zone(zone), _) => {
+                self.cluster.nodes().filter(|&node| self.cluster.zone(node) == Some(zone)).collect()
             }
+            (_, Some(damaged)) => vec![damaged],
+            (Target::Node(node), _) => vec![NodeId(node)],
+            _ if is_at_limit => return None,
+            (Target::Any, _) => vec![*free.choose(&mut self.random)?],
+            (Target::Leader, _) => vec![self.busiest(&free)?],
         };
-        free.contains(&node).then(|| vec![node])
+        hit.iter().all(|node| free.contains(node)).then_some(hit)
+    }
+
+    /// The one that leads most shards.
+    fn busiest(&self, nodes: &[NodeId]) -> Option<NodeId> {
+        let addresses: Vec<SocketAddr> = nodes.iter().map(|&node| self.cluster.address(node)).collect();
+        let answers = nodes.iter().zip(Survey::take(&addresses).answers);
+        let statuses = answers.filter_map(|(&node, (_, answer))| Some((node, answer.ok()?.status)));
+        let busiest = statuses.max_by_key(|(_, status)| {
+            status.replicas.iter().filter(|replica| replica.role() == ReplicaRole::Leader).count()
+        });
+        busiest.map(|(node, _)| node)
     }
 
     fn begin(&mut self, fault: &Fault, nodes: &[NodeId]) -> Result<()> {
-        let began = self.stage.clock.now();
-        if std::mem::take(&mut self.whole) {
-            self.disturbance.end_all(began);
-        }
-        for shard in &self.stage.description.shards {
-            if shard.node_ids().any(|node| nodes.contains(&node)) {
-                self.disturbance.begin(ShardId(shard.id));
-            }
-        }
-        let mut what = if let [node] = nodes { format!("node {node}") } else { "all nodes".to_owned() };
+        let began = self.disturb(fault.kind, nodes);
+        let mut what = if fault.node == Target::All { "all nodes".to_owned() } else { name(nodes) };
         for &node in nodes {
-            let (lasts, undo) = self.harm(fault, node, &mut what)?;
+            let (lasts, undo) = self.harm(fault, node, nodes, &mut what)?;
             let ends = self.stage.clock.now() + lasts;
             self.starting.retain(|starting| starting.node != node);
             self.active.push(Active { node, record: self.records.len(), ends, undo });
         }
-        if let Some(kind) = history_kind(fault.kind) {
-            self.stage
-                .record(|| Event::Fault(history::Fault { at: began.into(), kind, detail: what.clone() }));
-        }
-        self.records.push(Record { kind: fault.kind, what, began, restart: None, recovered: None });
+        self.record(fault.kind, what, began);
         Ok(())
     }
 
-    /// Returns how long the fault is to last, and what ends it.
-    fn harm(&mut self, fault: &Fault, node: NodeId, what: &mut String) -> Result<(Duration, Undo)> {
-        let folder = self.cluster.folder(node);
-        let undo = match fault.kind {
-            FaultKind::Kill => self.cluster.kill(node).map(|()| Undo::Start)?,
-            FaultKind::Restart => return self.cluster.kill(node).map(|()| (Duration::ZERO, Undo::Start)),
-            FaultKind::Pause => self.cluster.pause(node).map(|()| Undo::Resume)?,
-            FaultKind::Wipe => {
-                self.cluster.kill(node)?;
-                disk::wipe(&folder)?;
-                Undo::Start
-            }
-            FaultKind::FlipBit | FaultKind::Truncate => {
-                self.cluster.kill(node)?;
-                let harm = if fault.kind == FaultKind::FlipBit { disk::flip_bit } else { disk::truncate };
-                let damage = harm(&folder, &mut self.random)?;
-                *what +=
-                    &format!(", {} at byte {}", damage.file.strip_prefix(&folder)?.display(), damage.offset);
-                self.damaged = Some(node);
-                Undo::Start
-            }
-            FaultKind::OldDisk => {
-                let copy = self.cluster.root().join("old-disk");
-                self.cluster.pause(node)?;
-                disk::copy(&folder, &copy)?;
-                self.cluster.resume(node)?;
-                return Ok((fault.lasts.max(MIN_DISK_AGE), Undo::RestartFrom(copy)));
-            }
-            FaultKind::EvictCache => disk::evict(&folder).map(|()| Undo::Nothing)?,
-            partition => {
-                let links = self.links(partition, node);
-                Undo::Mend(self.network.as_mut().expect("a run with partitions has a network").cut(&links)?)
-            }
-        };
-        Ok((fault.lasts, undo))
-    }
-
-    fn links(&mut self, kind: FaultKind, node: NodeId) -> Vec<Link> {
-        let own = Some(self.cluster.address(node).ip());
-        let everyone = self.cluster.addresses().iter().map(|address| Some(address.ip()));
-        let peers: Vec<Option<IpAddr>> = everyone.filter(|&ip| ip != own).collect();
-        let others = match kind {
-            FaultKind::Isolate => vec![None],
-            FaultKind::PartialPartition => {
-                peers.sample(&mut self.random, peers.len().div_ceil(2)).copied().collect()
-            }
-            _ => peers,
-        };
-        let outgoing = others.iter().filter(|_| kind != FaultKind::Deafen).map(|&to| Link { from: own, to });
-        let incoming = others.iter().filter(|_| kind != FaultKind::Mute).map(|&from| Link { from, to: own });
-        outgoing.chain(incoming).collect()
-    }
-
-    fn undo(&mut self, Active { node, record, ends, undo }: Active) -> Result<()> {
-        match undo {
-            Undo::Nothing => return Ok(()),
-            Undo::Resume => return self.cluster.resume(node),
-            Undo::Mend(cut) => return self.network.as_mut().expect("it made the cut").mend(cut),
-            // The run has ended before the copy was old enough.
-            Undo::RestartFrom(copy) if self.stage.clock.now() < ends => {
-                self.records[record].what += ", not put back";
-                return Ok(fs::remove_dir_all(copy)?);
-            }
-            Undo::RestartFrom(copy) => {
-                self.cluster.kill(node)?;
-                fs::remove_dir_all(self.cluster.folder(node))?;
-                fs::rename(copy, self.cluster.folder(node))?;
-            }
-            Undo::Start => {}
+    /// Call before a fault or a change begins. Returns the time.
+    pub(super) fn disturb(&mut self, kind: FaultKind, nodes: &[NodeId]) -> Moment {
+        let now = self.stage.clock.now();
+        if self.whole && self.is_at_rest {
+            self.disturbance.end_all(now);
         }
-        self.restarted.insert(node);
-        self.starting.push(Starting { node, record, since: self.stage.clock.now() });
-        self.cluster.start_node(node)
+        self.whole &= matches!(kind, FaultKind::Drain | FaultKind::Remove);
+        (self.is_at_rest, self.wait) = (!self.asks_for_rest, Errand::new(WAIT));
+        for member in nodes.iter().filter_map(|&node| self.member(node)) {
+            let shards = self.changes.moves.latest().shards_on(member);
+            shards.for_each(|shard| self.disturbance.begin(ShardId(shard.id)));
+        }
+        now
+    }
+
+    pub(super) fn record(&mut self, kind: FaultKind, what: String, began: Moment) {
+        if let Some(kind) = history_kind(kind) {
+            self.stage
+                .record(|| Event::Fault(history::Fault { at: began.into(), kind, detail: what.clone() }));
+        }
+        self.records.push(Record::new(kind, what, began));
     }
 
     /// Notes restarted nodes that serve, and a cluster that is whole. Returns why it is not, if it looked.
@@ -290,7 +284,7 @@ impl Director {
         if self.whole || !self.active.is_empty() || clock.now() < self.next_survey {
             return None;
         }
-        let unready = Survey::take(self.cluster.addresses()).unready();
+        let unready = self.cluster.survey().short_of_copies();
         let now = clock.now();
         self.next_survey = now + SURVEY_GAP;
         if unready.is_none() && self.starting.is_empty() {
@@ -300,13 +294,49 @@ impl Director {
         }
         unready
     }
+
+    /// Notes a cluster that has come to rest. Returns why a whole one has not.
+    fn watch_rest(&mut self) -> Result<Option<String>> {
+        if self.is_at_rest || !self.whole {
+            return Ok(None);
+        }
+        if let Some(reason) = self.changes.unfinished() {
+            return Ok(Some(reason));
+        }
+        if !self.wait.poll(&self.cluster)? {
+            return Ok(Some(self.wait.trouble()));
+        }
+        let now = Some(self.stage.clock.now());
+        self.is_at_rest = true;
+        for record in &mut self.records {
+            (record.recovered, record.rested) = (record.recovered.or(now), record.rested.or(now));
+        }
+        Ok(None)
+    }
+
+    fn note_placement(&mut self, cpu: &mut Option<CpuReading>, schedule: &Schedule) {
+        let now = self.stage.clock.now();
+        if !self.asks_for_rest || self.placement.is_some() || now + LAST_STRETCH < schedule.end {
+            return;
+        }
+        let cpu = cpu.get_or_insert_with(|| CpuReading::take(&self.cluster, now));
+        if now >= schedule.end {
+            let shares = cpu.shares(&self.cluster, &self.free_nodes(), now);
+            self.placement = Some(self.changes.moves.report(shares));
+        }
+    }
+}
+
+pub(super) fn name(nodes: &[NodeId]) -> String {
+    let numbers: Vec<String> = nodes.iter().map(NodeId::to_string).collect();
+    format!("node{} {}", if nodes.len() == 1 { "" } else { "s" }, numbers.join(","))
 }
 
 fn history_kind(kind: FaultKind) -> Option<history::FaultKind> {
     Some(match kind {
-        FaultKind::Kill | FaultKind::Restart => history::FaultKind::Crash,
+        FaultKind::Kill | FaultKind::Restart | FaultKind::Stop => history::FaultKind::Crash,
         FaultKind::Pause => history::FaultKind::Pause,
-        FaultKind::Wipe => history::FaultKind::DiskWiped,
+        FaultKind::Wipe | FaultKind::Destroy => history::FaultKind::DiskWiped,
         FaultKind::OldDisk => history::FaultKind::DiskRolledBack,
         FaultKind::FlipBit | FaultKind::Truncate => history::FaultKind::DiskDamaged,
         kind if kind.hits_network() => history::FaultKind::Network,

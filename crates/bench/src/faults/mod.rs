@@ -1,11 +1,17 @@
 //! Faults: planned from the seed, and for nodes carried out on a local cluster and undone.
 
+mod changes;
 mod director;
 mod disturbance;
+mod errand;
+mod harm;
 pub mod network;
 pub mod outside;
+mod placement;
 mod plan;
 
 pub use director::Director;
 pub use disturbance::Disturbance;
+pub use errand::Errand;
+pub use placement::{NodeShare, Placement, REPLICAS};
 pub use plan::{Plan, Record};

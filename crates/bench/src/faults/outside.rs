@@ -40,7 +40,7 @@ pub fn observe(
             }
         }
         let what = fault.what.clone();
-        records.push(Record { kind: FaultKind::Outside, what, began, restart: None, recovered: None });
+        records.push(Record::new(FaultKind::Outside, what, began));
 
         let next = faults.get(index + 1).map_or(schedule.end, |next| schedule.start + next.at);
         let mut due = began + fault.lasts;

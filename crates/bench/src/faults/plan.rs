@@ -35,7 +35,8 @@ impl Plan {
                 }
                 let kind = deck.pop().expect("a draw has kinds");
                 let node = if random.random() { Target::Any } else { Target::Leader };
-                faults.push(Fault { at, kind, lasts: draw.lasts.draw(&mut random), node, agents: 1 });
+                let lasts = draw.lasts.draw(&mut random);
+                faults.push(Fault { at, kind, lasts, node, agents: 1, count: 1, wait: false });
             }
         }
         faults.retain(|fault| fault.at < scenario.measure);
@@ -53,7 +54,7 @@ impl Plan {
         self.of_agents.iter().map(|(fault, agents)| {
             let began = schedule.start + fault.at;
             let (what, recovered) = (format!("agents {agents:?}"), Some(began + fault.lasts));
-            Record { kind: fault.kind, what, began, restart: None, recovered }
+            Record { recovered, ..Record::new(fault.kind, what, began) }
         })
     }
 }
@@ -69,4 +70,12 @@ pub struct Record {
     pub restart: Option<Duration>,
     /// When the cluster was next seen to be whole.
     pub recovered: Option<Moment>,
+    /// When `runnel cluster wait` next succeeded, in a run that has a use for it.
+    pub rested: Option<Moment>,
+}
+
+impl Record {
+    pub fn new(kind: FaultKind, what: String, began: Moment) -> Record {
+        Record { kind, what, began, restart: None, recovered: None, rested: None }
+    }
 }

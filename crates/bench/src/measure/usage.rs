@@ -93,6 +93,11 @@ impl Meter {
     }
 }
 
+/// All the CPU time that a process has used.
+pub fn cpu_seconds(pid: u32) -> Option<f64> {
+    read_process(pid).map(|process| process.cpu_s)
+}
+
 fn read_process(pid: u32) -> Option<Process> {
     let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
     // The second field is a name that may hold spaces. The rest are numbered as in proc(5).

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
-use crate::faults::Record;
+use crate::faults::{Placement, Record};
 use crate::measure::meter::Reading;
 use crate::measure::{Tally, Usage};
 use crate::time::Moment;
@@ -29,6 +29,7 @@ pub struct Measurements {
     pub faults_planned: usize,
     /// In the order in which they began.
     pub faults: Vec<Record>,
+    pub placement: Option<Placement>,
     pub tally: Tally,
     /// For each second, or empty where there is no `/proc`.
     pub usage: Vec<Usage>,

@@ -10,15 +10,13 @@ use std::time::Duration;
 
 use serde::Serialize;
 
-use crate::faults::Record;
+use crate::faults::{Placement, REPLICAS, Record};
 use crate::measure::{Second, Usage, Waits};
 use crate::scenario::FaultKind;
 use crate::time::Moment;
 pub use measurements::{Counters, Measurements};
 
 const WINDOW_SECONDS: usize = 10;
-/// Of each shard. A cluster with no more nodes than this has no bystanders.
-const REPLICAS: usize = 3;
 /// The p99 up to which a step of a rising rate counts as held.
 const HELD_P99_MS: f64 = 100.0;
 /// A message that is scheduled up to this long before a fault is taken to have met it.
@@ -78,6 +76,7 @@ pub struct Report {
     steal_cores: Option<f64>,
     classes: BTreeMap<String, ClassReport>,
     fault_log: Vec<FaultReport>,
+    placement: Option<Placement>,
     steps: Vec<Period>,
     calls: BTreeMap<String, u64>,
     counters: BTreeMap<String, i64>,
@@ -103,6 +102,8 @@ struct FaultReport {
     stall_ms: Option<f64>,
     restart_ms: Option<f64>,
     whole_after_ms: Option<f64>,
+    at_rest_after_ms: Option<f64>,
+    worst_window_p99_ms: Option<f64>,
 }
 
 /// One second of the series, or one step of a rising rate.
@@ -227,6 +228,7 @@ impl Report {
                 .zip((0..).map(|class| ClassReport::new(seconds, class)))
                 .collect(),
             fault_log,
+            placement: run.placement.clone(),
             steps,
             calls: tally.calls.clone(),
             counters: run.counters.change.clone(),
@@ -260,7 +262,9 @@ impl FaultReport {
             run.faults.iter().find(|next| next.began > fault.began).map_or(Moment::NEVER, |next| next.began);
         let second = |at: Moment| at.since(run.start).as_secs() as usize;
         let first = second(fault.began - LEAD);
-        let end = second(next - LEAD).max(second(fault.recovered.unwrap_or(Moment::NEVER)) + 1);
+        let over = fault.rested.filter(|_| fault.kind.changes_members()).or(fault.recovered);
+        let over = second(over.unwrap_or(Moment::NEVER)) + 1;
+        let end = second(next - LEAD).max(over);
         let millis = |duration: Duration| duration.as_micros() as f64 / 1000.0;
         FaultReport {
             kind: fault.kind,
@@ -269,6 +273,8 @@ impl FaultReport {
             stall_ms: Waits::sum(waits.iter().take(end).skip(first)).quantile_ms(1.0),
             restart_ms: fault.restart.map(millis),
             whole_after_ms: fault.recovered.map(|recovered| millis(recovered.since(fault.began))),
+            at_rest_after_ms: fault.rested.map(|rested| millis(rested.since(fault.began))),
+            worst_window_p99_ms: worst_window(waits.iter().take(end).skip(first)),
         }
     }
 }

@@ -5,6 +5,7 @@ use std::fmt::{self, Formatter};
 use indicatif::{BinaryBytes, HumanCount};
 
 use super::Report;
+use crate::faults::{NodeShare, Placement};
 use crate::measure::NEVER_MS;
 
 /// Several times what the timer alone causes.
@@ -19,6 +20,7 @@ impl fmt::Display for Report {
         )?;
         self.write_load(f)?;
         self.write_machine(f)?;
+        self.write_placement(f)?;
         self.write_tables(f)?;
         let calls = self.calls.iter().map(|(kind, &calls)| format!("{kind} {}", HumanCount(calls)));
         writeln!(f, "\nCalls, preloading and read-back included: {}", calls.collect::<Vec<_>>().join("; "))?;
@@ -105,6 +107,25 @@ impl Report {
         row(f, "disk", format!("{} held, {written}/s written", bytes(self.disk_bytes_held)))
     }
 
+    fn write_placement(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let Some(Placement { replicas_moved, replicas_moved_least, nodes }) = &self.placement else {
+            return Ok(());
+        };
+        row(f, "moves", format!("{replicas_moved} replicas; no fewer than {replicas_moved_least} would do"))?;
+        let range = |figure: fn(&NodeShare) -> Option<f64>, digits: usize| {
+            let extreme = |pick| nodes.iter().filter_map(figure).reduce(pick).unwrap_or_default();
+            format!("{:.digits$} to {:.digits$}", extreme(f64::min as fn(f64, f64) -> f64), extreme(f64::max))
+        };
+        let (replicas, leads) =
+            (range(|it| Some(it.replicas as f64), 0), range(|it| Some(it.leads as f64), 0));
+        let (count, cores) = (nodes.len(), range(|it| it.cores, 2));
+        row(
+            f,
+            "in the end",
+            format!("{count} nodes with {replicas} replicas, leading {leads}, on {cores} cores"),
+        )
+    }
+
     fn write_tables(&self, f: &mut Formatter<'_>) -> fmt::Result {
         let classes =
             self.classes.iter().filter(|(_, class)| class.timed_messages > 0).map(|(name, class)| {
@@ -127,9 +148,11 @@ impl Report {
         let faults = self.fault_log.iter().map(|fault| {
             let (what, at) =
                 (format!("{} {}", fault.kind.name(), fault.what), format!("{:.1} s", fault.at_s));
-            [what, at, time(fault.stall_ms), time(fault.restart_ms), time(fault.whole_after_ms)]
+            let over =
+                if fault.kind.changes_members() { fault.at_rest_after_ms } else { fault.whole_after_ms };
+            [what, at, time(fault.stall_ms), time(fault.restart_ms), time(over)]
         });
-        table(f, ["fault", "at", "stall", "restart", "whole after"], faults)
+        table(f, ["fault", "at", "stall", "restart", "over after"], faults)
     }
 }
 

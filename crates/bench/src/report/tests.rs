@@ -55,7 +55,7 @@ fn each_fault_gets_its_own_stall_and_bystanders_are_apart() {
     });
     for (kind, second) in [(FaultKind::Kill, 10), (FaultKind::Pause, 40)] {
         let recovered = Some(at(second + 2));
-        run.faults.push(Record { kind, what: String::new(), began: at(second), restart: None, recovered });
+        run.faults.push(Record { recovered, ..Record::new(kind, String::new(), at(second)) });
     }
     assert_eq!(Report::new(&run).bystander_p99_ms, None);
     let report = Report::new(&Measurements { nodes: 5, ..run });

@@ -54,7 +54,10 @@ impl Conductor<'_> {
         stage.schedule.set(schedule).expect("a run has one schedule");
 
         let addresses = self.addresses()?;
-        let folders = self.director.as_ref().map(|it| it.cluster.nodes().map(|node| it.cluster.folder(node)));
+        let folders = self
+            .director
+            .as_ref()
+            .map(|it| (1..=scenario.all_nodes() as u32).map(|node| it.cluster.folder(NodeId(node))));
         let meter = Meter::new(folders.into_iter().flatten().collect());
         // Every part would get the same counters, and a thousand questions at once would show in the waits.
         let counted = if self.options.part.index == 0 { &addresses[..] } else { &[] };
@@ -93,6 +96,7 @@ impl Conductor<'_> {
             start: schedule.start,
             faults_planned: plan.of_nodes.len() + plan.of_agents.len() + scenario.outside.len(),
             faults,
+            placement: self.director.as_mut().and_then(|director| director.placement.take()),
             tally,
             counters: counters(&readings.first, &readings.last, &restarted),
             usage: readings.usage,
@@ -214,7 +218,7 @@ fn watch(
         );
         show("measuring", second, stage.scenario.measure);
     }
-    Readings { usage, first, last: Survey::take(nodes) }
+    Readings { usage, first, last: Survey::take_of_members(nodes) }
 }
 
 /// Adds up the nodes that answered at the end. One that was restarted counts from then.

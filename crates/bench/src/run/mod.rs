@@ -83,7 +83,8 @@ pub fn measure(scenario: Scenario, options: Options) -> Result<Measurements> {
             .spawn(move || load::work(stage, &plan, disturbance, share))
     });
     let workers = workers.collect::<Result<_, _>>()?;
-    let director = cluster.map(|cluster| Director::new(cluster, network, stage.clone(), disturbance.clone()));
+    let director = cluster
+        .map(|cluster| Director::new(cluster, network, stage.clone(), disturbance.clone(), &plan.of_nodes));
     let mut conductor = Conductor {
         stage: &stage,
         plan: &plan,
@@ -113,7 +114,7 @@ pub fn measure(scenario: Scenario, options: Options) -> Result<Measurements> {
 
 fn keep_logs(cluster: &LocalCluster, folder: &Path) -> Result<()> {
     fs::create_dir_all(folder)?;
-    for log in cluster.nodes().map(|node| cluster.log(node)) {
+    for log in cluster.all_nodes().map(|node| cluster.log(node)) {
         fs::copy(&log, folder.join(log.strip_prefix(cluster.root())?))?;
     }
     Ok(())

@@ -9,6 +9,7 @@ use runnel_client::{Client, Cluster, Code, Outcome, TopicChange};
 
 use super::{Brokers, Options};
 use crate::cluster::{self, LocalCluster};
+use crate::faults::Errand;
 use crate::machine::CoreSplit;
 use crate::scenario::Scenario;
 use crate::stage::Stage;
@@ -24,9 +25,14 @@ pub fn start_cluster(
     let mut cluster = LocalCluster::start(cluster::Options {
         serve_args: scenario.serve_args.iter().map(Into::into).collect(),
         cores: cores.brokers.clone(),
+        zones: scenario.zones,
         ..cluster::Options::new(binary, scenario.nodes)?
     })?;
     cluster.wait_until_ready(scenario.limits.patience)?;
+    if let Some(after) = scenario.heal_after {
+        Errand::new(format!("cluster set --heal-after {}ms", after.as_millis()))
+            .finish(&cluster, scenario.limits.patience)?;
+    }
     Ok(Some(cluster))
 }
 

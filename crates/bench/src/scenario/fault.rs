@@ -21,6 +21,12 @@ pub struct Fault {
     /// How many, in a fault of agents.
     #[serde(default = "one")]
     pub agents: usize,
+    /// How many nodes, in a change of members.
+    #[serde(default = "one")]
+    pub count: usize,
+    /// It begins only once `runnel cluster wait` has succeeded.
+    #[serde(default)]
+    pub wait: bool,
 }
 
 /// A fault that somebody else causes, in a cluster that is not the run's own.
@@ -62,6 +68,8 @@ pub enum Target {
     /// Of those, the one that leads the most shards.
     Leader,
     All,
+    /// Every node of that zone, from 1.
+    Zone(u32),
     #[serde(untagged)]
     Node(u32),
 }
@@ -73,6 +81,8 @@ pub enum FaultKind {
     Kill,
     /// SIGKILL, and a start at once.
     Restart,
+    /// SIGTERM, and a start when the node has ended and the time is up.
+    Stop,
     /// SIGSTOP, then SIGCONT.
     Pause,
     /// No packets between the node and anyone, clients included.
@@ -95,6 +105,14 @@ pub enum FaultKind {
     Truncate,
     /// The node's files are dropped from the page cache.
     EvictCache,
+    /// New nodes are started with `--join`.
+    Join,
+    /// `runnel node drain`, and `undrain` when the time is up.
+    Drain,
+    /// The node is drained, and then removed.
+    Remove,
+    /// SIGKILL, and the folder is deleted. The node is removed once the cluster has healed by itself.
+    Destroy,
     /// Agents drop their connections. When the time is up, others attach to their channels.
     KillAgents,
     /// Agents stop running, and so stop reading their sockets.
@@ -106,6 +124,10 @@ pub enum FaultKind {
 impl FaultKind {
     pub fn hits_agents(self) -> bool {
         matches!(self, FaultKind::KillAgents | FaultKind::FreezeAgents)
+    }
+
+    pub fn changes_members(self) -> bool {
+        matches!(self, FaultKind::Join | FaultKind::Drain | FaultKind::Remove | FaultKind::Destroy)
     }
 
     pub fn hits_network(self) -> bool {

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use runnel_client::limits::MAX_MESSAGE_BYTES;
 use toml::{Table, Value};
 
-use super::{Action, Activity, Class, FaultKind, Pick, Scenario, Target};
+use super::{Action, Activity, Class, Fault, FaultKind, Pick, Scenario, Target};
 use crate::audit::body;
 
 /// Stops files that extend each other.
@@ -46,10 +46,10 @@ impl Scenario {
         ensure!(are_shares(&[self.read_back.replayed]), "`read_back.replayed` must be from 0 to 1");
         ensure!(self.draw.as_ref().is_none_or(|draw| !draw.kinds.is_empty()), "`draw` needs `kinds`");
         for fault in &self.faults {
-            let exists = |node| (1..=self.nodes).contains(&(node as usize));
-            ensure!(!matches!(fault.node, Target::Node(node) if !exists(node)), "a fault names no node");
-            ensure!(!(fault.kind.hits_disk() && fault.node == Target::All), "disks fail one at a time");
+            self.validate_fault(fault).with_context(|| format!("in a fault `{}`", fault.kind.name()))?;
         }
+        let mut drawn = self.draw.iter().flat_map(|draw| &draw.kinds);
+        ensure!(drawn.all(|kind| !kind.changes_members()), "changes of members go in `faults`");
         let drawn = self.draw.iter().flat_map(|draw| &draw.kinds);
         let mut kinds = self.faults.iter().map(|fault| &fault.kind).chain(drawn);
         ensure!(kinds.all(|&kind| kind != FaultKind::Outside), "such faults go in `outside`");
@@ -63,6 +63,27 @@ impl Scenario {
                 validate(class, activity).with_context(|| format!("in classes.{name}.{activity_name}"))?;
             }
         }
+        Ok(())
+    }
+
+    fn validate_fault(&self, &Fault { kind, node, count, .. }: &Fault) -> Result<()> {
+        match node {
+            Target::Node(node) => {
+                ensure!((1..=self.all_nodes()).contains(&(node as usize)), "it names no node")
+            }
+            Target::Zone(zone) => ensure!((1..=self.zones).contains(&zone), "it names no zone"),
+            _ => {}
+        }
+        let is_many = matches!(node, Target::All | Target::Zone(_));
+        ensure!(!(kind.hits_disk() && is_many), "disks fail one at a time");
+        ensure!(
+            !kind.changes_members() || !is_many && node != Target::Leader,
+            "its `node` is a number or \"any\""
+        );
+        let may_be_many = kind.changes_members() && kind != FaultKind::Destroy && node == Target::Any;
+        ensure!(count == 1 || count > 1 && may_be_many, "it can't have that `count`");
+        let heals = self.heal_after.is_some();
+        ensure!(kind != FaultKind::Destroy || heals, "the scenario needs `heal_after`");
         Ok(())
     }
 }

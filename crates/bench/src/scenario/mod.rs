@@ -22,6 +22,12 @@ pub struct Scenario {
     #[serde(skip)]
     pub name: String,
     pub nodes: usize,
+    /// The nodes are dealt in turn into so many zones.
+    #[serde(default)]
+    pub zones: u32,
+    /// Absent means the cluster's default.
+    #[serde(default, with = "humantime_serde")]
+    pub heal_after: Option<Duration>,
     /// Further arguments of `runnel serve`, for experiments.
     #[serde(default)]
     pub serve_args: Vec<String>,
@@ -115,6 +121,12 @@ impl Default for ReadBack {
 }
 
 impl Scenario {
+    /// The founders, and all that are to join them.
+    pub fn all_nodes(&self) -> usize {
+        let joins = self.faults.iter().filter(|fault| fault.kind == FaultKind::Join);
+        self.nodes + joins.map(|join| join.count).sum::<usize>()
+    }
+
     /// What rates are multiplied by, so far into the measured time. The warm-up has the first step's.
     pub fn rate_factor(&self, elapsed: Duration) -> f64 {
         let step = elapsed.div_duration_f64(self.measure) * self.steps.len() as f64;
