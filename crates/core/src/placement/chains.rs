@@ -14,7 +14,8 @@ use super::peers::Peers;
 pub const MAX_HOPS: usize = 4;
 /// What a move costs, in the prices of [`Peers`].
 pub const MOVE_PRICE: i64 = 16;
-/// How many of a chain's possible ends are tried although they are strangers to the shard.
+/// How many of a chain's possible ends, and of the nodes near them, are tried although they are strangers
+/// to the shard. Without the latter a full node could not be reached from another island of nodes.
 const STRANGERS: usize = 3;
 
 /// The shards that are on the same nodes, and so are alike to the search.
@@ -62,7 +63,9 @@ pub struct Board<'a> {
 
 struct Search<'a> {
     ends: &'a [Node],
+    /// The ends that have room, and the nodes around the first of them. Those with few peers come first.
     strangers: Vec<Node>,
+    relays: Vec<Node>,
     /// The lowest price at which each node has been reached.
     reached: Vec<i64>,
     queue: BinaryHeap<Reverse<(i64, Node, Chain)>>,
@@ -83,8 +86,12 @@ impl Board<'_> {
             return None;
         }
         strangers.sort_by_key(|&end| self.peers.of(end).len());
+        let peers = |node: Node| self.peers.of(node).iter().map(|&(peer, _)| peer);
+        let mut relays: Vec<Node> = peers(strangers[0]).flat_map(peers).collect();
+        relays.sort_unstable_by_key(|&relay| (self.peers.of(relay).len(), relay));
+        relays.dedup();
         let reached = vec![i64::MAX; self.nodes.count()];
-        let mut search = Search { ends, strangers, reached, queue: BinaryHeap::new(), best: None };
+        let mut search = Search { ends, strangers, relays, reached, queue: BinaryHeap::new(), best: None };
         let enough = self.work + effort;
         for &(set, from) in starts {
             self.extend(&mut search, &Chain::default(), set, from);
@@ -130,7 +137,8 @@ impl Board<'_> {
         };
         let known = staying.iter().flat_map(|&node| self.peers.of(node)).map(|&(peer, _)| peer);
         let strangers = search.strangers.iter().copied().filter(fits).take(STRANGERS);
-        let mut takers: SmallVec<[Node; 32]> = known.filter(fits).chain(strangers).collect();
+        let relays = search.relays.iter().copied().filter(fits).take(STRANGERS);
+        let mut takers: SmallVec<[Node; 32]> = known.filter(fits).chain(strangers).chain(relays).collect();
         takers.sort_unstable();
         takers.dedup();
         self.work += 1 + takers.len();

@@ -10,7 +10,8 @@
 //! 5. A node replicates with few others: the aim is at most [`MAX_PEERS`].
 //!
 //! While the sites stay as they are, each answer improves one of 1, 2, 3 and 5 and harms none before
-//! it. So no placement comes twice, and the moves come to rest.
+//! it. So no placement comes twice, and the moves come to rest. Rarely, a node that gave up
+//! a shard is given it again for the sake of 5, since nothing remembers who had what.
 //!
 //! A zone counts while it has a node that is not leaving. If its nodes are only closed, what belongs
 //! there waits for them. Once all are leaving, its replicas spread over the other zones, and they go

@@ -5,7 +5,7 @@ use super::nodes::{Node, Nodes, Row, without};
 use super::peers::{CROWDED_PRICE, MAX_PEERS, Peers};
 use super::{Limits, Placed, Role};
 
-/// How many hops one search may price, and one answer. Each takes about a tenth of a microsecond.
+/// How many hops one search may price, and one answer. This keeps an answer to a few milliseconds.
 const SEARCH_EFFORT: usize = 6_000;
 const ANSWER_EFFORT: usize = 20_000;
 

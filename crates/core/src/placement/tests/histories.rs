@@ -1,6 +1,8 @@
 //! Moves and peers as clusters of real sizes grow, shrink and heal.
 
-use super::world::{Effort, World, in_turn, spread};
+use proptest::prelude::*;
+
+use super::world::{Effort, World, in_turn, site, spread};
 use crate::placement::*;
 
 /// The cost of some changes, each of which was allowed to come to rest.
@@ -18,7 +20,7 @@ struct Tally {
 impl Tally {
     fn settle(&mut self, world: &mut World) {
         let before = world.replicas();
-        let effort: Effort = super::trial::settle(world);
+        let effort = world.settle();
         self.moves += effort.moves.len();
         self.needed +=
             world.replicas().iter().map(|(node, now)| now.saturating_sub(before[node])).sum::<usize>();
@@ -53,13 +55,86 @@ fn churn(nodes: usize, changes: usize, zones: usize, shards: u32) -> (World, Tal
         if kind != 1 && count < nodes + nodes / 5 {
             let size = |zone: &usize| {
                 let open = world.sites.iter().filter(|site| site.role == Role::Open);
-                open.filter(|site| site.zone == super::world::site(0, *zone).zone).count()
+                open.filter(|other| other.zone == site(0, *zone).zone).count()
             };
             world.join((1..=zones).min_by_key(size).unwrap_or(0));
         }
         tally.settle(&mut world);
     }
     (world, tally)
+}
+
+#[test]
+fn peers_stay_few_and_moves_near_the_need_as_a_cluster_grows_and_churns() {
+    for zones in [0, 2, 3] {
+        let histories = [
+            grow(3, 12, 9, zones, 240),
+            grow(3, 40, 1, zones, 240),
+            grow(40, 200, 160, zones, 240),
+            churn(12, 100, zones, 240),
+            churn(40, 300, zones, 240),
+        ];
+        for (_, tally) in histories {
+            assert!(tally.most_peers <= MAX_PEERS, "{zones} zones: {tally:?}");
+            assert!(tally.moves * 2 <= tally.needed * 3, "{zones} zones: {tally:?}");
+            assert!(tally.returns * 100 <= tally.moves, "{zones} zones: {tally:?}");
+        }
+    }
+}
+
+proptest! {
+    #[test]
+    fn where_peers_are_few_anyway_a_join_moves_only_its_share(
+        nodes in 3..5usize, zones in prop_oneof![Just(0usize), Just(3)], each in 1..40u32,
+    ) {
+        let mut world = World::even(nodes, zones, each * nodes as u32);
+        let new = world.join(in_turn(nodes, zones));
+        let effort = world.settle();
+        prop_assert!(effort.moves.iter().all(|(_, moved)| moved.to == new));
+        prop_assert!(effort.moves.len() <= world.shards.len() * REPLICAS / (nodes + 1));
+    }
+
+    #[test]
+    fn a_new_machine_takes_just_what_a_dead_one_had(
+        nodes in 3..60usize, zones in prop_oneof![Just(0usize), Just(3)], each in 1..9u32, nth in 0..60usize,
+    ) {
+        let mut world = World::even(nodes, zones, each * nodes as u32);
+        let had = world.replicas()[&world.sites[nth % nodes].node];
+        world.sites[nth % nodes].role = Role::Leaving;
+        world.join(in_turn(nth % nodes, zones));
+        prop_assert_eq!(world.settle().moves.len(), had);
+    }
+
+    #[test]
+    fn one_join_or_death_keeps_peers_few_for_a_few_times_its_share(
+        nodes in 9..60usize, zones in prop_oneof![Just(0usize), Just(3)], each in 1..9u32,
+        dead in proptest::option::of(0..60usize),
+    ) {
+        let (mut world, mut tally) = (World::even(nodes, zones, each * nodes as u32), Tally::default());
+        match dead {
+            Some(nth) => world.sites[nth % nodes].role = Role::Leaving,
+            None => _ = world.join(in_turn(nodes, zones)),
+        }
+        tally.settle(&mut world);
+        prop_assert!(tally.most_peers <= MAX_PEERS && tally.moves <= 3 * tally.needed, "{:?}", tally);
+    }
+}
+
+#[test]
+fn a_silent_zone_is_waited_for_and_a_dead_one_is_rebuilt_evenly_until_it_returns() {
+    let mut world = World::even(12, 3, 240);
+    let lost: Vec<Site> = world.sites.iter().step_by(3).cloned().collect();
+    world.sites.iter_mut().step_by(3).for_each(|site| site.role = Role::Closed);
+    world.sites[0].role = Role::Leaving;
+    assert_eq!(world.settle().moves, []);
+
+    world.sites.iter_mut().step_by(3).for_each(|site| site.role = Role::Leaving);
+    world.settle();
+    assert_eq!(world.replicas().into_values().collect::<Vec<_>>(), [90; 8]);
+
+    world.sites.extend(lost);
+    world.settle();
+    assert_eq!(world.replicas().into_values().collect::<Vec<_>>(), [60; 12]);
 }
 
 /// `cargo test -p runnel-core --lib placement::tests::histories::table -- --ignored --nocapture`
@@ -93,7 +168,7 @@ fn table() {
         )
     };
     std::thread::scope(|scope| {
-        let runs = [0, 3].map(|zones| histories.map(|history| scope.spawn(move || line(history, zones))));
+        let runs = [0, 2, 3].map(|zones| histories.map(|history| scope.spawn(move || line(history, zones))));
         runs.into_iter().flatten().for_each(|run| println!("{}", run.join().unwrap()));
     });
 }

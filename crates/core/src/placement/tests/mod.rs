@@ -1,4 +1,3 @@
 mod goals;
 mod histories;
-mod trial;
 mod world;
