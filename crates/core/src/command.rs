@@ -32,6 +32,8 @@ pub enum Command<'a> {
     Forget(SessionId),
     /// A description of the cluster of which only the version and the topics are filled in.
     Topics(&'a [u8]),
+    /// In the control group: the first description, or the next if no other change has come between.
+    Describe(&'a [u8]),
     Call(Origin, Action<'a>),
 }
 
@@ -72,6 +74,7 @@ mod tag {
     pub const SEND: u8 = 4;
     pub const CHANGE: u8 = 5;
     pub const ADMIN: u8 = 6;
+    pub const DESCRIBE: u8 = 7;
 }
 
 impl<'a> Command<'a> {
@@ -93,6 +96,10 @@ impl<'a> Command<'a> {
             Command::Topics(topics) => {
                 out.push(tag::TOPICS);
                 out.string(topics);
+            }
+            Command::Describe(cluster) => {
+                out.push(tag::DESCRIBE);
+                out.string(cluster);
             }
             Command::Call(origin, Action::Send(message)) => {
                 begin(tag::SEND, origin);
@@ -120,6 +127,7 @@ impl<'a> Command<'a> {
             tag::OPEN => return Ok(Command::Open(reader.array()?)),
             tag::FORGET => return Ok(Command::Forget(SessionId(reader.number()?))),
             tag::TOPICS => return Ok(Command::Topics(reader.string()?)),
+            tag::DESCRIBE => return Ok(Command::Describe(reader.string()?)),
             _ => {}
         }
         let origin = Origin {
@@ -202,33 +210,32 @@ pub enum Membership {
     AddLearner(ReplicaId),
     Promote(ReplicaId),
     Remove(ReplicaId),
+    /// Changes no member. From here on they follow this version of the description, or a later one.
+    BeginMove(u64),
 }
 
 impl Membership {
     pub fn encode(self) -> Vec<u8> {
-        let mut out = vec![match self {
-            Membership::AddLearner(_) => 1,
-            Membership::Promote(_) => 2,
-            Membership::Remove(_) => 3,
-        }];
-        out.number(self.replica().0);
+        let (kind, number) = match self {
+            Membership::AddLearner(replica) => (1, replica.0),
+            Membership::Promote(replica) => (2, replica.0),
+            Membership::Remove(replica) => (3, replica.0),
+            Membership::BeginMove(version) => (4, version),
+        };
+        let mut out = vec![kind];
+        out.number(number);
         out
     }
 
     pub fn decode(data: &[u8]) -> Result<Membership, Malformed> {
         let mut reader = Reader(data);
-        match (reader.number::<u8>()?, ReplicaId(reader.number()?)) {
-            (1, replica) => Ok(Membership::AddLearner(replica)),
-            (2, replica) => Ok(Membership::Promote(replica)),
-            (3, replica) => Ok(Membership::Remove(replica)),
+        match (reader.number::<u8>()?, reader.number()?) {
+            (1, replica) => Ok(Membership::AddLearner(ReplicaId(replica))),
+            (2, replica) => Ok(Membership::Promote(ReplicaId(replica))),
+            (3, replica) => Ok(Membership::Remove(ReplicaId(replica))),
+            (4, version) => Ok(Membership::BeginMove(version)),
             _ => Err(Malformed),
         }
-    }
-
-    pub fn replica(self) -> ReplicaId {
-        let (Membership::AddLearner(replica) | Membership::Promote(replica) | Membership::Remove(replica)) =
-            self;
-        replica
     }
 }
 
@@ -247,6 +254,7 @@ mod tests {
                 Command::Open([3; 16]),
                 Command::Forget(SessionId(c)),
                 Command::Topics(&bytes),
+                Command::Describe(&bytes),
                 Command::Call(origin, Action::Send(&bytes)),
                 Command::Call(origin, Action::Admin(&bytes)),
                 Command::Call(origin, Action::Change(key, GroupId(small), Token(a), change)),

@@ -51,6 +51,10 @@ pub struct Config {
     pub session_age: Duration,
     /// How long a commit may wait for other traffic to ride with.
     pub commit_delay: Duration,
+    /// How fast a node takes in shards that are moving to it. Lost replicas are rebuilt as fast as can be.
+    pub move_bytes_per_second: u64,
+    /// Replicas are evened out only when no node has come or gone for this long.
+    pub calm: Duration,
 }
 
 impl Default for Config {
@@ -65,6 +69,8 @@ impl Default for Config {
             connection_bytes: 1 << 20,
             session_age: Duration::from_secs(600),
             commit_delay: millis(5),
+            move_bytes_per_second: 64 << 20,
+            calm: Duration::from_secs(3),
         }
     }
 }

@@ -35,4 +35,3 @@ mod witness;
 
 pub use broker::{Broker, Start};
 pub use replica::Chore;
-pub use witness::witnesses;

@@ -22,6 +22,9 @@ pub struct Note {
     /// The lowest space that has never been used.
     #[prost(uint32, tag = "4")]
     pub next_space: u32,
+    /// The disk has had replicas, though it may have none now.
+    #[prost(bool, tag = "5")]
+    pub has_served: bool,
 }
 
 /// This node's replica of a shard.
@@ -29,6 +32,7 @@ pub struct Note {
 pub struct Identity {
     #[prost(uint32, tag = "1")]
     pub shard: u32,
+    /// 0 if it has been deleted.
     #[prost(uint64, tag = "2")]
     pub replica: u64,
     #[prost(uint32, tag = "3")]

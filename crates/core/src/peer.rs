@@ -13,7 +13,7 @@ use crate::storage::Mark;
 #[derive(Clone, PartialEq, prost::Message)]
 pub struct Item {
     /// Absent if it is of a later version.
-    #[prost(oneof = "Kind", tags = "1, 2, 3, 4, 5, 6")]
+    #[prost(oneof = "Kind", tags = "1, 2, 3, 4, 5, 6, 7")]
     pub kind: Option<Kind>,
 }
 
@@ -38,6 +38,20 @@ pub enum Kind {
     /// Answers a pull. Empty `data` means that the transfer must start again.
     #[prost(message, tag = "6")]
     Chunk(Chunk),
+    /// For the control group's leader.
+    #[prost(message, tag = "7")]
+    Join(Applicant),
+}
+
+/// A node that wants to be a member, or a member that has been given another zone.
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct Applicant {
+    /// `host:port`.
+    #[prost(string, tag = "1")]
+    pub address: String,
+    /// Empty if it has none.
+    #[prost(string, tag = "2")]
+    pub zone: String,
 }
 
 /// One heartbeat for all the shards that two nodes share.
@@ -82,6 +96,26 @@ pub struct Beat {
     /// The sender's replicas of the shards that concern the receiver.
     #[prost(message, repeated, tag = "11")]
     pub replicas: Vec<Report>,
+    /// The sender must hear from the receiver, if only now and then.
+    #[prost(bool, tag = "12")]
+    pub needed: bool,
+    /// The latest change of the sender's witnesses that they have recorded it to know of.
+    #[prost(uint64, tag = "13")]
+    pub witnessed_version: u64,
+    /// For the control group: the moves that are over in the shards which the sender leads.
+    #[prost(message, repeated, tag = "16")]
+    pub moved: Vec<Moved>,
+}
+
+/// A move that is over.
+#[derive(Clone, Copy, PartialEq, Eq, prost::Message)]
+pub struct Moved {
+    /// The shard.
+    #[prost(uint32, tag = "1")]
+    pub shard: u32,
+    /// The version of the description in which the move began.
+    #[prost(uint64, tag = "2")]
+    pub version: u64,
 }
 
 /// What a node knows of its own wall clock.
@@ -135,6 +169,9 @@ pub struct Report {
     /// Present if it leads.
     #[prost(message, optional, tag = "4")]
     pub lead: Option<Lead>,
+    /// The last change of members that it would know to be committed after a restart.
+    #[prost(uint64, tag = "5")]
+    pub members_known_at: u64,
 }
 
 /// What a leader tells the receiver's replica.

@@ -48,6 +48,12 @@ pub struct Summary {
     /// The cluster's description. Only the control group has it.
     #[prost(message, optional, tag = "12")]
     pub cluster: Option<Cluster>,
+    /// The last entry that changed the members, or began a move.
+    #[prost(uint64, tag = "13")]
+    pub members_changed_at: u64,
+    /// The version of the cluster's description in which the shard's last move began.
+    #[prost(uint64, tag = "14")]
+    pub moved_version: u64,
 }
 
 /// What has become of some messages, as far as can be told without their channels' records.

@@ -3,25 +3,22 @@
 //! Other nodes remember how far each disk has got. A node confirms writes only while enough of its
 //! witnesses have recorded a recent mark. On starting it asks so many of them that one must know,
 //! and until they have answered it takes part in nothing but being a witness itself.
+//!
+//! Witnesses change in two steps. While the description names next ones too, everything needs enough of
+//! both. The old are let go once both have recorded a mark from after the disk took that description.
+//! So a disk that does not know of the change is found out by the old ones, and any other by the new.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use runnel_proto::NodeId;
 use runnel_proto::wire::Cluster;
+use smallvec::SmallVec;
 
 use crate::config::{Instant, TICK, UNWITNESSED};
 use crate::storage::Mark;
 
-/// A node's witnesses: the two on either side of it in the ring of members. It is theirs as well.
-pub fn witnesses(cluster: &Cluster, node: NodeId) -> BTreeSet<NodeId> {
-    let count = cluster.members.len();
-    let Some(at) = cluster.members.iter().position(|member| member.id == node.0) else {
-        return BTreeSet::new();
-    };
-    let around =
-        [1, 2, 2 * count - 2, 2 * count - 1].map(|step| NodeId(cluster.members[(at + step) % count].id));
-    around.into_iter().filter(|&other| other != node).collect()
-}
+/// A blank disk's runs begin at so many for each version of the description.
+const RUNS_PER_VERSION: u64 = 1 << 10;
 
 /// What this node knows of another's disk.
 #[derive(Clone, Copy, Debug, Default)]
@@ -36,7 +33,11 @@ pub struct Testimony {
 pub struct Witnessing {
     /// What this node can say of others.
     pub others: BTreeMap<NodeId, Testimony>,
-    /// This node's witnesses, and what each has recorded.
+    /// This node's witnesses and its next ones. Enough of each set are needed.
+    sets: [Vec<NodeId>; 2],
+    /// The version in which they last changed, and the first mark that implies knowing so.
+    sets_since: (u64, Mark),
+    /// What each node has recorded of this disk.
     mine: BTreeMap<NodeId, Mark>,
     /// Those that have answered since the start.
     answered: BTreeSet<NodeId>,
@@ -51,19 +52,22 @@ pub struct Witnessing {
     witnessed: Mark,
 }
 
+/// How many must record a mark: one of two, two of three or four. To ask all but one fewer than that is
+/// to meet one of them.
+fn quorum(witnesses: &[NodeId]) -> usize {
+    witnesses.len().div_ceil(2)
+}
+
 impl Witnessing {
-    pub fn new(
-        witnesses: BTreeSet<NodeId>,
-        at_start: Mark,
-        blank: bool,
-        others: BTreeMap<NodeId, Mark>,
-    ) -> Witnessing {
+    pub fn new(at_start: Mark, blank: bool, others: BTreeMap<NodeId, Mark>) -> Witnessing {
         let testimony = |(node, mark)| {
             (node, Testimony { heard: mark, noted: mark, noted_at: Instant::ZERO, recorded: mark })
         };
         Witnessing {
             others: others.into_iter().map(testimony).collect(),
-            mine: witnesses.into_iter().map(|node| (node, Mark::default())).collect(),
+            sets: Default::default(),
+            sets_since: Default::default(),
+            mine: BTreeMap::new(),
             answered: BTreeSet::new(),
             blank,
             at_start,
@@ -74,14 +78,30 @@ impl Witnessing {
         }
     }
 
-    pub fn witnesses(&self) -> impl Iterator<Item = NodeId> + '_ {
-        self.mine.keys().copied()
+    /// Takes the witnesses that a description names. It must go into the log in this turn.
+    pub fn follow(&mut self, cluster: &Cluster, me: NodeId) {
+        self.mine.retain(|&node, _| !cluster.has_removed(node));
+        let Some(member) = cluster.member(me) else { return };
+        self.sets =
+            [&member.witnesses, &member.next_witnesses].map(|set| set.iter().copied().map(NodeId).collect());
+        if member.witnesses_version != self.sets_since.0 {
+            // Until a run has begun the mark must stand still, or an old disk could creep up on its witnesses.
+            self.mark.writes += u64::from(self.has_begun());
+            let next_run = Mark { run: self.at_start.run + 1, writes: 0 };
+            self.sets_since = (member.witnesses_version, self.mark.max(next_run));
+        }
+        self.count_records();
     }
 
-    /// How many must record a mark: one of two, two of three or four. To ask all but one fewer than
-    /// that is to meet one of them.
-    fn quorum(&self) -> usize {
-        self.mine.len().div_ceil(2)
+    /// The version in which the witnesses last changed, once they have recorded that this disk knows.
+    pub fn witnessed_version(&self) -> u64 {
+        let (version, since) = self.sets_since;
+        if self.has_begun() && self.witnessed >= since { version } else { 0 }
+    }
+
+    /// Some may come twice.
+    pub fn witnesses(&self) -> impl Iterator<Item = NodeId> + '_ {
+        self.sets.iter().flatten().copied()
     }
 
     fn has_begun(&self) -> bool {
@@ -90,15 +110,23 @@ impl Witnessing {
 
     /// The witnesses that have not answered, while more of them must.
     pub fn awaited(&self) -> Vec<NodeId> {
-        let silent: Vec<NodeId> = self.witnesses().filter(|node| !self.answered.contains(node)).collect();
-        if self.has_begun() || silent.len() < self.quorum() { Vec::new() } else { silent }
+        let mut awaited = BTreeSet::new();
+        for set in self.sets.iter().filter(|_| !self.has_begun()) {
+            let silent = || set.iter().filter(|node| !self.answered.contains(node));
+            if silent().count() >= quorum(set) {
+                awaited.extend(silent());
+            }
+        }
+        awaited.into_iter().collect()
     }
 
     /// Takes the disk as current, and begins a run. Says whether that is new.
-    pub fn begin(&mut self) -> bool {
+    pub fn begin(&mut self, cluster_version: u64) -> bool {
         let is_new = !self.has_begun();
         if is_new {
-            self.mark = Mark { run: self.highest_heard.run + 1, writes: 0 };
+            // Witnesses that were chosen while the node was dead know nothing of the runs that others do.
+            let floor = if self.blank { cluster_version.saturating_sub(1) * RUNS_PER_VERSION } else { 0 };
+            self.mark = Mark { run: self.highest_heard.run.max(floor) + 1, writes: 0 };
         }
         is_new
     }
@@ -132,11 +160,9 @@ impl Witnessing {
             ));
         }
         self.highest_heard = self.highest_heard.max(heard);
-        if let Some(known) = self.mine.get_mut(&from) {
-            *known = recorded;
-            self.answered.extend(fresh.then_some(from));
-            self.count_records();
-        }
+        self.mine.insert(from, recorded);
+        self.answered.extend(fresh.then_some(from));
+        self.count_records();
         Ok(())
     }
 
@@ -150,9 +176,13 @@ impl Witnessing {
     }
 
     fn count_records(&mut self) {
-        let mut recorded: Vec<Mark> = self.mine.values().copied().collect();
-        recorded.sort_unstable_by(|a, b| b.cmp(a));
-        let enough = self.quorum().checked_sub(1).map(|at| recorded[at]);
+        let recorded_by_enough = |set: &Vec<NodeId>| {
+            let mut recorded: SmallVec<[Mark; 4]> =
+                set.iter().map(|node| self.mine.get(node).copied().unwrap_or_default()).collect();
+            recorded.sort_unstable_by(|a, b| b.cmp(a));
+            quorum(set).checked_sub(1).map(|at| recorded[at])
+        };
+        let enough = self.sets.iter().filter_map(recorded_by_enough).min();
         while let Some((mark, _)) =
             self.unwitnessed.pop_front_if(|(mark, _)| enough.is_none_or(|enough| *mark <= enough))
         {

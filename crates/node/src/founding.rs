@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use bytes::BytesMut;
 use runnel_core::control;
 use runnel_proto::frame::{self, Caller, PREAMBLE_BYTES};
-use runnel_proto::wire::Cluster;
+use runnel_proto::wire::{Cluster, Member};
 
 use crate::greeting::Greeting;
 use crate::{Config, Error, link, versions};
@@ -87,6 +87,8 @@ fn search(
         if is_first && silent.is_empty() {
             let shards = config.shards.unwrap_or(control::default_shards(founders.len() as u32));
             tracing::info!(nodes = founders.len(), shards, "founding a cluster");
+            let founder = |(address, founding_disk)| Member { address, founding_disk, ..Member::default() };
+            let founders = founders.into_iter().map(founder).collect();
             return Ok(Some(control::found(rand::random::<u64>().max(1), founders, shards)));
         }
         if stop.load(Ordering::Relaxed) {

@@ -71,6 +71,7 @@ impl Setup {
             connection_bytes: chance.scaled(128..64 << 10) as usize,
             session_age: chance.span(millis(1_000)..millis(60_000)),
             commit_delay: chance.span(micros(100)..millis(10)),
+            ..Config::default()
         };
         let options = Options {
             segment_bytes: 512 * chance.scaled(8..128) as u32,

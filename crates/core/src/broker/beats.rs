@@ -3,14 +3,14 @@
 //! A node beats often with the few that it shares shards with or is a witness for, and once a second
 //! with the control group. So what an idle node does depends on neither its channels nor the cluster's size.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use runnel_proto::{NodeId, ShardId};
 
 use super::Broker;
 use crate::config::{BEAT, Instant, LEASE, SLOW_BEAT};
-use crate::host::{Purpose, Reading};
+use crate::control::MAX_MEMBERS;
+use crate::host::{Peer, Purpose, Reading};
 use crate::notes::{Note, Witnessed};
 use crate::peer::{Beat, Chunk, Item, Kind, Moment};
 use crate::replica::Replica;
@@ -22,7 +22,15 @@ const FORGOTTEN: Duration = Duration::from_secs(3);
 impl Broker {
     /// Takes one thing that another node has said.
     pub fn handle_peer(&mut self, from: NodeId, item: Item) {
-        if from == self.host.node || self.host.cluster.member(from).is_none() {
+        let cluster = &self.host.cluster;
+        // A node that is not known yet may have joined while this one was away, and bring that news.
+        if from == self.host.node || from.0 == 0 || from.0 > cluster.last_node + MAX_MEMBERS as u32 {
+            return;
+        }
+        if cluster.has_removed(from) {
+            if matches!(item.kind, Some(Kind::Beat(_))) {
+                self.host.peers.send(from, Kind::Cluster(cluster.clone()));
+            }
             return;
         }
         match item.kind {
@@ -35,6 +43,7 @@ impl Broker {
                     replica.receive(message, &mut self.host);
                 }
             }
+            Some(Kind::Join(applicant)) => self.applicant_arrived(applicant),
             Some(Kind::Pull(pull)) => self.pull_arrived(from, pull),
             Some(Kind::Chunk(chunk)) => {
                 if let Some(replica) = self.replicas.touch(ShardId(chunk.shard)) {
@@ -80,7 +89,9 @@ impl Broker {
         let now = self.host.now;
         let moment =
             (beat.echo.process == self.process).then(|| Instant::from_micros(beat.echo.micros).min(now));
-        if let Err(why) = self.witnessing.testimony(from, beat.heard, beat.recorded, moment.is_some()) {
+        // One that has a newer description may no longer be a witness.
+        let is_answer = moment.is_some() && beat.cluster_version <= self.followed.version;
+        if let Err(why) = self.witnessing.testimony(from, beat.heard, beat.recorded, is_answer) {
             return self.host.distrust = Some(why);
         }
         self.witnessing.hear(from, beat.mark);
@@ -103,6 +114,8 @@ impl Broker {
         peer.wall = timely.map(|since| Reading::new(beat.wall, beat.trust(), since, now)).or(peer.wall);
         (peer.health, peer.cluster_version, peer.wants_beats) =
             (beat.health, beat.cluster_version, beat.close);
+        (peer.needs_beats, peer.witnessed_version, peer.moved) =
+            (beat.needed, beat.witnessed_version, beat.moved);
         peer.run = if beat.health.serving { beat.mark.run } else { peer.run };
         if is_back {
             self.host.peers.beat_soon(from);
@@ -134,10 +147,12 @@ impl Broker {
     /// Takes the next step towards serving, if the witnesses now allow it.
     pub(super) fn witnesses_changed(&mut self) {
         if !self.host.health.serving {
-            if self.witnessing.awaited().is_empty() {
+            if self.witnessing.awaited().is_empty() && !self.is_removed() {
                 self.trust_disk();
             }
-            if self.witnessing.is_established() && self.host.clock.is_set() && self.host.distrust.is_none() {
+            let is_ready =
+                self.witnessing.is_established() && self.followed.version == self.host.cluster.version;
+            if is_ready && self.host.clock.is_set() && self.host.distrust.is_none() {
                 self.begin_serving();
             }
         }
@@ -145,18 +160,13 @@ impl Broker {
     }
 
     pub(super) fn trust_disk(&mut self) {
-        self.must_note_start |= self.witnessing.begin();
+        self.must_note_start |= self.witnessing.begin(self.host.cluster.version);
     }
 
     fn begin_serving(&mut self) {
         tracing::info!(node = self.host.node.0, run = self.witnessing.mark.run, "serving");
         self.host.health.serving = true;
-        for at in 0..self.host.cluster.shards.len() {
-            let shard = &self.host.cluster.shards[at];
-            if shard.nodes.contains(&self.host.node.0) && self.replicas.get(ShardId(shard.id)).is_none() {
-                self.replicas.insert(Replica::empty(ShardId(shard.id), &mut self.host));
-            }
-        }
+        self.make_replicas();
         self.replicas.touch_all(|replica| replica.begin(&mut self.host));
         self.spread_cluster();
     }
@@ -190,35 +200,13 @@ impl Broker {
         self.host.peers.check_beats = true;
     }
 
-    /// Works out which nodes this one depends on, and tells everyone who is listening what it knows.
-    pub(super) fn spread_cluster(&mut self) {
-        let (cluster, me) = (&self.host.cluster, self.host.node);
-        let mine = cluster.shards.iter().filter(|shard| shard.nodes.contains(&me.0));
-        let close: BTreeSet<NodeId> =
-            mine.flat_map(|shard| shard.node_ids()).chain(self.witnessing.witnesses()).collect();
-        let control = cluster.shard(ShardId::CONTROL).into_iter().flat_map(|shard| shard.node_ids());
-        for node in close.iter().copied().chain(control).filter(|&node| node != me) {
-            self.host.peers.all.entry(node).or_default().close = close.contains(&node);
-        }
-        self.host
-            .peers
-            .all
-            .values_mut()
-            .for_each(|peer| (peer.beat_due, peer.cluster_sent_at) = (Instant::ZERO, None));
-        self.host.peers.check_beats = true;
-    }
-
     pub(super) fn send_beats(&mut self) {
         if !std::mem::take(&mut self.host.peers.check_beats) {
             return;
         }
         let now = self.host.now;
-        let due = self
-            .host
-            .peers
-            .all
-            .iter()
-            .filter(|(node, peer)| peer.beat_due <= now && **node != self.host.node);
+        let is_listening = |peer: &Peer| peer.needed || peer.needs_beats && peer.heard_within(now, FORGOTTEN);
+        let due = self.host.peers.all.iter().filter(|(_, peer)| peer.beat_due <= now && is_listening(peer));
         for node in due.map(|(node, _)| *node).collect::<Vec<_>>() {
             let beat = self.beat_for(node);
             let peer = self.host.peers.all.get_mut(&node).expect("it was due");
@@ -240,11 +228,14 @@ impl Broker {
         let (host, peer) = (&self.host, &self.host.peers.all[&node]);
         let testimony = self.witnessing.others.get(&node).copied().unwrap_or_default();
         let concerns = |replica: &&Replica| {
-            let is_placed =
-                host.cluster.shard(replica.shard).is_some_and(|shard| shard.nodes.contains(&node.0));
+            let is_placed = host.cluster.shard(replica.shard).is_some_and(|shard| shard.is_on(node));
             host.health.serving && (is_placed || replica.member_nodes().any(|member| member == node))
         };
+        let has_seat = host.cluster.shard(ShardId::CONTROL).is_some_and(|control| control.is_on(node));
         Beat {
+            needed: peer.needed,
+            witnessed_version: self.witnessing.witnessed_version(),
+            moved: if has_seat { self.finished_moves() } else { Vec::new() },
             sent: Moment { process: self.process, micros: host.now.as_micros() as u64 },
             echo: peer.sent,
             wall: host.clock.wall().0,

@@ -32,6 +32,8 @@ pub struct Checkpoints {
     early: u32,
     /// What recovery replayed, which counts towards the first one.
     pub replayed_bytes: u64,
+    /// A replica has been deleted, and only a checkpoint tells the store.
+    pub has_spaces_to_drop: bool,
 }
 
 impl Checkpoints {
@@ -70,7 +72,9 @@ impl Broker {
         let is_old = self.host.now >= began_at + age || began == Address(0);
         self.checkpoints.work_since(tally, &self.host.counters)
             >= config.checkpoint_bytes * u64::from(percent) / 100
-            || is_old && self.replicas.iter().any(|replica| replica.state.has_changes())
+            || is_old
+                && (self.checkpoints.has_spaces_to_drop
+                    || self.replicas.iter().any(|replica| replica.state.has_changes()))
     }
 
     fn begin_checkpoint(&mut self, log: &mut Tallied<impl Log>) {
@@ -82,7 +86,8 @@ impl Broker {
         let everything = Note {
             replicas: self.replicas.iter().map(Replica::identity).collect(),
             witnessed: witnessed.collect(),
-            cluster: Some(self.host.cluster.clone()),
+            cluster: Some(self.followed.clone()),
+            has_served: true,
             ..Note::default()
         };
         let replay_from = everything.append(self.host.next_space, log);
@@ -107,6 +112,7 @@ impl Broker {
                 return;
             }
         }
+        self.checkpoints.has_spaces_to_drop = false;
         checkpoint.spaces = self.replicas.iter().flat_map(Replica::spaces).collect();
         checkpoint.changes.retain(|changes| checkpoint.spaces.contains(&changes.space));
         checkpoint.next_space = self.host.next_space;

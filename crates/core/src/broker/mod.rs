@@ -7,16 +7,18 @@
 
 mod beats;
 mod checkpoint;
+mod description;
 mod disk;
 mod recovery;
 mod requests;
 mod slowness;
+mod steward;
 mod tally;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use runnel_proto::wire::event;
+use runnel_proto::wire::Cluster;
 use runnel_proto::{Code, Error, NodeId, ShardId};
 
 pub use recovery::Start;
@@ -32,6 +34,7 @@ use crate::storage::{Job, Log, Mark};
 use crate::witness::Witnessing;
 use checkpoint::Checkpoints;
 use slowness::Slowness;
+use steward::Steward;
 use tally::Tally;
 
 /// A gap between turns as long as this means that the process was paused or starved.
@@ -57,6 +60,10 @@ impl Replicas {
         self.is_touched.resize(length, false);
         self.all[shard.0 as usize] = Some(Box::new(replica));
         self.touch(shard);
+    }
+
+    fn remove(&mut self, shard: ShardId) -> Box<Replica> {
+        self.all[shard.0 as usize].take().expect("the caller has just seen it")
     }
 
     fn get(&self, shard: ShardId) -> Option<&Replica> {
@@ -89,6 +96,7 @@ pub struct Broker {
     host: Host,
     replicas: Replicas,
     witnessing: Witnessing,
+    steward: Steward,
     tally: Tally,
     checkpoints: Checkpoints,
     /// Names this start, so that an echo of an earlier one is not taken for one of its own.
@@ -106,8 +114,8 @@ pub struct Broker {
     recording: VecDeque<(Address, NodeId, Mark)>,
     /// This run's start has yet to be appended.
     must_note_start: bool,
-    /// The version of the description that the log, the clients and the placement know of.
-    cluster_version: u64,
+    /// The description that the log, the replicas and the witnessing know of.
+    followed: Cluster,
     sends_at_tick: u64,
     slowness: Slowness,
     stopping: bool,
@@ -136,6 +144,8 @@ impl Broker {
         }
         let mut tally = std::mem::take(&mut self.tally);
         let now = self.host.now;
+        // The description goes into the log ahead of anything that is done because of it.
+        self.follow_description(&mut tally.over(log, now));
         if now >= self.tick_due {
             self.tick_due = now + TICK;
             self.tick(&tally);
@@ -148,9 +158,7 @@ impl Broker {
             self.serve_ready_sets();
             self.continue_checkpoint(log);
         }
-        if self.cluster_version != self.host.cluster.version {
-            self.cluster_changed(&mut tally.over(log, now));
-        }
+        self.follow_description(&mut tally.over(log, now));
         self.send_beats();
         self.tally = tally;
     }
@@ -255,15 +263,7 @@ impl Broker {
             replica.replace_if_damaged(&mut self.host);
             replica.tick(&mut self.host, retained);
         });
-    }
-
-    /// The control group has changed the description, or a peer has passed on a newer one.
-    fn cluster_changed(&mut self, log: &mut impl Log) {
-        self.cluster_version = self.host.cluster.version;
-        let cluster = self.host.cluster.clone();
-        self.host.clients.broadcast(&event::Kind::Cluster(cluster.clone()));
-        crate::notes::Note { cluster: Some(cluster), ..Default::default() }.append(self.host.next_space, log);
-        self.spread_cluster();
+        self.tick_steward();
     }
 
     /// When the next turn must begin, if nothing happens before.
@@ -317,11 +317,19 @@ impl Broker {
 
     /// Whether it serves, and every replica that it should have is a voter.
     pub fn is_whole(&self) -> bool {
-        self.host.health.serving && self.replicas.iter().all(Replica::is_rebuilt)
+        self.host.health.serving && self.unbuilt_replicas() == 0
+    }
+
+    /// How many of the replicas that are to stay here are no voters yet.
+    fn unbuilt_replicas(&self) -> usize {
+        let stays = |shard| {
+            self.host.cluster.shard(shard).is_some_and(|shard| shard.nodes.contains(&self.host.node.0))
+        };
+        self.replicas.iter().filter(|replica| !replica.is_rebuilt() && stays(replica.shard)).count()
     }
 
     /// The newest description of the cluster that it has.
-    pub fn cluster(&self) -> &runnel_proto::wire::Cluster {
+    pub fn cluster(&self) -> &Cluster {
         &self.host.cluster
     }
 

@@ -14,7 +14,7 @@ use crate::message::Address;
 use crate::notes::Note;
 use crate::replica::{Replay, Replica};
 use crate::storage::{Logged, Recovered};
-use crate::witness::{Witnessing, witnesses};
+use crate::witness::Witnessing;
 
 /// Who a broker is.
 #[derive(Clone, Debug)]
@@ -39,6 +39,7 @@ impl Broker {
         let mut host = Host::new(start.node, start.config, start.cluster, start.seed, start.now);
         let (mut identities, mut marks) = (BTreeMap::new(), BTreeMap::new());
         let (mut replays, mut replayed_bytes) = (BTreeMap::<SpaceId, Replay>::new(), 0);
+        let mut has_served = false;
         for logged in recovered.log {
             match logged {
                 Logged::Entry(header, address, data) => {
@@ -47,6 +48,7 @@ impl Broker {
                 }
                 Logged::Note(bytes) => {
                     let note = Note::decode(bytes).map_err(|_| "the log has a note that can't be read")?;
+                    has_served |= note.has_served || !note.replicas.is_empty();
                     identities.extend(note.replicas.into_iter().map(|identity| (identity.shard, identity)));
                     marks.extend(
                         note.witnessed.into_iter().map(|witnessed| (NodeId(witnessed.node), witnessed.mark)),
@@ -62,7 +64,7 @@ impl Broker {
             return Err("the index is ahead of the log".into());
         }
         let mut replicas = Replicas::default();
-        for identity in identities.into_values() {
+        for identity in identities.into_values().filter(|identity| identity.replica != 0) {
             let space = SpaceId(identity.space);
             replicas.insert(Replica::recover(
                 identity,
@@ -71,20 +73,22 @@ impl Broker {
                 &mut host,
             )?);
         }
-        // Only the disk that was there at the founding may make voters out of nothing.
-        if host.cluster.member(host.node).is_some_and(|member| member.founding_disk == start.disk) {
-            let founded = host.cluster.shards.iter().filter(|shard| shard.founders.contains(&host.node.0));
+        // Only the disk that was there at the founding may make voters out of nothing, and only once.
+        if !has_served
+            && host.cluster.member(host.node).is_some_and(|member| member.founding_disk == start.disk)
+        {
+            let founded =
+                host.cluster.shards_on(host.node).filter(|shard| shard.founders.contains(&host.node.0));
             for shard in founded.map(|shard| ShardId(shard.id)).collect::<Vec<_>>() {
-                if replicas.get(shard).is_none() {
-                    replicas.insert(Replica::founder(shard, &mut host));
-                }
+                replicas.insert(Replica::founder(shard, &mut host));
             }
         }
 
         let is_blank = replicas.iter().next().is_none();
         host.peers.mark = recovered.mark;
         let mut broker = Broker {
-            witnessing: Witnessing::new(witnesses(&host.cluster, host.node), recovered.mark, is_blank, marks),
+            witnessing: Witnessing::new(recovered.mark, is_blank, marks),
+            steward: Default::default(),
             replicas,
             tally: Default::default(),
             checkpoints: Default::default(),
@@ -96,7 +100,7 @@ impl Broker {
             lingering: BTreeMap::new(),
             recording: VecDeque::new(),
             must_note_start: false,
-            cluster_version: host.cluster.version,
+            followed: Cluster::default(),
             sends_at_tick: 0,
             slowness: Default::default(),
             stopping: false,
@@ -105,6 +109,9 @@ impl Broker {
             host,
         };
         broker.checkpoints.replayed_bytes = replayed_bytes;
+        // A replica may have been deleted since the last checkpoint.
+        broker.checkpoints.has_spaces_to_drop = !saved.is_empty();
+        broker.witnessing.follow(&broker.host.cluster, broker.host.node);
         broker.spread_cluster();
         Ok(broker)
     }

@@ -80,6 +80,8 @@ impl Broker {
                 replica => {
                     let route =
                         replica.map_or(Route { shard: open.shard, ..Route::default() }, Replica::route);
+                    // The client may be looking for the shard where it no longer is.
+                    self.describe_to(id);
                     self.host.clients.send(id, event::Kind::Closed(route));
                 }
             },
@@ -117,6 +119,7 @@ impl Broker {
         };
         if let Some(connection) = self.host.clients.all.get_mut(&id) {
             (connection.client, connection.name) = (Some(client), hello.name);
+            connection.cluster_version = hello.cluster_version.max(cluster.version);
         }
         self.host.clients.send(id, event::Kind::Welcome(welcome));
         Ok(())
@@ -129,7 +132,7 @@ impl Broker {
 
     /// How the node is, and why.
     pub fn status(&self) -> NodeStatus {
-        let behind = self.replicas.iter().filter(|replica| !replica.is_rebuilt()).count();
+        let behind = self.unbuilt_replicas();
         let (state, detail) = match behind {
             _ if !self.host.health.serving => (node_status::State::Waiting, self.why_waiting()),
             0 if self.host.health.nearly_full => {

@@ -221,13 +221,17 @@ impl Consensus {
     }
 
     pub fn change_members(&mut self, change: Membership) {
-        let change_type = match change {
-            Membership::AddLearner(_) => ConfChangeType::AddLearnerNode,
-            Membership::Promote(_) => ConfChangeType::AddNode,
-            Membership::Remove(_) => ConfChangeType::RemoveNode,
+        let (change_type, ReplicaId(node_id)) = match change {
+            Membership::AddLearner(replica) => (ConfChangeType::AddLearnerNode, replica),
+            Membership::Promote(replica) => (ConfChangeType::AddNode, replica),
+            Membership::Remove(replica) => (ConfChangeType::RemoveNode, replica),
+            Membership::BeginMove(_) => return,
         };
-        let single =
-            ConfChangeSingle { change_type, node_id: change.replica().0, ..ConfChangeSingle::default() };
+        // One that is being removed may have been elected first. The crate would let it go on leading.
+        if change == Membership::Remove(self.id()) {
+            self.step_down(0);
+        }
+        let single = ConfChangeSingle { change_type, node_id, ..ConfChangeSingle::default() };
         let change = ConfChangeV2 { changes: vec![single].into(), ..ConfChangeV2::default() };
         self.raft.apply_conf_change(&change).expect("a leader proposes only changes that are valid");
     }

@@ -35,6 +35,8 @@ pub struct Connection {
     /// Set by its `Hello`.
     pub client: Option<ClientId>,
     pub name: String,
+    /// Of the newest description that it has.
+    pub cluster_version: u64,
     pub heard_at: Instant,
     /// Nothing more is taken from it, and it is closed once its output has gone.
     pub closing: bool,

@@ -11,9 +11,9 @@ use runnel_proto::wire::Cluster;
 pub use clients::{Clients, Connection, Turn};
 pub use clock::{Clock, Reading, drift};
 pub use jobs::{Jobs, Purpose};
-pub use peers::Peers;
+pub use peers::{Peer, Peers};
 
-use crate::config::{Config, Instant};
+use crate::config::{Config, Instant, TICK};
 use crate::counters::Counters;
 use crate::ids::SpaceId;
 use crate::peer::Health;
@@ -68,6 +68,8 @@ pub struct Host {
     /// When a replica last handed over its leadership, and how many are pulling a shard.
     pub handed_over_at: Instant,
     pub pulls: usize,
+    /// When the chunks of planned moves that have come so far would have come at the permitted rate.
+    moves_paid_at: Instant,
     seed: u64,
 }
 
@@ -94,6 +96,7 @@ impl Host {
             distrust: None,
             handed_over_at: Instant::ZERO,
             pulls: 0,
+            moves_paid_at: Instant::ZERO,
             seed,
         }
     }
@@ -103,6 +106,14 @@ impl Host {
         if cluster.id == self.cluster.id && cluster.version > self.cluster.version {
             self.cluster.clone_from(cluster);
         }
+    }
+
+    /// Counts a chunk of a planned move, and says when the one after it may be asked for.
+    pub fn pace_move(&mut self, bytes: usize) -> Instant {
+        let cost = Instant::from_micros(bytes as u64 * 1_000_000 / self.config.move_bytes_per_second.max(1));
+        // A pull that is due waits for the next tick, which must not count against it.
+        self.moves_paid_at = self.moves_paid_at.max(self.now.saturating_sub(2 * TICK)) + cost;
+        self.moves_paid_at
     }
 
     /// The next number of the seeded sequence (SplitMix64).

@@ -7,7 +7,7 @@ use runnel_proto::{NodeId, frame};
 
 use super::Reading;
 use crate::config::Instant;
-use crate::peer::{Health, Item, Kind, Moment};
+use crate::peer::{Health, Item, Kind, Moment, Moved};
 use crate::storage::Mark;
 
 #[derive(Default)]
@@ -22,10 +22,15 @@ pub struct Peer {
     pub run: u64,
     pub health: Health,
     pub cluster_version: u64,
+    pub witnessed_version: u64,
+    pub moved: Vec<Moved>,
+    /// It asks for beats, and for frequent ones.
+    pub needs_beats: bool,
     pub wants_beats: bool,
     /// Since when it has been there and willing to lead without a break.
     pub fit_since: Option<Instant>,
-    /// This node depends on it.
+    /// This node must hear from it now and then, or depends on it.
+    pub needed: bool,
     pub close: bool,
     pub beat_due: Instant,
     pub cluster_sent_at: Option<Instant>,
@@ -80,7 +85,7 @@ impl Peers {
     }
 
     pub fn poll(&mut self) -> Option<(NodeId, Vec<u8>)> {
-        let node = self.with_output.pop()?;
-        Some((node, self.all.get_mut(&node)?.out.take()))
+        let mut waiting = std::iter::from_fn(|| self.with_output.pop());
+        waiting.find_map(|node| Some((node, self.all.get_mut(&node)?.out.take())))
     }
 }

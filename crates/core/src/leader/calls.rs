@@ -100,7 +100,7 @@ impl Leading<'_> {
             call::Kind::Delete(delete) => (Change::Delete { force: delete.force }, 0),
             call::Kind::Admin(admin) => {
                 self.check_control()?;
-                control::check(admin)?;
+                control::check(&self.host.cluster, admin)?;
                 self.log(asker, call, Action::Admin(&admin.encode_to_vec()))?;
                 self.await_outcome(asker, Condition::Spread, None);
                 return Ok(());

@@ -63,6 +63,7 @@ pub struct Leader {
     in_flight: VecDeque<(u64, Instant)>,
     /// The last topics that were proposed, and the description that they have been compared with.
     topics: Option<(u64, Vec<Topic>)>,
+    has_described: bool,
     bindings: Bindings,
     holds: Holds,
     /// Outcomes that may not be told yet, each with the moment at which it was first put off.
@@ -96,6 +97,7 @@ impl Leader {
             batches: Batches::new(first_index),
             in_flight: VecDeque::new(),
             topics: None,
+            has_described: false,
             bindings: Bindings::new(now),
             holds: Holds::default(),
             held_back: Vec::new(),
@@ -215,11 +217,18 @@ impl Leading<'_> {
     /// Settings reach the state machine only through its log, ahead of any call that relies on them.
     #[inline]
     fn propose_topics(&mut self) {
+        if self.leader.shard == ShardId::CONTROL {
+            // Its founders begin without a description, since a slow one may only ever see a later version.
+            if self.state.summary.cluster.is_none() && !self.leader.has_described {
+                self.describe(&self.host.cluster.clone());
+            }
+            return;
+        }
         let (cluster, summary) = (&self.host.cluster, &self.state.summary);
         let applied =
             || (summary.topics_version, summary.topics.iter().map(|eras| eras.topic().clone()).collect());
         let (version, topics) = self.leader.topics.get_or_insert_with(applied);
-        if *version >= cluster.version || self.leader.shard == ShardId::CONTROL {
+        if *version >= cluster.version {
             return;
         }
         *version = cluster.version;
@@ -230,6 +239,12 @@ impl Leading<'_> {
             self.leader.batches.push(Command::Topics(&bytes), self.host.now);
             self.leader.active_at = self.host.now;
         }
+    }
+
+    /// Proposes the control group's next description.
+    pub fn describe(&mut self, cluster: &Cluster) {
+        self.leader.batches.push(Command::Describe(&cluster.encode_to_vec()), self.host.now);
+        self.leader.has_described = true;
     }
 
     /// Tells the clients to look elsewhere, and lets go of the table. The leader must then be dropped.

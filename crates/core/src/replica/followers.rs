@@ -1,8 +1,4 @@
-//! How a leader looks after the other members: its lease, their progress, and who they are.
-//!
-//! The control group only says on which nodes a shard should be. The shard's leader brings that about
-//! one step at a time, from what the nodes report, so lost replicas are rebuilt without the control
-//! group, and nothing has to remember a plan.
+//! How a leader looks after the other members: its lease, their progress, and which of them should lead.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -12,10 +8,8 @@ use runnel_proto::NodeId;
 use smallvec::SmallVec;
 
 use super::Replica;
-use crate::command::Membership;
 use crate::config::{BEAT, Instant, QUORUM_LOST, SILENCE};
 use crate::consensus::{APPEND_BYTES, Follower};
-use crate::control::REPLICAS;
 use crate::host::{Host, Purpose};
 use crate::ids::ReplicaId;
 use crate::peer::{Lead, Report};
@@ -42,6 +36,7 @@ struct Heard {
     owed: u64,
     /// It then had everything that the leader had at the report before.
     keeps_up: bool,
+    members_known_at: u64,
     fetching: bool,
 }
 
@@ -72,6 +67,20 @@ impl Followers {
     fn of(&self, replica: ReplicaId, now: Instant) -> Option<&Heard> {
         self.heard.get(&replica.node()).filter(|heard| heard.replica == replica && now < heard.at + SILENCE)
     }
+
+    /// The replica that a node has just said it has.
+    pub fn replica_on(&self, node: NodeId, now: Instant) -> Option<ReplicaId> {
+        self.heard.get(&node).filter(|heard| now < heard.at + 3 * BEAT).map(|heard| heard.replica)
+    }
+
+    pub fn keeps_up(&self, replica: ReplicaId, now: Instant) -> bool {
+        self.of(replica, now).is_some_and(|heard| heard.keeps_up)
+    }
+
+    pub fn members_known_at(&self, replica: ReplicaId) -> u64 {
+        let heard = self.heard.get(&replica.node()).filter(|heard| heard.replica == replica);
+        heard.map_or(0, |heard| heard.members_known_at)
+    }
 }
 
 impl Replica {
@@ -91,7 +100,13 @@ impl Replica {
             }
             lead
         });
-        Report { shard: self.shard.0, replica: self.id().0, term: self.consensus.term(), lead }
+        Report {
+            shard: self.shard.0,
+            replica: self.id().0,
+            term: self.consensus.term(),
+            lead,
+            members_known_at: self.members_known_at,
+        }
     }
 
     pub(super) fn follower_reported(
@@ -106,7 +121,7 @@ impl Replica {
         if heard.replica != replica {
             *heard = Heard { replica, owed: last_index, ..Heard::default() };
         }
-        heard.at = host.now;
+        (heard.at, heard.members_known_at) = (host.now, report.members_known_at);
         if let Some(moment) = moment.filter(|_| report.term == self.consensus.term()) {
             heard.confirmed = heard.confirmed.max(moment);
         }
@@ -166,20 +181,19 @@ impl Replica {
         let Some(leader) = &mut self.leader else { return };
         leader.disk_full = disk_full;
         // Until the fence has passed, a member that is removed might be an earlier leader still at work.
-        if !leader.is_established() || !self.consensus.members_are_settled() {
+        if !leader.is_established() {
             return;
         }
-        if let Some(change) = self.next_member_change(host) {
-            tracing::info!(
-                shard = self.shard.0,
-                node = change.replica().node().0,
-                ?change,
-                "changing members"
-            );
+        // A leader whose disk hangs never sees its last change through, and must hand over regardless.
+        let is_settled = self.consensus.members_are_settled();
+        if let Some(change) = self.next_member_change(host).filter(|_| is_settled) {
+            tracing::info!(shard = self.shard.0, ?change, "changing members");
             host.counters.member_changes += 1;
             self.consensus.propose(Bytes::from(change.encode()), true);
             self.member_nodes().for_each(|node| host.peers.beat_soon(node));
-        } else if let Some(successor) = self.successor(&followers, host) {
+        } else if let Some(successor) =
+            self.successor(&followers, host).filter(|_| is_settled || host.health.reluctant)
+        {
             host.counters.handovers += 1;
             (self.followers.handing_over_until, self.followers.handed_over_at) =
                 (Some(now + HANDOVER_PATIENCE), now);
@@ -189,28 +203,10 @@ impl Replica {
         }
     }
 
-    fn next_member_change(&self, host: &Host) -> Option<Membership> {
-        let (summary, now) = (&self.state.summary, host.now);
-        let reported =
-            |node: NodeId| self.followers.heard.get(&node).filter(|heard| now < heard.at + 3 * BEAT);
-        let is_lost = |id: &ReplicaId| reported(id.node()).is_some_and(|heard| heard.replica != *id);
-        // A lost voter goes first. If its successor were promoted beside it and then lost as well, two
-        // of four would be left, for good. And with two voters left every write still has two copies.
-        let removable =
-            summary.learners.iter().chain(summary.voters.iter().filter(|_| summary.voters.len() >= REPLICAS));
-        if let Some(lost) = removable.copied().map(ReplicaId).find(is_lost) {
-            return Some(Membership::Remove(lost));
-        }
-        let has_caught_up = |id: &ReplicaId| self.followers.of(*id, now).is_some_and(|heard| heard.keeps_up);
-        if let Some(learner) = summary.learners.iter().copied().map(ReplicaId).find(has_caught_up) {
-            return Some(Membership::Promote(learner));
-        }
-        let mut missing = host
-            .cluster
-            .shard(self.shard)?
-            .node_ids()
-            .filter(|&node| !self.member_nodes().any(|member| member == node));
-        missing.find_map(reported).map(|heard| Membership::AddLearner(heard.replica))
+    /// Whether the member that lags most is there, and so catching up.
+    pub(super) fn is_feeding(&self, now: Instant) -> bool {
+        let last = self.consensus.followers().min_by_key(|follower| follower.matched);
+        self.consensus.leads() && last.is_some_and(|last| self.followers.of(last.id, now).is_some())
     }
 
     /// The voter that should lead instead: the first fit one in the shard's list of nodes.
@@ -226,11 +222,16 @@ impl Replica {
             let peer =
                 host.peers.all.get(&follower.id.node()).filter(|peer| peer.heard_within(now, 3 * BEAT));
             self.state.summary.voters.contains(&follower.id.0)
-                && self.followers.of(follower.id, now).is_some_and(|heard| heard.keeps_up)
+                && self.followers.keeps_up(follower.id, now)
                 && peer.and_then(|peer| peer.fit_since).is_some_and(|since| now >= since + probation)
         };
-        let mut better =
-            host.cluster.shard(self.shard)?.node_ids().take_while(|&node| must_go || node != host.node);
+        // While the shard moves, its preferred leader may have no vote yet. One handover is enough.
+        let placed = host
+            .cluster
+            .shard(self.shard)
+            .filter(|placed| must_go || !placed.is_moving() || self.has_all_voters(placed))?;
+        let wanted = if must_go { usize::MAX } else { placed.nodes.len() };
+        let mut better = placed.all_node_ids().take(wanted).take_while(|&node| must_go || node != host.node);
         better
             .find_map(|node| followers.iter().filter(is_fit).find(|follower| follower.id.node() == node))
             .map(|follower| follower.id)

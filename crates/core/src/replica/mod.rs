@@ -5,6 +5,7 @@
 
 mod election;
 mod followers;
+mod members;
 mod recovery;
 mod transfer;
 
@@ -27,6 +28,10 @@ use election::Vigil;
 use followers::Followers;
 use transfer::Transfer;
 
+/// How many times as many entries are kept for a member that is catching up as for one that is away.
+/// Its transfer is in vain if the log has moved on by the time that it ends.
+const FEEDING: u64 = 8;
+
 pub struct Replica {
     pub shard: ShardId,
     consensus: Consensus,
@@ -45,6 +50,8 @@ pub struct Replica {
     everywhere: u64,
     /// The last change of members that has been applied.
     members_changed_at: u64,
+    /// The last that it would still know of after a restart.
+    members_known_at: u64,
     /// It is a voter, and would still know so after a restart.
     is_rebuilt: bool,
 }
@@ -85,6 +92,7 @@ impl Replica {
             transfer: Transfer::default(),
             everywhere: 0,
             members_changed_at: 0,
+            members_known_at: 0,
             is_rebuilt: false,
         };
         replica.is_rebuilt = replica.is_voter();
@@ -175,7 +183,7 @@ impl Replica {
         }
     }
 
-    fn resign(&mut self, host: &mut Host) {
+    pub fn resign(&mut self, host: &mut Host) {
         if let Some(mut leader) = self.leader.take() {
             let successor = self.route();
             Leading { leader: &mut leader, state: &mut self.state, host }.resign(successor);
@@ -249,6 +257,7 @@ impl Replica {
             if let Some(change) = membership {
                 self.consensus.change_members(change);
                 self.members_changed_at = self.members_changed_at.max(self.state.summary.index);
+                self.track_role(host);
             }
         }
         self.consensus.applied(self.state.summary.index);
@@ -267,6 +276,10 @@ impl Replica {
         self.is_syncing()
     }
 
+    pub fn has_unapplied(&self) -> bool {
+        self.state.summary.index < self.consensus.last_index()
+    }
+
     pub fn is_syncing(&self) -> bool {
         self.consensus.is_syncing()
     }
@@ -279,8 +292,11 @@ impl Replica {
             self.watch_leader(host);
         }
         self.tend_transfer(host);
-        let is_noted = || self.noted == self.identity() && !self.consensus.is_noting();
-        self.is_rebuilt = self.is_voter() && (self.is_rebuilt || is_noted());
+        let is_noted = self.noted == self.identity() && !self.consensus.is_noting();
+        self.is_rebuilt = self.is_voter() && (self.is_rebuilt || is_noted);
+        if is_noted {
+            self.members_known_at = self.state.summary.members_changed_at;
+        }
         if self.is_rebuilt && !self.damaged {
             self.retired = SpaceId(0);
         }
@@ -288,6 +304,7 @@ impl Replica {
             leading.tick();
         }
         // A transfer starts from the last checkpoint, so the log must reach back to that.
+        let retained = if self.is_feeding(host.now) { retained * FEEDING } else { retained };
         let unneeded = self.everywhere.max(self.consensus.last_index().saturating_sub(retained));
         self.consensus.log_mut().compact(unneeded.min(self.state.saved_index()));
     }

@@ -5,7 +5,6 @@ use runnel_proto::ShardId;
 
 use super::Replica;
 use crate::consensus::{Consensus, EntryLog, Vote};
-use crate::control;
 use crate::host::Host;
 use crate::ids::{ReplicaId, SpaceId};
 use crate::message::Address;
@@ -45,7 +44,6 @@ fn founding_state(shard: ShardId, space: SpaceId, host: &mut Host) -> State {
         index: 1,
         term: 1,
         voters: founders.into_iter().map(|node| ReplicaId::founder(runnel_proto::NodeId(node)).0).collect(),
-        cluster: (shard == ShardId::CONTROL).then(|| control::as_founded(&host.cluster)),
         ..Summary::default()
     };
     State::new(space, summary, host.random())

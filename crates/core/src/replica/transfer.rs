@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use runnel_proto::NodeId;
+use runnel_proto::{NodeId, ShardId};
 
 use super::Replica;
 use crate::codec::Malformed;
@@ -44,7 +44,8 @@ struct Pull {
     noted: Option<Address>,
     chunk: u64,
     importing: Option<JobId>,
-    asked_at: Option<Instant>,
+    /// When to ask for the chunk, or to ask again.
+    ask_at: Instant,
     progress_at: Instant,
 }
 
@@ -53,6 +54,13 @@ impl Transfer {
     pub fn space(&self) -> SpaceId {
         self.pull.as_ref().map_or(SpaceId(0), |pull| pull.space)
     }
+}
+
+/// Whether the shard is moving here while it has all of its copies, so that there is no hurry.
+fn is_planned(shard: ShardId, host: &Host) -> bool {
+    let is_dead = |node| host.cluster.member(node).is_some_and(|member| member.dead);
+    let shard = host.cluster.shard(shard);
+    shard.is_some_and(|shard| shard.joining.contains(&host.node.0) && !shard.all_node_ids().any(is_dead))
 }
 
 impl Replica {
@@ -87,7 +95,7 @@ impl Replica {
                 noted: None,
                 chunk: 0,
                 importing: None,
-                asked_at: None,
+                ask_at: now,
                 progress_at: now,
             });
         }
@@ -97,8 +105,8 @@ impl Replica {
     pub(super) fn pull(&mut self, host: &mut Host, log: &mut impl Log) {
         let Some(pull) = &mut self.transfer.pull else { return };
         pull.noted.get_or_insert_with(|| Note::default().append(host.next_space, log));
-        if pull.importing.is_none() && pull.asked_at.is_none_or(|at| host.now >= at + REPEAT) {
-            pull.asked_at = Some(host.now);
+        if pull.importing.is_none() && host.now >= pull.ask_at {
+            pull.ask_at = host.now + REPEAT;
             let ask =
                 Chunk { shard: self.shard.0, transfer: pull.id, number: pull.chunk, data: Bytes::new() };
             host.peers.send(pull.from, Kind::Pull(ask));
@@ -117,6 +125,8 @@ impl Replica {
         let Some(pull) = self.transfer.pull.as_mut().filter(is_next) else { return };
         match pull.noted.filter(|_| !chunk.data.is_empty()) {
             Some(noted) => {
+                pull.ask_at =
+                    if is_planned(self.shard, host) { host.pace_move(chunk.data.len()) } else { host.now };
                 let job = *pull.importing.insert(host.jobs.expect(self.shard, Purpose::Import));
                 host.jobs.push_after(noted, Job::Import(job, pull.space, chunk.data));
             }
@@ -132,8 +142,7 @@ impl Replica {
             *pull = Pull {
                 chunk: pull.chunk + 1,
                 importing: None,
-                asked_at: None,
-                progress_at: host.now,
+                progress_at: host.now.max(pull.ask_at),
                 ..*pull
             };
             return;

@@ -67,7 +67,7 @@ impl State {
         let entry = self.pending.pop_front_if(ready)?;
         let membership = entry.header.membership.then(|| Membership::decode(&entry.data).expect(CHECKED));
         match membership {
-            Some(change) => self.change_members(change),
+            Some(change) => self.change_members(change, entry.header.index),
             None => self.apply_commands(&entry, observer),
         }
         self.sessions.settle();
@@ -85,14 +85,19 @@ impl State {
         {}
     }
 
-    fn change_members(&mut self, change: Membership) {
-        let id = change.replica().0;
-        self.summary.voters.retain(|&voter| voter != id);
-        self.summary.learners.retain(|&learner| learner != id);
+    fn change_members(&mut self, change: Membership, index: u64) {
+        let summary = &mut self.summary;
+        summary.members_changed_at = index;
+        let id = match change {
+            Membership::AddLearner(id) | Membership::Promote(id) | Membership::Remove(id) => id.0,
+            Membership::BeginMove(version) => return summary.moved_version = version,
+        };
+        summary.voters.retain(|&voter| voter != id);
+        summary.learners.retain(|&learner| learner != id);
         match change {
-            Membership::AddLearner(_) => self.summary.learners.push(id),
-            Membership::Promote(_) => self.summary.voters.push(id),
-            Membership::Remove(_) => {}
+            Membership::AddLearner(_) => summary.learners.push(id),
+            Membership::Promote(_) => summary.voters.push(id),
+            Membership::Remove(_) | Membership::BeginMove(_) => {}
         }
     }
 
@@ -117,6 +122,13 @@ impl State {
                 Command::Topics(bytes) => {
                     let removed = self.change_topics(Cluster::decode(bytes).expect("a leader encoded it"));
                     observer.groups_removed(self, &removed);
+                }
+                Command::Describe(bytes) => {
+                    let next = Cluster::decode(bytes).expect("a leader encoded it");
+                    if self.summary.cluster.as_ref().is_none_or(|cluster| next.version == cluster.version + 1)
+                    {
+                        self.summary.cluster = Some(next);
+                    }
                 }
                 Command::Call(origin, action @ Action::Admin(bytes)) => {
                     let outcome = self.administer(bytes).map_or_else(Outcome::Refused, |()| Outcome::Done);
@@ -245,7 +257,8 @@ impl State {
 
     fn administer(&mut self, admin: &[u8]) -> Result<(), Code> {
         let cluster = self.summary.cluster.as_mut().ok_or(Code::WrongShard)?;
-        *cluster = control::apply(cluster, &Admin::decode(admin).map_err(|_| Code::BadRequest)?)?;
+        let admin = Admin::decode(admin).map_err(|_| Code::BadRequest)?;
+        *cluster = control::change(cluster, &admin).map_err(|error| error.code())?;
         Ok(())
     }
 }

@@ -41,6 +41,10 @@ pub struct BadDisk {
 }
 
 impl World {
+    fn witnesses(&self, id: NodeId) -> Vec<NodeId> {
+        self.cluster.member(id).expect("members are fixed").witness_ids().collect()
+    }
+
     /// Keeps a copy of a node's disk as it is now, if the node is whole.
     pub fn copy_disk(&mut self, id: NodeId) {
         if self.process(id).is_some_and(|process| process.broker.is_whole()) && !self.is_bad(id) {
@@ -136,7 +140,7 @@ impl World {
     /// and have heard a later mark that it can't start without meeting one.
     fn can_be_found_out(&self, id: NodeId, mark: Mark) -> Option<BadDisk> {
         let is_recorded = self.nodes[id.0 as usize - 1].past.long_confirmed() > mark;
-        let witnesses = runnel_core::witnesses(&self.cluster, id);
+        let witnesses = self.witnesses(id);
         let knows = |&&witness: &&NodeId| {
             let node = &self.nodes[witness.0 as usize - 1];
             let heard = node.process.as_ref().and_then(|process| process.heard.get(&id));
@@ -197,7 +201,7 @@ impl World {
         if message.kind == MessageType::MsgAppendResponse as i32 && !message.reject {
             let (now, past) = (self.now, &mut self.node(id).past);
             past.confirms(ShardId(message.shard), message.index, now);
-            let (mark, witnesses) = (past.long_confirmed(), runnel_core::witnesses(&self.cluster, id));
+            let (mark, witnesses) = (past.long_confirmed(), self.witnesses(id));
             let recorded =
                 witnesses.iter().filter(|&&witness| self.audit.notes.has_recorded(witness, id, mark));
             let is_enough = recorded.count() >= witnesses.len().div_ceil(2);

@@ -109,7 +109,12 @@ impl World {
     pub fn new(setup: Setup) -> World {
         let mut chance = Chance::new(setup.seed);
         let nodes: Vec<Node> = (0..setup.nodes).map(|_| Node::new(&setup, &mut chance)).collect();
-        let founders = (1..).zip(&nodes).map(|(id, node)| (format!("node:{id}"), node.disk)).collect();
+        let founder = |(id, node): (u32, &Node)| runnel_proto::wire::Member {
+            address: format!("node:{id}"),
+            founding_disk: node.disk,
+            ..Default::default()
+        };
+        let founders = (1..).zip(&nodes).map(founder).collect();
         let header = history::Header::new(Duration::ZERO, CLOCK_TOLERANCE, PATIENCE);
         let mut world = World {
             cluster: control::found(chance.number().max(1), founders, setup.shards),

@@ -47,7 +47,15 @@ impl Node {
             checkpoint_age: Duration::from_millis(200),
             ..Default::default()
         };
-        let cluster = control::found(1, vec![("node:1".into(), 1)], 1);
+        let cluster = control::found(
+            1,
+            vec![runnel_proto::wire::Member {
+                address: "node:1".into(),
+                founding_disk: 1,
+                ..Default::default()
+            }],
+            1,
+        );
         let start = Start { config, cluster, node: NodeId(1), disk: 1, seed: now.as_millis() as u64, now };
         let broker = Broker::start(start, std::mem::take(&mut disk.recovered)).unwrap();
         let mut node = Node { broker, newest_token: 0, drive, disk, now, calls: 0 };

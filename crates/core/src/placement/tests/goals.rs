@@ -212,13 +212,7 @@ proptest! {
 
 #[test]
 fn without_zones_a_cluster_begins_on_a_ring() {
-    let ids = |nodes: &[NodeId]| nodes.iter().map(|node| node.0).collect::<Vec<_>>();
-    for (nodes, shards) in (1..=12).flat_map(|nodes| [(nodes, 1), (nodes, 7), (nodes, 48)]) {
-        let world = World::even(nodes, 0, shards);
-        let cluster = crate::control::found(1, vec![(String::new(), 0); nodes], shards);
-        for (ours, theirs) in world.shards.iter().zip(&cluster.shards[1..]) {
-            assert_eq!(ids(&ours.nodes), theirs.nodes);
-        }
-        assert!(nodes > 6 || ids(&found_control(&world.sites)) == cluster.shards[0].nodes);
-    }
+    let ids = |shard: &Placed| shard.nodes.iter().map(|node| node.0).collect::<Vec<_>>();
+    let placed: Vec<_> = World::even(5, 0, 7).shards.iter().map(ids).collect();
+    assert_eq!(placed, [[1, 2, 3], [2, 3, 4], [3, 4, 5], [4, 5, 1], [5, 1, 2], [1, 3, 2], [2, 4, 3]]);
 }

@@ -1,0 +1,107 @@
+//! What a node does about a new description of the cluster: it makes and deletes replicas, changes its
+//! witnesses and peers, and tells its clients.
+//!
+//! A replica is deleted only when the description no longer has the shard on this node at all. By then
+//! its removal is committed, and every remaining voter durably knows so.
+
+use std::collections::BTreeSet;
+
+use runnel_proto::wire::{Cluster, event};
+use runnel_proto::{NodeId, ShardId};
+
+use super::Broker;
+use crate::config::Instant;
+use crate::ids::ConnectionId;
+use crate::notes::{Identity, Note};
+use crate::replica::Replica;
+use crate::storage::Log;
+
+impl Broker {
+    /// Acts on the description, if the control group has changed it or a peer has passed on a newer one.
+    pub(super) fn follow_description(&mut self, log: &mut impl Log) {
+        if self.followed.version == self.host.cluster.version {
+            return;
+        }
+        let cluster = self.host.cluster.clone();
+        let before = std::mem::replace(&mut self.followed, cluster.clone());
+        // Each step of each move is a new description, and every client has a connection to every node.
+        if concerns_clients(&before, &cluster) || cluster.is_at_rest() && before.shards != cluster.shards {
+            let connections: Vec<_> = self.host.clients.all.keys().copied().collect();
+            connections.into_iter().for_each(|id| self.describe_to(id));
+        }
+        self.witnessing.follow(&cluster, self.host.node);
+        Note { cluster: Some(cluster), ..Note::default() }.append(self.host.next_space, log);
+        self.delete_replicas(log);
+        if self.host.health.serving {
+            self.make_replicas();
+        }
+        self.spread_cluster();
+    }
+
+    /// Sends a client the description, unless it has this one.
+    pub(super) fn describe_to(&mut self, id: ConnectionId) {
+        let cluster = &self.host.cluster;
+        if let Some(connection) = self.host.clients.all.get_mut(&id)
+            && connection.client.is_some()
+            && connection.cluster_version < cluster.version
+        {
+            connection.cluster_version = cluster.version;
+            self.host.clients.send(id, event::Kind::Cluster(cluster.clone()));
+        }
+    }
+
+    /// Makes an empty replica of each shard that should be here, which its leader will then admit.
+    pub(super) fn make_replicas(&mut self) {
+        let placed = self.host.cluster.shards_on(self.host.node).map(|shard| ShardId(shard.id));
+        for shard in placed.filter(|&shard| self.replicas.get(shard).is_none()).collect::<Vec<_>>() {
+            self.replicas.insert(Replica::empty(shard, &mut self.host));
+        }
+    }
+
+    pub(super) fn delete_replicas(&mut self, log: &mut impl Log) {
+        let is_placed =
+            |shard| self.host.cluster.shard(shard).is_some_and(|shard| shard.is_on(self.host.node));
+        let unplaced = self.replicas.iter().map(|replica| replica.shard).filter(|&shard| !is_placed(shard));
+        for shard in unplaced.collect::<Vec<_>>() {
+            tracing::info!(shard = shard.0, "the shard has moved away: deleting its replica");
+            self.replicas.remove(shard).resign(&mut self.host);
+            let gone = Identity { shard: shard.0, ..Identity::default() };
+            Note { replicas: vec![gone], ..Note::default() }.append(self.host.next_space, log);
+            self.checkpoints.has_spaces_to_drop = true;
+        }
+    }
+
+    /// Works out which nodes this one depends on, and tells everyone who is listening what it knows.
+    pub(super) fn spread_cluster(&mut self) {
+        let (cluster, me) = (&self.host.cluster, self.host.node);
+        let sharing = cluster.shards_on(me).flat_map(|shard| shard.all_node_ids());
+        let close: BTreeSet<NodeId> = sharing.chain(self.witnessing.witnesses()).collect();
+        // The control group seeks out everyone: a node that has been away may know none of its seats.
+        let distant: BTreeSet<NodeId> = match cluster.shard(ShardId::CONTROL) {
+            Some(control) if !control.is_on(me) => control.all_node_ids().collect(),
+            _ => cluster.members.iter().map(|member| NodeId(member.id)).collect(),
+        };
+        for &node in close.union(&distant).filter(|&&node| node != me) {
+            self.host.peers.all.entry(node).or_default();
+        }
+        for (node, peer) in &mut self.host.peers.all {
+            (peer.close, peer.needed) =
+                (close.contains(node), close.contains(node) || distant.contains(node));
+            (peer.beat_due, peer.cluster_sent_at) = (Instant::ZERO, None);
+        }
+        self.host.peers.all.retain(|&node, _| !cluster.has_removed(node));
+        self.witnessing.others.retain(|&node, _| !cluster.has_removed(node));
+        self.host.peers.check_beats = true;
+    }
+
+    /// Whether it has learnt that it is no longer a member. The driver should then stop it.
+    pub fn is_removed(&self) -> bool {
+        self.host.cluster.has_removed(self.host.node)
+    }
+}
+
+/// Whether the topics have changed, or the members' addresses.
+fn concerns_clients(before: &Cluster, after: &Cluster) -> bool {
+    let ids = |cluster: &Cluster| cluster.members.iter().map(|member| member.id).collect::<Vec<_>>();
+    before.topics != after.topics || ids(before) != ids(after)
+}

@@ -1,0 +1,149 @@
+//! What a node with a seat in the control group does about the other nodes: it keeps count of their
+//! silence and, while it leads, proposes what [`control::review`] makes of all that it has heard.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use runnel_proto::{NodeId, ShardId};
+
+use super::Broker;
+use crate::config::{BEAT, Instant, SLOW_BEAT, TICK};
+use crate::control::{self, MAX_MEMBERS, News, Sighting};
+use crate::peer::{Applicant, Kind, Moved};
+use crate::replica::Replica;
+
+/// Every change goes to every node and into its log, so changes are gathered for this long.
+const REVIEW: Duration = Duration::from_millis(200);
+/// A node that has missed two slow beats is taken to be away, and a new leader listens for as long.
+const AWAY: Duration = SLOW_BEAT.saturating_mul(3);
+
+#[derive(Default)]
+pub struct Steward {
+    ticked_at: Instant,
+    /// For how long each member has not served, not counting this node's own pauses.
+    silence: BTreeMap<NodeId, Duration>,
+    applicants: BTreeMap<String, String>,
+    leads_since: Option<Instant>,
+    /// Who served at the last review, and since when that has been so.
+    serving: (Vec<(NodeId, bool)>, Instant),
+    review_due: Instant,
+    /// The last version and news from which nothing followed.
+    reviewed: (u64, News),
+}
+
+impl Broker {
+    /// A node wants to be a member or, if it is one, to have this zone. The request may be lost on its
+    /// way to the control group's leader, so it must be repeated until the description shows it.
+    pub fn handle_join(&mut self, address: String, zone: String) {
+        let applicant = Applicant { address, zone };
+        let seats =
+            self.host.cluster.shard(ShardId::CONTROL).into_iter().flat_map(|shard| shard.all_node_ids());
+        for node in seats.filter(|&node| node != self.host.node) {
+            self.host.peers.send(node, Kind::Join(applicant.clone()));
+        }
+        self.applicant_arrived(applicant);
+    }
+
+    pub(super) fn applicant_arrived(&mut self, Applicant { address, zone }: Applicant) {
+        let Steward { applicants, leads_since, .. } = &mut self.steward;
+        if leads_since.is_some()
+            && applicants.len() < MAX_MEMBERS
+            && control::check_applicant(&address, &zone).is_ok()
+        {
+            applicants.insert(address, zone);
+        }
+    }
+
+    /// The moves that are over in the shards which this node leads.
+    pub(super) fn finished_moves(&self) -> Vec<Moved> {
+        self.replicas.iter().filter_map(|replica| replica.finished_move(&self.host)).collect()
+    }
+
+    pub(super) fn tick_steward(&mut self) {
+        let now = self.host.now;
+        let Some(seat) = self.replicas.get(ShardId::CONTROL) else {
+            return self.steward = Steward::default();
+        };
+        let leads = seat.leader().is_some_and(|leader| leader.is_established());
+        let elapsed = (now - std::mem::replace(&mut self.steward.ticked_at, now)).min(BEAT + TICK);
+        let silence = self.host.cluster.members.iter().map(|member| NodeId(member.id)).map(|node| {
+            let before = self.steward.silence.get(&node).copied().unwrap_or_default();
+            (node, if self.is_serving(node, SLOW_BEAT + BEAT) { Duration::ZERO } else { before + elapsed })
+        });
+        self.steward.silence = silence.collect();
+        self.steward.leads_since = leads.then(|| self.steward.leads_since.unwrap_or(now));
+        if !leads {
+            self.steward.applicants.clear();
+        } else if now >= self.steward.review_due.max(self.host.dazed_until) && !self.is_describing() {
+            self.steward.review_due = now + REVIEW;
+            self.review();
+        }
+    }
+
+    /// Whether a change is on its way through the log, which the next one must start from.
+    fn is_describing(&self) -> bool {
+        self.replicas.get(ShardId::CONTROL).is_some_and(Replica::has_unapplied)
+    }
+
+    fn is_serving(&self, node: NodeId, within: Duration) -> bool {
+        let peer = self.host.peers.all.get(&node).filter(|peer| peer.heard_within(self.host.now, within));
+        node == self.host.node || peer.is_some_and(|peer| peer.health.serving)
+    }
+
+    fn review(&mut self) {
+        let heard = (self.host.cluster.version, self.news());
+        if heard == self.steward.reviewed {
+            return;
+        }
+        let Some(next) = control::review(&self.host.cluster, &heard.1) else {
+            return self.steward.reviewed = heard;
+        };
+        for member in &next.members {
+            match self.host.cluster.member(NodeId(member.id)).map(|before| (before.dead, member.dead)) {
+                None => tracing::info!(node = member.id, address = member.address, "admitting a node"),
+                Some((false, true)) => {
+                    tracing::warn!(
+                        node = member.id,
+                        "a node is taken for dead: rebuilding its replicas elsewhere"
+                    )
+                }
+                Some((true, false)) => {
+                    tracing::info!(node = member.id, "a node that was taken for dead is back")
+                }
+                Some(_) => {}
+            }
+        }
+        let seat = self.replicas.touch(ShardId::CONTROL).and_then(|seat| seat.leading(&mut self.host));
+        seat.expect("it leads").describe(&next);
+    }
+
+    fn news(&mut self) -> News {
+        let (host, now) = (&self.host, self.host.now);
+        // This node may itself have been the one that was cut off.
+        let has_listened = self.steward.leads_since.is_some_and(|since| now >= since + AWAY);
+        let sighting = |(&node, &silence): (&NodeId, &Duration)| {
+            let (health, witnessed_version) = match host.peers.all.get(&node) {
+                Some(peer) if node != host.node => (peer.health, peer.witnessed_version),
+                None if node != host.node => Default::default(),
+                _ => (host.health, self.witnessing.witnessed_version()),
+            };
+            let sighting = Sighting {
+                is_serving: self.is_serving(node, AWAY),
+                has_room: !health.nearly_full && !health.reluctant,
+                is_overdue: has_listened && silence >= Duration::from_millis(host.cluster.heal_after),
+                witnessed_version,
+            };
+            (node, sighting)
+        };
+        let nodes: BTreeMap<NodeId, Sighting> = self.steward.silence.iter().map(sighting).collect();
+        let reported = host.peers.all.values().flat_map(|peer| peer.moved.iter().copied());
+        let moved = reported.chain(self.finished_moves()).map(|moved| (moved.shard, moved.version)).collect();
+
+        let serving: Vec<_> = nodes.iter().map(|(&node, sighting)| (node, sighting.is_serving)).collect();
+        if serving != self.steward.serving.0 {
+            self.steward.serving = (serving, now);
+        }
+        let is_calm = now >= self.steward.serving.1 + self.host.config.calm;
+        News { nodes, moved, applicants: std::mem::take(&mut self.steward.applicants), is_calm }
+    }
+}

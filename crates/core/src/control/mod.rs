@@ -1,0 +1,81 @@
+//! The control group's state machine, which is the cluster's description, and how one is founded.
+//!
+//! A description changes in two ways: by an operator's call, which is applied from the log, and by the
+//! leader's [`review`] of what it hears from the nodes. All of it is a function of its arguments.
+
+mod members;
+mod review;
+#[cfg(test)]
+mod tests;
+mod topics;
+mod witnesses;
+
+use runnel_proto::name::{self, DEFAULT};
+use runnel_proto::wire::{Admin, Cluster, Member, Shard, TopicChange, admin};
+use runnel_proto::{Code, Error, NodeId};
+
+pub use members::{MAX_MEMBERS, check_applicant};
+pub(crate) use review::{News, Sighting, review};
+
+use crate::placement;
+pub use crate::placement::REPLICAS;
+
+/// The most shards that a cluster can have.
+pub const MAX_SHARDS: u32 = 4_096;
+/// Longer than a reboot, since rebuilding a node's replicas elsewhere copies all that it holds.
+const HEAL_AFTER: u64 = 600_000;
+
+/// Enough shards to spread evenly over the founders, and over a good many more nodes.
+pub fn default_shards(nodes: u32) -> u32 {
+    (nodes * 4).max(48).next_multiple_of(nodes).min(MAX_SHARDS)
+}
+
+/// Describes a new cluster. Of each founder it needs the address, the disk and the zone.
+pub fn found(id: u64, founders: Vec<Member>, shards: u32) -> Cluster {
+    let mut cluster = Cluster {
+        id,
+        version: 1,
+        last_node: founders.len() as u32,
+        heal_after: HEAL_AFTER,
+        members: (1..).zip(founders).map(|(id, founder)| Member { id, ..founder }).collect(),
+        ..Cluster::default()
+    };
+    let sites = members::sites(&cluster, |_| true);
+    let placed = [placement::found_control(&sites)].into_iter().chain(placement::found(&sites, shards));
+    let shard = |(id, nodes): (u32, Vec<NodeId>)| {
+        let first_hash = ((u64::from(id.saturating_sub(1)) << 32) / u64::from(shards)) as u32;
+        let nodes: Vec<u32> = nodes.into_iter().map(|node| node.0).collect();
+        Shard { id, first_hash, founders: nodes.clone(), nodes, ..Shard::default() }
+    };
+    cluster.shards = (0..).zip(placed).map(shard).collect();
+    let chosen = witnesses::choose(&cluster, |_| true);
+    cluster.members.iter_mut().zip(chosen).for_each(|(member, chosen)| member.witnesses = chosen);
+    let default = TopicChange { name: DEFAULT.into(), ..TopicChange::default() };
+    topics::create(&mut cluster, &default).expect("the defaults are valid");
+    cluster
+}
+
+/// What is wrong with a change, in words that a code alone can't give. `cluster` may be a little old.
+pub(crate) fn check(cluster: &Cluster, admin: &Admin) -> Result<(), Error> {
+    match &admin.kind {
+        Some(admin::Kind::CreateTopic(change) | admin::Kind::SetTopic(change)) => topics::check(change),
+        Some(admin::Kind::DeleteTopic(name)) => name::check_label("topic", name.as_bytes()),
+        Some(_) => change(cluster, admin).map(drop),
+        None => Err(Error::new(Code::BadRequest, "this node does not know that kind of change")),
+    }
+}
+
+/// The description that follows from a change.
+pub(crate) fn change(before: &Cluster, admin: &Admin) -> Result<Cluster, Error> {
+    let mut cluster = Cluster { version: before.version + 1, ..before.clone() };
+    match admin.kind.as_ref().ok_or(Code::BadRequest)? {
+        admin::Kind::CreateTopic(change) => topics::create(&mut cluster, change)?,
+        admin::Kind::SetTopic(change) => topics::change(&mut cluster, change)?,
+        admin::Kind::DeleteTopic(name) => topics::delete(&mut cluster, name)?,
+        admin::Kind::DrainNode(node) => members::drain(&mut cluster, NodeId(*node))?,
+        admin::Kind::UndrainNode(node) => members::find(&mut cluster, NodeId(*node))?.draining = false,
+        admin::Kind::RemoveNode(node) => members::remove(&mut cluster, NodeId(*node))?,
+        admin::Kind::HealAfter(millis) => members::set_heal_after(&mut cluster, *millis)?,
+    }
+    Ok(cluster)
+}

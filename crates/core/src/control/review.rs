@@ -1,0 +1,155 @@
+//! What the control group's leader changes by itself: who is a member, who is dead, which shards move,
+//! and who is whose witness.
+//!
+//! Nothing is remembered between reviews but the description, so any leader can carry on.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use runnel_proto::NodeId;
+use runnel_proto::wire::{Cluster, Member, Shard};
+
+use super::{members, witnesses};
+use crate::placement::{self, Limits, Move, Placed, REPLICAS};
+
+const LIMITS: Limits = Limits { per_node: 2, cluster: 32 };
+
+/// What the leader has heard.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct News {
+    pub nodes: BTreeMap<NodeId, Sighting>,
+    /// Shards whose leaders say that a move is over, each with the version in which it began.
+    pub moved: BTreeSet<(u32, u64)>,
+    /// The zones of nodes that have asked to be members, by their addresses.
+    pub applicants: BTreeMap<String, String>,
+    /// No node has come or gone just now, so more may be done than what is urgent.
+    pub is_calm: bool,
+}
+
+/// How one node seems.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Sighting {
+    pub is_serving: bool,
+    /// Its disk is neither slow nor nearly full, and it is not stopping.
+    pub has_room: bool,
+    /// It has not served for the cluster's `heal_after`.
+    pub is_overdue: bool,
+    /// Its witnesses and its next ones have recorded that it knows of this `witnesses_version`.
+    pub witnessed_version: u64,
+}
+
+impl News {
+    fn of(&self, member: &Member) -> Sighting {
+        self.nodes.get(&NodeId(member.id)).copied().unwrap_or_default()
+    }
+}
+
+/// The next description, if anything is to change.
+pub fn review(before: &Cluster, news: &News) -> Option<Cluster> {
+    let mut cluster = Cluster { version: before.version + 1, ..before.clone() };
+    news.applicants.iter().for_each(|(address, zone)| members::admit(&mut cluster, address, zone));
+    for member in &mut cluster.members {
+        let Sighting { is_serving, is_overdue, witnessed_version, .. } = news.of(member);
+        // Its witnesses may have been replaced in its absence, which is safe only once it has no replicas.
+        let is_back = is_serving && witnessed_version >= member.witnesses_version;
+        member.dead = if member.dead { !is_back } else { is_overdue };
+    }
+    for shard in
+        cluster.shards.iter_mut().filter(|shard| news.moved.contains(&(shard.id, shard.moved_version)))
+    {
+        (shard.joining, shard.leaving) = (Vec::new(), Vec::new());
+    }
+    start_moves(&mut cluster, news);
+    change_witnesses(&mut cluster, before.last_node, news);
+    cluster.version -= 1;
+    (cluster != *before).then(|| Cluster { version: before.version + 1, ..cluster })
+}
+
+fn start_moves(cluster: &mut Cluster, news: &News) {
+    let sites = members::sites(cluster, |member| news.of(member).is_serving && news.of(member).has_room);
+    let ids = |pick: &dyn Fn(&Member) -> bool| -> BTreeSet<u32> {
+        cluster.members.iter().filter(|member| pick(member)).map(|member| member.id).collect()
+    };
+    let going = ids(&|member| member.dead || member.draining);
+    let silent = ids(&|member| !news.of(member).is_serving);
+    // A move ends only when all of its nodes have answered, so one that has such a node is begun again.
+    let is_under_way = |shard: &Shard| {
+        shard.is_moving() && !shard.nodes.iter().any(|id| going.contains(id) && silent.contains(id))
+    };
+    let is_urgent = |shard: &Shard| {
+        shard.nodes.iter().any(|id| going.contains(id)) && sites.len() - going.len() >= REPLICAS
+    };
+    // Nodes that are only restarting, or that join one after another, must not set replicas wandering.
+    let may_balance = news.is_calm && silent.is_subset(&going);
+    let version = cluster.version;
+    let (control, data) = cluster.shards.split_first_mut().expect("there is a control group");
+
+    if !is_under_way(control)
+        && (may_balance || is_urgent(control))
+        && let Some(nodes) = placement::next_control(&sites, &control.node_ids().collect::<Vec<_>>())
+    {
+        aim(control, &nodes, version);
+    }
+    if may_balance || data.iter().any(is_urgent) {
+        let placed = |shard: &Shard| {
+            let from = shard.leaving.first().copied().map(NodeId);
+            let to = NodeId(*shard.joining.first().unwrap_or(&shard.nodes[0]));
+            Placed {
+                nodes: shard.node_ids().collect(),
+                moving: is_under_way(shard).then_some(Move { from, to }),
+            }
+        };
+        for (at, nodes) in placement::next_moves(&sites, &data.iter().map(placed).collect::<Vec<_>>(), LIMITS)
+        {
+            aim(&mut data[at], &nodes, version);
+        }
+    }
+}
+
+/// Gives a shard other nodes. Those that it had keep their replicas until the move is over.
+fn aim(shard: &mut Shard, nodes: &[NodeId], version: u64) {
+    let nodes: Vec<u32> = nodes.iter().map(|node| node.0).collect();
+    let before = std::mem::replace(&mut shard.nodes, nodes.clone());
+    if before.len() != nodes.len() || nodes.iter().any(|id| !before.contains(id)) {
+        shard.joining.extend(nodes.iter().filter(|id| !before.contains(id)));
+        shard.joining.retain(|id| nodes.contains(id));
+        shard.leaving.extend(before);
+        shard.leaving.retain(|id| !nodes.contains(id));
+        shard.moved_version = version;
+    }
+}
+
+/// `last_node` is the last member that was there before this review.
+fn change_witnesses(cluster: &mut Cluster, last_node: u32, news: &News) {
+    let chosen = witnesses::choose(cluster, |member| news.of(member).is_serving);
+    let (mut placed, mut moving) = (BTreeSet::new(), BTreeSet::new());
+    for shard in &cluster.shards {
+        placed.extend(shard.all_node_ids());
+        moving.extend(shard.all_node_ids().filter(|_| shard.is_moving()));
+    }
+    let going: BTreeSet<u32> = cluster
+        .members
+        .iter()
+        .filter(|member| member.dead || member.draining)
+        .map(|member| member.id)
+        .collect();
+    for (member, chosen) in cluster.members.iter_mut().zip(chosen) {
+        let (sighting, node) = (news.of(member), NodeId(member.id));
+        let (mut witnesses, mut next) = (member.witnesses.clone(), member.next_witnesses.clone());
+        let needs_relief = member.witness_ids().any(|witness| going.contains(&witness.0));
+        if member.id > last_node || member.dead && !placed.contains(&node) {
+            // It has nothing that a rollback could harm.
+            (witnesses, next) = (chosen, Vec::new());
+        } else if !sighting.is_serving {
+            // It would need both sets in order to start. Calling a change off is always safe.
+            next.clear();
+        } else if !next.is_empty() && sighting.witnessed_version >= member.witnesses_version {
+            witnesses = std::mem::take(&mut next);
+        } else if needs_relief || news.is_calm && !moving.contains(&node) {
+            next = if chosen == witnesses { Vec::new() } else { chosen };
+        }
+        if (&witnesses, &next) != (&member.witnesses, &member.next_witnesses) {
+            (member.witnesses, member.next_witnesses) = (witnesses, next);
+            member.witnesses_version = cluster.version;
+        }
+    }
+}

@@ -1,0 +1,111 @@
+use runnel_proto::wire::admin::Kind;
+
+use super::*;
+
+fn founded(zones: &[&str]) -> Cluster {
+    let founder = |(at, zone): (usize, &&str)| Member {
+        address: format!("node:{at}"),
+        zone: zone.to_string(),
+        ..Member::default()
+    };
+    found(1, zones.iter().enumerate().map(founder).collect(), default_shards(zones.len() as u32))
+}
+
+fn administer(cluster: &mut Cluster, kind: Kind) -> Result<(), Code> {
+    *cluster = change(cluster, &Admin { kind: Some(kind) }).map_err(|error| error.code())?;
+    Ok(())
+}
+
+/// What the leader hears if all but the `dead` do at once what the description asks of them.
+fn news(cluster: &Cluster, dead: &[u32]) -> News {
+    let sighting = |member: &Member| {
+        let (is_overdue, witnessed_version) = (dead.contains(&member.id), member.witnesses_version);
+        (
+            NodeId(member.id),
+            Sighting { is_serving: !is_overdue, has_room: true, is_overdue, witnessed_version },
+        )
+    };
+    let done = cluster.shards.iter().filter(|shard| !shard.nodes.iter().any(|node| dead.contains(node)));
+    News {
+        nodes: cluster.members.iter().map(sighting).collect(),
+        moved: done.map(|shard| (shard.id, shard.moved_version)).collect(),
+        is_calm: true,
+        ..News::default()
+    }
+}
+
+fn come_to_rest(cluster: &mut Cluster, dead: &[u32]) {
+    for _ in 0..1_000 {
+        let Some(next) = review(cluster, &news(cluster, dead)) else { return assert!(cluster.is_at_rest()) };
+        *cluster = next;
+    }
+    panic!("the cluster does not come to rest");
+}
+
+fn join(cluster: &mut Cluster, address: &str) {
+    let applicants = [(address.into(), String::new())].into();
+    *cluster = review(cluster, &News { applicants, ..news(cluster, &[]) }).expect("it is admitted");
+}
+
+#[test]
+fn a_new_cluster_is_at_rest() {
+    for count in 1..=12 {
+        for zones in [[""; 3], ["a", "b", "c"]] {
+            let cluster = founded(&zones.repeat(4)[..count]);
+            assert_eq!(review(&cluster, &news(&cluster, &[])), None, "{count} nodes in {zones:?}");
+        }
+    }
+}
+
+#[test]
+fn no_zone_takes_a_node_s_witnesses_with_it() {
+    for zones in ["abca", "abcab", "aaabc", "abcabcabc"] {
+        let cluster = founded(&zones.split("").filter(|zone| !zone.is_empty()).collect::<Vec<_>>());
+        for (member, lost) in
+            cluster.members.iter().flat_map(|member| ["a", "b", "c"].map(|zone| (member, zone)))
+        {
+            let left = member.witness_ids().filter(|&id| cluster.member(id).unwrap().zone != lost).count();
+            assert!(
+                member.zone == lost || left >= member.witnesses.len().div_ceil(2).max(1),
+                "{zones}: {member:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_node_is_removed_only_when_nothing_depends_on_it() {
+    let mut cluster = founded(&[""; 3]);
+    assert_eq!(administer(&mut cluster, Kind::DrainNode(1)), Err(Code::Unsafe));
+    assert_eq!(administer(&mut cluster, Kind::DrainNode(4)), Err(Code::UnknownNode));
+    join(&mut cluster, "new:1");
+    assert_eq!(administer(&mut cluster, Kind::RemoveNode(1)), Err(Code::Unsafe));
+    assert_eq!(administer(&mut cluster, Kind::DrainNode(1)), Ok(()));
+    assert_eq!(administer(&mut cluster, Kind::DrainNode(2)), Err(Code::Unsafe));
+    assert_eq!(administer(&mut cluster, Kind::RemoveNode(1)), Err(Code::Unsafe));
+    come_to_rest(&mut cluster, &[]);
+    assert_eq!(administer(&mut cluster, Kind::RemoveNode(1)), Ok(()));
+    join(&mut cluster, "node:0");
+    assert!(cluster.has_removed(NodeId(1)) && cluster.member(NodeId(5)).is_some());
+}
+
+#[test]
+fn a_move_to_a_node_that_dies_is_begun_again() {
+    let mut cluster = founded(&[""; 3]);
+    join(&mut cluster, "new:1");
+    cluster = review(&cluster, &news(&cluster, &[])).unwrap();
+    assert!(cluster.shards.iter().any(|shard| shard.joining == [4]));
+    come_to_rest(&mut cluster, &[4]);
+    assert!(cluster.member(NodeId(4)).unwrap().dead && cluster.is_emptied(NodeId(4)));
+    come_to_rest(&mut cluster, &[]);
+    assert_eq!(cluster.shards_on(NodeId(4)).count(), cluster.shards.len() * 3 / 4);
+}
+
+#[test]
+fn nothing_is_evened_out_while_a_node_is_away() {
+    let mut cluster = founded(&[""; 3]);
+    join(&mut cluster, "new:1");
+    let mut news = news(&cluster, &[]);
+    news.nodes.insert(NodeId(2), Sighting::default());
+    assert!(review(&cluster, &news).is_none_or(|next| next.shards == cluster.shards));
+}

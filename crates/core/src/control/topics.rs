@@ -1,0 +1,106 @@
+//! Creating, changing and deleting topics.
+
+use runnel_proto::limits::MAX_MESSAGE_BYTES;
+use runnel_proto::name::{self, DEFAULT};
+use runnel_proto::wire::{Cluster, Group, Topic, TopicChange};
+use runnel_proto::{Code, Error};
+
+/// Every shard and every client has all topics' settings, so a topic is not as cheap as a channel.
+const MAX_TOPICS: usize = 256;
+/// Every record has a cursor for each group.
+const MAX_GROUPS: usize = 32;
+/// The description travels as one entry and as one frame.
+const MAX_TOPICS_BYTES: usize = 512 << 10;
+const HOUR: u64 = 3_600_000;
+
+/// What is wrong with a change whatever the cluster's state.
+pub fn check(change: &TopicChange) -> Result<(), Error> {
+    name::check_label("topic", change.name.as_bytes())?;
+    if change.add_groups.len().max(change.remove_groups.len()) > MAX_GROUPS {
+        return Err(Error::new(Code::LimitReached, format!("a topic can have {MAX_GROUPS} groups")));
+    }
+    for group in change.add_groups.iter().chain(&change.remove_groups) {
+        name::check_label("group", group.as_bytes())?;
+    }
+    if change.max_message_bytes.is_some_and(|bytes| bytes == 0 || bytes as usize > MAX_MESSAGE_BYTES) {
+        return Err(Error::new(
+            Code::BadRequest,
+            format!("max_message_bytes must be 1 to {MAX_MESSAGE_BYTES}"),
+        ));
+    }
+    Ok(())
+}
+
+pub fn create(cluster: &mut Cluster, change: &TopicChange) -> Result<(), Code> {
+    if find(cluster, &change.name).is_ok() {
+        return Err(Code::TopicExists);
+    }
+    let mut topic = new_topic(&change.name, &mut cluster.last_id);
+    if change.add_groups.is_empty() {
+        add_group(&mut topic, DEFAULT, &mut cluster.last_id);
+    }
+    set(&mut topic, change, &mut cluster.last_id)?;
+    cluster.topics.push(topic);
+    check_size(cluster)
+}
+
+pub fn change(cluster: &mut Cluster, change: &TopicChange) -> Result<(), Code> {
+    let at = find(cluster, &change.name)?;
+    set(&mut cluster.topics[at], change, &mut cluster.last_id)?;
+    check_size(cluster)
+}
+
+pub fn delete(cluster: &mut Cluster, name: &str) -> Result<(), Code> {
+    cluster.topics.remove(find(cluster, name)?);
+    Ok(())
+}
+
+fn find(cluster: &Cluster, name: &str) -> Result<usize, Code> {
+    cluster.topics.iter().position(|topic| topic.name == name).ok_or(Code::UnknownTopic)
+}
+
+fn check_size(cluster: &Cluster) -> Result<(), Code> {
+    let bytes: usize = cluster.topics.iter().map(prost::Message::encoded_len).sum();
+    if cluster.topics.len() > MAX_TOPICS || bytes > MAX_TOPICS_BYTES {
+        Err(Code::LimitReached)
+    } else {
+        Ok(())
+    }
+}
+
+fn new_topic(name: &str, last_id: &mut u32) -> Topic {
+    *last_id += 1;
+    Topic {
+        id: *last_id,
+        name: name.into(),
+        idle: HOUR,
+        history: HOUR,
+        backoff: 1_000,
+        max_backoff: 60_000,
+        max_message_bytes: MAX_MESSAGE_BYTES as u32,
+        ..Topic::default()
+    }
+}
+
+fn add_group(topic: &mut Topic, name: &str, last_id: &mut u32) {
+    if topic.group(name.as_bytes()).is_none() {
+        *last_id += 1;
+        topic.groups.push(Group { id: *last_id, name: name.into() });
+    }
+}
+
+fn set(topic: &mut Topic, change: &TopicChange, last_id: &mut u32) -> Result<(), Code> {
+    topic.idle = change.idle.unwrap_or(topic.idle);
+    topic.history = change.history.unwrap_or(topic.history);
+    topic.max_attempts = change.max_attempts.unwrap_or(topic.max_attempts);
+    topic.backoff = change.backoff.unwrap_or(topic.backoff);
+    topic.max_backoff = change.max_backoff.unwrap_or(topic.max_backoff.max(topic.backoff));
+    topic.max_message_bytes = change.max_message_bytes.unwrap_or(topic.max_message_bytes);
+    topic.max_unread_messages = change.max_unread_messages.unwrap_or(topic.max_unread_messages);
+    for name in &change.remove_groups {
+        let at = topic.groups.iter().position(|group| group.name == *name).ok_or(Code::UnknownGroup)?;
+        topic.groups.remove(at);
+    }
+    change.add_groups.iter().for_each(|name| add_group(topic, name, last_id));
+    if topic.groups.len() > MAX_GROUPS { Err(Code::LimitReached) } else { Ok(()) }
+}

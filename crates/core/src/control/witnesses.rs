@@ -1,0 +1,67 @@
+//! Which nodes should be a node's witnesses.
+//!
+//! Those that share shards with it come first: they hear of its writes anyway, and a disk of theirs
+//! that is rolled back along with its own is already beyond what is promised. A node confirms writes
+//! only while half of its witnesses answer, so no other zone may have more than half of them.
+
+use std::cmp::Reverse;
+
+use runnel_proto::wire::{Cluster, Member};
+
+/// With four, a node can write while two are away, and start while one is.
+const WITNESSES: usize = 4;
+
+/// For each member in turn, its witnesses in rising order. A node that is not `present` can stay a
+/// witness, but can't become one.
+pub fn choose(cluster: &Cluster, present: impl Fn(&Member) -> bool) -> Vec<Vec<u32>> {
+    let members = &cluster.members;
+    let count = members.len();
+    let place = |id: u32| members.binary_search_by_key(&id, |member| member.id).ok();
+    let mut shared = vec![0u16; count * count];
+    for shard in cluster.shards.iter().skip(1) {
+        let places: Vec<usize> = shard.all_node_ids().filter_map(|node| place(node.0)).collect();
+        places.iter().for_each(|a| places.iter().for_each(|b| shared[a * count + b] += 1));
+    }
+    let present: Vec<bool> = members.iter().map(present).collect();
+    let choose_for = |(at, member): (usize, &Member)| {
+        let rank = |other: usize| {
+            let (shards, is_now) =
+                (shared[at * count + other], member.witnesses.contains(&members[other].id));
+            let is_going = members[other].draining || members[other].dead;
+            let is_eligible = if is_going { is_now && shards > 0 } else { is_now || present[other] };
+            let distance = at.abs_diff(other).min(count - at.abs_diff(other));
+            (is_eligible && other != at).then_some((
+                is_going,
+                shards == 0,
+                !is_now,
+                Reverse(shards),
+                distance,
+                other,
+            ))
+        };
+        let mut ranked: Vec<_> = (0..count).filter_map(rank).collect();
+        ranked.sort_unstable();
+        let ranked: Vec<&Member> = ranked.into_iter().map(|(.., other)| &members[other]).collect();
+        let spread = (2..=WITNESSES).rev().find_map(|wanted| across_zones(member, &ranked, wanted));
+        let chosen = spread.unwrap_or_else(|| ranked.into_iter().take(WITNESSES).collect());
+        let mut ids: Vec<u32> = chosen.into_iter().map(|witness| witness.id).collect();
+        ids.sort_unstable();
+        ids
+    };
+    members.iter().enumerate().map(choose_for).collect()
+}
+
+/// The first so many, if there are enough without any other zone having more than half.
+fn across_zones<'a>(member: &Member, ranked: &[&'a Member], wanted: usize) -> Option<Vec<&'a Member>> {
+    let mut chosen: Vec<&Member> = Vec::new();
+    for candidate in ranked {
+        let in_zone = chosen.iter().filter(|witness| witness.zone == candidate.zone).count();
+        if candidate.zone.is_empty() || candidate.zone == member.zone || in_zone < wanted / 2 {
+            chosen.push(candidate);
+        }
+        if chosen.len() == wanted {
+            return Some(chosen);
+        }
+    }
+    None
+}

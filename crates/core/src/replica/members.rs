@@ -1,0 +1,91 @@
+//! How a leader brings a shard's members into line with the cluster's description.
+//!
+//! The control group only says on which nodes a shard should be. The leader brings that about one step
+//! at a time, from what the nodes report, so lost replicas are rebuilt without the control group, and
+//! nothing has to remember a plan. A move adds its new voter before it removes the old one, so there are
+//! never fewer copies than before.
+
+use runnel_proto::NodeId;
+use runnel_proto::wire::Shard;
+
+use super::Replica;
+use crate::command::Membership;
+use crate::control::REPLICAS;
+use crate::host::Host;
+use crate::ids::ReplicaId;
+use crate::peer::Moved;
+
+impl Replica {
+    fn voters(&self) -> impl Iterator<Item = ReplicaId> + '_ {
+        self.state.summary.voters.iter().copied().map(ReplicaId)
+    }
+
+    fn learners(&self) -> impl Iterator<Item = ReplicaId> + '_ {
+        self.state.summary.learners.iter().copied().map(ReplicaId)
+    }
+
+    /// Whether each of the nodes that should have a voter has one.
+    pub(super) fn has_all_voters(&self, placed: &Shard) -> bool {
+        placed.node_ids().all(|node| self.voters().any(|voter| voter.node() == node))
+    }
+
+    pub(super) fn next_member_change(&self, host: &Host) -> Option<Membership> {
+        let (summary, now) = (&self.state.summary, host.now);
+        let reported = |node: NodeId| self.followers.replica_on(node, now);
+        let is_lost = |id: &ReplicaId| reported(id.node()).is_some_and(|replica| replica != *id);
+        // A lost voter goes first. If its successor were promoted beside it and then lost as well, two
+        // of four would be left, for good. And with two voters left every write still has two copies.
+        let mut removable = self.learners().chain(self.voters().filter(|_| summary.voters.len() >= REPLICAS));
+        if let Some(lost) = removable.find(is_lost) {
+            return Some(Membership::Remove(lost));
+        }
+        // The log says which move is the latest, so that a leader with an old description can't take
+        // back a node that has been told to delete its replica.
+        let placed =
+            host.cluster.shard(self.shard).filter(|placed| placed.moved_version >= summary.moved_version)?;
+        if placed.moved_version > summary.moved_version {
+            return Some(Membership::BeginMove(placed.moved_version));
+        }
+        let is_unwanted = |id: &ReplicaId| !placed.nodes.contains(&id.node().0);
+        if let Some(unwanted) = self.learners().find(is_unwanted).or_else(|| self.spare_voter(placed, host)) {
+            return Some(Membership::Remove(unwanted));
+        }
+        if let Some(learner) = self.learners().find(|&id| self.followers.keeps_up(id, now)) {
+            return Some(Membership::Promote(learner));
+        }
+        let mut missing = placed.node_ids().filter(|&node| !self.member_nodes().any(|member| member == node));
+        missing.find_map(reported).map(Membership::AddLearner)
+    }
+
+    /// A voter that the shard is leaving and can do without. A leader hands over before it goes.
+    fn spare_voter(&self, placed: &Shard, host: &Host) -> Option<ReplicaId> {
+        let others = || self.voters().filter(|&id| id != self.id());
+        let unwanted = || others().filter(|id| !placed.nodes.contains(&id.node().0));
+        let is_well = |id: ReplicaId| self.followers.keeps_up(id, host.now);
+        let spare = unwanted()
+            .find(|&id| !is_well(id))
+            .or_else(|| unwanted().next().filter(|_| others().all(is_well)));
+        spare.filter(|_| self.state.summary.voters.len() > placed.nodes.len())
+    }
+
+    /// The shard's move, if this replica leads and the nodes that it has left are no longer needed.
+    ///
+    /// For that it is not enough that their removal is committed. Members change when an entry is
+    /// applied, so a voter that has not heard would still count on them in an election.
+    pub fn finished_move(&self, host: &Host) -> Option<Moved> {
+        let placed =
+            host.cluster.shard(self.shard).filter(|placed| placed.is_moving() && self.leader.is_some())?;
+        let summary = &self.state.summary;
+        let knows = |id: ReplicaId| {
+            let known =
+                if id == self.id() { self.members_known_at } else { self.followers.members_known_at(id) };
+            known >= summary.members_changed_at
+        };
+        let is_over = summary.moved_version == placed.moved_version
+            && summary.learners.is_empty()
+            && summary.voters.len() == placed.nodes.len()
+            && self.has_all_voters(placed)
+            && self.voters().all(knows);
+        is_over.then_some(Moved { shard: self.shard.0, version: summary.moved_version })
+    }
+}
