@@ -259,6 +259,11 @@ impl Records {
         self.count
     }
 
+    /// How much room they take.
+    pub fn bytes(&self) -> usize {
+        self.bytes.len()
+    }
+
     /// Whether none was added.
     pub fn is_empty(&self) -> bool {
         self.count == 0

@@ -2,8 +2,11 @@
 
 use std::sync::Arc;
 
+use prost::Message;
 use runnel_core::channel::encode_run;
+use runnel_core::ids::SpaceId;
 use runnel_core::storage::{Changes, Checkpoint, Placed};
+use runnel_core::summary::Summary;
 
 use crate::contents::{Item, Label, Packer};
 use crate::error::Error;
@@ -14,8 +17,8 @@ use crate::segments::SegmentId;
 /// Also records how far the log is durable, so that recovery knows what cannot be a torn tail.
 pub fn store(parts: &Parts, checkpoint: Checkpoint) -> Result<(), Error> {
     let Checkpoint { replay_from, log_reaches, mut spaces, next_space, changes } = checkpoint;
-    let mut writes = Writes::default();
-    changes.iter().for_each(|changes| add(changes, &mut writes));
+    let mut writes = room_for(&changes);
+    let summaries: Vec<_> = changes.into_iter().map(|changes| add(changes, &mut writes)).collect();
     spaces.sort_unstable();
 
     parts.counters.checkpoints.add(1);
@@ -37,14 +40,34 @@ pub fn store(parts: &Parts, checkpoint: Checkpoint) -> Result<(), Error> {
         catalog.standing.spaces = spaces.iter().map(|space| space.0).collect();
         catalog.standing.next_space = next_space.0;
 
-        let mut summaries = std::mem::take(&mut catalog.summaries);
-        summaries.extend(changes.into_iter().map(|changes| (changes.space, Arc::new(changes.summary))));
-        summaries.retain(|&space, _| !catalog.is_retired(space));
-        catalog.summaries = summaries;
+        let mut all = std::mem::take(&mut catalog.summaries);
+        all.extend(summaries);
+        all.retain(|&space, _| !catalog.is_retired(space));
+        catalog.summaries = all;
     })
 }
 
-fn add(changes: &Changes, writes: &mut Writes) {
+/// A guess that is seldom too low. The writes are the node's largest allocation, and grown by doubling they
+/// would leave three times their size resident, since the allocator keeps what is freed for some seconds.
+fn room_for(all: &[Changes]) -> Writes {
+    const KEY_BYTES: usize = 8;
+    const ITEM_BYTES: usize = 12;
+    const RUN_BYTES: usize = 96;
+    /// For a shard's pieces and its share of the catalog.
+    const OTHER_WRITES: usize = 64;
+    let (mut count, mut bytes) = (0, 0);
+    for Changes { summary, records, sessions, runs, placed, .. } in all {
+        let writes = records.len() + sessions.len() + runs.len() + OTHER_WRITES;
+        count += writes;
+        bytes += writes * KEY_BYTES + summary.encoded_len() + records.bytes();
+        bytes += runs.len() * RUN_BYTES + placed.len() * ITEM_BYTES;
+        bytes += sessions.iter().map(|(_, outcomes)| KEY_BYTES + outcomes.len()).sum::<usize>();
+    }
+    Writes::with_room(count, bytes)
+}
+
+/// Gives what is left for the catalog.
+fn add(changes: Changes, writes: &mut Writes) -> (SpaceId, Arc<Summary>) {
     let space = changes.space;
     for (session, outcomes) in &changes.sessions {
         writes.put_or_remove(IndexKey::Session(space, *session), outcomes);
@@ -61,4 +84,5 @@ fn add(changes: &Changes, writes: &mut Writes) {
         packer.add(label, Item { position, location }, writes);
     }
     packer.finish(writes);
+    (space, Arc::new(changes.summary))
 }

@@ -185,6 +185,11 @@ impl Slot {
 }
 
 impl Writes {
+    /// With room for so many writes, of so many bytes in all.
+    pub fn with_room(count: usize, bytes: usize) -> Writes {
+        Writes { bytes: Vec::with_capacity(bytes), slots: Vec::with_capacity(count) }
+    }
+
     /// Sets a key to what `value` appends.
     #[inline]
     pub fn put_with(&mut self, key: IndexKey, value: impl FnOnce(&mut Vec<u8>)) {
