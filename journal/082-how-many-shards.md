@@ -1,0 +1,53 @@
+# How many shards a new cluster gets
+
+## The problem
+
+The number of shards is fixed when a cluster is founded. Nodes lead whole shards, so with few shards for each node some lead far
+more than the mean, and nodes beyond the number of shards lead none. But each shard has its own batches and Raft entries.
+The default was 48, or four for each founder.
+
+## What too few cost
+
+The busiest node's share as a multiple of the mean, for leaders / replicas, at the worst size from 3 nodes up to that in the heading.
+This is arithmetic, for counts that are within one of each other, and takes shards to be equally busy. Unequal zones add to it.
+
+| Shards | To 12 nodes | To 24 | To 40 | To 100 | To 200 |
+|---|---|---|---|---|---|
+| 48 | 1.15 / 1.07 | 1.44 / 1.12 | 1.67 / 1.22 | 2.08 / 1.48 | 4.17 / 1.99 |
+| 120 | 1.05 / 1.01 | 1.15 / 1.05 | 1.30 / 1.08 | 1.67 / 1.24 | 1.98 / 1.49 |
+| **240** | 1.02 / 1.01 | 1.06 / 1.02 | 1.14 / 1.04 | 1.32 / 1.11 | 1.67 / 1.24 |
+| 480 | 1.01 / 1.00 | 1.03 / 1.01 | 1.06 / 1.02 | 1.19 / 1.06 | 1.32 / 1.12 |
+| 960 | 1.01 / 1.00 | 1.01 / 1.01 | 1.03 / 1.01 | 1.09 / 1.03 | 1.19 / 1.06 |
+
+With four shards or more for each node, none leads over a quarter more than the mean.
+
+## What too many cost
+
+Three nodes are the worst case, since each has every shard. Five rounds, each of all five counts in turn:
+
+```sh
+runnel bench scenarios/dense.toml --set 'serve_args=["--shards","240"]' --set warm_up=4s --set measure=15s \
+    --set classes.idle.channels=1000 --set classes.talking.channels=200000 --set 'read_back={untouched=0.01,replayed=0.01}'
+```
+
+| Shards | CPU for a message, in µs | Against 48 in the same round, median | Resident in all nodes |
+|---|---|---|---|
+| 48 | 52, 59, 38, 47, 36 | 1 | 0.92 to 0.96 GB |
+| 120 | 61, 52, 39, 59, 37 | 1.04 | 0.96 to 1.02 GB |
+| 240 | 67, 65, 43, 61, 45 | 1.24 | 1.04 to 1.11 GB |
+| 480 | 80, 58, 56, 66, 52 | 1.44 | 1.21 to 1.29 GB |
+| 960 | 83, 57, 58, 53, 52 | 1.45 | 1.52 to 1.58 GB |
+
+The machine, a 32-core Xeon, was shared and overloaded, with a load average of 30 to 200. A node that waits for a core makes larger
+batches and so looks cheaper, which is why the rounds differ. Trust the trend only. Waits were noise, with p99 from 14 ms to 1.4 s.
+In the third round, 960 shards delivered only 46,500 of the 60,000 messages a second. No run had a violation.
+
+## The choice
+
+240, or four for each founder if that is more, rounded up to a multiple of the founders. Three nodes pay about a quarter more CPU
+and 50 MB each, which another node can make up for. Nothing makes up for too few shards. 240 is good to 60 nodes and usable to
+240, and divides evenly by 3, 4, 5, 6, 8, 10, 12, 20, 24, 30, 40 and 60. Someone who will stay below 12 nodes can ask for 48, and
+someone who expects more than 60 should ask for four times the most nodes they expect.
+
+120 would be nearly free on three nodes, but at 39 nodes the busiest leads 30% more than the mean. We have not measured failover on
+three nodes with 240 shards, nor 40 nodes with 240 instead of 160.
