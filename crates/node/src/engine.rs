@@ -27,8 +27,6 @@ use crate::{Config, Error};
 const WAKER: Token = Token(usize::MAX);
 /// How often the things are done that are in no hurry.
 const HOUSEKEEPING: Duration = Duration::from_millis(250);
-/// How long a node that is stopping tries to hand over its shards.
-const HANDOVER: Duration = Duration::from_millis(1_000);
 
 #[allow(clippy::large_enum_variant, reason = "nearly all are the large one")]
 enum News {
@@ -115,7 +113,7 @@ pub fn run(
 impl Engine<'_> {
     fn run(mut self, stop: &AtomicBool) -> Result<(), Error> {
         let (mut events, crew) = (Events::with_capacity(1_024), Crew::start()?);
-        let (mut housekeeping_due, mut stop_by) = (Instant::now(), None);
+        let mut housekeeping_due = Instant::now();
         let (mailbox, mut pace) = (self.mailbox.clone(), Pace::new());
         let report_dial = move |dialled| mailbox.post(News::Dialled(dialled));
         loop {
@@ -161,8 +159,7 @@ impl Engine<'_> {
 
             if stop.load(Ordering::Relaxed) {
                 self.broker.prepare_to_stop();
-                let is_alone = self.broker.cluster().members.len() == 1;
-                if is_alone || !self.broker.leads_any() || now >= *stop_by.get_or_insert(now + HANDOVER) {
+                if self.broker.may_stop() {
                     return Ok(());
                 }
             }

@@ -13,6 +13,7 @@ mod recovery;
 mod requests;
 mod slowness;
 mod steward;
+mod stopping;
 mod tally;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -35,6 +36,7 @@ use crate::witness::Witnessing;
 use checkpoint::Checkpoints;
 use slowness::Slowness;
 use steward::Steward;
+use stopping::Stopping;
 use tally::Tally;
 
 /// A gap between turns as long as this means that the process was paused or starved.
@@ -118,7 +120,7 @@ pub struct Broker {
     followed: Cluster,
     sends_at_tick: u64,
     slowness: Slowness,
-    stopping: bool,
+    stopping: Option<Stopping>,
     clients_checked_at: Instant,
     driver_counters: Vec<(&'static str, u64)>,
 }
@@ -233,7 +235,7 @@ impl Broker {
         self.host.counters.unwitnessed_ticks += u64::from(!self.witnessing.is_current(now));
         let unsynced_since = tally.unsynced_since().filter(|_| now >= self.host.dazed_until);
         let is_slow = self.slowness.is_slow(now - unsynced_since.unwrap_or(now), now);
-        self.host.health.reluctant = self.stopping || is_slow;
+        self.host.health.reluctant = self.stopping.is_some() || is_slow;
         let sends = self.host.counters.sends;
         self.host.is_busy = sends - std::mem::replace(&mut self.sends_at_tick, sends) >= BUSY_SENDS;
 
@@ -301,18 +303,6 @@ impl Broker {
     /// and the driver must set the data aside and start again with an empty disk.
     pub fn distrust(&self) -> Option<&str> {
         self.host.distrust.as_deref()
-    }
-
-    /// The node is about to stop, and hands its shards to others where it can.
-    pub fn prepare_to_stop(&mut self) {
-        self.stopping = true;
-    }
-
-    /// Whether it leads any shard.
-    pub fn leads_any(&self) -> bool {
-        self.replicas
-            .iter()
-            .any(|replica| replica.status().role() == runnel_proto::wire::replica_status::Role::Leader)
     }
 
     /// Whether it serves, and every replica that it should have is a voter.

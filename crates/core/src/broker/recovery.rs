@@ -103,7 +103,7 @@ impl Broker {
             followed: Cluster::default(),
             sends_at_tick: 0,
             slowness: Default::default(),
-            stopping: false,
+            stopping: None,
             clients_checked_at: host.now,
             driver_counters: Vec::new(),
             host,

@@ -65,8 +65,10 @@ pub struct Host {
     pub next_space: SpaceId,
     /// Why the disk can no longer be trusted. The node must stop, and start again with an empty one.
     pub distrust: Option<String>,
-    /// When a replica last handed over its leadership, and how many are pulling a shard.
-    pub handed_over_at: Instant,
+    /// It has been told to stop.
+    pub is_stopping: bool,
+    /// When a replica may next hand over its leadership, and how many are pulling a shard.
+    pub next_handover_at: Instant,
     pub pulls: usize,
     /// When the chunks of planned moves that have come so far would have come at the permitted rate.
     moves_paid_at: Instant,
@@ -94,7 +96,8 @@ impl Host {
             counters: Counters::default(),
             next_space: SpaceId(1),
             distrust: None,
-            handed_over_at: Instant::ZERO,
+            is_stopping: false,
+            next_handover_at: Instant::ZERO,
             pulls: 0,
             moves_paid_at: Instant::ZERO,
             seed,

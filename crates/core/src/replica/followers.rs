@@ -23,6 +23,11 @@ const HANDOVER_PATIENCE: Duration = Duration::from_millis(500);
 const HANDOVER_PAUSE: Duration = Duration::from_secs(2);
 /// A node gets its shards back once it has been fit for this long.
 const PROBATION: Duration = Duration::from_secs(3);
+/// Each handover has the shard's holders present their tokens again, and calls wait behind those. So
+/// handovers are this far apart, unless a disk is in trouble.
+const HANDOVER_GAP: Duration = Duration::from_millis(200);
+/// A node that is stopping waits only this long for each hold, so that idle shards go all at once.
+const GAP_PER_HOLD: Duration = Duration::from_micros(8);
 
 /// What a leader has heard of one node's replica.
 #[derive(Clone, Copy, Default)]
@@ -184,6 +189,7 @@ impl Replica {
         if !leader.is_established() {
             return;
         }
+        let holds = leader.hold_count() as u32;
         // A leader whose disk hangs never sees its last change through, and must hand over regardless.
         let is_settled = self.consensus.members_are_settled();
         if let Some(change) = self.next_member_change(host).filter(|_| is_settled) {
@@ -197,7 +203,8 @@ impl Replica {
             host.counters.handovers += 1;
             (self.followers.handing_over_until, self.followers.handed_over_at) =
                 (Some(now + HANDOVER_PATIENCE), now);
-            host.handed_over_at = now;
+            let gap = if host.is_stopping { (GAP_PER_HOLD * holds).min(HANDOVER_GAP) } else { HANDOVER_GAP };
+            host.next_handover_at = now + gap;
             self.track_role(host);
             self.consensus.hand_over(successor);
         }
@@ -212,18 +219,25 @@ impl Replica {
     /// The voter that should lead instead: the first fit one in the shard's list of nodes.
     fn successor(&self, followers: &[Follower], host: &Host) -> Option<ReplicaId> {
         let (now, must_go) = (host.now, host.health.reluctant || self.damaged);
-        // Each handover has the shard's holders attach again, so a node spreads them out.
-        let pauses = if must_go { (HANDOVER_PATIENCE, Duration::ZERO) } else { (HANDOVER_PAUSE, 2 * BEAT) };
-        if now < (self.followers.handed_over_at + pauses.0).max(host.handed_over_at + pauses.1) {
+        let pause = if must_go { HANDOVER_PATIENCE } else { HANDOVER_PAUSE };
+        let is_paced = !must_go || host.is_stopping;
+        if now < self.followers.handed_over_at + pause || is_paced && now < host.next_handover_at {
             return None;
         }
-        let probation = if must_go { Duration::ZERO } else { PROBATION };
+        // A node's shards come back from several others, which would otherwise all choose the same moment.
+        let probation = |node: NodeId| {
+            let earlier = host.cluster.shards.iter().take_while(|shard| shard.id != self.shard.0);
+            PROBATION
+                + HANDOVER_GAP * earlier.filter(|shard| shard.nodes.first() == Some(&node.0)).count() as u32
+        };
         let is_fit = |follower: &&Follower| {
             let peer =
                 host.peers.all.get(&follower.id.node()).filter(|peer| peer.heard_within(now, 3 * BEAT));
             self.state.summary.voters.contains(&follower.id.0)
                 && self.followers.keeps_up(follower.id, now)
-                && peer.and_then(|peer| peer.fit_since).is_some_and(|since| now >= since + probation)
+                && peer
+                    .and_then(|peer| peer.fit_since)
+                    .is_some_and(|since| must_go || now >= since + probation(follower.id.node()))
         };
         // While the shard moves, its preferred leader may have no vote yet. One handover is enough.
         let placed = host

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use futures_util::future::join_all;
-use runnel_client::{Cluster, NodeState, NodeStatus, ReplicaRole, ReplicaStatus, Shard};
+use runnel_client::{Cluster, Member, NodeState, NodeStatus, ReplicaRole, ReplicaStatus, Shard};
 use serde_json::json;
 
 use super::connection::Connection;
@@ -17,6 +17,8 @@ use crate::output::{note, printable};
 const GAP: Duration = Duration::from_millis(250);
 /// A cluster in which nothing moves may begin its next moves within a second.
 const STEADY: Duration = Duration::from_millis(1_500);
+/// A node that has just come is given replicas only after some seconds, in case more are coming.
+const STEADY_WITH_EMPTY_NODE: Duration = Duration::from_secs(6);
 const NODE_PATIENCE: Duration = Duration::from_secs(3);
 /// How often it says what it is waiting for.
 const REMARK_GAP: Duration = Duration::from_secs(5);
@@ -31,6 +33,8 @@ pub struct Args {
 /// What every member that is not dead said, of a cluster in which nothing moves.
 struct Look {
     version: u64,
+    /// How long that must stay so.
+    steady: Duration,
     /// By shard: how far its leader has applied, and its slowest replica with that one's node.
     applied: BTreeMap<u32, (u64, (u64, u32))>,
 }
@@ -47,7 +51,7 @@ pub async fn wait(Args { timeout }: Args, connection: &Connection) -> Result<()>
                 let earlier = earlier.filter(|(earlier, _)| earlier.version == look.version);
                 let since = earlier.as_ref().map_or_else(Instant::now, |(_, since)| *since);
                 let lag = earlier.and_then(|(earlier, _)| look.lag_behind(&earlier));
-                if lag.is_none() && since.elapsed() >= STEADY {
+                if lag.is_none() && since.elapsed() >= look.steady {
                     let text = "The cluster is at rest, and every replica has caught up.";
                     return connection.answer(text, json!({ "outcome": "ok" }));
                 }
@@ -97,7 +101,13 @@ impl Look {
             .flat_map(|status| status.replicas.iter().map(|replica| ((replica.shard, status.node), replica)))
             .collect();
         let applied = cluster.shards.iter().map(|shard| Ok((shard.id, applied(shard, &replicas)?)));
-        Ok(Look { version: cluster.version, applied: applied.collect::<Result<_, String>>()? })
+        let is_unused = |member: &Member| {
+            !member.dead
+                && !member.draining
+                && !cluster.shards.iter().skip(1).any(|it| it.nodes.contains(&member.id))
+        };
+        let steady = if cluster.members.iter().any(is_unused) { STEADY_WITH_EMPTY_NODE } else { STEADY };
+        Ok(Look { version: cluster.version, steady, applied: applied.collect::<Result<_, String>>()? })
     }
 
     /// Names a replica that has not yet applied what its leader had at an earlier look.

@@ -23,5 +23,6 @@ mod partitions;
 mod pauses;
 mod scenarios;
 mod serve;
+mod stopping;
 mod topics;
 mod versions;

@@ -1,0 +1,71 @@
+//! A node that has been told to stop: it hands over its shards, and then says that it may go.
+//!
+//! It never refuses. A shard that can't do without it is named in a warning and holds it up for a second,
+//! since the whole cluster may be stopping, and stopping loses nothing.
+
+use std::time::Duration;
+
+use runnel_proto::NodeId;
+use runnel_proto::wire::replica_status::Role;
+
+use super::Broker;
+use crate::config::{FENCE, Instant, SILENCE};
+use crate::replica::Replica;
+
+/// It gives up when it has been rid of no shard for this long,
+const PATIENCE: Duration = Duration::from_secs(1);
+/// and in any case after this long.
+const LONGEST: Duration = Duration::from_secs(20);
+
+pub struct Stopping {
+    since: Instant,
+    /// The fewest shards that it has led since then, and when it got down to those.
+    led: (usize, Instant),
+}
+
+impl Broker {
+    /// The node is about to stop, and hands its shards to others where it can.
+    pub fn prepare_to_stop(&mut self) {
+        if self.stopping.is_some() {
+            return;
+        }
+        let now = self.host.now;
+        self.stopping = Some(Stopping { since: now, led: (usize::MAX, now) });
+        self.host.is_stopping = true;
+        tracing::info!(leads = self.count_led(), "stopping");
+        let stranded = self.replicas.iter().filter(|replica| self.is_needed_by(replica));
+        let shards: Vec<u32> = stranded.map(|replica| replica.shard.0).collect();
+        if !shards.is_empty() && self.host.health.serving && self.host.cluster.members.len() > 1 {
+            tracing::warn!(
+                ?shards,
+                "these shards have no majority without this node, and will wait until it or another is back"
+            );
+        }
+    }
+
+    /// Whether a node that has prepared to stop has done all that it can. Ask after every turn.
+    pub fn may_stop(&mut self) -> bool {
+        let (now, led) = (self.host.now, self.count_led());
+        let Some(stopping) = &mut self.stopping else { return false };
+        if led < stopping.led.0 {
+            stopping.led = (led, now);
+        }
+        // Its vote, and its word that it follows, spare the last successor the wait for its lease to end.
+        let linger = if led == 0 { FENCE } else { PATIENCE };
+        let is_alone = self.host.cluster.members.len() == 1 || !self.host.health.serving;
+        is_alone || now >= (stopping.led.1 + linger).min(stopping.since + LONGEST)
+    }
+
+    fn count_led(&self) -> usize {
+        self.replicas.iter().filter(|replica| replica.status().role() == Role::Leader).count()
+    }
+
+    fn is_needed_by(&self, replica: &Replica) -> bool {
+        let serves = |node: &&u32| {
+            let peer = self.host.peers.all.get(&NodeId(**node));
+            peer.is_some_and(|peer| peer.heard_within(self.host.now, SILENCE) && peer.health.serving)
+        };
+        let voters = replica.status().voters;
+        voters.contains(&self.host.node.0) && voters.iter().filter(serves).count() <= voters.len() / 2
+    }
+}

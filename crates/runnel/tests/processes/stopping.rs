@@ -1,0 +1,54 @@
+//! Nodes that are told to stop, and `runnel cluster wait`, which says when the next one may be.
+
+use std::fs;
+
+use runnel_client::{NodeId, ShardId};
+
+use crate::harness::program::{Ended, run, runnel};
+use crate::harness::*;
+
+const STRANDED: &str = "no majority without this node";
+
+async fn wait(cluster: &Cluster, timeout: &str) -> Ended {
+    run(&mut runnel(&format!("cluster wait --timeout {timeout} --servers {}", cluster.servers()))).await
+}
+
+fn log(cluster: &Cluster, node: NodeId) -> String {
+    fs::read_to_string(cluster.log(node)).unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rolling_restart_fails_no_call_and_ends_with_every_shard_led_as_before() {
+    let mut cluster = Cluster::start(3);
+    let client = cluster.client().await;
+    let mut traffic = Traffic::start(&cluster).await;
+    for node in cluster.nodes() {
+        assert!(cluster.stop(node, PATIENCE).unwrap().success());
+        wait(&cluster, "0s")
+            .await
+            .failed(1, &format!("node {node} at {} does not answer", cluster.address(node)));
+        traffic.until_moving().await;
+        cluster.start_node(node).unwrap();
+        wait(&cluster, "50s").await.ok();
+        for shard in &client.describe().await.unwrap().shards {
+            assert_eq!(cluster.leader(ShardId(shard.id)).await.0, shard.nodes[0]);
+        }
+    }
+    traffic.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_shards_cannot_do_without_warns_and_stops_and_nothing_is_lost() {
+    let mut cluster = Cluster::start(3);
+    let [first, second] = [1, 2].map(NodeId);
+    let client = cluster.client().await;
+    let mut ledger = Ledger::new(&client, "chat").await;
+    assert!(cluster.stop(first, PATIENCE).unwrap().success());
+    ledger.write(&client).await;
+    assert!(cluster.stop(second, PATIENCE).unwrap().success());
+    assert!(!log(&cluster, first).contains(STRANDED) && log(&cluster, second).contains(STRANDED));
+
+    [first, second].into_iter().for_each(|node| cluster.start_node(node).unwrap());
+    wait(&cluster, "50s").await.ok();
+    ledger.verify(&client).await;
+}
