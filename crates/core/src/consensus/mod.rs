@@ -52,7 +52,10 @@ struct Unsynced {
     address: Address,
     /// The index and term of the last entry among them.
     entry: Option<(u64, u64)>,
-    /// A lone voter leads before its vote is durable, and must not be heard until then.
+    /// A note of the replica's identity is among them.
+    note: bool,
+    /// It has a new vote. A lone voter leads before its vote is durable, and must not be heard until then.
+    /// No other note may silence a leader, or one whose disk hangs could never hand over.
     vote: bool,
     messages: Vec<Message>,
 }
@@ -62,6 +65,7 @@ pub struct Consensus {
     unsynced: VecDeque<Unsynced>,
     /// Messages that have waited long enough.
     released: Vec<Message>,
+    written_vote: Vote,
 }
 
 impl Consensus {
@@ -81,7 +85,7 @@ impl Consensus {
         };
         let raft = Raft::new(&config, log, &slog::Logger::root(slog::Discard, slog::o!()))
             .expect("the settings are valid");
-        Consensus { raft, unsynced: VecDeque::new(), released: Vec::new() }
+        Consensus { raft, unsynced: VecDeque::new(), released: Vec::new(), written_vote: vote }
     }
 
     pub fn id(&self) -> ReplicaId {
@@ -245,7 +249,8 @@ impl Consensus {
         }
     }
 
-    /// Appends the new entries to the node's log. `noted` is where a new vote has just been written.
+    /// Appends the new entries to the node's log. `noted` is where the replica's identity, with its vote,
+    /// has just been written.
     pub fn write(
         &mut self,
         space: SpaceId,
@@ -274,10 +279,12 @@ impl Consensus {
             raft_log.stable_entries(index, term);
         }
         if let Some(address) = last_address {
+            let vote = self.vote();
             self.unsynced.push_back(Unsynced {
                 address,
                 entry: last_entry,
-                vote: noted.is_some(),
+                note: noted.is_some(),
+                vote: std::mem::replace(&mut self.written_vote, vote) != vote,
                 messages: Vec::new(),
             });
         }
@@ -290,7 +297,7 @@ impl Consensus {
 
     /// Whether a note of the replica's identity is among that.
     pub fn is_noting(&self) -> bool {
-        self.unsynced.iter().any(|write| write.vote)
+        self.unsynced.iter().any(|write| write.note)
     }
 
     /// Every append below `end` is durable.
@@ -305,7 +312,7 @@ impl Consensus {
 
     /// The messages that may go out now. Everything must have been written first.
     pub fn take_messages(&mut self) -> impl Iterator<Item = Message> + '_ {
-        let leads = self.leads() && !self.is_noting();
+        let leads = self.leads() && !self.unsynced.iter().any(|write| write.vote);
         let (leading_term, mut new) = (leads.then_some(self.raft.term), std::mem::take(&mut self.raft.msgs));
         for message in new.drain(..) {
             match self.unsynced.back_mut() {
