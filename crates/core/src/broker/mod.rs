@@ -310,12 +310,15 @@ impl Broker {
         self.host.health.serving && self.unbuilt_replicas() == 0
     }
 
-    /// How many of the replicas that are to stay here are no voters yet.
+    /// How many of its replicas are no voters yet. One that the shard is leaving counts too, unless it has
+    /// been a voter: it may stand for one that was lost, and that the shard is short of until the move is over.
     fn unbuilt_replicas(&self) -> usize {
-        let stays = |shard| {
-            self.host.cluster.shard(shard).is_some_and(|shard| shard.nodes.contains(&self.host.node.0))
+        let is_leaving = |shard| {
+            self.host.cluster.shard(shard).is_some_and(|shard| shard.leaving.contains(&self.host.node.0))
         };
-        self.replicas.iter().filter(|replica| !replica.is_rebuilt() && stays(replica.shard)).count()
+        let is_built =
+            |replica: &&Replica| replica.is_rebuilt() || replica.was_rebuilt() && is_leaving(replica.shard);
+        self.replicas.iter().filter(|replica| !is_built(replica)).count()
     }
 
     /// The newest description of the cluster that it has.

@@ -54,6 +54,8 @@ pub struct Replica {
     members_known_at: u64,
     /// It is a voter, and would still know so after a restart.
     is_rebuilt: bool,
+    /// That has been so at some time since the start.
+    was_rebuilt: bool,
 }
 
 /// Work on one shard's state that touches nothing else, so that any thread may do it: looking up the
@@ -94,6 +96,7 @@ impl Replica {
             members_changed_at: 0,
             members_known_at: 0,
             is_rebuilt: false,
+            was_rebuilt: false,
         };
         replica.is_rebuilt = replica.is_voter();
         replica.lose_leader(host);
@@ -112,6 +115,10 @@ impl Replica {
     /// durably here, perhaps only the leader knows of it, and without that nobody could be elected.
     pub fn is_rebuilt(&self) -> bool {
         self.is_rebuilt
+    }
+
+    pub fn was_rebuilt(&self) -> bool {
+        self.was_rebuilt
     }
 
     /// The nodes of the shard's members, as far as this replica has applied.
@@ -293,6 +300,7 @@ impl Replica {
         }
         self.tend_transfer(host);
         let is_noted = self.noted == self.identity() && !self.consensus.is_noting();
+        self.was_rebuilt |= self.is_rebuilt;
         self.is_rebuilt = self.is_voter() && (self.is_rebuilt || is_noted);
         if is_noted {
             self.members_known_at = self.state.summary.members_changed_at;
