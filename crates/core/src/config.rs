@@ -47,6 +47,8 @@ pub struct Config {
     pub backlog_bytes: u64,
     /// Deliveries to a connection pause while it has this much that the socket has not taken.
     pub connection_bytes: usize,
+    /// A description is only offered to clients, and not sent, if their number times its shards is more than this.
+    pub described_shards: usize,
     /// A session is forgotten after being away this long.
     pub session_age: Duration,
     /// How long a commit may wait for other traffic to ride with.
@@ -67,6 +69,7 @@ impl Default for Config {
             retained_entries: 2 << 20,
             backlog_bytes: 64 << 20,
             connection_bytes: 1 << 20,
+            described_shards: 32 << 10,
             session_age: Duration::from_secs(600),
             commit_delay: millis(5),
             move_bytes_per_second: 64 << 20,

@@ -73,6 +73,9 @@ impl Setup {
             commit_delay: chance.span(micros(100)..millis(10)),
             ..Config::default()
         };
+        // In half of the runs descriptions are only offered. That takes no draw, so a seed keeps its faults.
+        let described_shards = if config.cache_bytes.is_multiple_of(2) { 0 } else { config.described_shards };
+        let config = Config { described_shards, ..config };
         let options = Options {
             segment_bytes: 512 * chance.scaled(8..128) as u32,
             chunk_bytes: chance.scaled(256..32 << 10) as usize,

@@ -49,6 +49,8 @@ pub(super) struct Connection {
     pub preamble_sent: bool,
     /// Set before each sweep if the node owes an answer.
     pub awaited: bool,
+    /// The version of the description that the node has offered, until it is asked for.
+    pub offered: u64,
     /// The start of a frame whose end has not arrived.
     pub received: BytesMut,
     /// What belongs to no session. It goes first.
@@ -70,6 +72,7 @@ impl Connection {
             welcomed: false,
             preamble_sent: false,
             awaited: false,
+            offered: 0,
             received: BytesMut::new(),
             requests: VecDeque::new(),
             shards: VecDeque::new(),

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use runnel_proto::NodeId;
-use runnel_proto::wire::Cluster;
+use runnel_proto::wire::{Cluster, Empty, request};
 
 use super::agenda::{Agenda, ConnectionId, Output, Timer};
 use super::connection::{Connection, Target};
@@ -163,6 +163,15 @@ impl Pool {
     pub fn sweep(&mut self, agenda: &mut Agenda) -> Vec<ConnectionId> {
         let dead = |(&id, connection): (_, &mut Connection)| (!connection.sweep(agenda)).then_some(id);
         self.connections.iter_mut().filter_map(dead).collect()
+    }
+
+    /// Asks one node for the description, if any has offered a newer one than `known`. Says whether it did.
+    pub fn take_up_offer(&mut self, known: u64, agenda: &mut Agenda) -> bool {
+        let newer = self.connections.values_mut().filter(|connection| connection.offered > known);
+        let Some(connection) = newer.max_by_key(|connection| connection.offered) else { return false };
+        connection.offered = 0;
+        connection.send(request::Kind::Cluster(Empty {}), agenda);
+        true
     }
 
     /// Whom a connection is for, in words.

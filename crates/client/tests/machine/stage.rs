@@ -301,6 +301,7 @@ fn describe(request: request::Kind) -> String {
     let call = match request {
         request::Kind::Call(call) => call,
         request::Kind::Open(_) => return "open".into(),
+        request::Kind::Cluster(_) => return "cluster".into(),
         request::Kind::Credit(credit) => return format!("credit {}", credit.cost),
         other => panic!("unexpected {other:?}"),
     };

@@ -27,7 +27,7 @@ impl Broker {
         // Each step of each move is a new description, and every client has a connection to every node.
         if concerns_clients(&before, &cluster) || cluster.is_at_rest() && before.shards != cluster.shards {
             let connections: Vec<_> = self.host.clients.all.keys().copied().collect();
-            connections.into_iter().for_each(|id| self.describe_to(id));
+            connections.into_iter().for_each(|id| self.announce_to(id));
         }
         self.witnessing.follow(&cluster, self.host.node);
         Note { cluster: Some(cluster), ..Note::default() }.append(self.host.next_space, log);
@@ -36,6 +36,20 @@ impl Broker {
             self.make_replicas();
         }
         self.spread_cluster();
+    }
+
+    /// Lets a client know of the description. Where all nodes' copies to all clients would be a flood, it is
+    /// only offered, and the client asks one node.
+    pub(super) fn announce_to(&mut self, id: ConnectionId) {
+        let (cluster, connections) = (&self.host.cluster, &mut self.host.clients.all);
+        if connections.len() * cluster.shards.len() <= self.host.config.described_shards {
+            self.describe_to(id);
+        } else if let Some(connection) = connections.get_mut(&id)
+            && connection.client.is_some()
+            && connection.cluster_version < cluster.version
+        {
+            connection.offer = Some(cluster.version);
+        }
     }
 
     /// Sends a client the description, unless it has this one.

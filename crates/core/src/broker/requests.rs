@@ -70,6 +70,7 @@ impl Broker {
             Some(request::Kind::Call(call)) if is_greeted => {
                 self.lead(call.shard, |mut leading| leading.call(id, &call))
             }
+            Some(request::Kind::Cluster(_)) if is_greeted => self.describe_to(id),
             Some(request::Kind::Credit(credit)) if is_greeted => {
                 self.lead(credit.shard, |mut leading| leading.credit(id, &credit))
             }
@@ -81,7 +82,7 @@ impl Broker {
                     let route =
                         replica.map_or(Route { shard: open.shard, ..Route::default() }, Replica::route);
                     // The client may be looking for the shard where it no longer is.
-                    self.describe_to(id);
+                    self.announce_to(id);
                     self.host.clients.send(id, event::Kind::Closed(route));
                 }
             },

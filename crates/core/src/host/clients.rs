@@ -37,6 +37,8 @@ pub struct Connection {
     pub name: String,
     /// Of the newest description that it has.
     pub cluster_version: u64,
+    /// A newer one, which is offered in the next packet that it gets anyway.
+    pub offer: Option<u64>,
     pub heard_at: Instant,
     /// Nothing more is taken from it, and it is closed once its output has gone.
     pub closing: bool,
@@ -67,6 +69,9 @@ impl Clients {
         if let Some(connection) = self.all.get_mut(&to).filter(|connection| !connection.closing) {
             if connection.out.is_empty() {
                 self.with_output.push(to);
+            }
+            if let Some(version) = connection.offer.take() {
+                connection.out.push(&Event { kind: Some(event::Kind::Offer(version)) });
             }
             connection.closing = connection.out.len() > MAX_TURN_BYTES;
             let kind = if connection.closing { event::Kind::Fatal(asked_too_much()) } else { kind };

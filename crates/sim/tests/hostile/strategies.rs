@@ -115,7 +115,7 @@ pub fn request() -> impl Strategy<Value = request::Kind> {
     });
     let open = (small_number(), prop_oneof![Just(0), number()], number())
         .prop_map(|(shard, term, attempt)| Kind::Open(wire::Open { shard, term, attempt }));
-    let plain = [Kind::Ping, Kind::Status, Kind::Vouch].map(|kind| kind(Empty {}));
+    let plain = [Kind::Ping, Kind::Status, Kind::Vouch, Kind::Cluster].map(|kind| kind(Empty {}));
     prop_oneof![
         180 => call().prop_map(Kind::Call).boxed(),
         15 => credit,

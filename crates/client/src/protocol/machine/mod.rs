@@ -70,6 +70,8 @@ pub struct Machine {
     /// How many sweeps in a row have found a shard that is needed and not open.
     stuck_sweeps: u32,
     cluster: Option<Arc<Cluster>>,
+    /// A node has been asked for a newer one since the last sweep.
+    has_asked: bool,
     leaders: BTreeMap<ShardId, Leader>,
     sessions: BTreeMap<ShardId, Session>,
     /// Calls that wait for the cluster's description.
@@ -96,6 +98,7 @@ impl Machine {
             trouble: None,
             stuck_sweeps: 0,
             cluster: None,
+            has_asked: false,
             leaders: BTreeMap::new(),
             sessions: BTreeMap::new(),
             unrouted: BTreeMap::new(),

@@ -134,7 +134,15 @@ impl Machine {
             self.stuck_sweeps = 0;
             self.pool.explore(self.cluster.as_deref(), &mut self.agenda);
         }
+        self.has_asked = false;
+        self.take_up_offer();
         self.agenda.set(now + SWEEP, Timer::Sweep);
+    }
+
+    /// Every node offers the same, so one is asked, and another only after a sweep.
+    fn take_up_offer(&mut self) {
+        let known = self.cluster.as_ref().map_or(0, |cluster| cluster.version);
+        self.has_asked = self.has_asked || self.pool.take_up_offer(known, &mut self.agenda);
     }
 
     fn handle_frames(
@@ -192,6 +200,10 @@ impl Machine {
             event::Kind::Opened(opened) => self.handle_opened(now, id, node, opened),
             event::Kind::Closed(route) => self.handle_closed(now, id, route),
             event::Kind::Route(route) => self.handle_route(now, route),
+            event::Kind::Offer(version) => {
+                self.pool.get_mut(id).into_iter().for_each(|connection| connection.offered = version);
+                self.take_up_offer();
+            }
             event::Kind::Cluster(cluster) => self.learn_cluster(now, cluster.into()),
             _ => {}
         }
