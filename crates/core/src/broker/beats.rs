@@ -141,7 +141,9 @@ impl Broker {
 
     pub(super) fn check_time(&mut self) {
         let walls = self.host.peers.all.values().filter_map(|peer| peer.wall);
-        self.host.clock.check(walls, self.host.cluster.members.len());
+        // A member that is nobody's witness yet may never have started, and must not be waited for.
+        let witnesses = self.host.cluster.member(self.host.node).map_or(0, |member| member.witnesses.len());
+        self.host.clock.check(walls, witnesses + 1);
     }
 
     /// Takes the next step towards serving, if the witnesses now allow it.
@@ -185,6 +187,7 @@ impl Broker {
         });
         let witnessed: Vec<Witnessed> = witnessed.collect();
         if std::mem::take(&mut self.must_note_start) || !witnessed.is_empty() {
+            self.checkpoints.has_garbage = true;
             let address =
                 Note { witnessed: witnessed.clone(), ..Note::default() }.append(self.host.next_space, log);
             self.recording

@@ -32,8 +32,8 @@ pub struct Checkpoints {
     early: u32,
     /// What recovery replayed, which counts towards the first one.
     pub replayed_bytes: u64,
-    /// A replica has been deleted, and only a checkpoint tells the store.
-    pub has_spaces_to_drop: bool,
+    /// A replica has been deleted or testimony outdone, and only a checkpoint lets the store drop either.
+    pub has_garbage: bool,
 }
 
 impl Checkpoints {
@@ -73,7 +73,7 @@ impl Broker {
         self.checkpoints.work_since(tally, &self.host.counters)
             >= config.checkpoint_bytes * u64::from(percent) / 100
             || is_old
-                && (self.checkpoints.has_spaces_to_drop
+                && (self.checkpoints.has_garbage
                     || self.replicas.iter().any(|replica| replica.state.has_changes()))
     }
 
@@ -112,7 +112,7 @@ impl Broker {
                 return;
             }
         }
-        self.checkpoints.has_spaces_to_drop = false;
+        self.checkpoints.has_garbage = false;
         checkpoint.spaces = self.replicas.iter().flat_map(Replica::spaces).collect();
         checkpoint.changes.retain(|changes| checkpoint.spaces.contains(&changes.space));
         checkpoint.next_space = self.host.next_space;

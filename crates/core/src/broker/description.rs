@@ -81,7 +81,7 @@ impl Broker {
             self.replicas.remove(shard).resign(&mut self.host);
             let gone = Identity { shard: shard.0, ..Identity::default() };
             Note { replicas: vec![gone], ..Note::default() }.append(self.host.next_space, log);
-            self.checkpoints.has_spaces_to_drop = true;
+            self.checkpoints.has_garbage = true;
         }
     }
 

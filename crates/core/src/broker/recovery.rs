@@ -110,7 +110,7 @@ impl Broker {
         };
         broker.checkpoints.replayed_bytes = replayed_bytes;
         // A replica may have been deleted since the last checkpoint.
-        broker.checkpoints.has_spaces_to_drop = !saved.is_empty();
+        broker.checkpoints.has_garbage = !saved.is_empty();
         broker.witnessing.follow(&broker.host.cluster, broker.host.node);
         broker.spread_cluster();
         Ok(broker)

@@ -52,7 +52,10 @@ pub fn find(cluster: &mut Cluster, node: NodeId) -> Result<&mut Member, Code> {
 }
 
 pub fn drain(cluster: &mut Cluster, node: NodeId) -> Result<(), Error> {
-    if !find(cluster, node)?.draining && !cluster.is_emptied(node) {
+    // One that has nothing may be what another was allowed to drain into.
+    let is_unfinished = |member: &Member| member.draining && !cluster.is_emptied(NodeId(member.id));
+    let is_spare = cluster.is_emptied(node) && !cluster.members.iter().any(is_unfinished);
+    if !find(cluster, node)?.draining && !is_spare {
         placement::can_leave(&sites(cluster, |_| true), node)
             .map_err(|why| Error::new(Code::Unsafe, format!("node {node} can't be emptied: {why}")))?;
     }

@@ -144,6 +144,9 @@ fn change_witnesses(cluster: &mut Cluster, last_node: u32, news: &News) {
             next.clear();
         } else if !next.is_empty() && sighting.witnessed_version >= member.witnesses_version {
             witnesses = std::mem::take(&mut next);
+        } else if chosen.is_empty() {
+            // It is alone again, and no record has to be handed on.
+            (witnesses, next) = (Vec::new(), Vec::new());
         } else if needs_relief || news.is_calm && !moving.contains(&node) {
             next = if chosen == witnesses { Vec::new() } else { chosen };
         }

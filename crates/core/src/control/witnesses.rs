@@ -10,9 +10,11 @@ use runnel_proto::wire::{Cluster, Member};
 
 /// With four, a node can write while two are away, and start while one is.
 const WITNESSES: usize = 4;
+/// With fewer, a node would stop for good when its one witness was destroyed.
+const LEAST_WITNESSES: usize = 2;
 
 /// For each member in turn, its witnesses in rising order. A node that is not `present` can stay a
-/// witness, but can't become one.
+/// witness, but becomes one only for lack of others.
 pub fn choose(cluster: &Cluster, present: impl Fn(&Member) -> bool) -> Vec<Vec<u32>> {
     let members = &cluster.members;
     let count = members.len();
@@ -45,6 +47,15 @@ pub fn choose(cluster: &Cluster, present: impl Fn(&Member) -> bool) -> Vec<Vec<u
         let spread = (2..=WITNESSES).rev().find_map(|wanted| across_zones(member, &ranked, wanted));
         let chosen = spread.unwrap_or_else(|| ranked.into_iter().take(WITNESSES).collect());
         let mut ids: Vec<u32> = chosen.into_iter().map(|witness| witness.id).collect();
+        // A node that is going, or that has a seat and is away, is better than none.
+        let others = (0..count).filter(|&other| present[other]).map(|other| members[other].id);
+        let seats = cluster.shards[0].nodes.iter().copied().filter(|&id| id != member.id);
+        let least = seats.clone().count().min(LEAST_WITNESSES);
+        for id in member.witnesses.iter().copied().chain(others).chain(seats) {
+            if ids.len() < least && id != member.id && !ids.contains(&id) {
+                ids.push(id);
+            }
+        }
         ids.sort_unstable();
         ids
     };

@@ -3,7 +3,7 @@
 use super::chains::{Board, Chain, Set};
 use super::nodes::{Node, Nodes, Row, without};
 use super::peers::{CROWDED_PRICE, MAX_PEERS, Peers};
-use super::{Limits, Placed, Role};
+use super::{Limits, Placed, REPLICAS, Role};
 
 /// How many hops one search may price, and one answer. This keeps an answer to a few milliseconds.
 const SEARCH_EFFORT: usize = 6_000;
@@ -90,8 +90,9 @@ impl Plan<'_> {
             let mut goers: Vec<Option<Node>> =
                 row.iter().copied().filter(|&node| nodes.is_leaving(node)).map(Some).collect();
             let sound = row.len() - goers.len();
-            if goers.is_empty() && (1..nodes.replicas()).contains(&row.len()) {
-                goers.push(None);
+            // A shard that is short of replicas gains one before it loses any.
+            if (1..REPLICAS).contains(&row.len()) && sound < nodes.staying {
+                goers = vec![None];
             } else if goers.is_empty() && nodes.clashes(row) > nodes.allowed_clashes() {
                 let clashes = |&node: &Node| nodes.shares_zone(&without(row, Some(node)), node);
                 goers.extend(

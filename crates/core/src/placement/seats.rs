@@ -39,6 +39,8 @@ pub fn next_control(sites: &[Site], seats: &[NodeId]) -> Option<Vec<NodeId>> {
         // To drop a node that answers while another is silent could cost the majority.
         let all_answer = seats.iter().all(|&seat| nodes.is_open(seat));
         without(&seats, Some(leaving.or_else(|| most_crowded().filter(|_| all_answer))?))
+    } else if let Some(to) = taker.filter(|_| seats.len() < REPLICAS) {
+        seats.iter().copied().chain([to]).collect()
     } else if let Some(from) = leaving {
         match (taker, seats.iter().position(|&seat| nodes.is_open(seat))) {
             (Some(to), _) => replace(from, to),

@@ -137,6 +137,9 @@ impl Replica {
             if is_stuck {
                 self.consensus.probe(replica);
             }
+        } else {
+            // It may have been a member before, and may be one again.
+            (heard.keeps_up, heard.owed) = (false, last_index);
         }
         self.count_confirmations(host);
     }

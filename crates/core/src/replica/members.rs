@@ -53,8 +53,12 @@ impl Replica {
         if let Some(learner) = self.learners().find(|&id| self.followers.keeps_up(id, now)) {
             return Some(Membership::Promote(learner));
         }
-        let mut missing = placed.node_ids().filter(|&node| !self.member_nodes().any(|member| member == node));
-        missing.find_map(reported).map(Membership::AddLearner)
+        // Until a node knows of the move, it may report a replica that it is about to delete.
+        let knows = |node: &NodeId| {
+            host.peers.all.get(node).is_some_and(|peer| peer.cluster_version >= placed.moved_version)
+        };
+        let missing = placed.node_ids().filter(|&node| !self.member_nodes().any(|member| member == node));
+        missing.filter(knows).find_map(reported).map(Membership::AddLearner)
     }
 
     /// A voter that the shard is leaving and can do without. A leader hands over before it goes.

@@ -113,7 +113,7 @@ impl Clock {
         (self.bounds, self.checked_at) = (Some((offset(earliest, now), offset(latest, since))), now);
     }
 
-    /// Narrows the bounds by this node's wall clock and its peers'. `members` counts the cluster's nodes.
+    /// Narrows the bounds by this node's wall clock and its peers'. `members` counts it and its witnesses.
     pub fn check(&mut self, peers: impl Iterator<Item = Reading>, members: usize) {
         let (own, now) = (self.own, self.own.at);
         let fresh = peers.filter(|reading| !self.is_set() || now < reading.at + READING_LASTS);
