@@ -1,4 +1,4 @@
-//! Runs seeds: `cargo run --release -p runnel-sim --example run -- --seeds 0..10000`.
+//! Runs seeds: `cargo run --release -p runnel-sim --example run -- --seeds 0..10000,1000000..1002000`.
 
 use std::ops::Range;
 use std::process::ExitCode;
@@ -13,9 +13,10 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 /// Simulates a Runnel cluster under faults, once for each seed.
 #[derive(Parser)]
 struct Arguments {
-    /// One seed, or a range such as 0..1000. One seed is told of in full, as RUST_LOG says.
-    #[arg(long, value_parser = parse_seeds)]
-    seeds: Range<u64>,
+    /// One seed, or ranges such as 0..1000,1000000..1001000. From 1000000 on, members change. One seed is
+    /// told of in full, as RUST_LOG says.
+    #[arg(long, required = true, value_delimiter = ',', value_parser = parse_seeds)]
+    seeds: Vec<Range<u64>>,
 }
 
 fn parse_seeds(text: &str) -> Result<Range<u64>, std::num::ParseIntError> {
@@ -27,7 +28,9 @@ fn parse_seeds(text: &str) -> Result<Range<u64>, std::num::ParseIntError> {
 
 fn main() -> ExitCode {
     let Arguments { seeds } = Arguments::parse();
-    if seeds.end == seeds.start + 1 {
+    if let [seeds] = &seeds[..]
+        && seeds.end == seeds.start + 1
+    {
         tracing_subscriber::fmt()
             .with_env_filter(EnvFilter::from_default_env())
             .without_time()
@@ -41,7 +44,7 @@ fn main() -> ExitCode {
     // Each failure gets one line below, and can be run again for the rest.
     std::panic::set_hook(Box::new(|_| {}));
     let began = Instant::now();
-    let campaign = runnel_sim::simulate_all(seeds.clone());
+    let campaign = runnel_sim::simulate_all(&seeds);
     print!("{}", campaign.coverage);
     for failure in &campaign.failures {
         println!("seed {} FAILED: {}", failure.seed, failure.message.lines().next().unwrap_or_default());

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 /// What only the simulator can count. The brokers, the stores and the judge bring their own.
-const OWN: [&str; 27] = [
+const OWN: &[&str] = &[
     "kills",
     "power_losses",
     "pauses",
@@ -32,6 +32,19 @@ const OWN: [&str; 27] = [
     "bounds_checked",
     "faults_endured",
     "disks_vouched_for",
+    "nodes_joined",
+    "places_taken",
+    "nodes_destroyed",
+    "nodes_retired",
+    "dead_nodes_returned",
+    "removed_nodes_returned",
+    "rollbacks_past_new_witnesses",
+    "descriptions_without_founders",
+    "moves_audited",
+    "moves_overtaken",
+    "deletions_audited",
+    "rests_checked",
+    "zone_losses_endured",
 ];
 
 /// Counts by their source and name. One that is known and has never moved is 0.

@@ -8,6 +8,7 @@ use std::time::Duration;
 use runnel_check::history::{self, Name};
 use runnel_client::protocol::{HoldOperation, Operation};
 use runnel_client::{ChannelInfo, Code, Failure, Outcome, Position, Reply, ShardId, Start, TopicChange};
+use runnel_proto::NodeId;
 use runnel_proto::name::DEFAULT;
 
 use crate::agenda::millis;
@@ -190,7 +191,7 @@ impl World {
 
         // A shard that nobody calls does nothing, not even tidy up. So each gets calls that store nothing.
         let quiet = self.one_in_each_shard("quiet");
-        let old: Vec<Vec<String>> = self.node_ids().into_iter().map(|node| self.segments(node)).collect();
+        let old: Vec<Vec<String>> = self.member_ids().into_iter().map(|node| self.must_go(node)).collect();
         let limit = self.now() + RECLAIMING;
         while let Some(leftover) = self.leftover(&old) {
             assert!(self.now() < limit, "something is left of what has expired\n{leftover}");
@@ -212,8 +213,18 @@ impl World {
         (1..=self.setup().shards).map(in_shard).collect()
     }
 
+    /// A node without channels may never fill the file that it is writing.
+    fn must_go(&self, node: NodeId) -> Vec<String> {
+        let mut files = self.segments(node);
+        if self.cluster().shards_on(node).all(|shard| ShardId(shard.id) == ShardId::CONTROL) {
+            let last = files.iter().filter(|file| file.ends_with(".log")).max().cloned();
+            files.retain(|file| Some(file) != last.as_ref());
+        }
+        files
+    }
+
     fn leftover(&self, old: &[Vec<String>]) -> Option<String> {
-        self.node_ids().into_iter().zip(old).find_map(|(node, old)| {
+        self.member_ids().into_iter().zip(old).find_map(|(node, old)| {
             let (status, files) = (self.status(node).expect("it is running"), self.segments(node));
             let (holds, cached) = (status.counters["holds"], status.counters["cached_channels"]);
             let stale: Vec<_> =

@@ -1,5 +1,5 @@
-//! Requires service during a fault, and not only after it: with any one node or link out of order, for
-//! however long, every shard goes on taking and delivering messages.
+//! Requires service during a fault, and not only after it: with any one node, link or zone out of order,
+//! for however long, every shard goes on taking and delivering messages.
 
 use runnel_client::protocol::HoldOperation;
 use runnel_client::{Position, Reply};
@@ -13,7 +13,7 @@ use crate::world::{ClientId, World};
 impl World {
     /// Damage that has not been found yet is a fault already.
     pub(crate) fn can_endure_a_fault(&self) -> bool {
-        self.setup().nodes >= 3 && !self.has_bad_disk()
+        self.is_replicated() && !self.has_bad_disk()
     }
 
     /// The cluster must be whole, and is again afterwards. Gives the channels that were used.
@@ -22,10 +22,15 @@ impl World {
         let holds: Vec<_> =
             subjects.iter().map(|subject| self.insist_on_hold(client, subject, DEFAULT)).collect();
 
-        let (node, mut others) = (chance.pick(&self.node_ids()), self.node_ids());
+        let (node, mut others) = (chance.pick(&self.member_ids()), self.node_ids());
         others.retain(|&other| other != node);
         let (other, kind) = (chance.pick(&others), chance.within(0..9));
         match kind {
+            _ if self.can_lose_a_zone() && chance.one_in(2) => {
+                self.coverage.reach("zone_losses_endured");
+                let zone = &self.cluster().member(node).expect("it was picked as one").zone;
+                self.nodes_in(zone).into_iter().for_each(|node| self.cut_power(node));
+            }
             0 => self.kill(node),
             1 => self.cut_power(node),
             2 => self.pause(node),

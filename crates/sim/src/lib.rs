@@ -3,8 +3,9 @@
 //!
 //! - [`World`] is the machines, the wires between them and what can be done to both. A test can
 //!   script it. All the while its `audit` asserts what clients can't see.
-//! - [`simulate`] draws a world from a seed, puts a `workload` and a `nemesis` on it, and then ends it
-//!   as a script would: it heals, requires progress, reads everything back and judges the history.
+//! - [`simulate`] draws a world from a seed, puts a `workload`, a `nemesis` and perhaps an `operator`
+//!   on it, and then ends it as a script would: it heals, requires progress, reads everything back and
+//!   judges the history.
 //!
 //! Every failure is a panic. `docs/simulation.md` says how to run seeds and look into one.
 
@@ -15,7 +16,9 @@ mod coverage;
 mod ending;
 mod endurance;
 mod nemesis;
+mod operator;
 mod record;
+mod rest;
 mod run;
 mod setup;
 mod workload;
@@ -23,6 +26,6 @@ mod world;
 
 pub use coverage::Coverage;
 pub use record::Subject;
-pub use run::{Campaign, Failure, Transcript, simulate, simulate_all};
+pub use run::{CHANGING, Campaign, Failure, Transcript, simulate, simulate_all};
 pub use setup::Setup;
 pub use world::{ClientId, Damage, HoldId, Ticket, World};

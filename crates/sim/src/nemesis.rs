@@ -142,7 +142,10 @@ impl Nemesis {
                     Plot::Strike,
                 );
                 if self.chance.one_in(3) {
-                    world.copy_disk(self.chance.pick(&world.node_ids()));
+                    self.chance
+                        .pick_any(&world.node_ids())
+                        .into_iter()
+                        .for_each(|node| world.copy_disk(node));
                 }
                 let fault = self.chance.pick_any(&self.faults);
                 if self.chance.one_in(3) {
@@ -151,6 +154,7 @@ impl Nemesis {
                     self.strike(fault, None, world);
                 }
             }
+            Plot::StrikeAt(node) if !world.node_ids().contains(&node) => {}
             Plot::StrikeAt(node) => {
                 let fault = self.chance.pick_any(&self.faults);
                 fault.into_iter().for_each(|fault| self.strike(fault, Some(node), world));
@@ -185,6 +189,16 @@ impl Nemesis {
         }
     }
 
+    /// Makes its faults so many times rarer.
+    pub fn slacken(&mut self, times: u32) {
+        self.longest_gap *= times;
+    }
+
+    /// Whether a node has been told to stop and has yet to, so that what it remembers is about to be lost.
+    pub fn is_stopping_any(&self) -> bool {
+        !self.stopping.is_empty()
+    }
+
     /// Lets the nodes stop that have been told to, so that healing can start them again.
     pub fn retire(self, world: &mut World) {
         self.stopping.into_iter().for_each(|node| world.kill(node));
@@ -196,6 +210,9 @@ impl Nemesis {
 
     fn strike(&mut self, fault: Fault, aim: Option<NodeId>, world: &mut World) {
         let nodes = world.node_ids();
+        if nodes.is_empty() {
+            return;
+        }
         let shard = ShardId(self.chance.within(0..u64::from(world.setup().shards) + 1) as u32);
         let (any, other) = (self.chance.pick(&nodes), self.chance.pick(&nodes));
         let node = aim.or_else(|| world.leader(shard)).filter(|_| !self.chance.one_in(3)).unwrap_or(any);
@@ -321,9 +338,10 @@ impl Nemesis {
 
     /// Of two clocks the lower wins, so it takes three nodes to outvote one that is behind.
     fn step_clock(&mut self, node: NodeId, world: &mut World) {
-        if world.setup().nodes >= 2 && self.clocks_right_at <= world.now() {
+        let nodes = if world.is_replicated() { 3 } else { world.setup().nodes };
+        if nodes >= 2 && self.clocks_right_at <= world.now() {
             let millis = self.chance.scaled(500..4_000_000) as i64;
-            let is_ahead = self.chance.one_in(2) || world.setup().nodes == 2;
+            let is_ahead = self.chance.one_in(2) || nodes == 2;
             world.step_clock(node, if is_ahead { millis } else { -millis });
             self.clocks_right_at = Moment::MAX;
             self.undo(Plot::SetClock(node), world);

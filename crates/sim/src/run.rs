@@ -12,9 +12,13 @@ use crate::agenda::{Moment, millis};
 use crate::chance::Chance;
 use crate::coverage::Coverage;
 use crate::nemesis::Nemesis;
+use crate::operator::Operator;
 use crate::setup::Setup;
 use crate::workload::Workload;
 use crate::world::{News, World};
+
+/// In the seeds from this one on, the cluster's members change. In those before it, they don't.
+pub const CHANGING: u64 = 1_000_000;
 
 /// All that a seed did.
 #[derive(Debug, PartialEq)]
@@ -48,7 +52,9 @@ pub struct Campaign {
 /// Runs a seed, and panics if anything is wrong.
 pub fn simulate(seed: u64) -> Transcript {
     let mut chance = Chance::new(seed);
-    let (setup, mut workload) = (Setup::draw(&mut chance), Workload::draw(chance.fork()));
+    let is_changing = seed >= CHANGING;
+    let setup = if is_changing { Setup::draw_changing(&mut chance) } else { Setup::draw(&mut chance) };
+    let mut workload = Workload::draw(chance.fork());
     tracing::info!("{setup:?} {:?}", workload.topics);
     let mut world = if chance.one_in(8) {
         // Faults begin while the cluster is being founded.
@@ -67,17 +73,33 @@ pub fn simulate(seed: u64) -> Transcript {
     workload.begin(&mut world);
 
     let mut nemesis = Nemesis::draw(chance.fork(), world.now() + chance.span(millis(1)..millis(2_000)));
-    let storm_ends = world.now() + millis(chance.within(3_000..14_000));
-    run(&mut world, &mut workload, Some(&mut nemesis).filter(|_| !chance.one_in(20)), storm_ends);
+    let mut storm_ends = world.now() + millis(chance.within(3_000..14_000));
+    let mut operator = is_changing.then(|| Operator::draw(chance.fork(), &mut world));
+    if is_changing {
+        // Nodes must have time to be given up and to return, and moves some calm in which to end.
+        storm_ends += millis(chance.within(2_000..20_000));
+        workload.slacken(2);
+        nemesis.slacken(chance.pick(&[1, 1, 2, 4]));
+    }
+    let storm = (Some(&mut nemesis).filter(|_| !chance.one_in(20)), operator.as_mut());
+    run(&mut world, &mut workload, storm, storm_ends);
     nemesis.retire(&mut world);
+    operator.into_iter().for_each(|operator| operator.retire(&mut world));
     world.heal();
-    run(&mut world, &mut workload, None, storm_ends + chance.span(millis(100)..millis(3_000)));
+    run(&mut world, &mut workload, (None, None), storm_ends + chance.span(millis(100)..millis(3_000)));
     world.free_clients();
 
+    if is_changing {
+        world.set_least_heal_after();
+        world.await_rest();
+    }
     world.await_whole();
     create_topics(&workload, &mut world);
     if chance.one_in(4) && world.can_endure_a_fault() {
         workload.subjects.extend(world.assert_endures_a_fault(&mut chance));
+        if is_changing {
+            world.await_rest();
+        }
     }
     world.read_back(&workload.subjects);
     if chance.one_in(4) {
@@ -97,11 +119,15 @@ fn create_topics(workload: &Workload, world: &mut World) {
     world.close_client(client);
 }
 
-fn run(world: &mut World, workload: &mut Workload, mut nemesis: Option<&mut Nemesis>, until: Moment) {
+type Storm<'a> = (Option<&'a mut Nemesis>, Option<&'a mut Operator>);
+
+fn run(world: &mut World, workload: &mut Workload, (mut nemesis, mut operator): Storm, until: Moment) {
     world.news.clear();
     while world.now() < until {
         let plot_at = nemesis.as_ref().and_then(|nemesis| nemesis.agenda.earliest());
-        let next = [workload.agenda.earliest(), plot_at].into_iter().flatten().fold(until, Moment::min);
+        let errand_at = operator.as_ref().and_then(|operator| operator.agenda.earliest());
+        let next =
+            [workload.agenda.earliest(), plot_at, errand_at].into_iter().flatten().fold(until, Moment::min);
         if !world.step(next) {
             if let Some((_, intent)) = workload.agenda.next_by(next) {
                 workload.carry_out(intent, world);
@@ -109,6 +135,11 @@ fn run(world: &mut World, workload: &mut Workload, mut nemesis: Option<&mut Neme
                 && let Some((_, plot)) = nemesis.agenda.next_by(next)
             {
                 nemesis.carry_out(plot, world);
+            } else if let Some(operator) = operator.as_deref_mut()
+                && let Some((_, errand)) = operator.agenda.next_by(next)
+            {
+                operator.is_wary = nemesis.as_ref().is_some_and(|nemesis| nemesis.is_stopping_any());
+                operator.carry_out(errand, world);
             }
         }
         while let Some(news) = world.news.pop_front() {
@@ -121,7 +152,7 @@ fn run(world: &mut World, workload: &mut Workload, mut nemesis: Option<&mut Neme
 }
 
 /// Runs seeds on every core.
-pub fn simulate_all(seeds: Range<u64>) -> Campaign {
+pub fn simulate_all(seeds: &[Range<u64>]) -> Campaign {
     let one = |seed| match panic::catch_unwind(|| simulate(seed)) {
         Ok(transcript) => Campaign { failures: Vec::new(), coverage: transcript.coverage },
         Err(panic) => {
@@ -130,7 +161,8 @@ pub fn simulate_all(seeds: Range<u64>) -> Campaign {
             Campaign { failures: vec![failure], coverage: Coverage::default() }
         }
     };
-    seeds.into_par_iter().map(one).reduce(Campaign::default, |mut all, more| {
+    let seeds: Vec<u64> = seeds.iter().cloned().flatten().collect();
+    seeds.into_par_iter().with_max_len(1).map(one).reduce(Campaign::default, |mut all, more| {
         all.failures.extend(more.failures);
         all.coverage.merge(more.coverage);
         all

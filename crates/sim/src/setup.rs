@@ -20,6 +20,10 @@ pub struct Setup {
     pub seed: u64,
     /// They all found the cluster.
     pub nodes: u32,
+    /// How many zones the nodes are dealt out to, in turn. With 0 they are given none.
+    pub zones: u32,
+    /// Whether clients also have an address that leads to any member, as a load balancer's does.
+    pub has_balancer: bool,
     /// Not counting the control group.
     pub shards: u32,
     /// Every broker's limits.
@@ -46,6 +50,8 @@ impl Setup {
         Setup {
             seed,
             nodes,
+            zones: 0,
+            has_balancer: false,
             shards: 1,
             config: Config::default(),
             options: Options { segment_bytes: 64 << 10, min_free_bytes: 64 << 10, ..Options::default() },
@@ -85,6 +91,8 @@ impl Setup {
         Setup {
             seed: chance.number(),
             nodes,
+            zones: 0,
+            has_balancer: false,
             // So that every node has a replica.
             shards: nodes.saturating_sub(2).max(chance.within(1..4) as u32),
             config,
@@ -97,5 +105,28 @@ impl Setup {
             // Leases allow for rates that differ by a tenth.
             rate: chance.pick(&[EXACT, 999_500..1_000_500, 910_000..1_000_000, 1_000_000..1_090_000]),
         }
+    }
+
+    /// For a cluster whose members are going to change.
+    pub(crate) fn draw_changing(chance: &mut Chance) -> Setup {
+        let setup = Setup::draw(chance);
+        let config = Config {
+            move_bytes_per_second: chance.scaled(128 << 10..64 << 20),
+            calm: chance.span(millis(100)..millis(3_000)),
+            ..setup.config
+        };
+        Setup {
+            nodes: chance.pick(&[1, 1, 2, 3, 3, 3, 3, 3, 4, 4, 4, 5, 5, 6]),
+            zones: chance.pick(&[0, 0, 0, 0, 2, 3, 3, 3, 4]),
+            has_balancer: true,
+            shards: chance.within(1..5) as u32,
+            config,
+            ..setup
+        }
+    }
+
+    /// The zone of the founder with this number, counting from 0.
+    pub fn zone(&self, number: u64) -> String {
+        number.checked_rem(self.zones.into()).map_or(String::new(), |zone| format!("zone-{zone}"))
     }
 }

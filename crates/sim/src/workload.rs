@@ -134,6 +134,11 @@ impl Workload {
         }
     }
 
+    /// Makes its calls so many times rarer.
+    pub fn slacken(&mut self, times: u32) {
+        self.longest_gap *= times;
+    }
+
     pub fn begin(&mut self, world: &mut World) {
         (0..self.chance.within(1..5)).for_each(|_| self.add_client(world));
         self.agenda.add(world.now(), Intent::Act);

@@ -4,12 +4,12 @@ use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
 use runnel_check::history::Body;
 use runnel_core::command::{self, Action, Change, Command};
-use runnel_core::ids::{SessionId, SpaceId};
+use runnel_core::ids::SessionId;
 use runnel_core::message::{Address, Stored};
 use runnel_core::storage::{EntryHeader, Log, Logged};
 use runnel_proto::{NodeId, Position, ShardId, wire};
 
-use super::notes;
+use super::Groups;
 use crate::record;
 
 /// A call, by its shard, its session and its number.
@@ -31,29 +31,8 @@ impl<L: Log> Log for Tap<'_, L> {
     }
 }
 
-/// Which shard each of one disk's spaces holds, as its notes say.
 #[derive(Default)]
-pub struct Spaces(HashMap<SpaceId, ShardId>);
-
-impl Spaces {
-    pub fn shard(&self, space: SpaceId) -> Option<ShardId> {
-        self.0.get(&space).copied()
-    }
-
-    /// Learns from the notes among some appends, and gives the entries.
-    pub fn entries(&mut self, appends: &[Logged]) -> Vec<(ShardId, EntryHeader, Bytes)> {
-        let replicas = notes::decode(appends).flat_map(|note| note.replicas);
-        self.0.extend(replicas.map(|replica| (SpaceId(replica.space), ShardId(replica.shard))));
-        let entry = |append: &Logged| match append {
-            Logged::Entry(header, _, data) => Some((self.shard(header.space)?, *header, data.clone())),
-            Logged::Note(_) => None,
-        };
-        appends.iter().filter_map(entry).collect()
-    }
-}
-
 pub struct Copies {
-    needed: usize,
     /// By shard, index and term: the data, and the nodes that have ever synced it.
     entries: HashMap<(ShardId, u64, u64), (Bytes, Vec<NodeId>)>,
     /// The term of each entry that some replica has written as committed.
@@ -65,16 +44,13 @@ pub struct Copies {
 }
 
 impl Copies {
-    pub fn new(nodes: u32) -> Copies {
-        let (entries, committed, calls, bodies, last_pause) = Default::default();
-        Copies { needed: nodes.min(2) as usize, entries, committed, calls, bodies, last_pause }
+    pub fn synced(&mut self, node: NodeId, entries: Vec<(ShardId, EntryHeader, Bytes)>, groups: &Groups) {
+        for (shard, header, data) in entries {
+            self.add(node, shard, header, data, groups.is_lone(shard));
+        }
     }
 
-    pub fn synced(&mut self, node: NodeId, entries: Vec<(ShardId, EntryHeader, Bytes)>) {
-        entries.into_iter().for_each(|(shard, header, data)| self.add(node, shard, header, data));
-    }
-
-    fn add(&mut self, node: NodeId, shard: ShardId, header: EntryHeader, data: Bytes) {
+    fn add(&mut self, node: NodeId, shard: ShardId, header: EntryHeader, data: Bytes, is_lone: bool) {
         let EntryHeader { index, term, commit, .. } = header;
         if commit == index {
             let first = *self.committed.entry((shard, index)).or_insert(term);
@@ -84,7 +60,7 @@ impl Copies {
         assert!(*first == data, "shard {shard} has two entries at {index} in term {term}");
         if !nodes.contains(&node) {
             nodes.push(node);
-            if nodes.len() == self.needed && !header.membership {
+            if (nodes.len() == 2 || is_lone) && !header.membership {
                 self.has_enough(shard, (term, index), &data);
             }
         }

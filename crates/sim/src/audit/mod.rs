@@ -3,24 +3,33 @@
 //! A history shows a breach only if harm comes of it. These checks fail at the breach itself:
 //!
 //! - `copies`: whatever is acknowledged or delivered has been synced on two nodes, and logs agree.
+//! - `descriptions`: the cluster has one description of each version, and it is well formed.
 //! - `fences`: no delivery leaves a broker once a newer attach or a suspend has been answered.
+//! - `groups`: a shard has one leader in a term, and loses no replica that it needs in order to elect.
 //! - `notes`: a vote is durable before it is sent, and never forgotten.
 //! - `states`: replicas that have applied the same entries have the same state.
 //! - `windows`: what is in flight to a hold is bounded.
 
 mod copies;
+mod descriptions;
 mod fences;
+mod groups;
 mod notes;
+mod spaces;
 mod states;
 mod windows;
 
 use foldhash::HashMap;
 use runnel_core::ids::{ConnectionId, SessionId};
-use runnel_proto::ShardId;
-use runnel_proto::wire::{Answer, Call, Request, answer, call, event, request};
+use runnel_core::storage::Logged;
+use runnel_proto::wire::{Answer, Call, Cluster, Request, answer, call, event, request};
+use runnel_proto::{NodeId, ShardId};
 
-pub use copies::{Copies, Spaces, Tap};
-pub use notes::Notes;
+pub use copies::{Copies, Tap};
+pub use descriptions::{Descriptions, witness_lists};
+pub use groups::Groups;
+pub use notes::{Contents, Notes};
+pub use spaces::Spaces;
 pub use states::States;
 
 use crate::agenda::Moment;
@@ -32,6 +41,8 @@ use windows::Windows;
 
 pub struct Audit {
     pub copies: Copies,
+    pub descriptions: Descriptions,
+    pub groups: Groups,
     pub notes: Notes,
     pub states: States,
     fences: Fences,
@@ -42,10 +53,38 @@ pub struct Audit {
 }
 
 impl Audit {
-    pub fn new(setup: &Setup) -> Audit {
-        let (notes, states, fences, calls, sessions) = Default::default();
+    pub fn new(setup: &Setup, founded: &Cluster) -> Audit {
+        let (copies, notes, states, fences, calls, sessions) = Default::default();
         let windows = Windows::new(2 * setup.latency.end + PROMPT.end);
-        Audit { copies: Copies::new(setup.nodes), notes, states, fences, windows, calls, sessions }
+        let (descriptions, groups) = (Descriptions::new(founded), Groups::new(founded));
+        Audit { copies, descriptions, groups, notes, states, fences, windows, calls, sessions }
+    }
+
+    /// Takes what a node's recovery has read, some of which is old.
+    pub fn recovered(&mut self, node: NodeId, spaces: &mut Spaces, appends: &[Logged]) {
+        spaces.learn(appends);
+        self.copies.synced(node, spaces.entries(appends), &self.groups);
+        self.groups.stored(spaces, appends);
+        self.notes.recovered(node, appends);
+    }
+
+    /// Takes a batch that a node has synced, and gives the shard and index of each entry in it.
+    pub fn synced(
+        &mut self,
+        node: NodeId,
+        spaces: &mut Spaces,
+        appends: &[Logged],
+        coverage: &mut Coverage,
+    ) -> Vec<(ShardId, u64)> {
+        let deleted = spaces.learn(appends);
+        let entries = spaces.entries(appends);
+        let places = entries.iter().map(|(shard, header, _)| (*shard, header.index)).collect();
+        self.copies.synced(node, entries, &self.groups);
+        self.groups.stored(spaces, appends);
+        deleted.into_iter().for_each(|(shard, replica)| self.groups.deleted(shard, replica, coverage));
+        self.notes.synced(node, appends);
+        self.descriptions.synced(appends);
+        places
     }
 
     pub fn asked(&mut self, connection: ConnectionId, request: &Request, now: Moment) {

@@ -1,11 +1,14 @@
 //! What nodes have made durable besides entries: their votes, and their testimony as witnesses.
 
+use std::collections::BTreeMap;
+
 use foldhash::HashMap;
 use prost::Message as _;
 use runnel_core::ids::ReplicaId;
 use runnel_core::notes::{Identity, Note, Witnessed};
 use runnel_core::peer::RaftMessage;
 use runnel_core::storage::{Logged, Mark};
+use runnel_proto::wire::Cluster;
 use runnel_proto::{NodeId, ShardId};
 
 #[derive(Default)]
@@ -24,6 +27,27 @@ pub fn decode(appends: &[Logged]) -> impl Iterator<Item = Note> {
         Logged::Note(note) => Some(Note::decode(&note[..]).expect("a broker wrote it")),
         Logged::Entry(..) => None,
     })
+}
+
+/// What a log that has been recovered holds.
+pub struct Contents {
+    /// The last that it has.
+    pub description: Cluster,
+    pub replicas: Vec<(ShardId, ReplicaId)>,
+}
+
+impl Contents {
+    pub fn of(appends: &[Logged], given: &Cluster) -> Contents {
+        let (mut description, mut replicas) = (given.clone(), BTreeMap::new());
+        for note in decode(appends) {
+            replicas.extend(note.replicas.iter().map(|it| (ShardId(it.shard), ReplicaId(it.replica))));
+            description = note.cluster.filter(|it| it.version > description.version).unwrap_or(description);
+        }
+        Contents {
+            description,
+            replicas: replicas.into_iter().filter(|(_, replica)| replica.0 != 0).collect(),
+        }
+    }
 }
 
 impl Notes {

@@ -10,7 +10,8 @@ use runnel_core::ids::ConnectionId;
 use runnel_proto::id;
 
 use super::connections::{Direction, Piece};
-use super::{ClientId, Event, News, World};
+use super::members::ANY_ADDRESS;
+use super::{ClientId, Event, News, REBUILD, World};
 use crate::agenda::Moment;
 use crate::record::{self, Subject};
 
@@ -65,10 +66,18 @@ impl World {
         self.add_client_with(Config::default(), Duration::from_secs(30))
     }
 
+    /// A client that neither the workload nor the nemesis touches, and that nobody waits for.
+    pub(crate) fn add_operator(&mut self) -> ClientId {
+        let id = self.add_client_with(Config::default(), REBUILD);
+        self.client(id).is_gone = true;
+        id
+    }
+
     pub(crate) fn add_client_with(&mut self, config: Config, deadline: Duration) -> ClientId {
         let id = ClientId(self.clients.len() as u32);
         let name = format!("client-{id}");
-        let servers = self.cluster.members.iter().map(|member| member.address.clone()).collect();
+        let addresses = self.cluster.members.iter().map(|member| member.address.clone());
+        let servers = addresses.chain(self.setup.has_balancer.then(|| ANY_ADDRESS.into())).collect();
         let random =
             (u128::from(self.chance.number()) << 64 | u128::from(self.chance.number())).to_le_bytes();
         let machine = Machine::new(Config { servers, name: name.clone(), ..config }, random, self.instant());

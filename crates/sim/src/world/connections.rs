@@ -65,10 +65,10 @@ impl World {
         name: protocol::ConnectionId,
         address: &str,
     ) -> ConnectionId {
-        let member = self.cluster.members.iter().find(|member| member.address == address);
-        let node = NodeId(member.expect("clients dial only members").id);
         self.connections.dialled += 1;
         let id = ConnectionId(self.connections.dialled);
+        // Where there is no machine, nothing ever answers.
+        let Some(node) = self.resolve(address) else { return id };
         let connection =
             Connection { client, name, node, process: None, pieces: Default::default(), bytes_to_client: 0 };
         self.connections.all.insert(id, connection);

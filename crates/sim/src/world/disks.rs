@@ -96,6 +96,9 @@ impl World {
         match &done {
             Done::NearlyFull(true) => self.coverage.reach("disks_nearly_full"),
             Done::Damaged(_, why) => self.assert_bad(id, why),
+            Done::Imported(_, Ok(Some(saved))) => {
+                storage(self.node(id)).spaces.imported(saved.space, saved.summary.index)
+            }
             _ => {}
         }
         self.post(id, Input::Disk(done.into()));
@@ -105,11 +108,9 @@ impl World {
         let (batch, appends) = storage(self.node(id)).sealed.take().expect("a batch is sealed");
         let synced = self.with_trap(id, Work::Sync, |node| storage(node).writer.write(batch))?;
         let Done::Synced(_, mark) = synced else { unreachable!("a write gives a sync") };
-        let entries = storage(self.node(id)).spaces.entries(&appends);
-        let (now, places) = (self.now, entries.iter().map(|(shard, header, _)| (*shard, header.index)));
-        self.node(id).past.synced(mark, places, now);
-        self.audit.copies.synced(id, entries);
-        self.audit.notes.synced(id, &appends);
+        let node = &mut self.nodes[id.0 as usize - 1];
+        let places = self.audit.synced(id, &mut storage(node).spaces, &appends, &mut self.coverage);
+        node.past.synced(mark, places.into_iter(), self.now);
         done.push(synced);
         Ok(())
     }
@@ -135,7 +136,8 @@ impl World {
         self.with_trap(id, Work::Checkpoint, |node| storage(node).store.run(job, done))?;
         let storage = storage(&mut self.nodes[id.0 as usize - 1]);
         for (space, summary) in saved {
-            let shard = storage.spaces.shard(space).expect("a space is noted before it is saved");
+            let (shard, replica) = storage.spaces.owner(space).expect("a space is noted before it is saved");
+            self.audit.groups.saved((shard, replica), space, summary.index);
             self.audit.states.saved((id, &storage.store), (shard, space), summary, &mut self.coverage);
         }
         Ok(())

@@ -11,6 +11,7 @@ use super::World;
 use super::clients::HoldId;
 use super::connections::Direction;
 use super::links::Weather;
+use super::members::Presence;
 use super::storage::Trap;
 use crate::record;
 use crate::setup::PROMPT;
@@ -78,6 +79,11 @@ impl World {
             self.cut(id, other);
             self.cut(other, id);
         }
+    }
+
+    /// Ends every cut to or from a node.
+    pub fn rejoin(&mut self, id: NodeId) {
+        self.links.cut.retain(|&(from, to)| from != id && to != id);
     }
 
     /// Resets a node's connection to a peer. They make another at once, unless they are then cut off.
@@ -208,7 +214,8 @@ impl World {
     /// Ends every fault and starts every node. A bad disk is left for the cluster to deal with.
     pub fn heal(&mut self) {
         (self.links.cut, self.links.weather) = Default::default();
-        for id in self.node_ids() {
+        self.nodes_that_are(Presence::Away).into_iter().for_each(|id| _ = self.bring_back(id));
+        for id in (1..=self.nodes.len() as u32).map(NodeId) {
             let node = self.node(id);
             (node.step, node.slowness, node.is_hung, node.trap) = (0, None, false, None);
             self.set_free(id, None);

@@ -2,18 +2,21 @@
 //!
 //! One node at a time has a bad disk. It stays bad until what was harmed has gone and the node is a voter
 //! everywhere again, so damage that nobody has found yet counts. And a disk loses its last writes only
-//! where that can be known: see [`World::can_be_found_out`].
+//! where that can be known: see [`World::can_be_found_out`]. A machine that is destroyed has a bad disk
+//! until the cluster has given it up and nothing depends on it.
 
 use raft::eraftpb::MessageType;
 use runnel_check::history::FaultKind;
+use runnel_core::ids::ReplicaId;
 use runnel_core::peer::RaftMessage;
 use runnel_core::storage::Mark;
 use runnel_proto::wire::node_status::State;
-use runnel_proto::wire::{Empty, request};
+use runnel_proto::wire::{Cluster, Empty, request};
 use runnel_proto::{NodeId, ShardId};
 use runnel_store::memory::Drive;
 
-use super::World;
+use super::{Presence, World};
+use crate::audit::{Contents, witness_lists};
 
 /// What is done to one file, or to the index.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,28 +37,26 @@ pub struct BadDisk {
     files: Vec<String>,
     /// Nothing but setting it aside will do.
     must_go: bool,
-    /// It has lost writes, so it must take no part in any shard.
-    is_old: bool,
+    /// It has lost writes, and had these replicas. They must never take part in their shards again.
+    old: Option<Vec<(ShardId, ReplicaId)>>,
+    /// The shards have forgotten all of those, so it is as good as an empty one and may have new ones.
+    is_forgotten: bool,
     /// Only running processes know that.
     rests_on_memory: bool,
 }
 
 impl World {
-    fn witnesses(&self, id: NodeId) -> Vec<NodeId> {
-        self.cluster.member(id).expect("members are fixed").witness_ids().collect()
-    }
-
     /// Keeps a copy of a node's disk as it is now, if the node is whole.
     pub fn copy_disk(&mut self, id: NodeId) {
         if self.process(id).is_some_and(|process| process.broker.is_whole()) && !self.is_bad(id) {
             let node = self.node(id);
-            node.copy = Some((node.drive.clone(), node.disk));
+            node.copy = Some((node.drive.clone(), node.disk, node.given.clone()));
         }
     }
 
     /// Kills a node and empties its disk. Says false, and does nothing, if the contract forbids that now.
     pub fn wipe(&mut self, id: NodeId) -> bool {
-        let is_allowed = self.setup.nodes >= 3 && self.bad_disk.as_ref().is_none_or(|bad| bad.node == id);
+        let is_allowed = self.may_lose(id);
         if is_allowed {
             self.kill(id);
             self.fault(FaultKind::DiskWiped, format!("node {id}"));
@@ -65,17 +66,52 @@ impl World {
         is_allowed
     }
 
+    fn may_lose(&self, id: NodeId) -> bool {
+        self.is_replicated() && self.bad_disk.as_ref().is_none_or(|bad| bad.node == id)
+    }
+
+    /// A node's disk is about to be lost for good. Says whether the contract allows that now.
+    pub(super) fn lose_disk(&mut self, id: NodeId) -> bool {
+        let is_allowed = self.may_lose(id);
+        if is_allowed {
+            self.bad_disk = Some(BadDisk::new(id, Vec::new()));
+        }
+        is_allowed
+    }
+
+    /// Call when the description has changed: the cluster may have given up the node with the bad disk.
+    pub(super) fn review_loss(&mut self) {
+        let Some(bad) = &mut self.bad_disk else { return };
+        if self.audit.descriptions.was_given_up(bad.node, self.cluster.version) {
+            bad.is_forgotten = true;
+            if self.nodes[bad.node.0 as usize - 1].presence == Presence::Gone {
+                self.bad_disk = None;
+            }
+        }
+    }
+
+    /// A node will never start with its disk again. Says whether that was bad.
+    pub(super) fn forget_harm(&mut self, id: NodeId) -> bool {
+        self.bad_disk.take_if(|bad| bad.node == id).is_some()
+    }
+
     /// Kills a node and gives it the copy of its disk. Says whether the contract allows that now.
     pub fn roll_back(&mut self, id: NodeId) -> bool {
-        let Some((drive, disk)) = self.node(id).copy.clone() else { return false };
-        let Some(mark) = self.recovered_mark(&drive).filter(|&mark| mark < self.node(id).past.mark) else {
+        let Some((drive, disk, given)) = self.node(id).copy.clone() else { return false };
+        let Some((mark, contents)) = self.older(id, &drive, &given) else { return false };
+        let then = contents.description.member(id).map(|member| member.witnesses.clone());
+        let Some(bad) = self.can_be_found_out(id, mark, contents).filter(|_| self.may_harm()) else {
             return false;
         };
-        let Some(bad) = self.can_be_found_out(id, mark).filter(|_| self.may_harm()) else { return false };
+        if self.cluster.member(id).is_some_and(|now| Some(&now.witnesses) != then.as_ref()) {
+            self.coverage.reach("rollbacks_past_new_witnesses");
+        }
         self.kill(id);
         self.fault(FaultKind::DiskRolledBack, format!("node {id} to {mark:?}"));
         self.coverage.reach("disks_rolled_back");
-        (self.node(id).drive, self.node(id).disk, self.bad_disk) = (drive, disk, Some(bad));
+        let node = self.node(id);
+        (node.drive, node.disk, node.given) = (drive, disk, given);
+        self.bad_disk = Some(bad);
         true
     }
 
@@ -98,15 +134,16 @@ impl World {
         // Damage at the very end of the log can't be told from a torn write, and so is a rollback.
         let trial = self.node(id).drive.clone();
         act(&trial);
-        let lost_to = self.recovered_mark(&trial).filter(|&mark| mark < self.node(id).past.mark);
+        let lost_to = self.older(id, &trial, &self.nodes[id.0 as usize - 1].given);
+        let is_old = lost_to.is_some();
         let bad = match lost_to {
-            Some(mark) => self.can_be_found_out(id, mark),
+            Some((mark, contents)) => self.can_be_found_out(id, mark, contents),
             None => {
                 Some(BadDisk { must_go: damage == Damage::Index, ..BadDisk::new(id, vec![file.clone()]) })
             }
         };
         let Some(bad) = bad else { return false };
-        if lost_to.is_some() || matches!(damage, Damage::Truncate | Damage::Lose) {
+        if is_old || matches!(damage, Damage::Truncate | Damage::Lose) {
             self.end_process(id);
         }
         self.fault(FaultKind::DiskDamaged, format!("node {id}: {damage:?} in {file} at bit {place}"));
@@ -125,31 +162,39 @@ impl World {
     }
 
     fn may_harm(&self) -> bool {
-        self.setup.nodes >= 3 && !self.has_bad_disk()
+        self.is_replicated() && !self.has_bad_disk()
     }
 
-    /// How far a drive says that it has got, unless it can tell that it is damaged.
-    fn recovered_mark(&self, drive: &Drive) -> Option<Mark> {
+    /// How far a drive says that it has got and what it holds, if that is less than the node has synced
+    /// and it can't tell that it is damaged.
+    fn older(&self, id: NodeId, drive: &Drive, given: &Cluster) -> Option<(Mark, Contents)> {
         let trial = drive.clone();
         trial.set_capacity(u64::MAX);
-        trial.open(self.setup.options).ok().map(|opened| opened.recovered.mark)
+        let recovered = trial.open(self.setup.options).ok()?.recovered;
+        let is_older = recovered.mark < self.nodes[id.0 as usize - 1].past.mark;
+        is_older.then(|| (recovered.mark, Contents::of(&recovered.log, given)))
     }
 
     /// Whether a disk that goes back to `mark` must be found out. Either it loses something that was
     /// confirmed long enough before the node's last confirmed write, or so many of its witnesses are running
-    /// and have heard a later mark that it can't start without meeting one.
-    fn can_be_found_out(&self, id: NodeId, mark: Mark) -> Option<BadDisk> {
+    /// and have heard a later mark that it can't start without meeting one, whichever description it goes by.
+    fn can_be_found_out(&self, id: NodeId, mark: Mark, contents: Contents) -> Option<BadDisk> {
+        let (Contents { description, replicas }, known) = (contents, &self.audit.descriptions);
+        // A disk from the time when the node was alone asks nobody.
+        description.member(id).filter(|member| !member.witnesses.is_empty())?;
         let is_recorded = self.nodes[id.0 as usize - 1].past.long_confirmed() > mark;
-        let witnesses = self.witnesses(id);
-        let knows = |&&witness: &&NodeId| {
-            let node = &self.nodes[witness.0 as usize - 1];
+        let knows = |&&witness: &&u32| {
+            let node = &self.nodes[witness as usize - 1];
             let heard = node.process.as_ref().and_then(|process| process.heard.get(&id));
             node.trap.is_none() && !node.is_filled && heard.is_some_and(|heard| *heard > mark)
         };
-        let is_heard = witnesses.iter().filter(knows).count() >= witnesses.len().div_ceil(2);
+        let present = self.cluster.member(id).into_iter().flat_map(witness_lists);
+        let mut lists = present.chain(known.former_witnesses(id, description.version));
+        let is_heard = lists.all(|list| list.iter().filter(knows).count() >= list.len().div_ceil(2));
         let old = BadDisk {
             must_go: true,
-            is_old: true,
+            is_forgotten: replicas.is_empty() || known.was_given_up(id, description.version),
+            old: Some(replicas),
             rests_on_memory: !is_recorded,
             ..BadDisk::new(id, Vec::new())
         };
@@ -184,28 +229,58 @@ impl World {
     }
 
     fn replace_disk(&mut self, id: NodeId) {
+        self.renew_disk(id);
+        // It has the description that it began with, or gets that of any node which has it as a member.
+        let asked = self.any_running(self.node_ids()).and_then(|asked| self.process(asked));
+        let heard =
+            asked.map(|asked| asked.broker.cluster()).filter(|heard| heard.member(id).is_some()).cloned();
+        if let Some(heard) = heard.filter(|_| self.chance.one_in(2)) {
+            self.node(id).given = heard;
+        }
+        // No node tells another that it is alone, and one that believes so does not set its disk aside.
+        if self.node(id).given.members.len() == 1 {
+            self.node(id).given = self.cluster.clone();
+        }
+        self.bad_disk = Some(BadDisk::new(id, Vec::new()));
+    }
+
+    pub(super) fn renew_disk(&mut self, id: NodeId) {
         let (drive, disk) = (Drive::new(self.chance.number()), self.chance.number());
         let node = self.node(id);
         (node.drive, node.disk) = (drive, disk);
         node.past.forget_entries();
-        self.bad_disk = Some(BadDisk::new(id, Vec::new()));
     }
 
     /// A node has sent something that only a member of a shard sends.
     pub(super) fn took_part(&mut self, id: NodeId, message: &RaftMessage) {
-        let is_old = self.bad_disk.as_ref().is_some_and(|bad| bad.node == id && bad.is_old);
+        let replica = (ShardId(message.shard), ReplicaId(message.from));
+        let is_old = self.bad_disk.as_ref().filter(|bad| bad.node == id).is_some_and(|bad| {
+            bad.old.as_ref().is_some_and(|old| !bad.is_forgotten || old.contains(&replica))
+        });
         assert!(!is_old, "a node takes part with an old disk: node {id} in shard {}", message.shard);
+        self.audit.groups.sent(message);
         if message.kind == MessageType::MsgRequestVoteResponse as i32 && !message.reject {
             self.audit.notes.assert_vote(message);
         }
         if message.kind == MessageType::MsgAppendResponse as i32 && !message.reject {
             let (now, past) = (self.now, &mut self.node(id).past);
             past.confirms(ShardId(message.shard), message.index, now);
-            let (mark, witnesses) = (past.long_confirmed(), self.witnesses(id));
-            let recorded =
-                witnesses.iter().filter(|&&witness| self.audit.notes.has_recorded(witness, id, mark));
-            let is_enough = recorded.count() >= witnesses.len().div_ceil(2);
-            assert!(is_enough, "a node confirms writes that its witnesses lag behind: node {id} at {mark:?}");
+            // The witnesses of a node that has been given up are replaced without its knowing.
+            let (mark, own) =
+                (past.long_confirmed(), self.process(id).expect("it is running").broker.cluster());
+            let is_given_up = self.audit.descriptions.was_given_up(id, own.version);
+            for member in
+                [own.member(id), self.cluster.member(id).filter(|_| !is_given_up)].into_iter().flatten()
+            {
+                let has_recorded =
+                    |&&witness: &&u32| self.audit.notes.has_recorded(NodeId(witness), id, mark);
+                let recorded = member.witnesses.iter().filter(has_recorded).count();
+                let is_enough = recorded >= member.witnesses.len().div_ceil(2);
+                assert!(
+                    is_enough,
+                    "a node confirms writes that its witnesses lag behind: node {id} at {mark:?}"
+                );
+            }
         }
     }
 
@@ -224,6 +299,6 @@ impl World {
 
 impl BadDisk {
     fn new(node: NodeId, files: Vec<String>) -> BadDisk {
-        BadDisk { node, files, must_go: false, is_old: false, rests_on_memory: false }
+        BadDisk { node, files, must_go: false, old: None, is_forgotten: false, rests_on_memory: false }
     }
 }

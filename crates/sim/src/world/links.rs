@@ -40,8 +40,11 @@ impl World {
                     self.took_part(from, message);
                 }
             }
+            // It can dial the members that it knows, and answer whoever has dialled it.
+            let process = self.process(from).expect("it is running");
+            let has_link = process.broker.cluster().member(to).is_some() || process.heard.contains_key(&to);
             let weather = self.links.weather;
-            if self.links.cut.contains(&(from, to)) || self.chance.percent(weather.loss) {
+            if !has_link || self.links.cut.contains(&(from, to)) || self.chance.percent(weather.loss) {
                 self.coverage.reach("packets_lost");
                 continue;
             }

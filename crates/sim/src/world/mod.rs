@@ -3,7 +3,7 @@
 //! The methods of [`World`] are grouped by what they concern: `nodes` drives brokers as the engine
 //! does and `disks` their stores, `links` carries packets between nodes and `connections` bytes to and
 //! from clients, `clients` drives the library and `calls` is what an application does with it, and
-//! `faults` and `harm` are what can go wrong. A node's `past` says how much harm the contract allows.
+//! `faults` and `harm` are what can go wrong. `members` come and go. A node's `past` says how much harm the contract allows.
 
 mod calls;
 mod clients;
@@ -12,6 +12,7 @@ mod disks;
 mod faults;
 mod harm;
 mod links;
+mod members;
 mod nodes;
 mod past;
 mod storage;
@@ -23,7 +24,7 @@ use runnel_check::history;
 use runnel_core::control;
 use runnel_core::ids::ConnectionId;
 use runnel_core::peer::Item;
-use runnel_proto::wire::Cluster;
+use runnel_proto::wire::{Cluster, Member};
 use runnel_proto::{NodeId, Position};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -31,6 +32,8 @@ pub use calls::Ticket;
 pub use clients::{Hold, HoldId};
 pub use harm::Damage;
 pub use links::Weather;
+pub use members::Presence;
+pub use nodes::REBUILD;
 pub use storage::{Trap, Work};
 
 use crate::agenda::{Agenda, Moment, millis};
@@ -43,6 +46,7 @@ use clients::Client;
 use connections::{Connections, Direction};
 use harm::BadDisk;
 use links::Links;
+use members::Joiner;
 use nodes::{Node, ProcessId};
 use storage::DiskEvent;
 
@@ -59,6 +63,7 @@ const MAX_EVENTS_AT_ONCE: u32 = 200_000;
 enum Event {
     Start(NodeId),
     Turn(NodeId),
+    Ask(String),
     Disk(NodeId, ProcessId, DiskEvent),
     Packet { from: NodeId, to: NodeId, items: Vec<Item> },
     PeerLost { node: NodeId, peer: NodeId },
@@ -79,6 +84,7 @@ pub(crate) enum News {
 /// A cluster and its clients.
 pub struct World {
     setup: Setup,
+    /// The newest description that any node has had. Its topics are in the history.
     cluster: Cluster,
     chance: Chance,
     now: Moment,
@@ -88,13 +94,14 @@ pub struct World {
     /// The present millisecond, and how many events it has had.
     crowd: (u128, u32),
     nodes: Vec<Node>,
+    joiners: Vec<Joiner>,
+    /// How many have been given out.
+    addresses: u32,
     links: Links,
     connections: Connections,
     clients: Vec<Client>,
     holds: Vec<Hold>,
     bad_disk: Option<BadDisk>,
-    /// The newest description whose topics are in the history.
-    recorded: Cluster,
     bodies: u64,
     audit: Audit,
     pub(crate) news: VecDeque<News>,
@@ -108,36 +115,44 @@ impl World {
     /// Founds a cluster, and starts its nodes. No time has passed yet.
     pub fn new(setup: Setup) -> World {
         let mut chance = Chance::new(setup.seed);
-        let nodes: Vec<Node> = (0..setup.nodes).map(|_| Node::new(&setup, &mut chance)).collect();
-        let founder = |(id, node): (u32, &Node)| runnel_proto::wire::Member {
-            address: format!("node:{id}"),
+        let mut nodes: Vec<Node> = (0..setup.nodes).map(|_| Node::new(&setup, &mut chance)).collect();
+        let founder = |(at, node): (u64, &Node)| Member {
+            address: format!("node:{}", at + 1),
+            zone: setup.zone(at),
             founding_disk: node.disk,
-            ..Default::default()
+            ..Member::default()
         };
-        let founders = (1..).zip(&nodes).map(founder).collect();
+        let founders = (0..).zip(&nodes).map(founder).collect();
+        let cluster = control::found(chance.number().max(1), founders, setup.shards);
+        for (node, Member { address, zone, .. }) in nodes.iter_mut().zip(cluster.members.clone()) {
+            (node.presence, node.address, node.zone, node.given) =
+                (Presence::Present, address, zone, cluster.clone());
+        }
         let header = history::Header::new(Duration::ZERO, CLOCK_TOLERANCE, PATIENCE);
         let mut world = World {
-            cluster: control::found(chance.number().max(1), founders, setup.shards),
+            audit: Audit::new(&setup, &cluster),
+            cluster,
             chance,
             now: Moment::ZERO,
             origin: Instant::now(),
             agenda: Agenda::new(),
             crowd: (0, 0),
             nodes,
+            joiners: Vec::new(),
+            addresses: setup.nodes,
             links: Links::default(),
             connections: Connections::default(),
             clients: Vec::new(),
             holds: Vec::new(),
             bad_disk: None,
-            recorded: Cluster::default(),
             bodies: 0,
-            audit: Audit::new(&setup),
             news: VecDeque::new(),
             history: vec![history::Event::Header(header)],
             coverage: Coverage::default(),
             digest: 0,
             setup,
         };
+        world.record_topics(&Cluster::default());
         world.node_ids().into_iter().for_each(|node| world.start(node));
         world
     }
@@ -155,18 +170,8 @@ impl World {
         self.now
     }
 
-    /// The members, in their order.
-    pub fn node_ids(&self) -> Vec<NodeId> {
-        (1..=self.setup.nodes).map(NodeId).collect()
-    }
-
     pub(crate) fn setup(&self) -> &Setup {
         &self.setup
-    }
-
-    /// The cluster as it was founded.
-    pub(crate) fn cluster(&self) -> &Cluster {
-        &self.cluster
     }
 
     /// Lets the next event happen. If none is due by `limit`, goes on to then and says false.
@@ -181,6 +186,7 @@ impl World {
         match event {
             Event::Start(node) => self.start(node),
             Event::Turn(node) => self.turn(node),
+            Event::Ask(address) => self.ask_to_join(address),
             Event::Disk(node, process, event) => self.disk_event(node, process, event),
             Event::Packet { from, to, items } => self.packet_arrives(from, to, items),
             Event::PeerLost { node, peer } => self.post(node, nodes::Input::PeerLost(peer)),

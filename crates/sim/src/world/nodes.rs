@@ -5,17 +5,17 @@ use std::fmt::Write;
 use std::time::Duration;
 
 use bytes::BytesMut;
-use runnel_check::history;
 use runnel_core::ids::ConnectionId;
 use runnel_core::peer::Item;
 use runnel_core::storage::{Done, Mark};
 use runnel_core::{Broker, Start};
 use runnel_proto::wire::replica_status::Role;
-use runnel_proto::wire::{NodeStatus, Request};
+use runnel_proto::wire::{Cluster, NodeStatus, Request};
 use runnel_proto::{NodeId, ShardId, frame, id};
 use runnel_store::memory::Drive;
 use runnel_store::{Error, Opened};
 
+use super::members::Presence;
 use super::past::Past;
 use super::storage::{Storage, Trap, Work};
 use super::{Event, News, World};
@@ -29,7 +29,7 @@ use crate::setup::Setup;
 const TURN: Duration = micros(20);
 const MILLION: u64 = 1_000_000;
 /// How long a healed cluster may take to rebuild a node.
-const REBUILD: Duration = Duration::from_secs(40);
+pub const REBUILD: Duration = Duration::from_secs(40);
 
 id! {
     /// One start of a node.
@@ -37,6 +37,14 @@ id! {
 }
 
 pub struct Node {
+    pub presence: Presence,
+    pub address: String,
+    /// The one that it is started with.
+    pub zone: String,
+    /// The description that its disk was given when it was empty.
+    pub given: Cluster,
+    /// Its machine has taken another's place, and asks to join again if it is told that it is no member.
+    pub is_new: bool,
     pub drive: Drive,
     /// The id that the drive got when it was empty.
     pub disk: u64,
@@ -55,8 +63,8 @@ pub struct Node {
     pub is_hung: bool,
     pub is_filled: bool,
     pub past: Past,
-    /// An older disk, with its id.
-    pub copy: Option<(Drive, u64)>,
+    /// An older disk, with its id and the description that it was given.
+    pub copy: Option<(Drive, u64, Cluster)>,
 }
 
 pub struct Process {
@@ -66,6 +74,7 @@ pub struct Process {
     pub is_paused: bool,
     /// The highest mark that has reached it from each node.
     pub heard: BTreeMap<NodeId, Mark>,
+    pub zone_told_at: Moment,
     started: Moment,
     inbox: Vec<Input>,
     turn_at: Option<Moment>,
@@ -75,6 +84,8 @@ pub enum Input {
     Peer(NodeId, Vec<Item>),
     PeerConnected(NodeId),
     PeerLost(NodeId),
+    /// An address and a zone.
+    Join(String, String),
     Connected(ConnectionId),
     Requests(ConnectionId, Vec<Request>),
     Drained(ConnectionId),
@@ -86,6 +97,11 @@ impl Node {
     pub fn new(setup: &Setup, chance: &mut Chance) -> Node {
         let skew = setup.skew.as_millis() as u64;
         Node {
+            presence: Presence::Awaited,
+            address: String::new(),
+            zone: String::new(),
+            given: Cluster::default(),
+            is_new: false,
             drive: Drive::new(chance.number()),
             disk: chance.number(),
             process: None,
@@ -107,7 +123,8 @@ impl Node {
 fn milestones(broker: &Broker) -> (u64, bool) {
     let counted = broker.counters();
     let roles = counted.elections + counted.handovers + counted.member_changes;
-    (roles + counted.transfers + counted.damaged_replicas + counted.entries_carried, broker.is_whole())
+    let replicas = counted.transfers + counted.damaged_replicas;
+    (roles + replicas + counted.entries_carried, broker.is_whole())
 }
 
 /// The items in some whole frames.
@@ -122,6 +139,20 @@ impl World {
         &mut self.nodes[id.0 as usize - 1]
     }
 
+    /// The address that a node's machine has, or last had.
+    pub fn address_of(&self, id: NodeId) -> String {
+        self.nodes[id.0 as usize - 1].address.clone()
+    }
+
+    pub(crate) fn zone_of(&self, id: NodeId) -> &str {
+        &self.nodes[id.0 as usize - 1].zone
+    }
+
+    /// The nodes of a shard's voters and learners, going by what its replicas have written.
+    pub(crate) fn members_of(&self, shard: ShardId) -> Vec<NodeId> {
+        self.audit.groups.member_nodes(shard)
+    }
+
     pub(super) fn process(&self, id: NodeId) -> Option<&Process> {
         self.nodes[id.0 as usize - 1].process.as_deref()
     }
@@ -130,9 +161,9 @@ impl World {
         self.node(id).process.as_deref_mut()
     }
 
-    /// Starts a node, unless it is running.
+    /// Starts a node, unless it is running or its machine is not there.
     pub fn start(&mut self, id: NodeId) {
-        if self.process(id).is_some() {
+        if self.process(id).is_some() || self.node(id).presence != Presence::Present {
             return;
         }
         let _span = tracing::info_span!("node", id = id.0, at = ?self.now).entered();
@@ -145,10 +176,10 @@ impl World {
             };
         tracing::info!(mark = ?recovered.mark, "starts");
         let mut storage = Storage::new(store, buffer, writer);
-        self.audit.copies.synced(id, storage.spaces.entries(&recovered.log));
-        self.audit.notes.recovered(id, &recovered.log);
+        self.audit.recovered(id, &mut storage.spaces, &recovered.log);
         self.node(id).past.mark = recovered.mark;
-        let (config, cluster, disk) = (self.setup.config.clone(), self.cluster.clone(), self.node(id).disk);
+        let (config, cluster, disk) =
+            (self.setup.config.clone(), self.node(id).given.clone(), self.node(id).disk);
         let start =
             Start { config, cluster, node: id, disk, seed: self.chance.number(), now: Duration::ZERO };
         let broker = match Broker::start(start, recovered) {
@@ -163,6 +194,7 @@ impl World {
             storage,
             is_paused: false,
             heard,
+            zone_told_at: started,
             started,
             inbox,
             turn_at,
@@ -228,6 +260,7 @@ impl World {
                 Input::Peer(from, items) => items.into_iter().for_each(|item| broker.handle_peer(from, item)),
                 Input::PeerConnected(peer) => broker.handle_peer_connected(peer),
                 Input::PeerLost(peer) => broker.handle_peer_lost(peer),
+                Input::Join(address, zone) => broker.handle_join(address, zone),
                 Input::Connected(connection) => broker.handle_connected(connection),
                 Input::Drained(connection) => {
                     broker.handle_backlog(connection, self.connections.backlog(connection, &self.setup))
@@ -255,22 +288,15 @@ impl World {
         if milestones(broker) != before {
             self.news.push_back(News::Milestone(id));
         }
-        if broker.cluster().version > self.recorded.version {
-            // One turn may apply several changes. A group that was removed and added again is another group.
-            for mut topic in std::mem::replace(&mut self.recorded, broker.cluster().clone()).topics {
-                let Some(now) = broker.cluster().topics.iter().find(|now| now.id == topic.id) else {
-                    continue;
-                };
-                topic.groups.retain(|group| now.groups.contains(group));
-                self.history.push(history::Event::Topic((&topic).into()));
-            }
-            self.history
-                .extend(broker.cluster().topics.iter().map(|topic| history::Event::Topic(topic.into())));
-        }
+        self.review_description(id);
+        self.tell_zone(id);
         self.start_disk_work(id);
         self.write_to_nodes(id);
         self.write_to_clients(id);
         self.review_disk(id);
+        if self.process(id).expect("it is running").broker.is_removed() {
+            return self.retire(id);
+        }
 
         let due = self.process(id).expect("it is running").broker.next_turn_at();
         self.wake(id, (started + micros((due.as_micros() as u64 * MILLION).div_ceil(rate))).max(now + TURN));
@@ -290,9 +316,11 @@ impl World {
         self.node_ids().into_iter().filter_map(claim).max().map(|(_, node)| node)
     }
 
-    /// Whether every node serves with all of its replicas voting, and every shard has a leader.
+    /// Whether every member that has a machine serves with all of its replicas voting, and every shard has a leader.
     pub fn is_whole(&self) -> bool {
-        self.nodes.iter().all(|node| node.process.as_ref().is_some_and(|process| process.broker.is_whole()))
+        self.member_ids()
+            .into_iter()
+            .all(|node| self.process(node).is_some_and(|process| process.broker.is_whole()))
             && (0..=self.setup.shards).all(|shard| self.leader(ShardId(shard)).is_some())
     }
 
@@ -302,11 +330,11 @@ impl World {
     }
 
     pub(crate) fn describe_nodes(&self) -> String {
-        let mut text = format!("at {:?}", self.now);
+        let mut text = format!("at {:?}, {}", self.now, self.describe_cluster());
         for node in self.node_ids() {
             let status =
                 self.status(node).unwrap_or(NodeStatus { detail: "down".into(), ..Default::default() });
-            _ = write!(text, "\nnode {node}: {}", status.detail);
+            _ = write!(text, "\nnode {node}, at version {}: {}", status.cluster_version, status.detail);
             status.replicas.iter().for_each(|replica| _ = write!(text, "\n  {replica:?}"));
         }
         text

@@ -1,0 +1,208 @@
+//! Who the members of each shard are, going by the changes that are committed in its replicas' logs, and
+//! which of those changes each replica would still know of after a power cut.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use foldhash::{HashMap, HashSet};
+use raft::eraftpb::MessageType;
+use runnel_core::command::Membership;
+use runnel_core::ids::{ReplicaId, SpaceId};
+use runnel_core::peer::RaftMessage;
+use runnel_core::storage::Logged;
+use runnel_proto::wire::{Cluster, Shard};
+use runnel_proto::{NodeId, ShardId};
+
+use super::{Spaces, notes};
+use crate::coverage::Coverage;
+
+type Voters = BTreeSet<ReplicaId>;
+
+#[derive(Default)]
+struct Group {
+    founders: Voters,
+    /// The committed ones, by index.
+    changes: BTreeMap<u64, Membership>,
+    /// The changes in each copy's log that it does not know to be committed.
+    pending: HashMap<(ReplicaId, SpaceId), Vec<(u64, Membership)>>,
+    /// How far each replica has durably known its log to be committed.
+    knows: HashMap<ReplicaId, u64>,
+    /// By term.
+    leaders: HashMap<u64, ReplicaId>,
+    /// The highest index that a leader has called committed, and the first term in which one did.
+    committed: (u64, u64),
+    deleted: HashSet<ReplicaId>,
+}
+
+pub struct Groups(Vec<Group>);
+
+impl Group {
+    /// The voters at the founding and after each change, with its index.
+    fn history(&self) -> Vec<(u64, Voters)> {
+        let mut history = vec![(0, self.founders.clone())];
+        for (&index, change) in &self.changes {
+            let mut voters = history[history.len() - 1].1.clone();
+            let has_changed = match *change {
+                Membership::Promote(replica) => voters.insert(replica),
+                Membership::Remove(replica) => voters.remove(&replica),
+                _ => false,
+            };
+            history.extend(has_changed.then_some((index, voters)));
+        }
+        history
+    }
+
+    fn learn(&mut self, copy: (ReplicaId, SpaceId), commit: u64) {
+        let knows = self.knows.entry(copy.0).or_default();
+        *knows = commit.max(*knows);
+        let Some(pending) = self.pending.get_mut(&copy) else { return };
+        for (index, change) in pending.extract_if(.., |(index, _)| *index <= commit) {
+            let first = *self.changes.entry(index).or_insert(change);
+            assert_eq!(first, change, "a shard has committed two changes of members at {index}");
+            if let Membership::Promote(replica) = change {
+                let is_undone = self.changes.range(index..).any(|(_, it)| *it == Membership::Remove(replica));
+                let is_sound = is_undone || !self.deleted.contains(&replica);
+                assert!(is_sound, "a replica was deleted and became a voter: node {}", replica.node());
+            }
+        }
+    }
+
+    /// The sets of voters that the shard has had since the last that `is_going` was in, and whose every
+    /// member has durably known that it is out. Any majority of such a set can elect without it.
+    fn without(&self, is_going: impl Fn(&ReplicaId) -> bool) -> Vec<Voters> {
+        let history = self.history();
+        let first =
+            history.iter().rposition(|(_, voters)| voters.iter().any(&is_going)).map_or(0, |at| at + 1);
+        let Some(&(out_at, _)) = history.get(first) else { return Vec::new() };
+        let knows = |voter: &ReplicaId| self.knows.get(voter).copied().unwrap_or_default() >= out_at;
+        history
+            .into_iter()
+            .skip(first)
+            .map(|(_, voters)| voters)
+            .filter(|all| all.iter().all(knows))
+            .collect()
+    }
+
+    fn describe(&self) -> String {
+        let known = |voter: &ReplicaId| (voter.node().0, self.knows.get(voter).copied().unwrap_or_default());
+        let sets = self.history().into_iter().map(|(at, voters)| (at, voters.iter().map(known).collect()));
+        format!(
+            "from each index on, the voters' nodes and what they know: {:?}",
+            Vec::<(_, Vec<_>)>::from_iter(sets)
+        )
+    }
+}
+
+fn nodes_of(voters: &Voters) -> BTreeSet<NodeId> {
+    voters.iter().map(|voter| voter.node()).collect()
+}
+
+impl Groups {
+    pub fn new(founded: &Cluster) -> Groups {
+        let group = |shard: &Shard| Group {
+            founders: shard.node_ids().map(ReplicaId::founder).collect(),
+            ..Group::default()
+        };
+        Groups(founded.shards.iter().map(group).collect())
+    }
+
+    fn of(&mut self, shard: u32) -> &mut Group {
+        &mut self.0[shard as usize]
+    }
+
+    /// Whether the shard has only ever had one voter, as far as that voter durably knows.
+    pub fn is_lone(&self, shard: ShardId) -> bool {
+        let group = &self.0[shard.0 as usize];
+        let is_promotion = |change: &Membership| matches!(change, Membership::Promote(_));
+        group.founders.len() == 1 && !group.changes.values().any(is_promotion)
+    }
+
+    /// Takes what a disk has synced or recovered. `spaces` has learnt from it already.
+    pub fn stored(&mut self, spaces: &Spaces, appends: &[Logged]) {
+        for append in appends {
+            if let Logged::Entry(header, _, data) = append
+                && let Some((shard, replica)) = spaces.owner(header.space)
+            {
+                let (group, copy) = (self.of(shard.0), (replica, header.space));
+                let pending = group.pending.entry(copy).or_default();
+                pending.retain(|(index, _)| *index < header.index);
+                if header.membership {
+                    pending.push((header.index, Membership::decode(data).expect("a leader encoded it")));
+                }
+                group.learn(copy, header.commit);
+            }
+            for it in notes::decode(std::slice::from_ref(append)).flat_map(|note| note.replicas) {
+                let commit = it.members_changed_at.max(spaces.began_at(SpaceId(it.space)));
+                self.of(it.shard).learn((ReplicaId(it.replica), SpaceId(it.space)), commit);
+            }
+        }
+    }
+
+    /// A replica has a checkpoint at this index.
+    pub fn saved(&mut self, (shard, replica): (ShardId, ReplicaId), space: SpaceId, index: u64) {
+        self.of(shard.0).learn((replica, space), index);
+    }
+
+    /// A node has deleted a replica that had no damage.
+    pub fn deleted(&mut self, shard: ShardId, replica: ReplicaId, coverage: &mut Coverage) {
+        let group = self.of(shard.0);
+        let is_safe = !group.without(|voter| *voter == replica).is_empty();
+        let whose = format_args!("node {}, shard {shard}", replica.node());
+        assert!(is_safe, "a replica was deleted while its shard needed it: {whose}\n{}", group.describe());
+        group.deleted.insert(replica);
+        coverage.reach("deletions_audited");
+    }
+
+    /// A shard may be taken off a node only when it can do without it, and its move ends only when
+    /// its voters have been just its nodes.
+    pub fn described(&mut self, before: &Cluster, now: &Cluster, coverage: &mut Coverage) {
+        for (was, is) in before.shards.iter().zip(&now.shards) {
+            let (group, has_ended) = (self.of(is.id), was.is_moving() && !is.is_moving());
+            if was.is_moving() && is.is_moving() && was.moved_version != is.moved_version {
+                coverage.reach("moves_overtaken");
+            }
+            if has_ended || was.all_node_ids().any(|node| !is.is_on(node)) {
+                let sets = group.without(|voter| !is.is_on(voter.node()));
+                let is_done = |voters: &Voters| !has_ended || nodes_of(voters) == is.node_ids().collect();
+                assert!(sets.iter().any(is_done), "a move ended too soon: {was:?}\n{}", group.describe());
+                coverage.reach("moves_audited");
+            }
+        }
+    }
+
+    /// A shard has one leader in a term, and that one has all that earlier leaders committed.
+    pub fn sent(&mut self, message: &RaftMessage) {
+        let &RaftMessage { shard, from, term, index, commit, .. } = message;
+        let (group, from) = (self.of(shard), ReplicaId(from));
+        assert!(
+            !group.deleted.contains(&from),
+            "a deleted replica is back: node {}, shard {shard}",
+            from.node()
+        );
+        if message.kind != MessageType::MsgAppend as i32 {
+            return;
+        }
+        let first = *group.leaders.entry(term).or_insert(from);
+        assert_eq!(first, from, "shard {shard} has two leaders in term {term}");
+        let (committed, by) = group.committed;
+        let own = (index + 1..).zip(&message.entries).find(|(_, entry)| entry.term == term);
+        let overwrites = term > by && own.is_some_and(|(index, _)| index <= committed);
+        assert!(!overwrites, "shard {shard} has a leader in term {term} that lacks entry {committed}");
+        if commit > committed {
+            group.committed = (commit, term);
+        }
+    }
+
+    /// The nodes of a shard's members, learners included.
+    pub fn member_nodes(&self, shard: ShardId) -> Vec<NodeId> {
+        let group = &self.0[shard.0 as usize];
+        let mut members = group.founders.clone();
+        for change in group.changes.values() {
+            match *change {
+                Membership::Remove(replica) => members.remove(&replica),
+                Membership::AddLearner(replica) => members.insert(replica),
+                _ => false,
+            };
+        }
+        members.iter().map(|member| member.node()).collect()
+    }
+}

@@ -1,0 +1,56 @@
+//! Which replica each of one disk's spaces belongs to, as its notes say.
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use runnel_core::ids::{ReplicaId, SpaceId};
+use runnel_core::storage::{EntryHeader, Logged};
+use runnel_proto::ShardId;
+
+use super::notes;
+
+#[derive(Default)]
+pub struct Spaces {
+    owners: HashMap<SpaceId, (ShardId, ReplicaId)>,
+    replicas: HashMap<ShardId, ReplicaId>,
+    /// The index of the checkpoint that a transfer has put in a space.
+    imported: HashMap<SpaceId, u64>,
+}
+
+impl Spaces {
+    pub fn owner(&self, space: SpaceId) -> Option<(ShardId, ReplicaId)> {
+        self.owners.get(&space).copied()
+    }
+
+    pub fn imported(&mut self, space: SpaceId, index: u64) {
+        self.imported.insert(space, index);
+    }
+
+    /// The entry that a space began with, or 0.
+    pub fn began_at(&self, space: SpaceId) -> u64 {
+        self.imported.get(&space).copied().unwrap_or_default()
+    }
+
+    /// Learns from the notes among some appends, and gives the replicas that they delete.
+    pub fn learn(&mut self, appends: &[Logged]) -> Vec<(ShardId, ReplicaId)> {
+        let mut deleted = Vec::new();
+        for identity in notes::decode(appends).flat_map(|note| note.replicas) {
+            let (shard, replica) = (ShardId(identity.shard), ReplicaId(identity.replica));
+            if replica.0 == 0 {
+                deleted.extend(self.replicas.remove_entry(&shard));
+            } else {
+                self.replicas.insert(shard, replica);
+                self.owners.insert(SpaceId(identity.space), (shard, replica));
+            }
+        }
+        deleted
+    }
+
+    /// The entries among some appends.
+    pub fn entries(&self, appends: &[Logged]) -> Vec<(ShardId, EntryHeader, Bytes)> {
+        let entry = |append: &Logged| match append {
+            Logged::Entry(header, _, data) => Some((self.owner(header.space)?.0, *header, data.clone())),
+            Logged::Note(_) => None,
+        };
+        appends.iter().filter_map(entry).collect()
+    }
+}
