@@ -14,12 +14,12 @@ use crossbeam_channel::{Receiver, Sender};
 use mio::{Events, Poll, Token, Waker};
 use runnel_core::storage::Done;
 use runnel_core::{Broker, Start};
-use runnel_proto::NodeId;
 use runnel_proto::wire::Cluster;
 use runnel_store::{Folder, LogBuffer, Opened, Options, Store};
 
 use crate::crew::Crew;
 use crate::disk::Disk;
+use crate::membership::Membership;
 use crate::network::{Dialled, Network};
 use crate::pace::Pace;
 use crate::{Config, Error};
@@ -69,20 +69,19 @@ pub fn run(
     disk_id: u64,
     listener: TcpListener,
     folder: &Folder,
+    membership: &mut Membership,
     stop: &AtomicBool,
 ) -> Result<(), Error> {
     let started = Instant::now();
-    let member = cluster.members.iter().find(|member| member.address == config.listen);
-    let node = NodeId(
-        member.ok_or_else(|| Error::Foreign(format!("its cluster has no node at {}", config.listen)))?.id,
-    );
+    let node = membership.node;
     let Opened { store, buffer, writer, recovered } = folder.open(Options::default())?;
     let mut limits = runnel_core::config::Config::default();
     limits.cache_bytes = config.cache_bytes.unwrap_or(limits.cache_bytes);
+    limits.move_bytes_per_second = config.move_rate.unwrap_or(limits.move_bytes_per_second);
     let start =
         Start { config: limits, cluster, node, disk: disk_id, seed: rand::random(), now: started.elapsed() };
     let broker = Broker::start(start, recovered).map_err(runnel_store::Error::Damaged)?;
-    tracing::info!(node = node.0, address = config.listen, took = ?started.elapsed(), "recovered");
+    tracing::info!(node = node.0, address = config.address(), took = ?started.elapsed(), "recovered");
 
     let poll = Poll::new()?;
     let (sender, news) = crossbeam_channel::unbounded();
@@ -106,12 +105,12 @@ pub fn run(
             started,
             was_whole,
         }
-        .run(stop)
+        .run(membership, stop)
     })
 }
 
 impl Engine<'_> {
-    fn run(mut self, stop: &AtomicBool) -> Result<(), Error> {
+    fn run(mut self, membership: &mut Membership, stop: &AtomicBool) -> Result<(), Error> {
         let (mut events, crew) = (Events::with_capacity(1_024), Crew::start()?);
         let mut housekeeping_due = Instant::now();
         let (mailbox, mut pace) = (self.mailbox.clone(), Pace::new());
@@ -139,6 +138,7 @@ impl Engine<'_> {
             self.take_input(&events)?;
             if now >= housekeeping_due {
                 housekeeping_due = now + HOUSEKEEPING;
+                membership.keep(&mut self.broker, self.network.has_links(), now)?;
                 self.keep_house()?;
             }
             self.broker.flush(&mut self.buffer);

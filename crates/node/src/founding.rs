@@ -1,137 +1,267 @@
-//! How a node with an empty disk finds its cluster, or helps to found it.
+//! How a node with an empty disk finds its cluster, joins one, or helps to found one.
 //!
 //! The first of the peers founds the cluster, and only when every one of them says that it has none.
 //! The description names each founder's disk. So a node that is wiped later is told of the cluster by
 //! any other, sees that its disk is not the one named, and can never found it a second time.
+//!
+//! A cluster also calls on its members. So a wiped node is found even if all that it names have gone.
 
 use std::io::{self, Read, Write};
-use std::net::{TcpListener, TcpStream};
+use std::net::{IpAddr, TcpListener, TcpStream, ToSocketAddrs};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use bytes::BytesMut;
+use parking_lot::Mutex;
 use runnel_core::control;
-use runnel_proto::frame::{self, Caller, PREAMBLE_BYTES};
+use runnel_proto::frame::{Caller, PREAMBLE_BYTES};
 use runnel_proto::wire::{Cluster, Member};
 
-use crate::greeting::Greeting;
-use crate::{Config, Error, link, versions};
+use crate::config::is_wildcard;
+use crate::greeting::{Greeting, PATIENCE};
+use crate::{Config, Error, versions};
 
 const PAUSE: Duration = Duration::from_millis(20);
-const PATIENCE: Duration = Duration::from_secs(1);
 const REMIND: Duration = Duration::from_secs(5);
+/// A node listens for this long before it founds anything. Those that share its shards call much sooner.
+const LISTEN_FIRST: Duration = Duration::from_millis(500);
+/// A joiner prefers the cluster that it has named, and gives that so long to answer.
+const NAMED_FIRST: Duration = Duration::from_secs(2);
 
-/// Nothing if the node was stopped first.
+/// What a node looks for.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Aim {
+    /// A cluster that has it as a member, if need be by joining or founding one.
+    Belong,
+    /// The cluster that it was in, whose description it has lost.
+    Remember,
+}
+
+struct Search<'a> {
+    config: &'a Config,
+    own: &'a Greeting,
+    own_ip: IpAddr,
+    aim: Aim,
+    started: Instant,
+    /// The newest description of the cluster that it is joining.
+    newest: Option<Cluster>,
+    /// From a member that has called this node.
+    offered: &'a Mutex<Option<Cluster>>,
+    /// What it waits for, in words.
+    trouble: String,
+}
+
+/// `newest` is what the node knows already of a cluster that it is not a member of. The answer is nothing
+/// if the node was stopped first, or has nobody to ask what it can't remember.
 pub fn find_cluster(
     config: &Config,
+    aim: Aim,
+    newest: Option<Cluster>,
     disk: u64,
     listener: &TcpListener,
     stop: &AtomicBool,
 ) -> Result<Option<Cluster>, Error> {
-    let own = Greeting { disk, peers: config.peers.clone(), ..Greeting::default() };
-    let done = AtomicBool::new(false);
+    let is_founder = aim == Aim::Belong && config.join.is_empty();
+    let peers = if is_founder { config.peers.clone() } else { Vec::new() };
+    let own = &Greeting { disk, peers, zone: config.zone.clone(), ..Greeting::default() };
+    let (done, offered, own_ip) = (AtomicBool::new(false), &Mutex::new(None), listener.local_addr()?.ip());
     std::thread::scope(|scope| {
         scope.spawn(|| {
             while !done.load(Ordering::Relaxed) {
                 match listener.accept() {
                     // Clients are turned away, and try again.
-                    Ok((stream, _)) => drop(answer(stream, &own)),
+                    Ok((stream, _)) => drop(answer(stream, own, offered)),
                     Err(_) => std::thread::sleep(PAUSE),
                 }
             }
         });
-        let found = search(config, &own, listener, stop);
+        let (started, trouble) = (Instant::now(), String::new());
+        let found =
+            Search { config, own, own_ip, aim, started, newest, offered, trouble }.run(is_founder, stop);
         done.store(true, Ordering::Relaxed);
         found
     })
 }
 
-fn search(
-    config: &Config,
-    own: &Greeting,
-    listener: &TcpListener,
-    stop: &AtomicBool,
-) -> Result<Option<Cluster>, Error> {
-    let others: Vec<&String> = config.peers.iter().filter(|peer| **peer != config.listen).collect();
-    let is_first = config.peers.first().is_none_or(|first| *first == config.listen);
-    let mut reminded = Instant::now();
-    for round in 0.. {
-        let asked = if is_first { others.clone() } else { vec![others[0], others[round % others.len()]] };
-        let mut founders = vec![(config.listen.clone(), own.disk)];
-        let mut silent = Vec::new();
-        for peer in asked {
-            let answer = ask(peer, own, listener);
-            if let Ok(greeting) = &answer {
-                versions::check(peer, greeting.versions()).map_err(Error::Config)?;
+impl Search<'_> {
+    fn run(mut self, is_founder: bool, stop: &AtomicBool) -> Result<Option<Cluster>, Error> {
+        let mut reminded = self.started;
+        for round in (0..).take_while(|_| !stop.load(Ordering::Relaxed)) {
+            let found = match self.take_offer() {
+                None if is_founder => self.found(round)?,
+                None => self.join(round)?,
+                offer => offer,
+            };
+            if let Some(cluster) = found {
+                self.refuse_twin(&cluster)?;
+                return Ok(Some(cluster));
             }
-            match answer {
-                Ok(Greeting { cluster: Some(cluster), .. }) => {
-                    if !cluster.members.iter().any(|member| member.address == config.listen) {
-                        return Err(Error::Config(format!(
-                            "{peer} is in a cluster that has no node at {}",
-                            config.listen
-                        )));
-                    }
+            let is_alone = self.aim == Aim::Remember && self.config.named().next().is_none();
+            if is_alone && self.started.elapsed() >= NAMED_FIRST {
+                break;
+            }
+            if reminded.elapsed() >= REMIND {
+                reminded = Instant::now();
+                tracing::info!("{}", self.trouble);
+            }
+            std::thread::sleep(3 * PAUSE);
+        }
+        Ok(None)
+    }
+
+    fn take_offer(&mut self) -> Option<Cluster> {
+        let offer = self.offered.lock().take().filter(|offer| self.own_member(offer).is_some())?;
+        let is_welcome = match &self.newest {
+            Some(newest) => offer.id == newest.id && offer.version >= newest.version,
+            None => self.config.join.is_empty() || self.started.elapsed() >= NAMED_FIRST,
+        };
+        is_welcome.then_some(offer)
+    }
+
+    fn own_member<'c>(&self, cluster: &'c Cluster) -> Option<&'c Member> {
+        cluster.members.iter().find(|member| member.address == *self.config.address())
+    }
+
+    /// One round of asking the peers.
+    fn found(&mut self, round: usize) -> Result<Option<Cluster>, Error> {
+        let (config, address) = (self.config, self.config.address());
+        let others: Vec<&String> = config.named().collect();
+        let is_first = config.peers.first().is_none_or(|first| first == address);
+        let asked = if is_first { others.clone() } else { vec![others[0], others[round % others.len()]] };
+        let founder = |address: &String, greeting: &Greeting| Member {
+            address: address.clone(),
+            founding_disk: greeting.disk,
+            zone: greeting.zone.clone(),
+            ..Member::default()
+        };
+        let (mut founders, mut silent) = (vec![founder(address, self.own)], Vec::new());
+        for peer in asked {
+            match self.ask(peer, self.own)? {
+                Ok(Greeting { cluster: Some(cluster), .. }) if self.own_member(&cluster).is_some() => {
                     return Ok(Some(cluster));
                 }
-                Ok(greeting) if greeting.peers != config.peers => {
+                Ok(Greeting { cluster: Some(_), .. }) => {
                     return Err(Error::Config(format!(
-                        "{peer} was given other --peers: {}",
-                        greeting.peers.join(",")
+                        "{peer} is in a cluster that has no node at {address}. If that node has been removed, or \
+                         this one is new, give --join {peer} to add it"
                     )));
                 }
-                Ok(greeting) => founders.push((peer.clone(), greeting.disk)),
-                Err(_) => silent.push(peer.as_str()),
+                Ok(greeting) if greeting.peers.is_empty() => silent.push(format!("{peer} is not a founder")),
+                Ok(greeting) if greeting.peers != config.peers => {
+                    let theirs = greeting.peers.join(",");
+                    return Err(Error::Config(format!("{peer} was given other --peers: {theirs}")));
+                }
+                // A name may still lead to the machine that had it before.
+                Ok(greeting) if founders.iter().any(|founder| founder.founding_disk == greeting.disk) => {
+                    silent.push(format!("{peer} leads to the same node as another of them"));
+                }
+                Ok(greeting) => founders.push(founder(peer, &greeting)),
+                Err(error) => silent.push(format!("{peer}: {error}")),
             }
         }
-        if is_first && silent.is_empty() {
-            let shards = config.shards.unwrap_or(control::default_shards(founders.len() as u32));
-            tracing::info!(nodes = founders.len(), shards, "founding a cluster");
-            let founder = |(address, founding_disk)| Member { address, founding_disk, ..Member::default() };
-            let founders = founders.into_iter().map(founder).collect();
-            return Ok(Some(control::found(rand::random::<u64>().max(1), founders, shards)));
+        self.trouble =
+            format!("waiting for all of --peers to be up, to found a cluster; {}", silent.join("; "));
+        let has_listened = self.started.elapsed() >= LISTEN_FIRST && self.offered.lock().is_none();
+        if !(is_first && silent.is_empty() && has_listened) {
+            return Ok(None);
         }
-        if stop.load(Ordering::Relaxed) {
-            break;
-        }
-        if reminded.elapsed() >= REMIND {
-            reminded = Instant::now();
-            tracing::info!(
-                "waiting for all of --peers to be up, to found a cluster; silent just now: {silent:?}"
-            );
-        }
-        std::thread::sleep(3 * PAUSE);
+        let shards = config.shards.unwrap_or(control::default_shards(founders.len() as u32));
+        tracing::info!(nodes = founders.len(), shards, "founding a cluster");
+        Ok(Some(control::found(rand::random::<u64>().max(1), founders, shards)))
     }
-    Ok(None)
+
+    /// Asks the next of the nodes that it has been told of or has heard of, to be let in once it knows where.
+    fn join(&mut self, round: usize) -> Result<Option<Cluster>, Error> {
+        let members = self.newest.iter().flat_map(|cluster| &cluster.members).map(|member| &member.address);
+        let leads: Vec<&String> = self.config.named().chain(members).collect();
+        let Some(lead) = leads.get(round % leads.len().max(1)).map(|lead| lead.to_string()) else {
+            self.trouble = "--join names no other node; waiting to be called by a member".into();
+            return Ok(None);
+        };
+        let joins = self.newest.as_ref().filter(|_| self.aim == Aim::Belong).map_or(0, |cluster| cluster.id);
+        let request = Greeting { joins, address: self.config.address().clone(), ..self.own.clone() };
+        // One name may stand for all the nodes, this one among them.
+        let resolved: Vec<_> = lead.to_socket_addrs().into_iter().flatten().collect();
+        let pick = resolved.get(rand::random_range(0..resolved.len().max(1)));
+        let why = match self.ask(&pick.map_or(lead.clone(), ToString::to_string), &request)? {
+            Ok(Greeting { cluster: Some(cluster), .. }) => return self.consider(cluster),
+            Ok(_) => "it is in none yet".into(),
+            Err(error) => error.to_string(),
+        };
+        if self.newest.is_none() {
+            self.trouble = format!("waiting to hear of the cluster; {lead}: {why}");
+        }
+        Ok(None)
+    }
+
+    fn consider(&mut self, cluster: Cluster) -> Result<Option<Cluster>, Error> {
+        if self
+            .newest
+            .as_ref()
+            .is_some_and(|newest| cluster.id != newest.id || cluster.version < newest.version)
+        {
+            return Ok(None);
+        }
+        if self.own_member(&cluster).is_some() || self.aim == Aim::Remember {
+            return Ok(Some(cluster));
+        }
+        if let Some(Member { address, .. }) =
+            cluster.members.iter().find(|member| is_wildcard(&member.address))
+        {
+            return Err(Error::Config(format!(
+                "that cluster knows its node as {address}, where no other could reach it. Only one that was \
+                 founded with --advertise, or with a --listen that names the machine, can grow"
+            )));
+        }
+        self.trouble =
+            format!("waiting for the control group of cluster {:016x} to admit this node", cluster.id);
+        self.newest = Some(cluster);
+        Ok(None)
+    }
+
+    /// With a mistaken `--advertise`, this node would pass for another that has lost its disk.
+    fn refuse_twin(&self, cluster: &Cluster) -> Result<(), Error> {
+        let Some(Member { id, address, .. }) = self.own_member(cluster) else { return Ok(()) };
+        if self.config.advertise.is_none() {
+            return Ok(());
+        }
+        match self.own.ask(self.own_ip, address) {
+            Ok(greeting) if (greeting.cluster_id, greeting.node) == (cluster.id, *id) => {
+                Err(Error::Config(format!(
+                    "node {id} is running at {address} already; give this node an --advertise of its own"
+                )))
+            }
+            Ok(_) => Ok(()),
+            // Its name may be new, or work only from outside.
+            Err(error) => {
+                tracing::warn!(%error, "this node can't reach itself at {address}; see that others can");
+                Ok(())
+            }
+        }
+    }
+
+    /// Only the outer error ends the search.
+    fn ask(&self, peer: &str, question: &Greeting) -> Result<io::Result<Greeting>, Error> {
+        let answer = question.ask(self.own_ip, peer);
+        if let Ok(greeting) = &answer {
+            versions::check(peer, greeting.versions()).map_err(Error::Config)?;
+        }
+        Ok(answer)
+    }
 }
 
-fn ask(peer: &str, own: &Greeting, listener: &TcpListener) -> io::Result<Greeting> {
-    let mut stream = link::dial(listener.local_addr()?.ip(), peer)?;
-    stream.set_read_timeout(Some(PATIENCE))?;
-    stream.write_all(&[&Caller::Node.preamble()[..], &own.to_frame()].concat())?;
-    read_greeting(&mut stream)
-}
-
-fn answer(mut stream: TcpStream, own: &Greeting) -> io::Result<()> {
+/// Says that this node has no cluster. A member of one replies with its description.
+fn answer(mut stream: TcpStream, own: &Greeting, offered: &Mutex<Option<Cluster>>) -> io::Result<()> {
     stream.set_nonblocking(false)?;
     stream.set_read_timeout(Some(PATIENCE))?;
     let mut preamble = [0; PREAMBLE_BYTES];
     stream.read_exact(&mut preamble)?;
-    if Caller::from_preamble(&preamble) == Ok(Caller::Node) && read_greeting(&mut stream)?.cluster_id == 0 {
-        stream.write_all(&own.to_frame())?;
+    if Caller::from_preamble(&preamble) != Ok(Caller::Node) {
+        return Ok(());
+    }
+    let is_member = Greeting::read(&mut stream)?.cluster_id != 0;
+    stream.write_all(&own.to_frame())?;
+    if is_member && let Some(cluster) = Greeting::read(&mut stream)?.cluster {
+        *offered.lock() = Some(cluster);
     }
     Ok(())
-}
-
-fn read_greeting(stream: &mut TcpStream) -> io::Result<Greeting> {
-    let (mut received, mut buffer) = (BytesMut::new(), [0; 4_096]);
-    loop {
-        if let Some(frame) = frame::split(&mut received).map_err(io::Error::other)? {
-            return frame::items(frame).next().and_then(Result::ok).ok_or(io::ErrorKind::InvalidData.into());
-        }
-        match stream.read(&mut buffer)? {
-            0 => return Err(io::ErrorKind::UnexpectedEof.into()),
-            count => received.extend_from_slice(&buffer[..count]),
-        }
-    }
 }

@@ -2,14 +2,16 @@
 //!
 //! One thread, the engine, owns the broker and every socket, so a message crosses no thread but to be
 //! synced. The disk's threads do everything that can block. No decision is made here that the
-//! simulator would have to repeat, other than how a cluster is founded.
+//! simulator would have to repeat, other than how a node comes to its cluster.
 
+mod config;
 mod crew;
 mod disk;
 mod engine;
 mod founding;
 mod greeting;
 mod link;
+mod membership;
 mod network;
 mod overload;
 mod pace;
@@ -18,28 +20,16 @@ mod versions;
 
 use std::io;
 use std::net::TcpListener;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use runnel_core::control::{MAX_SHARDS, REPLICAS};
+use runnel_proto::NodeId;
 use runnel_proto::wire::Cluster;
 use runnel_store::{Folder, Identity};
 
-/// How a node is set up.
-#[derive(Clone, Debug)]
-pub struct Config {
-    /// The `host:port` on which it listens, and by which clients and other nodes know it.
-    pub listen: String,
-    /// Its data folder.
-    pub data: PathBuf,
-    /// All founding nodes, itself included. Empty for a cluster of one.
-    pub peers: Vec<String>,
-    /// How many shards a new cluster gets.
-    pub shards: Option<u32>,
-    /// The memory budget of the channel tables.
-    pub cache_bytes: Option<u64>,
-}
+pub use config::Config;
+use founding::Aim;
+use membership::Membership;
 
 /// Why a node has stopped.
 #[derive(Debug, thiserror::Error)]
@@ -58,11 +48,19 @@ pub enum Error {
         source: io::Error,
     },
     /// The folder is another node's.
-    #[error("the data folder belongs to another cluster or node: {0}; check --data, --listen and --peers")]
+    #[error(
+        "the data folder belongs to another cluster or node: {0}; check --data, --listen and --advertise"
+    )]
     Foreign(String),
+    /// It is no longer a member.
+    #[error(
+        "node {0} has been removed from its cluster, which needs nothing in this data folder. To use the machine as \
+         a new node, empty the folder and start it with --join"
+    )]
+    Removed(NodeId),
     /// The disk can't be trusted, and there are no two other nodes to rebuild it from.
     #[error(
-        "{0}. With fewer than three nodes it can't be rebuilt, and nothing has been changed: restore the folder from a backup"
+        "{0}. With fewer than three nodes holding its shards it can't be rebuilt, and nothing has been changed: restore the folder from a backup"
     )]
     NoRebuild(String),
     /// The disk has failed, or the folder can't be used.
@@ -76,87 +74,142 @@ pub enum Error {
 /// Runs a node until `stop` is set, or it can't go on.
 pub fn run(config: Config, stop: Arc<AtomicBool>) -> Result<(), Error> {
     config.check()?;
+    let folder = Folder::lock(&config.data)?;
+    // This comes before listening, since the address may be a new node's by now.
+    if let Ok(Some(Identity { address, cluster: Some(first), latest: Some(latest), .. })) = folder.identity()
+        && let Some(node) = member_at(&first, &address).filter(|&node| latest.has_removed(node))
+    {
+        return Err(Error::Removed(node));
+    }
     let listener = TcpListener::bind(&config.listen)
         .map_err(|source| Error::Listen { address: config.listen.clone(), source })?;
     // The standard library's queue is too short for every agent server connecting at once.
     socket2::SockRef::from(&listener).listen(4_096)?;
     listener.set_nonblocking(true)?;
-    let folder = Folder::lock(&config.data)?;
 
-    let mut known: Option<Cluster> = None;
+    let mut process = Process { config: &config, listener, folder, stop: &stop, known: None, is_new: false };
     loop {
-        let why = match serve(&config, &listener, &folder, &mut known, &stop) {
-            Err(Error::Store(runnel_store::Error::Damaged(why))) => why,
+        match process.serve() {
+            Err(Error::Store(runnel_store::Error::Damaged(why))) => {
+                if !process.prepare_to_rebuild(why)? {
+                    return Ok(());
+                }
+            }
+            // The node that let it in had not heard that the last one at this address was removed.
+            Err(Error::Removed(node)) if process.is_new && !config.join.is_empty() => {
+                tracing::info!("node {node}, which had this address, has been removed; joining as a new one");
+            }
             ended => return ended,
+        }
+        process.folder.set_aside()?;
+    }
+}
+
+/// What outlasts a disk that is set aside.
+struct Process<'a> {
+    config: &'a Config,
+    listener: TcpListener,
+    folder: Folder,
+    stop: &'a AtomicBool,
+    /// The newest description of the cluster.
+    known: Option<Cluster>,
+    /// This process found the node's id, and has not served under it.
+    is_new: bool,
+}
+
+impl Process<'_> {
+    /// One life of the broker.
+    fn serve(&mut self) -> Result<(), Error> {
+        let Some(identity) = self.identify()? else { return Ok(()) };
+        let cluster = identity.cluster.clone().expect("it has been identified");
+        let node = member_at(&cluster, self.config.address())
+            .filter(|_| identity.address == *self.config.address())
+            .ok_or_else(|| Error::Foreign(format!("it was made for the node at {}", identity.address)))?;
+        let latest = identity.latest.clone().unwrap_or_else(|| cluster.clone());
+        if latest.members.len() == 1 {
+            tracing::warn!(
+                "this is a single node, which keeps one copy of the data: if its disk is lost, so is everything"
+            );
+        }
+        let (listener, folder) = (self.listener.try_clone()?, &self.folder);
+        let (to_remember, changes) = crossbeam_channel::unbounded();
+        let mut membership =
+            Membership::new(self.config, node, listener.local_addr()?.ip(), latest, to_remember);
+        let remember = || {
+            for change in &changes {
+                let latest = changes.try_iter().last().or(Some(change));
+                if let Err(error) = folder.save_identity(&Identity { latest, ..identity.clone() }) {
+                    tracing::warn!(%error, "can't note the cluster's new members beside the log");
+                }
+            }
         };
-        if known.as_ref().map_or(config.peers.len(), |cluster| cluster.members.len()) < REPLICAS {
+        std::thread::scope(|scope| {
+            std::thread::Builder::new().name("identity".into()).spawn_scoped(scope, remember)?;
+            let ended = engine::run(
+                self.config,
+                cluster,
+                identity.disk,
+                listener,
+                folder,
+                &mut membership,
+                self.stop,
+            );
+            self.is_new &= !membership.has_served;
+            self.known = Some(membership.end());
+            ended
+        })
+    }
+
+    /// The folder's identity, with a cluster. Nothing if the node was stopped first.
+    fn identify(&mut self) -> Result<Option<Identity>, Error> {
+        let address = self.config.address();
+        let mut identity = match self.folder.identity()? {
+            Some(identity) => identity,
+            None => {
+                let cluster = self.known.clone().filter(|known| member_at(known, address).is_some());
+                let identity =
+                    Identity { disk: rand::random(), address: address.clone(), cluster, latest: None };
+                self.folder.save_identity(&identity)?;
+                identity
+            }
+        };
+        if identity.cluster.is_none() {
+            let Some(cluster) = self.find_cluster(Aim::Belong, identity.disk)? else { return Ok(None) };
+            (identity.address, identity.cluster, self.is_new) = (address.clone(), Some(cluster), true);
+            self.folder.save_identity(&identity)?;
+        }
+        Ok(Some(identity))
+    }
+
+    /// Fails unless the disk may be set aside. False if the node was stopped first.
+    fn prepare_to_rebuild(&mut self, why: String) -> Result<bool, Error> {
+        if self.known.is_none() {
+            tracing::error!(
+                "this disk can't be trusted: {why}. Asking other nodes whether they can rebuild it"
+            );
+            self.known = self.find_cluster(Aim::Remember, 0)?;
+        }
+        let Some(cluster) = &self.known else {
+            let is_stopped = self.stop.load(std::sync::atomic::Ordering::Relaxed);
+            return if is_stopped { Ok(false) } else { Err(Error::NoRebuild(why)) };
+        };
+        let address = self.config.address();
+        let node = member_at(cluster, address)
+            .ok_or_else(|| Error::Foreign(format!("{why}, and the cluster has no node at {address}")))?;
+        if !membership::can_rebuild(cluster, node) {
             return Err(Error::NoRebuild(why));
         }
         tracing::error!(
             "this disk can't be trusted: {why}. Setting its data aside, and rebuilding from other nodes"
         );
-        folder.set_aside()?;
+        Ok(true)
+    }
+
+    fn find_cluster(&self, aim: Aim, disk: u64) -> Result<Option<Cluster>, Error> {
+        founding::find_cluster(self.config, aim, self.known.clone(), disk, &self.listener, self.stop)
     }
 }
 
-/// One life of the broker. `known` is the cluster, which outlasts a disk that is set aside.
-fn serve(
-    config: &Config,
-    listener: &TcpListener,
-    folder: &Folder,
-    known: &mut Option<Cluster>,
-    stop: &AtomicBool,
-) -> Result<(), Error> {
-    let mut identity = match folder.identity()? {
-        Some(identity) => identity,
-        None => {
-            let identity =
-                Identity { disk: rand::random(), address: config.listen.clone(), cluster: known.clone() };
-            folder.save_identity(&identity)?;
-            identity
-        }
-    };
-    if identity.cluster.is_none() {
-        let Some(cluster) = founding::find_cluster(config, identity.disk, listener, stop)? else {
-            return Ok(());
-        };
-        (identity.address, identity.cluster) = (config.listen.clone(), Some(cluster));
-        folder.save_identity(&identity)?;
-    }
-    let cluster = identity.cluster.expect("it has just been found");
-    if identity.address != config.listen {
-        return Err(Error::Foreign(format!("it was made for the node at {}", identity.address)));
-    }
-    if let Some(stranger) =
-        config.peers.iter().find(|peer| !cluster.members.iter().any(|member| member.address == **peer))
-    {
-        return Err(Error::Foreign(format!("its cluster has no node at {stranger}")));
-    }
-    if cluster.members.len() == 1 {
-        tracing::warn!(
-            "this is a single node, which keeps one copy of the data: if its disk is lost, so is everything"
-        );
-    }
-    *known = Some(cluster.clone());
-    engine::run(config, cluster, identity.disk, listener.try_clone()?, folder, stop)
-}
-
-impl Config {
-    fn check(&self) -> Result<(), Error> {
-        let problem = if !self.peers.is_empty() && !self.peers.contains(&self.listen) {
-            format!(
-                "--peers must include this node's own address, {}, written just as in --listen",
-                self.listen
-            )
-        } else if self.peers.iter().enumerate().any(|(at, peer)| self.peers[..at].contains(peer)) {
-            "--peers names an address twice".into()
-        } else if self.listen.ends_with(":0") {
-            "--listen needs a fixed port, since clients and other nodes remember it".into()
-        } else if self.shards.is_some_and(|shards| shards == 0 || shards > MAX_SHARDS) {
-            format!("--shards must be 1 to {MAX_SHARDS}")
-        } else {
-            return Ok(());
-        };
-        Err(Error::Config(problem))
-    }
+fn member_at(cluster: &Cluster, address: &str) -> Option<NodeId> {
+    cluster.members.iter().find(|member| member.address == address).map(|member| NodeId(member.id))
 }

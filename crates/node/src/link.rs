@@ -17,13 +17,23 @@ const DIAL_PATIENCE: Duration = Duration::from_millis(500);
 const MAX_SLICES: usize = 16;
 
 /// Connects from the node's own address, so that a firewall can tell nodes on one host apart. Blocks.
+/// A name is looked up each time, since it may be new or have moved.
 pub fn dial(from: IpAddr, to: &str) -> io::Result<std::net::TcpStream> {
-    let fits = |address: &SocketAddr| address.is_ipv4() == from.is_ipv4();
-    let address = to.to_socket_addrs()?.find(fits).ok_or(ErrorKind::AddrNotAvailable)?;
+    let fits = |address: &SocketAddr| from.is_unspecified() || address.is_ipv4() == from.is_ipv4();
+    let mut dialled = Err(ErrorKind::AddrNotAvailable.into());
+    for address in to.to_socket_addrs()?.filter(fits) {
+        dialled = dialled.or_else(|_| connect(from, address));
+    }
+    dialled
+}
+
+fn connect(from: IpAddr, address: SocketAddr) -> io::Result<std::net::TcpStream> {
     let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
     // Without this, the port that the system picks could not be listened on by a node that restarts.
     socket.set_reuse_address(true)?;
-    socket.bind(&SocketAddr::new(from, 0).into())?;
+    if !from.is_unspecified() {
+        socket.bind(&SocketAddr::new(from, 0).into())?;
+    }
     socket.connect_timeout(&address.into(), DIAL_PATIENCE)?;
     Ok(socket.into())
 }

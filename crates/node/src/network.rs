@@ -326,17 +326,21 @@ impl Network {
         }
         let (cluster, node, dialled) =
             (broker.cluster(), NodeId(greeting.node), self.connections[key].dialled);
-        let is_member =
-            greeting.cluster_id == cluster.id && node != self.node && cluster.member(node).is_some();
+        // Member or not: that is how a node that has been away hears of newcomers, or that it was removed.
+        let is_ours = greeting.cluster_id == cluster.id && node != self.node;
+        let is_meant = dialled.map_or([0, self.node.0].contains(&greeting.called), |dialled| dialled == node);
         if let Some(dialled) = dialled {
             self.peers.entry(dialled).or_default().foreign =
                 Some(greeting.cluster_id).filter(|&id| id != cluster.id && id != 0);
-        } else {
-            let cluster = (greeting.cluster_id == 0).then(|| cluster.clone());
+        } else if greeting.joins == cluster.id {
+            broker.handle_join(greeting.address, greeting.zone);
+        }
+        if dialled.is_none() || greeting.cluster_id == 0 {
+            let cluster = (greeting.cluster_id == 0).then(|| broker.cluster().clone());
             self.send(key, Greeting { cluster, ..self.greeting(broker) }.to_frame(), broker);
         }
         let Some(connection) = self.connections.get_mut(key) else { return Ok(()) };
-        if !is_member || dialled.is_some_and(|dialled| dialled != node) {
+        if !is_ours || !is_meant {
             connection.party = Party::Leaving;
             return Ok(());
         }
@@ -381,11 +385,10 @@ impl Network {
             self.add(TcpStream::from_std(stream), Party::Greeting, Some(node))
         });
         match added {
-            Ok(key) => self.send(
-                key,
-                [&Caller::Node.preamble()[..], &self.greeting(broker).to_frame()].concat(),
-                broker,
-            ),
+            Ok(key) => {
+                let greeting = Greeting { called: node.0, ..self.greeting(broker) };
+                self.send(key, [&Caller::Node.preamble()[..], &greeting.to_frame()].concat(), broker)
+            }
             Err(_) => self.dial_ended(node),
         }
     }
@@ -472,6 +475,10 @@ impl Network {
             .map(|(key, _)| key)
             .collect();
         silent.into_iter().for_each(|key| self.close(key, broker));
+        let is_needed = |node, peer: &Peer| {
+            peer.dialling || !peer.links.is_empty() || !broker.cluster().has_removed(node)
+        };
+        self.peers.retain(|&node, peer| is_needed(node, peer));
         self.accept();
         if let count @ 1.. = std::mem::take(&mut self.turned_away) {
             tracing::warn!(count, "turned connections away; raise the limit on open files");
@@ -481,8 +488,11 @@ impl Network {
     /// Whether two of this node's peers agree on being in another cluster, and none is in this one.
     pub fn is_among_strangers(&self) -> bool {
         let foreign: Vec<u64> = self.peers.values().filter_map(|peer| peer.foreign).collect();
-        foreign.len() >= 2
-            && foreign.iter().all(|&id| id == foreign[0])
-            && self.peers.values().all(|peer| peer.links.is_empty())
+        foreign.len() >= 2 && foreign.iter().all(|&id| id == foreign[0]) && !self.has_links()
+    }
+
+    /// Whether any other node of the cluster is connected.
+    pub fn has_links(&self) -> bool {
+        self.peers.values().any(|peer| !peer.links.is_empty())
     }
 }

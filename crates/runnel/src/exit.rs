@@ -12,10 +12,13 @@ pub const HELP: &str = "Exit status:
   1  an error, or a broken promise found by `bench` or `check`
   2  wrong usage
   3  refused: the call certainly had no effect
-  4  unknown: the call may or may not have taken effect";
+  4  unknown: the call may or may not have taken effect
+  5  `serve`: the node has been removed from its cluster";
 
 const REFUSED: u8 = 3;
 const UNKNOWN: u8 = 4;
+/// Apart from other errors, so that what restarts a node can be told not to.
+const REMOVED: u8 = 5;
 /// What a shell reports for any other program whose reader has gone: 128 and SIGPIPE.
 const READER_GONE: u8 = 141;
 
@@ -34,7 +37,10 @@ pub fn report(error: &anyhow::Error) -> ExitCode {
         }
         None => {
             note!("error: {error:#}");
-            ExitCode::FAILURE
+            match error.downcast_ref() {
+                Some(runnel_node::Error::Removed(_)) => ExitCode::from(REMOVED),
+                _ => ExitCode::FAILURE,
+            }
         }
     }
 }

@@ -25,7 +25,7 @@ const OPEN_FILES_WITHOUT_CEILING: u64 = 10_240;
 pub struct Args {
     #[command(flatten)]
     settings: Settings,
-    /// A TOML file with any of: listen, data, peers, shards, cache_bytes
+    /// A TOML file with any of: listen, advertise, data, peers, join, zone, shards, cache_bytes, move_rate
     #[arg(long, env = "RUNNEL_CONFIG", value_name = "FILE")]
     config: Option<PathBuf>,
 }
@@ -37,19 +37,31 @@ pub struct Settings {
     /// The address for clients and other nodes alike [default: 127.0.0.1:7400]
     #[arg(long, env = "RUNNEL_LISTEN", value_name = "HOST:PORT")]
     pub listen: Option<String>,
+    /// The address by which they know it, if that is another, as with --listen 0.0.0.0:7400
+    #[arg(long, env = "RUNNEL_ADVERTISE", value_name = "HOST:PORT")]
+    pub advertise: Option<String>,
     /// The node's folder, which is created if it is missing
     #[arg(long, env = "RUNNEL_DATA", value_name = "DIR")]
     pub data: Option<PathBuf>,
-    /// All founding nodes, this one included, in the same order on each. Without it the node is a
-    /// cluster of one
+    /// All founding nodes, this one included, in the same order on each. Without it or --join
+    /// the node is a cluster of one
     #[arg(long, env = "RUNNEL_PEERS", value_name = "A,B,C", value_delimiter = ',')]
     pub peers: Vec<String>,
+    /// One or more nodes of a running cluster, of which this one is to be a member. It never founds one
+    #[arg(long, env = "RUNNEL_JOIN", value_name = "A,B", value_delimiter = ',')]
+    pub join: Vec<String>,
+    /// The rack or availability zone. A shard's replicas are kept in different ones
+    #[arg(long, env = "RUNNEL_ZONE", value_name = "NAME")]
+    pub zone: Option<String>,
     /// The number of shards with which a new cluster is founded
     #[arg(long, env = "RUNNEL_SHARDS", value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     pub shards: Option<u32>,
     /// Memory for cached channels, such as 512MiB
     #[arg(long, env = "RUNNEL_CACHE_BYTES", value_name = "SIZE")]
     pub cache_bytes: Option<ByteSize>,
+    /// How much a second the node takes of shards that are moved to it [default: 64MiB]
+    #[arg(long, env = "RUNNEL_MOVE_RATE", value_name = "SIZE")]
+    pub move_rate: Option<ByteSize>,
 }
 
 impl Settings {
@@ -63,8 +75,12 @@ impl Settings {
     fn or(self, fallback: Settings) -> Settings {
         Settings {
             listen: self.listen.or(fallback.listen),
+            advertise: self.advertise.or(fallback.advertise),
             data: self.data.or(fallback.data),
             peers: if self.peers.is_empty() { fallback.peers } else { self.peers },
+            join: if self.join.is_empty() { fallback.join } else { self.join },
+            zone: self.zone.or(fallback.zone),
+            move_rate: self.move_rate.or(fallback.move_rate),
             shards: self.shards.or(fallback.shards),
             cache_bytes: self.cache_bytes.or(fallback.cache_bytes),
         }
@@ -86,12 +102,18 @@ fn configure(Args { mut settings, config }: Args) -> Result<runnel_node::Config>
     if let Some(file) = config {
         settings = settings.or(Settings::read(&file).with_context(|| format!("reading {}", file.display()))?);
     }
+    // Templates leave a variable empty where they have nothing to say.
+    let is_given = |address: &String| !address.is_empty();
     Ok(runnel_node::Config {
         listen: settings.listen.unwrap_or_else(|| DEFAULT_LISTEN.into()),
         data: settings
             .data
             .context("a node needs a folder: give --data DIR, RUNNEL_DATA, or `data` in the --config file")?,
-        peers: settings.peers,
+        advertise: settings.advertise.filter(is_given),
+        peers: settings.peers.into_iter().filter(is_given).collect(),
+        join: settings.join.into_iter().filter(is_given).collect(),
+        zone: settings.zone.unwrap_or_default(),
+        move_rate: settings.move_rate.map(|size| size.as_u64()),
         shards: settings.shards,
         cache_bytes: settings.cache_bytes.map(|size| size.as_u64()),
     })

@@ -35,12 +35,15 @@ pub struct Identity {
     /// Random, and chosen when the folder was blank.
     #[prost(fixed64, tag = "1")]
     pub disk: u64,
-    /// Where the node listens.
+    /// The address by which the node is known.
     #[prost(string, tag = "2")]
     pub address: String,
     /// The cluster, once the node has founded or joined one.
     #[prost(message, optional, tag = "3")]
     pub cluster: Option<Cluster>,
+    /// A later description, from when its members last changed.
+    #[prost(message, optional, tag = "4")]
+    pub latest: Option<Cluster>,
 }
 
 impl Identity {
@@ -204,7 +207,7 @@ mod tests {
     proptest! {
         #[test]
         fn an_identity_round_trips_and_no_flip_or_cut_passes(disk: u64, address: String, at: prop::sample::Index) {
-            let identity = Identity { disk, address, cluster: Some(Cluster { id: 7, ..Cluster::default() }) };
+            let identity = Identity { disk, address, cluster: Some(Cluster { id: 7, ..Cluster::default() }), latest: None };
             let mut bytes = identity.to_file(FORMAT);
             prop_assert_eq!(Identity::from_file(&bytes).unwrap(), identity);
 

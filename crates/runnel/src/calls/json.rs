@@ -106,7 +106,7 @@ fn with_bytes(mut object: Value, key: &str, bytes: &[u8]) -> Value {
     object
 }
 
-fn millis(millis: u64) -> Value {
+pub fn millis(millis: u64) -> Value {
     if millis == NEVER { "never".into() } else { millis.into() }
 }
 

@@ -5,6 +5,8 @@ mod cluster;
 mod connection;
 mod json;
 mod messages;
+mod node;
+mod status;
 mod topic;
 mod wait;
 
@@ -29,12 +31,12 @@ pub enum Command {
     /// Create, list, change or delete topics
     #[command(arg_required_else_help = true)]
     Topic(Connected<Nested<topic::Command>>),
-    /// Look at the cluster
+    /// Look at the cluster, or change its settings
     #[command(arg_required_else_help = true)]
     Cluster(Connected<Nested<cluster::ClusterCommand>>),
-    /// Help one node
+    /// Drain, remove or vouch for a node
     #[command(arg_required_else_help = true)]
-    Node(Connected<Nested<cluster::NodeCommand>>),
+    Node(Connected<Nested<node::Command>>),
 }
 
 #[derive(Debug, Args)]
@@ -59,7 +61,7 @@ pub fn run(command: Command) -> Result<()> {
         Command::Channel(call) => call.run(async |args, to| channel::run(args.command, to).await),
         Command::Topic(call) => call.run(async |args, to| topic::run(args.command, to).await),
         Command::Cluster(call) => call.run(async |args, to| cluster::run(args.command, to).await),
-        Command::Node(call) => call.run(async |args, to| cluster::vouch(args.command, to).await),
+        Command::Node(call) => call.run(async |args, to| node::run(args.command, to).await),
     }
 }
 

@@ -32,6 +32,7 @@ const MAX_COMPACTION_BYTES: u64 = 512 << 20;
 #[derive(Default)]
 pub struct Reclaimer {
     nearly_full: bool,
+    has_had_spaces: bool,
     /// Of the segments that had to stay.
     reviews: BTreeMap<SegmentId, Review>,
     /// Each space with the version of its topics. When that changes, the reviews are void.
@@ -94,9 +95,12 @@ impl Reclaimer {
         if self.nearly_full != (parts.disk.free_bytes()? < needed) {
             self.nearly_full = !self.nearly_full;
             (self.reviews, self.planned) = Default::default();
-            parts.spares.pause(self.nearly_full)?;
             done.push(Done::NearlyFull(self.nearly_full));
         }
+        // A node that has been drained writes too little to need a spare.
+        let has_spaces = !parts.ledger.view().catalog.summaries.is_empty();
+        self.has_had_spaces |= has_spaces;
+        parts.spares.pause(self.nearly_full || self.has_had_spaces && !has_spaces)?;
         Ok(())
     }
 

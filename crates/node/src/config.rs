@@ -1,0 +1,85 @@
+//! How a node is set up, and the settings that it refuses to start with.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use runnel_core::control::{self, MAX_MEMBERS, MAX_SHARDS};
+
+use crate::Error;
+
+/// Slower than this, a move would not keep up with even a quiet shard.
+const LEAST_MOVE_RATE: u64 = 64 << 10;
+
+/// How a node is set up.
+#[derive(Clone, Debug, Default)]
+pub struct Config {
+    /// The `host:port` on which it listens.
+    pub listen: String,
+    /// The `host:port` by which clients and other nodes know it, if that is not `listen`.
+    pub advertise: Option<String>,
+    /// Its data folder.
+    pub data: PathBuf,
+    /// All founding nodes, itself included. Empty for a cluster of one.
+    pub peers: Vec<String>,
+    /// Nodes of a cluster that it is to be a member of. With any of these it never founds one.
+    pub join: Vec<String>,
+    /// What it may fail together with. Empty leaves its zone as the cluster has it.
+    pub zone: String,
+    /// How many shards a new cluster gets.
+    pub shards: Option<u32>,
+    /// The memory budget of the channel tables.
+    pub cache_bytes: Option<u64>,
+    /// How many bytes a second it takes of shards that are moved to it.
+    pub move_rate: Option<u64>,
+}
+
+impl Config {
+    /// What clients and other nodes know it by.
+    pub(crate) fn address(&self) -> &String {
+        self.advertise.as_ref().unwrap_or(&self.listen)
+    }
+
+    /// The other nodes that it has been told of.
+    pub(crate) fn named(&self) -> impl Iterator<Item = &String> {
+        self.join.iter().chain(&self.peers).filter(|&other| other != self.address())
+    }
+
+    pub(crate) fn check(&self) -> Result<(), Error> {
+        let address = self.address();
+        let flag = if self.advertise.is_some() { "--advertise" } else { "--listen" };
+        let mut all = [&self.listen, address].into_iter().chain(self.named());
+        let problem = if let Some(bad) = all.find(|address| !has_fixed_port(address)) {
+            format!("{bad:?} is not HOST:PORT with a fixed port, which clients and other nodes can remember")
+        } else if is_wildcard(address) && !(self.peers.is_empty() && self.join.is_empty()) {
+            format!("other nodes can't reach this one at {address}; name it with --advertise HOST:PORT")
+        } else if self.join.is_empty() && !self.peers.is_empty() && !self.peers.contains(address) {
+            format!(
+                "--peers must include this node's own address, {address}, written just as in {flag}. To add a \
+                 node to a cluster, use --join"
+            )
+        } else if self.peers.iter().enumerate().any(|(at, peer)| self.peers[..at].contains(peer)) {
+            "--peers names an address twice".into()
+        } else if self.peers.len() > MAX_MEMBERS {
+            format!("a cluster can have {MAX_MEMBERS} nodes")
+        } else if self.shards.is_some_and(|shards| shards == 0 || shards > MAX_SHARDS) {
+            format!("--shards must be 1 to {MAX_SHARDS}")
+        } else if self.move_rate.is_some_and(|rate| rate < LEAST_MOVE_RATE) {
+            format!("--move-rate must be {}KiB or more", LEAST_MOVE_RATE >> 10)
+        } else if let Err(error) = control::check_applicant(address, &self.zone) {
+            error.message
+        } else {
+            return Ok(());
+        };
+        Err(Error::Config(problem))
+    }
+}
+
+fn has_fixed_port(address: &str) -> bool {
+    let is_fixed = |port: &str| port.parse::<u16>().is_ok_and(|port| port != 0);
+    address.rsplit_once(':').is_some_and(|(host, port)| !host.is_empty() && is_fixed(port))
+}
+
+/// Whether an address, such as `0.0.0.0:7400`, means a different machine to each that uses it.
+pub(crate) fn is_wildcard(address: &str) -> bool {
+    address.parse::<SocketAddr>().is_ok_and(|address| address.ip().is_unspecified())
+}

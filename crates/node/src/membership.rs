@@ -1,0 +1,139 @@
+//! What a running node does about being a member: it remembers the cluster beside its log, looks for the
+//! cluster when it has lost touch, asks for its zone, and stops when it has been removed.
+//!
+//! Nothing here makes the engine wait for a disk or a name.
+
+use std::net::IpAddr;
+use std::time::{Duration, Instant};
+
+use crossbeam_channel::{Receiver, Sender};
+use runnel_core::Broker;
+use runnel_core::control::REPLICAS;
+use runnel_core::peer::{Item, Kind};
+use runnel_proto::NodeId;
+use runnel_proto::wire::node_status::State;
+use runnel_proto::wire::{Cluster, Shard};
+
+use crate::greeting::Greeting;
+use crate::{Config, Error, versions};
+
+/// A node that has been out of touch for this long asks around. Restarts and failovers take less.
+const OUT_OF_TOUCH: Duration = Duration::from_secs(2);
+const ASK_FOR_ZONE: Duration = Duration::from_secs(1);
+
+pub struct Membership<'a> {
+    config: &'a Config,
+    pub node: NodeId,
+    own_ip: IpAddr,
+    /// The newest description that the broker has had.
+    latest: Cluster,
+    /// To the thread that writes the identity.
+    to_remember: Sender<Cluster>,
+    pub has_served: bool,
+    in_touch_at: Instant,
+    zone_asked_at: Instant,
+    /// The answer to the question that is under way, and how many there have been.
+    asking: Option<Receiver<Greeting>>,
+    asked: usize,
+}
+
+impl<'a> Membership<'a> {
+    pub fn new(
+        config: &'a Config,
+        node: NodeId,
+        own_ip: IpAddr,
+        latest: Cluster,
+        to_remember: Sender<Cluster>,
+    ) -> Membership<'a> {
+        let (in_touch_at, zone_asked_at) = (Instant::now(), Instant::now());
+        let (has_served, asking, asked) = (false, None, 0);
+        Membership {
+            config,
+            node,
+            own_ip,
+            latest,
+            to_remember,
+            has_served,
+            in_touch_at,
+            zone_asked_at,
+            asking,
+            asked,
+        }
+    }
+
+    /// To be called a few times a second. `has_links` says whether any other node is connected.
+    pub fn keep(&mut self, broker: &mut Broker, has_links: bool, now: Instant) -> Result<(), Error> {
+        self.has_served = self.has_served || broker.status().state() != State::Waiting;
+        if self.has_served && (has_links || broker.cluster().members.len() == 1) {
+            self.in_touch_at = now;
+        }
+        self.ask_around(broker, now);
+        self.remember(broker.cluster());
+        if broker.is_removed() {
+            return Err(Error::Removed(self.node));
+        }
+        let zone = &self.config.zone;
+        let has_other_zone = broker.cluster().member(self.node).is_some_and(|member| member.zone != *zone);
+        // A node that does not serve yet may have been removed, and its request be taken for a newcomer's.
+        if has_other_zone && !zone.is_empty() && self.has_served && now >= self.zone_asked_at + ASK_FOR_ZONE {
+            self.zone_asked_at = now;
+            broker.handle_join(self.config.address().clone(), zone.clone());
+        }
+        Ok(())
+    }
+
+    /// Lets the thread that writes the identity end, and gives the newest description.
+    pub fn end(self) -> Cluster {
+        self.latest
+    }
+
+    /// The log has every description, but the log may be what is damaged.
+    fn remember(&mut self, cluster: &Cluster) {
+        if cluster.version <= self.latest.version {
+            return;
+        }
+        let gist =
+            |cluster: &Cluster| (cluster.last_node, cluster.members.len(), can_rebuild(cluster, self.node));
+        if gist(cluster) != gist(&self.latest) {
+            self.to_remember.send(cluster.clone()).expect("the thread outlasts this");
+        }
+        self.latest = cluster.clone();
+    }
+
+    /// The broker calls only the few nodes that it depends on, and all of those may have been replaced.
+    fn ask_around(&mut self, broker: &mut Broker, now: Instant) {
+        match self.asking.as_ref().map(Receiver::try_recv) {
+            Some(Err(error)) if error.is_empty() => return,
+            Some(Ok(Greeting { node, cluster: Some(cluster), .. })) if cluster.id == broker.cluster().id => {
+                broker.handle_peer(NodeId(node), Item { kind: Some(Kind::Cluster(cluster)) });
+            }
+            _ => {}
+        }
+        self.asking = None;
+        if now < self.in_touch_at + OUT_OF_TOUCH {
+            return;
+        }
+        let others = self.latest.members.iter().filter(|member| member.id != self.node.0);
+        let leads: Vec<&String> = self.config.named().chain(others.map(|member| &member.address)).collect();
+        let Some(lead) = leads.get(self.asked % leads.len().max(1)).map(|lead| lead.to_string()) else {
+            return;
+        };
+        let (own_ip, (sender, answer)) = (self.own_ip, crossbeam_channel::bounded(1));
+        let ask = move || {
+            let greeting = Greeting::default().ask(own_ip, &lead).ok()?;
+            versions::check(&lead, greeting.versions()).ok()?;
+            sender.send(greeting).ok()
+        };
+        self.asking = std::thread::Builder::new().name("ask".into()).spawn(ask).is_ok().then_some(answer);
+        self.asked += 1;
+    }
+}
+
+/// Whether two other nodes have all that this one has. A cluster that has only just grown may not be there yet.
+pub fn can_rebuild(cluster: &Cluster, node: NodeId) -> bool {
+    let is_safe = |shard: &Shard| {
+        let settled = shard.all_node_ids().filter(|other| !shard.joining.contains(&other.0));
+        shard.joining.contains(&node.0) || settled.count() >= REPLICAS
+    };
+    cluster.members.len() >= REPLICAS && cluster.shards_on(node).all(is_safe)
+}

@@ -1,0 +1,165 @@
+//! `runnel node`: emptying and removing a node, and vouching for one.
+//!
+//! The cluster does the work. Waiting only watches it, so a command can be interrupted and run again.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use runnel_client::{Client, Cluster, Code, Error, Failure, NodeId};
+use serde_json::json;
+
+use super::connection::Connection;
+use super::json;
+use super::status::state_in_words;
+use crate::output::{note, printable};
+
+/// How often a wait looks at the cluster.
+const POLL: Duration = Duration::from_millis(250);
+
+#[derive(Debug, clap::Subcommand)]
+pub enum Command {
+    /// Move a node's replicas to the others, and wait until it has none
+    ///
+    /// This is refused if the others could not keep three copies. The node stays a member, and gets no
+    /// replicas until it is undrained. Interrupting the command does not stop the moves.
+    Drain {
+        #[command(flatten)]
+        named: Named,
+        /// End as soon as the drain has begun
+        #[arg(long)]
+        no_wait: bool,
+    },
+    /// Call off a drain or end it, so that the node gets its share of replicas again
+    Undrain(Named),
+    /// Drain a node, dead or alive, and then forget it for good
+    ///
+    /// The node stops if it runs. Its id is never used again, but a new node may join at its address.
+    Remove {
+        #[command(flatten)]
+        named: Named,
+        /// Don't drain it: remove it now if it has been drained, and be refused if not
+        #[arg(long)]
+        no_wait: bool,
+    },
+    /// Tell a waiting node that its disk is current, so that it serves without its witnesses
+    ///
+    /// Do this only if you know that the disk was not restored, replaced or damaged since the node last
+    /// ran. Vouching for an older disk can lose acknowledged messages.
+    Vouch {
+        /// The waiting node
+        #[arg(value_name = "HOST:PORT")]
+        address: String,
+    },
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Named {
+    /// The node's id or address, as `runnel cluster status` shows them
+    node: String,
+}
+
+pub async fn run(command: Command, connection: &Connection) -> Result<()> {
+    let done = |node: NodeId, what: &str| {
+        connection.answer(format!("Node {node} {what}."), json!({ "outcome": "ok", "node": node.0 }))
+    };
+    let calls = async |client: &Client| match &command {
+        Command::Drain { named, no_wait } => {
+            let node = named.find(client).await?;
+            client.drain_node(node).await?;
+            if *no_wait {
+                return done(node, "is being drained");
+            }
+            until_emptied(client, node).await?;
+            done(node, "is drained, and nothing depends on it")
+        }
+        Command::Undrain(named) => {
+            let node = named.find(client).await?;
+            client.undrain_node(node).await?;
+            done(node, "takes replicas again")
+        }
+        Command::Remove { named, no_wait } => {
+            let node = named.find(client).await?;
+            if *no_wait {
+                client.remove_node(node).await?;
+            } else {
+                client.drain_node(node).await?;
+                remove_when_emptied(client, node).await?;
+            }
+            done(node, "has been removed")
+        }
+        Command::Vouch { address } => vouch(address, connection).await,
+    };
+    connection.with_client(calls).await
+}
+
+impl Named {
+    async fn find(&self, client: &Client) -> Result<NodeId, Failure> {
+        let (cluster, id) = (client.describe().await?, self.node.parse().ok());
+        let member =
+            cluster.members.iter().find(|member| Some(member.id) == id || member.address == self.node);
+        member.map(|member| NodeId(member.id)).ok_or_else(|| {
+            let message = match id {
+                Some(id @ 1..) if cluster.has_removed(NodeId(id)) => {
+                    format!("node {id} has been removed already")
+                }
+                _ => format!("the cluster has no node {}; see `runnel cluster status`", self.node),
+            };
+            Failure::Refused(Error::new(Code::UnknownNode, message))
+        })
+    }
+}
+
+/// Outlasts a control group that is down for a while, since the drain does too.
+async fn until_emptied(client: &Client, node: NodeId) -> Result<()> {
+    let mut said = String::new();
+    loop {
+        let progress = match client.describe().await {
+            Ok(cluster) => {
+                let is_draining = cluster.member(node).is_none_or(|member| member.draining);
+                ensure!(is_draining, "node {node} has been undrained meanwhile");
+                if cluster.is_emptied(node) {
+                    return Ok(());
+                }
+                what_is_left(&cluster, node)
+            }
+            Err(failure) => format!("The control group does not answer: {}", failure.error().message),
+        };
+        if progress != said {
+            note!("{progress}");
+            said = progress;
+        }
+        tokio::time::sleep(POLL).await;
+    }
+}
+
+fn what_is_left(cluster: &Cluster, node: NodeId) -> String {
+    let witnessed: Vec<String> = cluster.witnessed_by(node).map(|member| member.id.to_string()).collect();
+    match cluster.shards_on(node).count() {
+        0 => format!("Node {node} has no replicas, but is still a witness for {}.", witnessed.join(", ")),
+        left => {
+            let moving = cluster.shards_on(node).filter(|shard| shard.leaving.contains(&node.0)).count();
+            format!("Replicas left on node {node}: {left}, with {moving} on their way.")
+        }
+    }
+}
+
+/// The drain has taken effect, so no failure from here on is passed on as a refusal.
+async fn remove_when_emptied(client: &Client, node: NodeId) -> Result<()> {
+    loop {
+        until_emptied(client, node).await?;
+        match client.remove_node(node).await {
+            Ok(()) => return Ok(()),
+            // An earlier try has worked, or someone else's.
+            Err(failure) if failure.code() == Code::UnknownNode => return Ok(()),
+            Err(failure) => note!("Trying again: {}", failure.error().message),
+        }
+        tokio::time::sleep(POLL).await;
+    }
+}
+
+async fn vouch(address: &str, connection: &Connection) -> Result<()> {
+    let status = runnel_client::vouch(address, connection.deadline).await?;
+    let detail = printable(status.detail.as_bytes());
+    let text = format!("Node {} is {}. {detail}", status.node, state_in_words(&status));
+    connection.answer(text.trim_end(), json::node(address, &status))
+}
