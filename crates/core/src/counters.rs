@@ -70,6 +70,8 @@ counters! {
     member_changes,
     /// Shards received whole.
     transfers,
+    /// Replicas deleted because their shards have moved away.
+    replicas_deleted,
     /// Replicas given up because damage was found in them.
     damaged_replicas,
     /// Ticks at which too few witnesses had recorded this node's writes.

@@ -45,6 +45,7 @@ const OWN: &[&str] = &[
     "deletions_audited",
     "rests_checked",
     "zone_losses_endured",
+    "faults_endured_in_a_move",
 ];
 
 /// Counts by their source and name. One that is known and has never moved is 0.

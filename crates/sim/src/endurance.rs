@@ -1,8 +1,8 @@
 //! Requires service during a fault, and not only after it: with any one node, link or zone out of order,
 //! for however long, every shard goes on taking and delivering messages.
 
-use runnel_client::protocol::HoldOperation;
-use runnel_client::{Position, Reply};
+use runnel_client::protocol::{HoldOperation, Operation};
+use runnel_client::{NodeId, Position, Reply};
 use runnel_proto::name::DEFAULT;
 
 use crate::agenda::millis;
@@ -17,16 +17,19 @@ impl World {
     }
 
     /// The cluster must be whole, and is again afterwards. Gives the channels that were used.
-    pub(crate) fn assert_endures_a_fault(&mut self, chance: &mut Chance) -> Vec<Subject> {
+    pub(crate) fn assert_endures_a_fault(&mut self, chance: &mut Chance, in_a_move: bool) -> Vec<Subject> {
         let (subjects, client) = (self.one_in_each_shard("enduring"), self.add_client());
         let holds: Vec<_> =
             subjects.iter().map(|subject| self.insist_on_hold(client, subject, DEFAULT)).collect();
 
+        if in_a_move {
+            self.begin_a_move(client, chance);
+        }
         let (node, mut others) = (chance.pick(&self.member_ids()), self.node_ids());
         others.retain(|&other| other != node);
         let (other, kind) = (chance.pick(&others), chance.within(0..9));
         match kind {
-            _ if self.can_lose_a_zone() && chance.one_in(2) => {
+            _ if !in_a_move && self.can_lose_a_zone() && chance.one_in(2) => {
                 self.coverage.reach("zone_losses_endured");
                 let zone = &self.cluster().member(node).expect("it was picked as one").zone;
                 self.nodes_in(zone).into_iter().for_each(|node| self.cut_power(node));
@@ -60,6 +63,22 @@ impl World {
         self.coverage.reach("faults_endured");
         self.heal();
         used
+    }
+
+    /// Has a node replaced, and returns at some moment of that.
+    fn begin_a_move(&mut self, client: ClientId, chance: &mut Chance) {
+        let placed = chance.pick(&self.cluster().shards).nodes;
+        let member = self.cluster().member(NodeId(chance.pick(&placed))).expect("it has a replica").clone();
+        let address = self.new_address();
+        self.join(&address, &member.zone);
+        self.run_until("a machine has joined", PATIENCE, |world| world.node_at(&address).is_some());
+        let drain = Operation::DrainNode(NodeId(member.id));
+        self.insist(|world| world.administer(client, drain.clone()))
+            .expect("another node can take its place");
+        self.run_for(chance.span(millis(50)..millis(3_000)));
+        if !self.cluster().is_at_rest() {
+            self.coverage.reach("faults_endured_in_a_move");
+        }
     }
 
     fn assert_sent_in_time(&mut self, client: ClientId, subject: &Subject) -> Position {

@@ -95,8 +95,9 @@ pub fn simulate(seed: u64) -> Transcript {
     }
     world.await_whole();
     create_topics(&workload, &mut world);
-    if chance.one_in(4) && world.can_endure_a_fault() {
-        workload.subjects.extend(world.assert_endures_a_fault(&mut chance));
+    if chance.one_in(if is_changing { 2 } else { 4 }) && world.can_endure_a_fault() {
+        let in_a_move = is_changing && chance.one_in(2);
+        workload.subjects.extend(world.assert_endures_a_fault(&mut chance, in_a_move));
         if is_changing {
             world.await_rest();
         }

@@ -82,6 +82,7 @@ impl Broker {
             let gone = Identity { shard: shard.0, ..Identity::default() };
             Note { replicas: vec![gone], ..Note::default() }.append(self.host.next_space, log);
             self.checkpoints.has_garbage = true;
+            self.host.counters.replicas_deleted += 1;
         }
     }
 

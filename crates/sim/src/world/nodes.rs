@@ -123,7 +123,7 @@ impl Node {
 fn milestones(broker: &Broker) -> (u64, bool) {
     let counted = broker.counters();
     let roles = counted.elections + counted.handovers + counted.member_changes;
-    let replicas = counted.transfers + counted.damaged_replicas;
+    let replicas = counted.transfers + counted.damaged_replicas + counted.replicas_deleted;
     (roles + replicas + counted.entries_carried, broker.is_whole())
 }
 

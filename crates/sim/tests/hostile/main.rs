@@ -2,6 +2,7 @@
 //! serving others. The simulator's clients keep to the protocol; these don't.
 
 mod frames;
+mod joiners;
 mod node;
 mod requests;
 mod strategies;

@@ -9,7 +9,7 @@ use runnel_proto::wire::{self, Call, Empty, TopicChange, admin, answer, call, re
 use crate::node::{Node, SHARD};
 use crate::strategies::{self, NEWEST_TOKEN};
 
-const BYSTANDER: ConnectionId = ConnectionId(u64::MAX);
+pub const BYSTANDER: ConnectionId = ConnectionId(u64::MAX);
 /// Far above what the largest messages take, and far below what any extreme number would ask for.
 const MAX_MEMORY: u64 = 128 << 20;
 
@@ -39,7 +39,7 @@ fn create_topic(node: &mut Node, name: &str, add_groups: Vec<String>) {
     assert_eq!(node.call(BYSTANDER, "", "", create), answer::Kind::Done(Empty {}));
 }
 
-fn assert_serves(node: &mut Node) {
+pub fn assert_serves(node: &mut Node) {
     node.connect(BYSTANDER, u8::MAX);
     create_topic(node, "untouched", Vec::new());
     let send = call::Kind::Send(wire::Send { body: "hello".into(), headers: Vec::new() });

@@ -14,17 +14,17 @@ use crate::node::{EPOCH, SHARD};
 pub const NEWEST_TOKEN: u64 = 1;
 
 /// The nested strategies are boxed, or their values would not fit on a test's stack.
-fn number() -> impl Strategy<Value = u64> {
+pub fn number() -> impl Strategy<Value = u64> {
     let edges = vec![255, 65_535, 65_536, 1 << 31, (1 << 32) - 1, 1 << 53, 1 << 63, u64::MAX - 1, u64::MAX];
     prop_oneof![6 => 0..4u64, 1 => 0..500u64, 1 => EPOCH..EPOCH + 5_000, 3 => select(edges), 1 => any::<u64>()]
         .boxed()
 }
 
-fn small_number() -> impl Strategy<Value = u32> {
+pub fn small_number() -> impl Strategy<Value = u32> {
     number().prop_map(|number| number as u32)
 }
 
-fn label() -> impl Strategy<Value = String> {
+pub fn label() -> impl Strategy<Value = String> {
     let odd = select(vec![String::new(), "\0".into(), "l".repeat(255), "l".repeat(256)]);
     prop_oneof![12 => Just("default".to_owned()), 3 => Just("other".to_owned()), 1 => odd].boxed()
 }
@@ -60,6 +60,13 @@ prop_compose! {
     }
 }
 
+pub fn member_change() -> impl Strategy<Value = admin::Kind> {
+    use admin::Kind::{DrainNode, HealAfter, RemoveNode, UndrainNode};
+    let changes: Vec<fn(u32) -> admin::Kind> = vec![DrainNode, UndrainNode, RemoveNode];
+    let change = (select(changes), small_number()).prop_map(|(change, node)| change(node));
+    prop_oneof![6 => change, 1 => prop_oneof![Just(5_000), number()].prop_map(HealAfter)].boxed()
+}
+
 fn call_kind() -> impl Strategy<Value = call::Kind> {
     use call::Kind;
     let end = prop_oneof![number().prop_map(suspend::End::Until), number().prop_map(suspend::End::Duration)];
@@ -72,6 +79,7 @@ fn call_kind() -> impl Strategy<Value = call::Kind> {
         2 => topic_change().boxed().prop_map(admin::Kind::CreateTopic),
         8 => topic_change().boxed().prop_map(admin::Kind::SetTopic),
         1 => label().prop_map(admin::Kind::DeleteTopic),
+        2 => member_change(),
     ];
     let plain = [Kind::Detach, Kind::Resume, Kind::Fail, Kind::Fail, Kind::Inspect, Kind::Describe];
     let prefix = prop_oneof![Just(Bytes::new()), channel()];

@@ -3,12 +3,14 @@
 use std::time::Duration;
 
 use runnel_client::protocol::{HoldOperation, Operation};
-use runnel_client::{NodeId, NodeState, Position, Reply, ShardId, TopicChange};
+use runnel_client::{Code, NodeId, NodeState, Position, Reply, ShardId, TopicChange};
 use runnel_sim::{ClientId, HoldId, Setup, Subject, World};
 
 pub const A: NodeId = NodeId(1);
 pub const B: NodeId = NodeId(2);
 pub const C: NodeId = NodeId(3);
+/// The first to join three.
+pub const D: NodeId = NodeId(4);
 pub const SHARD: ShardId = ShardId(1);
 pub const GROUP: &str = "default";
 pub const HOUR_MS: i64 = 3_600_000;
@@ -49,6 +51,10 @@ pub trait Script {
     fn await_message(&mut self, hold: HoldId, position: Position);
     fn last(&mut self, client: ClientId) -> Option<Position>;
     fn is_waiting(&self, node: NodeId) -> bool;
+    fn ask(&mut self, client: ClientId, operation: Operation) -> Result<(), Code>;
+    fn joined(&mut self, zone: &str) -> NodeId;
+    fn removed(&mut self, client: ClientId, node: NodeId);
+    fn voters(&self, node: NodeId) -> Vec<u32>;
 }
 
 impl Script for World {
@@ -92,5 +98,31 @@ impl Script for World {
 
     fn is_waiting(&self, node: NodeId) -> bool {
         self.status(node).unwrap().state() == NodeState::Waiting
+    }
+
+    fn ask(&mut self, client: ClientId, operation: Operation) -> Result<(), Code> {
+        let call = self.administer(client, operation);
+        self.outcome(call).map(drop).map_err(|failure| failure.code())
+    }
+
+    /// Has a new machine join, and returns when it has started.
+    fn joined(&mut self, zone: &str) -> NodeId {
+        let address = self.new_address();
+        self.join(&address, zone);
+        self.run_until("a machine has joined", seconds(10), |world| world.node_at(&address).is_some());
+        self.node_at(&address).unwrap()
+    }
+
+    /// Drains a node, waits until it is empty, and removes it.
+    fn removed(&mut self, client: ClientId, node: NodeId) {
+        assert_eq!(self.ask(client, Operation::DrainNode(node)), Ok(()));
+        self.run_until("a node is emptied", seconds(30), |world| world.cluster().is_emptied(node));
+        assert_eq!(self.ask(client, Operation::RemoveNode(node)), Ok(()));
+    }
+
+    /// Of the shard, as a node's replica knows them.
+    fn voters(&self, node: NodeId) -> Vec<u32> {
+        let replicas = self.status(node).unwrap().replicas.into_iter();
+        replicas.filter(|replica| replica.shard == SHARD.0).flat_map(|replica| replica.voters).collect()
     }
 }

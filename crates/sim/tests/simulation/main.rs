@@ -2,7 +2,9 @@
 
 mod cast;
 mod found_here;
+mod found_in_moves;
 mod known_elsewhere;
+mod members;
 mod seeds;
 
 #[global_allocator]

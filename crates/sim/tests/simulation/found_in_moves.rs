@@ -1,0 +1,80 @@
+//! What seeds have found in changes of members, as scripts.
+
+use std::time::Duration;
+
+use runnel_client::protocol::Operation;
+use runnel_client::{Code, NodeId};
+use runnel_sim::Setup;
+
+use crate::cast::*;
+
+#[test]
+fn a_node_that_lost_a_replica_of_a_shard_that_is_leaving_it_is_not_whole() {
+    play(3, |world, client| {
+        world.joined("");
+        world.await_rest();
+        assert_eq!(world.ask(client, Operation::DrainNode(C)), Ok(()));
+        world.run_until("the move begins", seconds(10), |world| world.cluster().shards[1].is_moving());
+        world.isolate(D);
+        assert!(world.wipe(C));
+        world.start(C);
+        world.run_for(seconds(3));
+
+        // Only A and B have the shard, so the contract must not allow either to be lost.
+        assert!(!world.is_waiting(C) && !world.wipe(B));
+    });
+}
+
+#[test]
+fn a_single_node_that_is_drained_gives_its_shards_three_replicas_first() {
+    let setup = |seed| {
+        let mut setup = Setup::plain(1, seed);
+        setup.config.calm = seconds(60);
+        setup
+    };
+    play_on(setup, |world, client| {
+        (0..3).for_each(|_| _ = world.joined(""));
+        assert_eq!(world.ask(client, Operation::DrainNode(A)), Ok(()));
+        world.run_until("A has left", seconds(90), |world| !world.cluster().shards[1].is_on(A));
+        assert_eq!(world.cluster().shards[1].nodes.len(), 3);
+    });
+}
+
+#[test]
+fn the_spare_into_which_a_node_drains_cannot_be_drained_too() {
+    play(3, |world, client| {
+        world.joined("");
+        world.kill(D);
+        world.run_for(seconds(4));
+        assert_eq!(world.ask(client, Operation::DrainNode(A)), Ok(()));
+        assert_eq!(world.ask(client, Operation::DrainNode(D)), Err(Code::Unsafe));
+    });
+}
+
+#[test]
+fn a_single_node_restarts_although_a_node_that_it_admitted_never_came() {
+    play(1, |world, client| {
+        world.run_for(seconds(1));
+        let address = world.new_address();
+        world.join(&address, "");
+        world.run_for(Duration::from_millis(1));
+        world.give_up_joining(&address);
+        world.run_until("it is admitted", seconds(1), |world| world.cluster().member(NodeId(2)).is_some());
+
+        world.kill(A);
+        world.start(A);
+        world.sent(client);
+    });
+}
+
+#[test]
+fn a_leader_whose_disk_hangs_during_a_change_of_members_hands_over() {
+    play(3, |world, client| {
+        world.joined("");
+        assert_eq!(world.ask(client, Operation::DrainNode(C)), Ok(()));
+        world.run_until("the move begins", seconds(10), |world| world.cluster().shards[1].is_moving());
+        world.hang_disk(A);
+        world.run_until("another node leads", seconds(10), |world| world.leader(SHARD) != Some(A));
+        world.sent(client);
+    });
+}

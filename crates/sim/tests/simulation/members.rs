@@ -1,0 +1,241 @@
+//! The stories of a cluster that grows, shrinks and heals.
+
+use runnel_client::protocol::Operation;
+use runnel_client::{Code, NodeId, ShardId};
+use runnel_sim::{Setup, Subject};
+
+use crate::cast::*;
+
+#[test]
+fn a_single_node_grows_to_three_and_can_then_be_lost() {
+    play(1, |world, client| {
+        let hold = world.attached(client);
+        let first = world.sent(client);
+        (0..2).for_each(|_| _ = world.joined(""));
+        world.await_rest();
+
+        assert!(world.destroy(A));
+        let second = world.sent(client);
+        world.await_message(hold, second);
+        assert_eq!(second, first.next());
+        world.set_least_heal_after();
+        world.await_rest();
+    });
+}
+
+#[test]
+fn a_node_is_not_drained_or_removed_while_it_is_needed() {
+    play(3, |world, client| {
+        assert_eq!(world.ask(client, Operation::DrainNode(A)), Err(Code::Unsafe));
+        world.joined("");
+        assert_eq!(world.ask(client, Operation::RemoveNode(A)), Err(Code::Unsafe));
+        world.kill(D);
+        assert_eq!(world.ask(client, Operation::DrainNode(A)), Ok(()));
+        assert_eq!(world.ask(client, Operation::RemoveNode(A)), Err(Code::Unsafe));
+
+        world.start(D);
+        world.removed(client, A);
+        assert_eq!(world.ask(client, Operation::UndrainNode(A)), Err(Code::UnknownNode));
+    });
+}
+
+#[test]
+fn a_holder_follows_its_channel_while_every_founder_is_replaced() {
+    play(3, |world, client| {
+        let hold = world.attached(client);
+        let mut sent = vec![world.sent(client)];
+        for founder in [A, B, C] {
+            world.joined("");
+            world.removed(client, founder);
+            sent.push(world.sent(client));
+            world.committed(hold, sent[sent.len() - 1]);
+        }
+        world.await_rest();
+        assert_eq!(world.node_ids(), [D, NodeId(5), NodeId(6)]);
+        assert!(sent.windows(2).all(|pair| pair[1] == pair[0].next()));
+    });
+}
+
+#[test]
+fn a_client_that_slept_through_the_replacing_of_every_node_finds_them_by_one_address() {
+    play(3, |world, sleeper| {
+        let hold = world.attached(sleeper);
+        world.freeze(sleeper);
+        let (operator, address) = (world.add_client(), world.address_of(B));
+        for founder in [A, B, C] {
+            world.joined("");
+            world.removed(operator, founder);
+        }
+        world.run_until("they have stopped", seconds(5), |world| world.node_ids().len() == 3);
+        assert!(world.join(&address, ""));
+        world.await_rest();
+        assert_eq!(world.node_at(&address), Some(NodeId(7)));
+
+        let message = world.sent(operator);
+        world.thaw(sleeper);
+        world.await_message(hold, message);
+    });
+}
+
+#[test]
+fn a_dead_node_is_rebuilt_elsewhere_and_returns_with_its_own_disk_an_older_or_an_empty_one() {
+    for disk in ["own", "older", "empty"] {
+        play(4, |world, client| {
+            world.set_least_heal_after();
+            world.copy_disk(A);
+            world.sent(client);
+            world.run_for(seconds(2));
+            world.sent(client);
+            world.take_away(A);
+            world.run_until("A is given up", seconds(20), |world| world.cluster().is_emptied(A));
+            let last = world.sent(client);
+
+            assert!(world.bring_back(A));
+            assert!(disk == "own" || if disk == "older" { world.roll_back(A) } else { world.wipe(A) });
+            world.start(A);
+            world.await_rest();
+            assert_eq!(world.last(client), Some(last));
+        });
+    }
+}
+
+#[test]
+fn two_removed_nodes_come_back_with_a_client_of_their_time_and_can_do_nothing() {
+    play(3, |world, client| {
+        let stale = world.add_client();
+        let first = world.sent(stale);
+        world.freeze(stale);
+        world.set_least_heal_after();
+        for founder in [A, B] {
+            world.joined("");
+            world.await_rest();
+            world.take_away(founder);
+            world.removed(client, founder);
+        }
+        assert_eq!(world.sent(client), first.next());
+
+        // They are two of the three voters that A knows of.
+        for (old, member) in [A, B].into_iter().flat_map(|old| [C, D, NodeId(5)].map(|member| (old, member)))
+        {
+            world.cut(member, old);
+            world.stall_answers(stale, member);
+        }
+        [A, B].into_iter().for_each(|old| assert!(world.bring_back(old)));
+        [A, B].into_iter().for_each(|old| world.start(old));
+        world.run_for(seconds(1));
+        [A, B].into_iter().for_each(|old| world.vouch(old));
+        world.thaw(stale);
+        world.set_deadline(stale, seconds(8));
+        let send = world.send(stale, &chat(), 100);
+        assert!(world.outcome(send).is_err());
+
+        world.heal();
+        world.run_until("they know that they were removed", seconds(5), |world| world.node_ids().len() == 3);
+    });
+}
+
+#[test]
+fn once_a_move_is_over_any_node_may_be_lost() {
+    for lost in [B, C, D] {
+        play(3, |world, client| {
+            world.joined("");
+            assert_eq!(world.ask(client, Operation::DrainNode(A)), Ok(()));
+            let acknowledged = world.sent(client);
+            // If C is to learn of A's removal at all, it must be before the move ends.
+            world.run_until("D has a vote", seconds(20), |world| world.voters(D).contains(&D.0));
+            world.pause(C);
+            world.run_for(seconds(4));
+            world.unpause(C);
+            world.run_until("A has no replica", seconds(20), |world| world.voters(A).is_empty());
+
+            assert!(world.wipe(lost));
+            [A, B, C, D].into_iter().for_each(|node| world.cut_power(node));
+            world.heal();
+            assert_eq!(world.sent(client), acknowledged.next());
+        });
+    }
+}
+
+#[test]
+fn a_move_to_a_node_that_is_destroyed_on_the_way_is_overtaken() {
+    play(3, |world, client| {
+        world.set_least_heal_after();
+        let first = world.sent(client);
+        world.joined("");
+        assert_eq!(world.ask(client, Operation::DrainNode(A)), Ok(()));
+        world.run_until("D has the shard", seconds(20), |world| !world.voters(D).is_empty());
+        assert!(world.destroy(D));
+        assert_eq!(world.sent(client), first.next());
+
+        let taker = world.joined("");
+        world.await_rest();
+        assert!(world.cluster().is_emptied(A) && world.voters(taker).contains(&taker.0));
+    });
+}
+
+#[test]
+fn a_disk_from_before_all_of_its_witnesses_were_replaced_is_found_out() {
+    play(3, |world, client| {
+        world.sent(client);
+        world.copy_disk(C);
+        for witness in [A, B] {
+            world.joined("");
+            world.removed(client, witness);
+        }
+        world.await_rest();
+        world.sent(client);
+        world.run_for(seconds(2));
+        let last = world.sent(client);
+
+        assert!(world.roll_back(C));
+        world.start(C);
+        world.await_rest();
+        assert_eq!(world.last(client), Some(last));
+    });
+}
+
+#[test]
+fn a_zone_is_lost_and_its_replicas_are_rebuilt_in_the_others_until_it_returns() {
+    play_on(
+        |seed| Setup { zones: 3, shards: 2, ..Setup::plain(6, seed) },
+        |world, client| {
+            world.set_least_heal_after();
+            let (first, lost) = (world.sent(client), world.nodes_in("zone-0"));
+            lost.iter().for_each(|&node| world.take_away(node));
+            world.set_deadline(client, seconds(3));
+            assert_eq!(world.sent(client), first.next());
+            world.run_until("the zone is given up", seconds(30), |world| {
+                lost.iter().all(|&node| world.cluster().is_emptied(node))
+            });
+            world.heal();
+            world.await_rest();
+        },
+    );
+}
+
+#[test]
+fn without_the_control_group_channels_are_born_and_shards_fail_over() {
+    play_on(
+        |seed| Setup { shards: 12, ..Setup::plain(12, seed) },
+        |world, client| {
+            world.await_rest();
+            let seats: Vec<NodeId> = world.cluster().shards[0].node_ids().collect();
+            seats[..3].iter().for_each(|&seat| world.take_away(seat));
+
+            // One of whose nodes none is a seat, or has one for a witness.
+            let is_far = |node| {
+                let member = world.cluster().member(node).unwrap();
+                !seats[..3].contains(&node) && member.witness_ids().all(|it| !seats[..3].contains(&it))
+            };
+            let shard = world.cluster().shards.iter().find(|shard| shard.node_ids().all(is_far)).unwrap();
+            let shard = ShardId(shard.id);
+            let mut names = (0..).map(|number| format!("new-{number}"));
+            let name = names.find(|name| world.cluster().shard_of(b"", name.as_bytes()) == Some(shard));
+            world.cut_power(world.leader(shard).unwrap());
+            world.set_deadline(client, seconds(3));
+            let send = world.send(client, &Subject::new("default", &name.unwrap()), 100);
+            world.outcome(send).unwrap();
+            assert_eq!(world.ask(client, Operation::UndrainNode(A)), Err(Code::Unavailable));
+        },
+    );
+}
