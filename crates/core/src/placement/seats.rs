@@ -10,12 +10,15 @@ use super::{REPLICAS, Site};
 const MANY_NODES: usize = 7;
 const MANY_SEATS: usize = 5;
 
-/// The seats of a new cluster.
+/// The seats of a new cluster. Neighbours share shards, so the seats are set apart where there is room:
+/// then the loss of the control group's majority need not be that of a shard's too.
 pub fn found_control(sites: &[Site]) -> Vec<NodeId> {
     let nodes = founders(sites);
     let mut seats = Row::new();
+    let stride = nodes.count() / MANY_SEATS;
     while seats.len() < wanted(&nodes, 0) {
-        seats.extend(candidate(&nodes, &seats, nodes.all()));
+        let from_here = nodes.all().skip(seats.len() * stride).chain(nodes.all());
+        seats.extend(candidate(&nodes, &seats, from_here));
     }
     nodes.ids(&seats)
 }
@@ -75,7 +78,7 @@ fn in_zone(nodes: &Nodes, seats: &[Node], node: Node) -> usize {
     seats.iter().filter(|&&seat| nodes.zone[seat] == nodes.zone[node] && !nodes.is_leaving(seat)).count()
 }
 
-/// The oldest node without a seat in the zones with the fewest.
+/// The first node without a seat in the zones with the fewest.
 fn candidate(nodes: &Nodes, seats: &[Node], among: impl Iterator<Item = Node>) -> Option<Node> {
     among.filter(|node| !seats.contains(node)).min_by_key(|&node| in_zone(nodes, seats, node))
 }
