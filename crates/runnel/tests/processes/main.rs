@@ -17,7 +17,11 @@ mod failover;
 mod flow;
 #[cfg(target_os = "linux")]
 mod full_disk;
+mod growing;
+mod healing;
 mod holds;
+#[cfg(target_os = "linux")]
+mod names;
 #[cfg(target_os = "linux")]
 mod partitions;
 mod pauses;

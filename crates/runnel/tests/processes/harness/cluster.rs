@@ -48,6 +48,13 @@ impl Cluster {
         Cluster::start_with(nodes, |_| {})
     }
 
+    /// With no `zones`, each node fails by itself.
+    pub fn start_sharded(nodes: usize, shards: u32, zones: u32) -> Cluster {
+        Cluster::start_with(nodes, |options| {
+            (options.serve_args, options.zones) = (vec![format!("--shards={shards}").into()], zones);
+        })
+    }
+
     pub fn start_with(nodes: usize, adjust: impl FnOnce(&mut Options)) -> Cluster {
         let turn = Turn::wait();
         let mut options = Options::new(RUNNEL, nodes).unwrap();

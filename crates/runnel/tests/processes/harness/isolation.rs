@@ -43,6 +43,11 @@ impl Namespaces {
         system("nft flush chain ip faults input");
     }
 
+    /// Names resolve by this file, as it is at the time.
+    pub fn use_hosts(&self, file: &Path) {
+        system(&format!("mount --bind {} /etc/hosts", shlex::try_quote(file.to_str().unwrap()).unwrap()));
+    }
+
     pub fn mount_disk(&self, folder: &Path, bytes: usize) {
         let folder = shlex::try_quote(folder.to_str().unwrap()).unwrap();
         system(&format!("mount --mkdir -t tmpfs -o size={bytes} disk {folder}"));

@@ -6,6 +6,7 @@ mod cluster;
 #[cfg(target_os = "linux")]
 pub mod isolation;
 mod ledger;
+mod members;
 pub mod program;
 mod steps;
 mod traffic;
@@ -14,6 +15,7 @@ pub mod wire;
 
 pub use cluster::{Cluster, Turn};
 pub use ledger::Ledger;
+pub use members::REMOVED;
 pub use steps::*;
 pub use traffic::Traffic;
 pub use waiting::*;

@@ -30,11 +30,20 @@ pub struct Traffic {
 impl Traffic {
     /// Returns once every conversation is under way.
     pub async fn start(cluster: &Cluster) -> Traffic {
+        Traffic::with_channels(cluster, CHANNELS_PER_SHARD).await
+    }
+
+    /// One conversation a shard, for clusters with many.
+    pub async fn start_light(cluster: &Cluster) -> Traffic {
+        Traffic::with_channels(cluster, 1).await
+    }
+
+    async fn with_channels(cluster: &Cluster, per_shard: usize) -> Traffic {
         let (sender, receiver) = (cluster.client().await, cluster.client().await);
         let mut traffic = Traffic { stop: Arc::default(), progress: vec![], conversations: JoinSet::new() };
         let prefix = format!("traffic-{}", rand::random::<u32>());
         for shard in shards(&sender).await {
-            for name in names_in(&sender, shard, "default", &prefix).take(CHANNELS_PER_SHARD) {
+            for name in names_in(&sender, shard, "default", &prefix).take(per_shard) {
                 let (attach, stop) = (receiver.attach(&name), Arc::clone(&traffic.stop));
                 let (sender, progress) = (sender.clone(), Arc::<AtomicU64>::default());
                 traffic.progress.push(Arc::clone(&progress));

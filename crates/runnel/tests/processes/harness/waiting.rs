@@ -8,7 +8,7 @@ pub const PATIENCE: Duration = Duration::from_secs(60);
 pub const QUIET: Duration = Duration::from_secs(1);
 /// How far the cluster's clock may be from this machine's.
 pub const CLOCK_ERROR: Duration = Duration::from_millis(500);
-const POLL: Duration = Duration::from_millis(25);
+pub(super) const POLL: Duration = Duration::from_millis(25);
 
 /// Asks until there is an answer.
 pub async fn until_some<T>(what: &str, mut look: impl AsyncFnMut() -> Option<T>) -> T {

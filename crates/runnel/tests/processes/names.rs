@@ -1,0 +1,74 @@
+//! Nodes that listen on every address and are known by names, as in containers.
+
+use std::fs;
+use std::path::Path;
+
+use runnel_bench::cluster::probe::{Survey, probe};
+use runnel_client::Client;
+
+use crate::harness::isolation::isolated;
+use crate::harness::program::{Running, run, runnel};
+use crate::harness::*;
+
+const PEERS: &str = "one.test:7401,two.test:7402,three.test:7403";
+
+fn serve(root: &Path, folder: &str, words: &str) -> Running {
+    Running::start(runnel(&format!("serve --data {folder} --shards 4 {words}")).current_dir(root))
+}
+
+async fn until_whole(addresses: &[&str]) -> runnel_client::Cluster {
+    let addresses: Vec<_> = addresses.iter().map(|address| address.parse().unwrap()).collect();
+    let whole = async || Some(Survey::take(&addresses)).filter(|survey| survey.unready().is_none());
+    until_some("the cluster is whole", whole).await.cluster().unwrap().clone()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn names_may_resolve_late_and_move_to_other_addresses() {
+    isolated(async |namespaces| {
+        let root = tempfile::tempdir().unwrap();
+        let hosts = root.path().join("hosts");
+        fs::write(&hosts, "").unwrap();
+        namespaces.use_hosts(&hosts);
+        let founder = |name: &str, listen: &str| {
+            let port = listen.rsplit(':').next().unwrap();
+            serve(
+                root.path(),
+                name,
+                &format!("--listen {listen} --advertise {name}.test:{port} --peers {PEERS}"),
+            )
+        };
+        let _one = founder("one", "0.0.0.0:7401");
+        let two = founder("two", "0.0.0.0:7402");
+        let three = founder("three", "127.0.0.3:7403");
+        throughout(QUIET, async || assert!(probe("127.0.0.1:7401".parse().unwrap()).is_err())).await;
+        let others = "127.0.0.2 one.test two.test four.test";
+        fs::write(&hosts, format!("{others}\n127.0.0.3 three.test\n")).unwrap();
+        let cluster = until_whole(&["127.0.0.2:7401", "127.0.0.2:7402", "127.0.0.3:7403"]).await;
+        assert!(cluster.members.iter().map(|member| member.address.as_str()).eq(PEERS.split(',')));
+        let client = Client::builder().servers(["one.test:7401"]).deadline(PATIENCE).connect().await.unwrap();
+        let mut ledger = Ledger::new(&client, "chat").await;
+        ledger.write(&client).await;
+
+        drop(three);
+        let _three = founder("three", "127.0.0.9:7403");
+        fs::write(&hosts, format!("{others}\n127.0.0.9 three.test\n")).unwrap();
+        until_whole(&["127.0.0.2:7401", "127.0.0.2:7402", "127.0.0.9:7403"]).await;
+        drop(two);
+        ledger.write(&client).await;
+        ledger.verify(&client).await;
+
+        let twin = "--listen 0.0.0.0:7404 --advertise three.test:7403 --join one.test:7401";
+        serve(root.path(), "twin", twin).end().await.failed(1, "node 3 is running");
+        let mut nameless = runnel("serve --data twin --listen 0.0.0.0:7404 --join one.test:7401");
+        run(nameless.current_dir(&root)).await.failed(1, "--advertise");
+
+        let file = "listen = '0.0.0.0:7404'\nadvertise = 'four.test:7404'\njoin = ['one.test:7401']\n\
+                    zone = 'east'\nmove_rate = '8MiB'";
+        fs::write(root.path().join("four.toml"), file).unwrap();
+        let _four = serve(root.path(), "four", "--config four.toml");
+        let joined = async || client.describe().await.unwrap().members.get(3).cloned();
+        let member = until_some("the fourth has joined", joined).await;
+        assert_eq!((member.address.as_str(), member.zone.as_str()), ("four.test:7404", "east"));
+    })
+    .await;
+}
