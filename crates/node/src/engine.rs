@@ -189,7 +189,10 @@ impl Engine<'_> {
         self.network.sweep(&mut self.broker);
         self.broker.set_driver_counters(self.store.counters());
         if self.network.is_among_strangers() {
-            return Err(Error::Foreign("the other nodes are of a different cluster".into()));
+            return Err(match self.broker.cluster().last_node {
+                1 => Error::Claimed,
+                _ => Error::Foreign("the other nodes are of a different cluster".into()),
+            });
         }
         if !self.was_whole && self.broker.is_whole() {
             self.was_whole = true;

@@ -52,6 +52,12 @@ pub enum Error {
         "the data folder belongs to another cluster or node: {0}; check --data, --listen and --advertise"
     )]
     Foreign(String),
+    /// It is a cluster of one, at the address of another cluster's member.
+    #[error(
+        "this node is a cluster of one, but another cluster has a member at its address. If it is that member and \
+         has lost its disk, move the folder away and start it with --join. If not, remove that member there"
+    )]
+    Claimed,
     /// It is no longer a member.
     #[error(
         "node {0} has been removed from its cluster, which needs nothing in this data folder. To use the machine as \

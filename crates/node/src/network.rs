@@ -334,6 +334,9 @@ impl Network {
                 Some(greeting.cluster_id).filter(|&id| id != cluster.id && id != 0);
         } else if greeting.joins == cluster.id {
             broker.handle_join(greeting.address, greeting.zone);
+        } else if cluster.last_node == 1 && greeting.called != 0 && greeting.cluster_id != cluster.id {
+            // A node that is alone calls nobody, so only this can show that it has founded a cluster in error.
+            self.peers.entry(node).or_default().foreign = Some(greeting.cluster_id);
         }
         if dialled.is_none() || greeting.cluster_id == 0 {
             let cluster = (greeting.cluster_id == 0).then(|| broker.cluster().clone());

@@ -87,9 +87,12 @@ pub async fn run(command: Command, connection: &Connection) -> Result<()> {
             }
             done(node, "has been removed")
         }
-        Command::Vouch { address } => vouch(address, connection).await,
+        Command::Vouch { .. } => unreachable!("it needs no client"),
     };
-    connection.with_client(calls).await
+    match &command {
+        Command::Vouch { address } => vouch(address, connection).await,
+        _ => connection.with_client(calls).await,
+    }
 }
 
 impl Named {

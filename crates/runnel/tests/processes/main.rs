@@ -12,6 +12,7 @@ mod commands;
 #[cfg(target_os = "linux")]
 mod dev;
 mod disks;
+mod draining;
 mod expiry;
 mod failover;
 mod flow;

@@ -1,9 +1,10 @@
 //! Changing a cluster's members, and judging where its replicas have ended up.
 
 use std::collections::BTreeSet;
+use std::net::SocketAddr;
 use std::time::Instant;
 
-use runnel_bench::cluster::probe::Survey;
+use runnel_bench::cluster::probe::{Survey, probe};
 use runnel_client::{Cluster as Description, Member, NodeId, NodeState, ReplicaRole, Shard};
 
 use super::cluster::Cluster;
@@ -83,6 +84,12 @@ impl Cluster {
         self.until_settled(&format!("{members} nodes share evenly"), |cluster| is_even(cluster, members))
             .await
     }
+}
+
+/// Gives the id of the node at an address, once it serves.
+pub async fn until_serving(address: SocketAddr) -> u32 {
+    let serving = async || probe(address).ok().filter(|it| it.status.state() == NodeState::Serving);
+    until_some("the node serves", serving).await.status.node
 }
 
 fn unsettled(survey: &Survey, cluster: &Description) -> Option<String> {
