@@ -1,0 +1,140 @@
+# A cluster of three nodes. deploy/README.md says how to found, grow, shrink and upgrade it.
+apiVersion: v1
+kind: Service
+metadata:
+  name: runnel
+spec:
+  clusterIP: None
+  # A node becomes ready only after it has spoken to others.
+  publishNotReadyAddresses: true
+  selector:
+    app.kubernetes.io/name: runnel
+  ports:
+    - name: runnel
+      port: 7400
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: runnel
+spec:
+  # Any two nodes may share a shard.
+  maxUnavailable: 1
+  selector:
+    matchLabels:
+      app.kubernetes.io/name: runnel
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: runnel
+spec:
+  serviceName: runnel
+  # Never lower this before the highest pod's node has been removed with `runnel node remove`.
+  replicas: 3
+  # Founders wait for each other, and so do nodes that all restart at once.
+  podManagementPolicy: Parallel
+  # Time to catch up and take its shards back, before an upgrade stops the next pod.
+  minReadySeconds: 30
+  selector:
+    matchLabels:
+      app.kubernetes.io/name: runnel
+  template:
+    metadata:
+      labels:
+        app.kubernetes.io/name: runnel
+    spec:
+      terminationGracePeriodSeconds: 30
+      # The service's own variables would begin with RUNNEL_ too.
+      enableServiceLinks: false
+      automountServiceAccountToken: false
+      securityContext:
+        runAsNonRoot: true
+        fsGroup: 7400
+        fsGroupChangePolicy: OnRootMismatch
+        seccompProfile:
+          type: RuntimeDefault
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: kubernetes.io/hostname
+              labelSelector:
+                matchLabels:
+                  app.kubernetes.io/name: runnel
+      # Remove this where the machines have no zones.
+      topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          whenUnsatisfiable: DoNotSchedule
+          labelSelector:
+            matchLabels:
+              app.kubernetes.io/name: runnel
+      containers:
+        - name: runnel
+          # Built from deploy/Dockerfile, and pushed to a registry of yours.
+          image: registry.example.com/runnel:0.1.0
+          command: [start-pod]
+          env:
+            - name: FOUNDERS
+              value: "3"
+            - name: POD
+              valueFrom:
+                fieldRef:
+                  fieldPath: metadata.name
+            - name: NAMESPACE
+              valueFrom:
+                fieldRef:
+                  fieldPath: metadata.namespace
+            - name: SERVICE
+              value: runnel.$(NAMESPACE).svc.cluster.local
+            # Empty unless the machine's label is copied to the pod; see deploy/README.md.
+            - name: RUNNEL_ZONE
+              valueFrom:
+                fieldRef:
+                  fieldPath: metadata.labels['topology.kubernetes.io/zone']
+          ports:
+            - name: runnel
+              containerPort: 7400
+          # A node answers once it has found its cluster and replayed its log.
+          startupProbe:
+            exec:
+              command: [runnel, node, status, "127.0.0.1:7400", --deadline, 3s]
+            periodSeconds: 2
+            timeoutSeconds: 5
+            failureThreshold: 900
+          # A node that waits for others is alive, and they may need it as their witness.
+          livenessProbe:
+            exec:
+              command: [runnel, node, status, "127.0.0.1:7400", --deadline, 3s]
+            periodSeconds: 10
+            timeoutSeconds: 5
+            failureThreshold: 6
+          readinessProbe:
+            exec:
+              command: [runnel, node, status, "127.0.0.1:7400", --deadline, 3s, --check]
+            periodSeconds: 5
+            timeoutSeconds: 5
+            failureThreshold: 2
+          resources:
+            # No limit on CPU: a throttled node looks paused.
+            requests:
+              cpu: "2"
+              memory: 4Gi
+            limits:
+              memory: 4Gi
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities:
+              drop: [ALL]
+          volumeMounts:
+            - name: data
+              mountPath: /var/lib/runnel
+  volumeClaimTemplates:
+    - metadata:
+        name: data
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources:
+          requests:
+            storage: 100Gi
