@@ -51,4 +51,6 @@ pub use channel::Channel;
 pub use message::{Held, HoldEvent, Message, Page, Start};
 pub use outcome::{Failure, Outcome, Reply};
 pub use protocol::Location;
-pub use runtime::{Builder, Client, Event, Hold, Holder, Inbox, Listing, Pending, node_status, vouch};
+pub use runtime::{
+    Builder, Client, Event, Hold, Holder, Inbox, Listing, Pending, node_status, salvage, vouch,
+};

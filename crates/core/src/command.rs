@@ -212,6 +212,8 @@ pub enum Membership {
     Remove(ReplicaId),
     /// Changes no member. From here on they follow this version of the description, or a later one.
     BeginMove(u64),
+    /// Makes this the only member, and ends every session. No leader proposes it.
+    Salvage(ReplicaId),
 }
 
 impl Membership {
@@ -221,6 +223,7 @@ impl Membership {
             Membership::Promote(replica) => (2, replica.0),
             Membership::Remove(replica) => (3, replica.0),
             Membership::BeginMove(version) => (4, version),
+            Membership::Salvage(replica) => (5, replica.0),
         };
         let mut out = vec![kind];
         out.number(number);
@@ -234,6 +237,7 @@ impl Membership {
             (2, replica) => Ok(Membership::Promote(ReplicaId(replica))),
             (3, replica) => Ok(Membership::Remove(ReplicaId(replica))),
             (4, version) => Ok(Membership::BeginMove(version)),
+            (5, replica) => Ok(Membership::Salvage(ReplicaId(replica))),
             _ => Err(Malformed),
         }
     }

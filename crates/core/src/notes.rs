@@ -9,7 +9,7 @@ use runnel_proto::wire::Cluster;
 
 use crate::ids::SpaceId;
 use crate::message::Address;
-use crate::storage::{Log, Mark};
+use crate::storage::{Log, Logged, Mark};
 
 #[derive(Clone, PartialEq, Message)]
 pub struct Note {
@@ -59,6 +59,11 @@ pub struct Witnessed {
     pub node: u32,
     #[prost(message, required, tag = "2")]
     pub mark: Mark,
+}
+
+/// False for a note that is of another release. It has passed its checksum, so it is not damaged.
+pub fn is_readable(logged: &Logged) -> bool {
+    !matches!(logged, Logged::Note(note) if Note::decode(&note[..]).is_err())
 }
 
 impl Note {

@@ -131,6 +131,11 @@ impl Witnessing {
         is_new
     }
 
+    /// The disk has got a replica that counts before its witnesses have answered, so it can be wrong.
+    pub fn gain_data(&mut self) {
+        self.blank &= self.has_begun();
+    }
+
     /// Whether this run has begun and been recorded.
     pub fn is_established(&self) -> bool {
         self.has_begun() && self.witnessed.run == self.mark.run

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant, SystemTime};
 use crossbeam_channel::{Receiver, Sender};
 use mio::{Events, Poll, Token, Waker};
 use runnel_core::storage::Done;
-use runnel_core::{Broker, Start};
+use runnel_core::{Broker, Start, notes};
 use runnel_proto::wire::Cluster;
 use runnel_store::{Folder, LogBuffer, Opened, Options, Store};
 
@@ -75,6 +75,9 @@ pub fn run(
     let started = Instant::now();
     let node = membership.node;
     let Opened { store, buffer, writer, recovered } = folder.open(Options::default())?;
+    if !recovered.log.iter().all(notes::is_readable) {
+        return Err(runnel_store::Error::Unreadable("a note in the log".into()).into());
+    }
     let mut limits = runnel_core::config::Config::default();
     limits.cache_bytes = config.cache_bytes.unwrap_or(limits.cache_bytes);
     limits.move_bytes_per_second = config.move_rate.unwrap_or(limits.move_bytes_per_second);
@@ -187,6 +190,9 @@ impl Engine<'_> {
 
     fn keep_house(&mut self) -> Result<(), Error> {
         self.network.sweep(&mut self.broker);
+        if let Some(entry) = self.broker.unreadable() {
+            return Err(runnel_store::Error::Unreadable(entry).into());
+        }
         self.broker.set_driver_counters(self.store.counters());
         if self.network.is_among_strangers() {
             return Err(match self.broker.cluster().last_node {

@@ -21,5 +21,5 @@ pub use client::{Builder, Client};
 pub use hold::{Hold, Holder};
 pub use inbox::{Event, Inbox};
 pub use listing::Listing;
-pub use node::{node_status, vouch};
+pub use node::{node_status, salvage, vouch};
 pub use pending::Pending;

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use runnel_proto::wire::{Empty, Event, Hello, NodeStatus, Request, event, request};
+use runnel_proto::wire::{Empty, Event, Hello, NodeStatus, Request, Salvage, event, request};
 use runnel_proto::{Code, Error, frame};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -26,6 +26,12 @@ pub async fn node_status(address: &str, deadline: Duration) -> Outcome<NodeStatu
 /// returns its status. Vouching for a disk that was rolled back can lose acknowledged messages.
 pub async fn vouch(address: &str, deadline: Duration) -> Outcome<NodeStatus> {
     ask(address, deadline, request::Kind::Vouch(Empty {})).await
+}
+
+/// Orders the node at `address` to have its cluster go on without majorities that are lost, and returns its
+/// status. This can lose acknowledged messages. `runnel cluster salvage` works out such an order.
+pub async fn salvage(address: &str, order: Salvage, deadline: Duration) -> Outcome<NodeStatus> {
+    ask(address, deadline, request::Kind::Salvage(order)).await
 }
 
 async fn ask(address: &str, deadline: Duration, question: request::Kind) -> Outcome<NodeStatus> {

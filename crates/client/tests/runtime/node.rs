@@ -47,7 +47,7 @@ impl Node {
                     attempt: open.attempt,
                 }),
                 request::Kind::Ping(empty) => event::Kind::Pong(empty),
-                request::Kind::Status(_) | request::Kind::Vouch(_) => {
+                request::Kind::Status(_) | request::Kind::Vouch(_) | request::Kind::Salvage(_) => {
                     event::Kind::Status(wire::NodeStatus { node: 1, ..wire::NodeStatus::default() })
                 }
                 request::Kind::Credit(_) | request::Kind::Cluster(_) => continue,

@@ -128,7 +128,13 @@ impl Broker {
         self.witnesses_changed();
 
         if self.host.health.serving {
-            let mut reports = beat.replicas.into_iter().peekable();
+            // The sender will give up its replica of a shard when it hears that the shard was salvaged.
+            let mut reports = beat.replicas;
+            reports.retain(|report| {
+                let shard = self.host.cluster.shard(ShardId(report.shard));
+                shard.is_none_or(|shard| shard.salvaged_version <= beat.cluster_version)
+            });
+            let mut reports = reports.into_iter().peekable();
             self.replicas.touch_all(|replica| {
                 while reports.next_if(|report| report.shard < replica.shard.0).is_some() {}
                 match reports.next_if(|report| report.shard == replica.shard.0) {

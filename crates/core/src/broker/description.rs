@@ -31,6 +31,7 @@ impl Broker {
         }
         self.witnessing.follow(&cluster, self.host.node);
         Note { cluster: Some(cluster), ..Note::default() }.append(self.host.next_space, log);
+        self.follow_salvages(log);
         self.delete_replicas(log);
         if self.host.health.serving {
             self.make_replicas();
@@ -78,12 +79,16 @@ impl Broker {
         let unplaced = self.replicas.iter().map(|replica| replica.shard).filter(|&shard| !is_placed(shard));
         for shard in unplaced.collect::<Vec<_>>() {
             tracing::info!(shard = shard.0, "the shard has moved away: deleting its replica");
-            self.replicas.remove(shard).resign(&mut self.host);
-            let gone = Identity { shard: shard.0, ..Identity::default() };
-            Note { replicas: vec![gone], ..Note::default() }.append(self.host.next_space, log);
-            self.checkpoints.has_garbage = true;
-            self.host.counters.replicas_deleted += 1;
+            self.delete_replica(shard, log);
         }
+    }
+
+    pub(super) fn delete_replica(&mut self, shard: ShardId, log: &mut impl Log) {
+        self.replicas.remove(shard).resign(&mut self.host);
+        let gone = Identity { shard: shard.0, ..Identity::default() };
+        Note { replicas: vec![gone], ..Note::default() }.append(self.host.next_space, log);
+        self.checkpoints.has_garbage = true;
+        self.host.counters.replicas_deleted += 1;
     }
 
     /// Works out which nodes this one depends on, and tells everyone who is listening what it knows.

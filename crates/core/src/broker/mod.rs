@@ -11,6 +11,7 @@ mod description;
 mod disk;
 mod recovery;
 mod requests;
+mod salvage;
 mod slowness;
 mod steward;
 mod stopping;
@@ -118,6 +119,9 @@ pub struct Broker {
     must_note_start: bool,
     /// The description that the log, the replicas and the witnessing know of.
     followed: Cluster,
+    /// The version of the newest description in the log, from this run or an earlier one.
+    noted_version: u64,
+    disk: u64,
     sends_at_tick: u64,
     slowness: Slowness,
     stopping: Option<Stopping>,
@@ -303,6 +307,15 @@ impl Broker {
     /// and the driver must set the data aside and start again with an empty disk.
     pub fn distrust(&self) -> Option<&str> {
         self.host.distrust.as_deref()
+    }
+
+    /// Names an entry that only another release can read, if there is one. The driver must then stop the
+    /// node, and leave its disk as it is.
+    pub fn unreadable(&self) -> Option<String> {
+        let name = |replica: &Replica| {
+            Some(format!("entry {} of shard {}", replica.state.unreadable?, replica.shard))
+        };
+        self.replicas.iter().find_map(name)
     }
 
     /// Whether it serves, and every replica that it should have is a voter.

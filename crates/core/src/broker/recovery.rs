@@ -39,7 +39,7 @@ impl Broker {
         let mut host = Host::new(start.node, start.config, start.cluster, start.seed, start.now);
         let (mut identities, mut marks) = (BTreeMap::new(), BTreeMap::new());
         let (mut replays, mut replayed_bytes) = (BTreeMap::<SpaceId, Replay>::new(), 0);
-        let mut has_served = false;
+        let (mut has_served, mut noted_version) = (false, 0);
         for logged in recovered.log {
             match logged {
                 Logged::Entry(header, address, data) => {
@@ -53,7 +53,10 @@ impl Broker {
                     marks.extend(
                         note.witnessed.into_iter().map(|witnessed| (NodeId(witnessed.node), witnessed.mark)),
                     );
-                    note.cluster.iter().for_each(|cluster| host.adopt(cluster));
+                    if let Some(cluster) = &note.cluster {
+                        host.adopt(cluster);
+                        noted_version = cluster.version;
+                    }
                     host.next_space = host.next_space.max(SpaceId(note.next_space));
                 }
             }
@@ -101,6 +104,8 @@ impl Broker {
             recording: VecDeque::new(),
             must_note_start: false,
             followed: Cluster::default(),
+            noted_version,
+            disk: start.disk,
             sends_at_tick: 0,
             slowness: Default::default(),
             stopping: None,

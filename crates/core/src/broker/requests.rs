@@ -64,6 +64,10 @@ impl Broker {
                 }
                 self.host.clients.send(id, event::Kind::Status(self.status()));
             }
+            Some(request::Kind::Salvage(order)) => match self.salvage(&order) {
+                Ok(()) => self.host.clients.send(id, event::Kind::Status(self.status())),
+                Err(error) => self.dismiss(id, error),
+            },
             Some(request::Kind::Hello(hello)) if !is_greeted => {
                 self.greet(id, hello).unwrap_or_else(|error| self.dismiss(id, error));
             }
@@ -159,6 +163,7 @@ impl Broker {
             self.host.counters.named().into_iter().chain(sizes).chain(self.driver_counters.iter().copied());
         NodeStatus {
             node: self.host.node.0,
+            disk: self.disk,
             state: state.into(),
             detail,
             cluster_version: self.host.cluster.version,

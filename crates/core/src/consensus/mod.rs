@@ -116,6 +116,10 @@ impl Consensus {
         self.raft.raft_log.last_index()
     }
 
+    pub fn last_term(&self) -> u64 {
+        self.raft.raft_log.last_term()
+    }
+
     pub fn committed(&self) -> u64 {
         self.raft.raft_log.committed
     }
@@ -230,6 +234,12 @@ impl Consensus {
             Membership::Promote(replica) => (ConfChangeType::AddNode, replica),
             Membership::Remove(replica) => (ConfChangeType::RemoveNode, replica),
             Membership::BeginMove(_) => return,
+            Membership::Salvage(voter) => {
+                self.change_members(Membership::Promote(voter));
+                let others: Vec<u64> = self.raft.prs().iter().map(|(id, _)| *id).collect();
+                let others = others.into_iter().map(ReplicaId).filter(|&id| id != voter);
+                return others.for_each(|id| self.change_members(Membership::Remove(id)));
+            }
         };
         // One that is being removed may have been elected first. The crate would let it go on leading.
         if change == Membership::Remove(self.id()) {
@@ -238,6 +248,25 @@ impl Consensus {
         let single = ConfChangeSingle { change_type, node_id, ..ConfChangeSingle::default() };
         let change = ConfChangeV2 { changes: vec![single].into(), ..ConfChangeV2::default() };
         self.raft.apply_conf_change(&change).expect("a leader proposes only changes that are valid");
+    }
+
+    /// Commits all that this replica has, and then an entry that makes it the only member, as though a leader
+    /// of `term` had said so.
+    pub fn salvage(&mut self, term: u64) {
+        let (id, term, index) = (self.raft.id, term.max(self.raft.term + 1), self.last_index());
+        let data = Membership::Salvage(self.id()).encode().into();
+        self.step(Message {
+            msg_type: MessageType::MsgAppend,
+            from: id,
+            to: id,
+            term,
+            index,
+            log_term: self.last_term(),
+            entries: vec![peer::Entry { term, membership: true, data }.into_raft(index + 1)].into(),
+            commit: index + 1,
+            ..Message::default()
+        });
+        self.step_down(0);
     }
 
     /// Sends a follower entries that have been read back, from `first` on.

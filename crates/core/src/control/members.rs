@@ -9,7 +9,7 @@ use crate::placement::{self, Role, Site};
 /// The most nodes that a cluster can have.
 pub const MAX_MEMBERS: usize = 1_024;
 /// Node ids are never used twice, and a replica's id has room for so many.
-const MAX_NODE_ID: u32 = (1 << 20) - 1;
+pub const MAX_NODE_ID: u32 = (1 << 20) - 1;
 /// The control group hears from a node once a second, so less would take healthy nodes for dead.
 const LEAST_HEAL_AFTER: u64 = 5_000;
 

@@ -5,6 +5,7 @@
 
 mod members;
 mod review;
+pub mod salvage;
 #[cfg(test)]
 mod tests;
 mod topics;

@@ -14,6 +14,7 @@ use crate::control::REPLICAS;
 use crate::host::Host;
 use crate::ids::ReplicaId;
 use crate::peer::Moved;
+use crate::storage::Log;
 
 impl Replica {
     fn voters(&self) -> impl Iterator<Item = ReplicaId> + '_ {
@@ -22,6 +23,15 @@ impl Replica {
 
     fn learners(&self) -> impl Iterator<Item = ReplicaId> + '_ {
         self.state.summary.learners.iter().copied().map(ReplicaId)
+    }
+
+    /// Makes this replica the shard's only member, with all that it has, in `term` or a later one.
+    pub fn salvage(&mut self, term: u64, host: &mut Host, log: &mut impl Log) {
+        self.transfer = Default::default();
+        self.consensus.salvage(term);
+        self.track_role(host);
+        self.lose_leader(host);
+        self.write(host, log);
     }
 
     /// Whether each of the nodes that should have a voter has one.

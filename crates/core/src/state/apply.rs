@@ -11,9 +11,9 @@ use crate::channel::{Cursor, Eras, Record};
 use crate::command::{self, Action, Change, Command, EVERY_GROUP, Membership, Origin};
 use crate::control;
 use crate::counters::Counters;
-use crate::ids::{GroupId, SessionId, TopicId};
+use crate::ids::{GroupId, ReplicaId, SessionId, TopicId};
 use crate::message::{Address, Location};
-use crate::storage::Placed;
+use crate::storage::{EntryHeader, Placed};
 
 /// A call that has just been applied.
 pub struct Applied<'a> {
@@ -61,13 +61,16 @@ impl State {
         if self.pending.front()?.header.index <= committed {
             self.prepare();
         }
+        if self.unreadable.is_some() {
+            return None;
+        }
         let ready = |entry: &mut Pending| {
             entry.header.index <= committed && entry.slots.iter().all(|&slot| self.table.is_loaded(slot))
         };
         let entry = self.pending.pop_front_if(ready)?;
         let membership = entry.header.membership.then(|| Membership::decode(&entry.data).expect(CHECKED));
         match membership {
-            Some(change) => self.change_members(change, entry.header.index),
+            Some(change) => self.change_members(change, entry.header),
             None => self.apply_commands(&entry, observer),
         }
         self.sessions.settle();
@@ -85,19 +88,30 @@ impl State {
         {}
     }
 
-    fn change_members(&mut self, change: Membership, index: u64) {
+    fn change_members(&mut self, change: Membership, entry: EntryHeader) {
         let summary = &mut self.summary;
-        summary.members_changed_at = index;
+        summary.members_changed_at = entry.index;
         let id = match change {
             Membership::AddLearner(id) | Membership::Promote(id) | Membership::Remove(id) => id.0,
             Membership::BeginMove(version) => return summary.moved_version = version,
+            Membership::Salvage(id) => return self.salvage(id, entry.term),
         };
         summary.voters.retain(|&voter| voter != id);
         summary.learners.retain(|&learner| learner != id);
         match change {
             Membership::AddLearner(_) => summary.learners.push(id),
             Membership::Promote(_) => summary.voters.push(id),
-            Membership::Remove(_) | Membership::BeginMove(_) => {}
+            _ => {}
+        }
+    }
+
+    /// A client whose session went on would count on outcomes and holds that may have been lost.
+    fn salvage(&mut self, voter: ReplicaId, term: u64) {
+        let summary = &mut self.summary;
+        (summary.voters, summary.learners) = (vec![voter.0], Vec::new());
+        summary.sessions.drain(..).for_each(|session| self.sessions.forget(SessionId(session)));
+        for last in [&mut summary.lives, &mut summary.tokens, &mut summary.last_session] {
+            *last = control::salvage::first_life(term).max(*last);
         }
     }
 

@@ -20,7 +20,7 @@ pub use table::{Eviction, HoldId, SlotId, Table};
 
 use crate::channel::{Key, Record, Run};
 use crate::codec::Malformed;
-use crate::command;
+use crate::command::{self, Membership};
 use crate::ids::SpaceId;
 use crate::message::{Address, Location};
 use crate::storage::{Changes, EntryHeader, Placed, Records, Saved};
@@ -40,6 +40,8 @@ pub struct State {
     pub summary: Summary,
     pub table: Table,
     pub sessions: Sessions,
+    /// An entry that only another release can have made. Nothing more is applied, and the node must stop.
+    pub unreadable: Option<u64>,
     pending: VecDeque<Pending>,
     /// How many of those, at the end, have not been prepared.
     unprepared: usize,
@@ -61,6 +63,7 @@ impl State {
             summary,
             table: Table::new(seed),
             sessions: Sessions::default(),
+            unreadable: None,
             pending: VecDeque::new(),
             unprepared: 0,
             pending_bytes: 0,
@@ -102,15 +105,17 @@ impl State {
     /// Pins the records that the newest entries need.
     pub fn prepare(&mut self) {
         let first = self.pending.len() - std::mem::take(&mut self.unprepared);
-        for Pending { data, slots, .. } in
-            self.pending.range_mut(first..).filter(|entry| !entry.header.membership)
-        {
-            let keys = command::decode_entry(data)
-                .1
-                .filter_map(|command| command.and_then(|command| command.key()).transpose());
-            // It has passed its checksum, so its leader is of a later version, and this node must stop.
-            let keys: SmallVec<[Key; 16]> =
-                keys.map(|key| key.expect("this version can read the entry")).collect();
+        for Pending { header, data, slots, .. } in self.pending.range_mut(first..) {
+            let keys: Result<SmallVec<[Key; 16]>, _> = match header.membership {
+                true => Membership::decode(data).map(|_| SmallVec::new()),
+                false => {
+                    let commands = command::decode_entry(data).1;
+                    commands
+                        .filter_map(|command| command.and_then(|command| command.key()).transpose())
+                        .collect()
+                }
+            };
+            let Ok(keys) = keys else { return self.unreadable = Some(header.index) };
             slots.reserve_exact(keys.len());
             self.table.pin_all(&keys, slots);
         }

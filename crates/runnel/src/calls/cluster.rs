@@ -21,6 +21,11 @@ pub enum ClusterCommand {
     /// That is when every node serves, no shard is being moved, every replica has caught up, and every node
     /// leads its own shards again. A node that has been declared dead, and emptied, is not waited for.
     Wait(wait::Args),
+    /// Go on without a majority that is lost for good. This can lose acknowledged data
+    ///
+    /// Each shard that has no majority goes on from the one copy that is left, and the lost nodes are removed.
+    /// Without --accept-data-loss it only says what it would do. Read docs/operations.md first.
+    Salvage(salvage::Args),
     /// Change the cluster's settings
     Set {
         /// How long a node may be away before its replicas are rebuilt on others: 5s or more, or `never`.
@@ -34,6 +39,7 @@ pub async fn run(command: ClusterCommand, connection: &Connection) -> Result<()>
     match command {
         ClusterCommand::Status { shards } => status::status(shards, connection).await,
         ClusterCommand::Wait(args) => wait::wait(args, connection).await,
+        ClusterCommand::Salvage(args) => salvage::salvage(args, connection).await,
         ClusterCommand::Set { heal_after } => {
             let set = async |client: &runnel_client::Client| {
                 client.set_heal_after(Duration::from_millis(heal_after)).await?;

@@ -6,6 +6,7 @@ mod connection;
 mod json;
 mod messages;
 mod node;
+mod salvage;
 mod status;
 mod topic;
 mod wait;

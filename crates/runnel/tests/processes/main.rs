@@ -11,6 +11,7 @@ mod clocks;
 mod commands;
 #[cfg(target_os = "linux")]
 mod dev;
+mod disasters;
 mod disks;
 mod draining;
 mod expiry;

@@ -17,6 +17,7 @@ use crate::harness::wire::Socket;
 use crate::harness::*;
 
 const NODE: NodeId = NodeId(3);
+const SEGMENT: &str = "log/0000000001.log";
 
 fn contents(folder: &Path) -> Vec<(Vec<u8>, PathBuf)> {
     disk::files(folder).into_iter().map(|file| (fs::read(&file).unwrap(), file)).collect()
@@ -80,24 +81,58 @@ async fn a_folder_of_a_later_format_is_refused() {
         .await;
 }
 
+/// Changes the appends of the last whole batch that `change` takes, and makes its checksums right again.
+fn rewrite_batch(folder: &Path, change: impl Fn(&mut [u8]) -> bool) {
+    edit(&folder.join(SEGMENT), |bytes| {
+        let has_header = |at: &usize| bytes[*at..][..8] == (1 << 32 | *at as u64).to_le_bytes();
+        let batches: Vec<usize> = (0..bytes.len()).step_by(512).filter(has_header).collect();
+        // The very last may be torn.
+        for &at in batches.iter().rev().skip(1) {
+            let batch = &mut bytes[at..];
+            let appends = 44..44 + u32::from_le_bytes(batch[32..36].try_into().unwrap()) as usize;
+            if change(&mut batch[appends.clone()]) {
+                seal(batch, appends, 36);
+                return seal(batch, 0..40, 40);
+            }
+        }
+        panic!("no batch will do");
+    });
+}
+
+/// The bytes of the first append, and all after them, if it is of this kind.
+fn first_append(appends: &mut [u8], kind: u8, numbers: usize) -> Option<&mut [u8]> {
+    let mut ends = (1..appends.len()).filter(|&at| appends[at] < 0x80);
+    let start = ends.nth(numbers - 1).filter(|_| appends[0] == kind)? + 1;
+    (appends[start - 1] != 0).then(|| &mut appends[start..])
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn an_intact_batch_with_an_unknown_kind_of_append_is_refused() {
-    let rewrite = |folder: &Path| {
-        let segments = disk::files(&folder.join("log"));
-        let last = segments.iter().rfind(|file| file.extension().is_some_and(|kind| kind == "log"));
-        edit(last.unwrap(), |bytes| {
-            let has_header = |at: &usize| bytes[*at..][..4] == (*at as u32).to_le_bytes();
-            let mut batches = (0..bytes.len()).step_by(512).filter(has_header).collect::<Vec<_>>();
-            // The very last may be torn.
-            batches.pop();
-            let batch = &mut bytes[batches.pop().unwrap()..];
-            let length = u32::from_le_bytes(batch[32..36].try_into().unwrap()) as usize;
-            batch[44] = 99;
-            seal(batch, 44..44 + length, 36);
-            seal(batch, 0..40, 40);
-        });
-    };
+    let rewrite =
+        |folder: &Path| rewrite_batch(folder, |appends| appends.first_mut().map(|kind| *kind = 99).is_some());
     is_refused(rewrite, &["identity", "log"], &["is intact", "format 2", "release that wrote it"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_intact_note_that_cannot_be_read_is_refused() {
+    let change = |appends: &mut [u8]| first_append(appends, 0, 1).map(|note| note[0] = 0x0f).is_some();
+    is_refused(
+        |folder| rewrite_batch(folder, change),
+        &["identity", "log"],
+        &["a note in the log is intact"],
+    )
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_entry_with_an_unknown_command_stops_the_node_without_a_panic() {
+    // A command's tag follows the entry's time.
+    let change = |appends: &mut [u8]| {
+        let tag = first_append(appends, 1, 5).and_then(|entry| entry.get_mut(8));
+        tag.filter(|tag| **tag == 5).map(|tag| *tag = 99).is_some()
+    };
+    is_refused(|folder| rewrite_batch(folder, change), &[SEGMENT], &["of shard", "is intact", "format 2"])
+        .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

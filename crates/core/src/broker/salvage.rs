@@ -1,0 +1,59 @@
+//! A node's part in a [salvage](crate::control::salvage): taking the operator's word, and acting on the
+//! description that comes of it.
+//!
+//! A node acts in the very batch of its log that notes the description, so it does so just once.
+
+use std::time::Duration;
+
+use runnel_proto::wire::Salvage;
+use runnel_proto::{Code, Error, NodeId, ShardId};
+
+use super::Broker;
+use crate::control::salvage;
+use crate::replica::Replica;
+use crate::storage::Log;
+
+/// A node that has been heard from as lately as this is not lost.
+const SILENT_FOR: Duration = Duration::from_secs(3);
+
+impl Broker {
+    pub(super) fn salvage(&mut self, order: &Salvage) -> Result<(), Error> {
+        let is_heard = |node: &NodeId| {
+            let peer = self.host.peers.all.get(node);
+            *node == self.host.node || peer.is_some_and(|peer| peer.heard_within(self.host.now, SILENT_FOR))
+        };
+        if let Some(node) = order.lost.iter().copied().map(NodeId).find(is_heard) {
+            let message = format!("nothing has been salvaged: node {node} was running a moment ago");
+            return Err(Error::new(Code::Unsafe, message));
+        }
+        let cluster = salvage::describe(&self.host.cluster, order)?;
+        tracing::error!(lost = ?order.lost, "an operator has ordered a salvage: acknowledged data may be lost");
+        self.host.adopt(&cluster);
+        Ok(())
+    }
+
+    /// Acts on each salvage that the log does not know of. The description has just been appended.
+    pub(super) fn follow_salvages(&mut self, log: &mut impl Log) {
+        let noted = std::mem::replace(&mut self.noted_version, self.host.cluster.version);
+        let salvaged = self.host.cluster.shards.iter().filter(|shard| shard.salvaged_version > noted);
+        let salvaged = salvaged.map(|shard| (ShardId(shard.id), shard.salvaged_version, shard.salvaged_disk));
+        for (shard, version, disk) in salvaged.collect::<Vec<_>>() {
+            // A log that knows of no description may have lost the group that was made here.
+            let is_source = disk == self.disk && noted != 0;
+            // Any other replica may hold entries that the source lacks, and that now count for nothing.
+            if (!is_source || shard == ShardId::CONTROL) && self.replicas.get(shard).is_some() {
+                self.delete_replica(shard, log);
+            }
+            if is_source {
+                tracing::warn!(shard = shard.0, "salvaging the shard from what this node has of it");
+                if self.replicas.get(shard).is_none() {
+                    self.replicas.insert(Replica::empty(shard, &mut self.host));
+                }
+                let replica = self.replicas.touch(shard).expect("it has been made if need be");
+                replica.salvage(salvage::first_term(version), &mut self.host, log);
+                self.syncing.push(shard);
+                self.witnessing.gain_data();
+            }
+        }
+    }
+}

@@ -1,0 +1,122 @@
+//! Going on without majorities that are lost for good, at an operator's word.
+//!
+//! One new description says it all: the lost nodes are removed, and each shard that has no majority goes on
+//! from one replica on one disk. So no shard gets two groups, however often and late the news comes. The
+//! control group always begins anew, since its whole state is that description.
+//!
+//! The lost nodes may have given out numbers that nobody else has seen. Each salvage therefore begins a
+//! generation, whose versions, terms, lives, tokens and sessions lie above all of the one before.
+
+use runnel_proto::wire::replica_status::Role;
+use runnel_proto::wire::{Cluster, NodeStatus, ReplicaStatus, Salvage, Shard, Source};
+use runnel_proto::{Code, Error, NodeId};
+
+use super::{REPLICAS, members, witnesses};
+
+/// A generation has so many versions and terms,
+const TERMS: u64 = 1 << 32;
+/// so many lives, tokens and sessions in each shard, which stay below 2^53 for thousands of generations,
+const LIVES: u64 = 1 << 40;
+/// and room for at least so many nodes, topics and groups that the survivors have not heard of.
+const IDS: u32 = 1_000;
+
+/// The first term of the generation that a description is of.
+pub(crate) fn first_term(version: u64) -> u64 {
+    version / TERMS * TERMS
+}
+
+/// The number above which a term's generation gives out lives, tokens and sessions.
+pub(crate) fn first_life(term: u64) -> u64 {
+    term / TERMS * LIVES
+}
+
+/// What is wrong with a cluster, judging by what all of its surviving nodes say.
+#[derive(Debug, Default, PartialEq)]
+pub struct Losses {
+    /// The shards without a majority, each with its most complete replica, if any has data.
+    pub shards: Vec<(u32, Option<Source>)>,
+    /// The nodes that have too few witnesses left to confirm a write.
+    pub unwitnessed: Vec<NodeId>,
+}
+
+impl Losses {
+    /// Looks for what the cluster can't mend by itself.
+    pub fn find(cluster: &Cluster, survivors: &[NodeStatus]) -> Losses {
+        let survives = |id: &&u32| survivors.iter().any(|status| status.node == **id);
+        let is_short = |set: &Vec<u32>| set.iter().filter(survives).count() < set.len().div_ceil(2);
+        let members = cluster.members.iter().filter(|member| survives(&&member.id));
+        Losses {
+            shards: cluster.shards.iter().filter_map(|shard| loss(shard, survivors)).collect(),
+            unwitnessed: members
+                .filter(|member| is_short(&member.witnesses))
+                .map(|member| NodeId(member.id))
+                .collect(),
+        }
+    }
+}
+
+fn loss(shard: &Shard, survivors: &[NodeStatus]) -> Option<(u32, Option<Source>)> {
+    let replicas: Vec<(&NodeStatus, &ReplicaStatus)> = survivors
+        .iter()
+        .filter(|status| shard.is_on(NodeId(status.node)))
+        .filter_map(|status| Some((status, status.replicas.iter().find(|of| of.shard == shard.id)?)))
+        .filter(|(_, replica)| replica.last_index > 0)
+        .collect();
+    let Some((holder, best)) = replicas.iter().max_by_key(|(_, of)| (of.last_term, of.last_index)) else {
+        return Some((shard.id, None));
+    };
+    let votes = replicas
+        .iter()
+        .filter(|(status, of)| of.role() != Role::Learner && best.voters.contains(&status.node));
+    let source = Source { shard: shard.id, node: holder.node, disk: holder.disk };
+    (votes.count() <= best.voters.len() / 2).then_some((shard.id, Some(source)))
+}
+
+/// The description that follows from a salvage.
+pub(crate) fn describe(before: &Cluster, salvage: &Salvage) -> Result<Cluster, Error> {
+    let refuse = |why: &str| Err(Error::new(Code::Unsafe, format!("nothing has been salvaged: {why}")));
+    if (salvage.cluster_id, salvage.cluster_version) != (before.id, before.version) {
+        return refuse("the cluster has changed since it was looked at; try again");
+    }
+    let version = first_term(before.version) + TERMS;
+    let mut cluster = Cluster {
+        version,
+        last_node: before.last_node.next_multiple_of(IDS),
+        last_id: before.last_id.saturating_add(IDS),
+        ..before.clone()
+    };
+    cluster.members.retain(|member| !salvage.lost.contains(&member.id));
+    if salvage.sources.iter().any(|source| cluster.member(NodeId(source.node)).is_none())
+        || !salvage.sources.iter().any(|source| source.shard == 0)
+        || cluster.last_node > members::MAX_NODE_ID
+    {
+        return refuse("each source must be a surviving member, and the control group needs one");
+    }
+    for shard in &mut cluster.shards {
+        if let Some(source) = salvage.sources.iter().find(|source| source.shard == shard.id) {
+            (shard.nodes, shard.joining, shard.leaving) = (vec![source.node], Vec::new(), Vec::new());
+            (shard.salvaged_version, shard.salvaged_disk, shard.moved_version) =
+                (version, source.disk, version);
+        } else if shard.all_node_ids().any(|node| salvage.lost.contains(&node.0)) {
+            strike(shard, &salvage.lost);
+            shard.moved_version = version;
+        }
+        if shard.nodes.is_empty() {
+            return refuse("a shard that has lost all of its nodes needs a source");
+        }
+    }
+    let chosen = witnesses::choose(&cluster, |_| true);
+    for (member, chosen) in cluster.members.iter_mut().zip(chosen) {
+        (member.witnesses, member.next_witnesses, member.witnesses_version) = (chosen, Vec::new(), version);
+    }
+    Ok(cluster)
+}
+
+/// Takes lost nodes off a shard that has kept its majority. Nodes that it was leaving stay in their place.
+fn strike(shard: &mut Shard, lost: &[u32]) {
+    for nodes in [&mut shard.nodes, &mut shard.joining, &mut shard.leaving] {
+        nodes.retain(|node| !lost.contains(node));
+    }
+    let staying = REPLICAS.saturating_sub(shard.nodes.len()).min(shard.leaving.len());
+    shard.nodes.extend(shard.leaving.drain(..staying));
+}

@@ -1,0 +1,163 @@
+//! `runnel cluster salvage`: goes on without replicas that are lost for good.
+//!
+//! It changes nothing unless every member either answers or is named as lost, something is beyond the
+//! cluster's own mending, and the operator has repeated the cluster's id.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail};
+use futures_util::future::join_all;
+use runnel_client::{Client, Cluster, Code, Error, Failure, Member, NodeStatus, ReplicaRole};
+use runnel_core::control::salvage::Losses;
+use runnel_proto::wire::{Salvage, Source};
+use serde_json::json;
+
+use super::connection::Connection;
+use crate::output::note;
+
+const NODE_PATIENCE: Duration = Duration::from_secs(3);
+/// How long the shards are given to have leaders again.
+const RECOVERY_PATIENCE: Duration = Duration::from_secs(60);
+const POLL: Duration = Duration::from_millis(250);
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// The ids or addresses of the nodes that are gone for good. They will be removed
+    #[arg(long, value_name = "NODE,NODE", value_delimiter = ',')]
+    lost: Vec<String>,
+    /// Go ahead. Without this the command only says what it would do
+    #[arg(long, value_name = "CLUSTER_ID")]
+    accept_data_loss: Option<String>,
+}
+
+fn refusal(code: Code, message: String) -> anyhow::Error {
+    Failure::Refused(Error::new(code, message)).into()
+}
+
+pub async fn salvage(args: Args, connection: &Connection) -> Result<()> {
+    let (cluster, survivors) = survey(connection).await?;
+    let lost = lost_nodes(&args.lost, &cluster, &survivors)?;
+    let losses = Losses::find(&cluster, &survivors);
+    if losses == Losses::default() {
+        let message = "every shard has a majority, so there is nothing to salvage; `runnel node remove` replaces a \
+                       lost node without losing anything";
+        return Err(refusal(Code::Unsafe, message.into()));
+    }
+    // The control group's leader, if there is one, knows first of any change.
+    let rank = |status: &&NodeStatus| (status.cluster_version, leads(status, 0), status.replicas.len());
+    let seat = survivors.iter().max_by_key(rank).expect("one has given the description");
+    explain(&cluster, &lost, &losses);
+    let id = format!("{:016x}", cluster.id);
+    if args.accept_data_loss.as_ref() != Some(&id) {
+        let message = format!("nothing has been changed. To go ahead, add --accept-data-loss {id}");
+        return Err(refusal(Code::Unsafe, message));
+    }
+
+    let from_nothing = |shard| Source { shard, node: seat.node, disk: seat.disk };
+    let channels = losses.shards.iter().filter(|(shard, _)| *shard != 0);
+    let sources = channels.map(|&(shard, source)| source.unwrap_or(from_nothing(shard)));
+    let order = Salvage {
+        cluster_id: cluster.id,
+        cluster_version: cluster.version,
+        lost: lost.clone(),
+        sources: sources.chain([from_nothing(0)]).collect(),
+    };
+    let members: Vec<&Member> = cluster.members.iter().filter(|member| !lost.contains(&member.id)).collect();
+    let address = &members.iter().find(|member| member.id == seat.node).expect("it has survived").address;
+    let version = runnel_client::salvage(address, order, connection.deadline).await?.cluster_version;
+    until_led(&cluster, &members, version).await?;
+    let text = "Salvaged: every shard has a leader. `runnel cluster status` shows which have too few copies.";
+    connection.answer(text, json!({ "outcome": "ok", "lost": lost }))
+}
+
+fn leads(status: &NodeStatus, shard: u32) -> bool {
+    status.replicas.iter().any(|replica| replica.shard == shard && replica.role() == ReplicaRole::Leader)
+}
+
+/// The newest description that any node has, and what those of its members say that answer.
+async fn survey(connection: &Connection) -> Result<(Cluster, Vec<NodeStatus>)> {
+    let mut cluster = connection.client()?.ready().await?;
+    loop {
+        let statuses = ask(&cluster.members.iter().collect::<Vec<_>>()).await;
+        let Some((ahead, _)) = statuses.iter().find(|(_, status)| status.cluster_version > cluster.version)
+        else {
+            return Ok(((*cluster).clone(), statuses.into_iter().map(|(_, status)| status).collect()));
+        };
+        let client = Client::builder().servers([ahead]).deadline(connection.deadline).build();
+        cluster = client.map_err(Failure::Refused)?.ready().await?;
+    }
+}
+
+async fn ask(members: &[&Member]) -> Vec<(String, NodeStatus)> {
+    let ask = async |member: &&Member| {
+        let status = runnel_client::node_status(&member.address, NODE_PATIENCE).await.ok()?;
+        (status.node == member.id).then(|| (member.address.clone(), status))
+    };
+    join_all(members.iter().map(ask)).await.into_iter().flatten().collect()
+}
+
+/// The members that are named, which must be just those that don't answer.
+fn lost_nodes(named: &[String], cluster: &Cluster, survivors: &[NodeStatus]) -> Result<Vec<u32>> {
+    let find = |name: &String| {
+        let member = cluster.members.iter().find(|of| of.id.to_string() == *name || of.address == *name);
+        member
+            .map(|member| member.id)
+            .ok_or(refusal(Code::UnknownNode, format!("the cluster has no node {name}")))
+    };
+    let lost: Vec<u32> = named.iter().map(find).collect::<Result<_>>()?;
+    for Member { id, address, .. } in &cluster.members {
+        let why = match (lost.contains(id), survivors.iter().any(|status| status.node == *id)) {
+            (true, true) => "answers, so it is not lost; leave it out of --lost",
+            (false, false) => "does not answer; start it or, if it is gone for good, add it to --lost",
+            _ => continue,
+        };
+        return Err(refusal(Code::Unsafe, format!("node {id} at {address} {why}")));
+    }
+    Ok(lost)
+}
+
+fn explain(cluster: &Cluster, lost: &[u32], losses: &Losses) {
+    let list =
+        |ids: &mut dyn Iterator<Item = u32>| ids.map(|id| id.to_string()).collect::<Vec<_>>().join(", ");
+    let channels = || losses.shards.iter().filter(|(shard, _)| *shard != 0);
+    let shards_from = |node: Option<u32>| {
+        let shards = channels().filter(|(_, source)| source.map(|source| source.node) == node);
+        Some(list(&mut shards.map(|(shard, _)| *shard))).filter(|shards| !shards.is_empty())
+    };
+    for Member { id, address, .. } in &cluster.members {
+        if lost.contains(id) {
+            note!("Node {id} at {address} will be removed for good. See that it is off, and stays off.");
+        }
+    }
+    for Member { id, .. } in &cluster.members {
+        if let Some(shards) = shards_from(Some(*id)) {
+            note!("These shards will go on from the one copy on node {id}: {shards}.");
+        }
+    }
+    if let Some(shards) = shards_from(None) {
+        note!(
+            "These shards have no copy left, and will start again WITHOUT ANY OF THEIR CHANNELS: {shards}."
+        );
+    }
+    note!("The control group and all witnesses will be chosen anew.");
+    if channels().next().is_some() {
+        note!(
+            "ACKNOWLEDGED DATA MAY BE LOST: whatever those shards took that the remaining copy had not received. \
+             The positions of lost messages may be given to new ones, and all holds in those shards end."
+        );
+    }
+}
+
+async fn until_led(cluster: &Cluster, members: &[&Member], version: u64) -> Result<()> {
+    let began = Instant::now();
+    while began.elapsed() < RECOVERY_PATIENCE {
+        let statuses = ask(members).await;
+        let informed =
+            || statuses.iter().map(|(_, status)| status).filter(|of| of.cluster_version >= version);
+        if cluster.shards.iter().all(|shard| informed().any(|status| leads(status, shard.id))) {
+            return Ok(());
+        }
+        tokio::time::sleep(POLL).await;
+    }
+    bail!("the salvage has been ordered, but some shards have no leader yet; see `runnel cluster status`")
+}

@@ -1,0 +1,240 @@
+//! The disasters of `docs/operations.md` that are beyond the promises, mended as that page says.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use runnel_bench::cluster::{disk, free_addresses};
+use runnel_client::{Client, Code, Failure, NodeId, ShardId};
+
+use crate::harness::program::{Ended, Running, run, runnel};
+use crate::harness::*;
+
+const A: NodeId = NodeId(1);
+const B: NodeId = NodeId(2);
+const C: NodeId = NodeId(3);
+const REFUSED: i32 = 3;
+const REMOVED: i32 = 5;
+
+async fn set(nodes: usize, shards: u32) -> (Cluster, Client, Ledger) {
+    let cluster = Cluster::start_with(nodes, |options| {
+        options.serve_args = vec!["--shards".into(), shards.to_string().into()]
+    });
+    let client = cluster.client().await;
+    let mut ledger = Ledger::new(&client, "chat").await;
+    ledger.write(&client).await;
+    // Every replica has it now, so any one will do.
+    operate(&cluster, "cluster wait").await.ok();
+    (cluster, client, ledger)
+}
+
+async fn operate(cluster: &Cluster, words: &str) -> Ended {
+    run(&mut runnel(&format!("{words} --servers {}", cluster.servers()))).await
+}
+
+/// Asks what a salvage would do, and then orders it. Gives what the operator was told.
+async fn salvage(cluster: &Cluster, lost: &[NodeId]) -> String {
+    let lost: String = lost.iter().map(|node| format!(" --lost {node}")).collect();
+    let asked = async || {
+        let told = operate(cluster, &format!("cluster salvage{lost}")).await;
+        told.stderr.contains("--accept-data-loss").then_some(told)
+    };
+    let told = until_some("a salvage is offered", asked).await.failed(REFUSED, "nothing has been changed");
+    let id = told.stderr.split_whitespace().nth_back(1).unwrap();
+    let ordered = async || {
+        let ended = operate(cluster, &format!("cluster salvage{lost} --accept-data-loss {id}")).await;
+        (!ended.stderr.contains("was running a moment ago")).then_some(ended)
+    };
+    until_some("the lost nodes have been silent", ordered).await.ok();
+    told.stderr
+}
+
+async fn until_healthy(cluster: &Cluster, members: usize) {
+    let is_healthy = async || {
+        let status = operate(cluster, "cluster status --json").await.json();
+        let has_copies = |shard: &serde_json::Value| shard["serving"].as_array().unwrap().len() >= 3;
+        status["healthy"] == true
+            && status["nodes"].as_array().unwrap().len() == members
+            && status["shards"].as_array().unwrap().iter().all(has_copies)
+    };
+    until("every shard has three copies", is_healthy).await;
+}
+
+fn back_up(cluster: &Cluster, node: NodeId) -> PathBuf {
+    let backup = cluster.root().join(format!("backup-{node}"));
+    disk::copy(&cluster.folder(node), &backup).unwrap();
+    backup
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cluster_is_restored_from_a_backup_of_its_stopped_nodes_with_one_machine_missing() {
+    let (mut cluster, client, mut ledger) = set(3, 4).await;
+    cluster.nodes().for_each(|node| assert!(cluster.stop(node, PATIENCE).unwrap().success()));
+    let backups = [A, B, C].map(|node| back_up(&cluster, node));
+    cluster.start_all();
+    client.send("later", "than the backup").await.unwrap();
+    cluster.kill_all();
+    drop(client);
+
+    for node in [A, B] {
+        disk::copy(&backups[node.0 as usize - 1], &cluster.folder(node)).unwrap();
+        cluster.start_node(node).unwrap();
+    }
+    for node in [A, B] {
+        assert!(cluster.until_waiting(node).await.contains("runnel node vouch"));
+        operate(&cluster, &format!("node vouch {}", cluster.address(node))).await.ok();
+    }
+    let client = cluster.client().await;
+    ledger.verify(&client).await;
+    assert!(!exists(&client, "later").await);
+
+    disk::wipe(&cluster.folder(C)).unwrap();
+    cluster.start_node(C).unwrap();
+    cluster.until_whole();
+    ledger.write(&client).await;
+    cluster.led_by(C, async || ledger.verify(&client).await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn three_nodes_are_restored_from_a_snapshot_of_one_that_was_running() {
+    let (mut cluster, client, mut ledger) = set(3, 4).await;
+    let traffic = Traffic::start(&cluster).await;
+    cluster.pause(B).unwrap();
+    let snapshot = back_up(&cluster, B);
+    cluster.resume(B).unwrap();
+    traffic.finish().await;
+    let later = client.send("later", "than the snapshot").await.unwrap();
+
+    cluster.kill_all();
+    cluster.nodes().for_each(|node| disk::wipe(&cluster.folder(node)).unwrap());
+    disk::copy(&snapshot, &cluster.folder(B)).unwrap();
+    [B, A, C].into_iter().for_each(|node| cluster.start_node(node).unwrap());
+    assert!(salvage(&cluster, &[]).await.contains("the one copy on node 2: 1, 2, 3, 4."));
+
+    // This client has seen terms and lives that the snapshot has not.
+    ledger.verify(&client).await;
+    assert!(!exists(&client, "later").await);
+    assert!(client.send("later", "again").await.unwrap() > later);
+    until_healthy(&cluster, 3).await;
+    ledger.write(&client).await;
+    cluster.kill(B).unwrap();
+    ledger.verify(&client).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_salvage_is_refused_unless_it_is_needed_and_all_is_as_the_operator_says() {
+    let (mut cluster, client, mut ledger) = set(3, 4).await;
+    let accept = format!("--accept-data-loss {:016x}", client.ready().await.unwrap().id);
+    let salvage =
+        async |cluster: &Cluster, words: &str| operate(cluster, &format!("cluster salvage {words}")).await;
+    salvage(&cluster, &accept).await.failed(REFUSED, "nothing to salvage");
+    salvage(&cluster, &format!("--lost 2,3 {accept}")).await.failed(REFUSED, "answers, so it is not lost");
+    salvage(&cluster, &format!("--lost 9 {accept}")).await.failed(REFUSED, "has no node 9");
+    cluster.kill(C).unwrap();
+    salvage(&cluster, &format!("--lost 3 {accept}")).await.failed(REFUSED, "nothing to salvage");
+    cluster.kill(B).unwrap();
+    salvage(&cluster, &format!("--lost 3 {accept}")).await.failed(REFUSED, "node 2 at");
+    salvage(&cluster, "--lost 2,3").await.failed(REFUSED, "acknowledged data may be lost");
+    salvage(&cluster, "--lost 2,3 --accept-data-loss yes").await.failed(REFUSED, "nothing has been changed");
+
+    [B, C].into_iter().for_each(|node| cluster.start_node(node).unwrap());
+    cluster.until_whole();
+    ledger.write(&client).await;
+    ledger.verify(&client).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_of_three_goes_on_with_what_it_had_and_grows_again_and_the_lost_are_turned_away() {
+    let (mut cluster, client, mut ledger) = set(3, 4).await;
+    let mut hold = client.attach("held").await.unwrap();
+    cluster.kill(A).unwrap();
+    let missed = client.send("missed", "by the survivor").await.unwrap();
+    [B, C].into_iter().for_each(|node| cluster.kill(node).unwrap());
+    cluster.start_node(A).unwrap();
+    cluster.until_waiting(A).await;
+
+    assert!(salvage(&cluster, &[B, C]).await.contains("ACKNOWLEDGED DATA MAY BE LOST"));
+    ledger.verify(&client).await;
+    assert!(!exists(&client, "missed").await);
+    assert!(client.send("missed", "again").await.unwrap() > missed, "a life has been given twice");
+    assert_eq!(in_time("the hold ends", hold.next()).await.unwrap_err().code(), Code::SessionForgotten);
+    ledger.write(&client).await;
+    cluster.restart(A).unwrap();
+    ledger.verify(&client).await;
+
+    // Together they are a majority of every shard as it was.
+    for returned in [B, C].map(|node| Running::start(&mut cluster.command(node))) {
+        returned.end().await.failed(REMOVED, "has been removed");
+    }
+    let join = |(at, address)| {
+        let mut serve = runnel(&format!("serve --listen {address} --join {}", cluster.address(A)));
+        Running::start(serve.arg("--data").arg(cluster.root().join(format!("new-{at}"))))
+    };
+    let traffic = Traffic::start(&cluster).await;
+    let _joined: Vec<Running> = free_addresses(2).unwrap().into_iter().enumerate().map(join).collect();
+    until_healthy(&cluster, 3).await;
+    operate(&cluster, "cluster wait").await.ok();
+    cluster.kill(A).unwrap();
+    traffic.finish().await;
+    ledger.verify(&client).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nodes_that_were_only_frozen_when_they_were_given_up_acknowledge_nothing_to_a_client_that_knows() {
+    let (mut cluster, client, mut ledger) = set(3, 4).await;
+    [B, C].into_iter().for_each(|node| cluster.pause(node).unwrap());
+    salvage(&cluster, &[B, C]).await;
+    ledger.write(&client).await;
+
+    cluster.pause(A).unwrap();
+    [B, C].into_iter().for_each(|node| cluster.resume(node).unwrap());
+    let impatient = client.with_deadline(Duration::from_secs(5));
+    let sent = impatient.send("doubtful", "hello").await;
+    assert!(
+        matches!(sent, Err(Failure::Refused(_) | Failure::Unknown(_))),
+        "the old group took it: {sent:?}"
+    );
+    cluster.resume(A).unwrap();
+
+    let mut ended = vec![];
+    let have_stopped = async || {
+        ended.extend(cluster.exited().unwrap().into_iter().map(|(_, status)| status.code()));
+        ended.len() == 2
+    };
+    until("both have stopped", have_stopped).await;
+    assert_eq!(ended, [Some(REMOVED); 2]);
+    ledger.write(&client).await;
+    ledger.verify(&client).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn of_seven_nodes_a_shards_three_are_lost_and_only_its_channels_go() {
+    let (mut cluster, client, _) = set(7, 14).await;
+    let before = client.describe().await.unwrap();
+    let lost: Vec<NodeId> = before.shards[1].node_ids().collect();
+    let left =
+        |shard: ShardId| before.shard(shard).unwrap().node_ids().filter(|node| !lost.contains(node)).count();
+    let mut sent = vec![];
+    for shard in shards(&client).await {
+        let name = names_in(&client, shard, "default", "kept").next().unwrap();
+        sent.push((left(shard), send_numbers(&client, &name, 5).await, name));
+    }
+    assert!((0..3).all(|copies| sent.iter().any(|(left, ..)| *left == copies)), "every case is met");
+    operate(&cluster, "cluster wait").await.ok();
+    lost.iter().for_each(|&node| cluster.kill(node).unwrap());
+
+    assert!(salvage(&cluster, &lost).await.contains("WITHOUT ANY OF THEIR CHANNELS: 1"));
+    let traffic = Traffic::start(&cluster).await;
+    client.create_topic(topic("afterwards")).await.unwrap();
+    until_healthy(&cluster, 4).await;
+    operate(&cluster, "cluster wait").await.ok();
+    let survivor = cluster.nodes().find(|node| !lost.contains(node)).unwrap();
+    cluster.kill(survivor).unwrap();
+    traffic.finish().await;
+    for (left, before, name) in sent {
+        assert_eq!(exists(&client, &name).await, left > 0, "{name}, of which {left} copies were left");
+        if left > 0 {
+            assert_eq!(positions(&read_all(&client, &name).await), before);
+        }
+        assert!(client.send(&name, "more").await.unwrap() > before[4]);
+    }
+}
