@@ -76,7 +76,8 @@ fn start_moves(cluster: &mut Cluster, news: &News) {
         shard.is_moving() && !shard.nodes.iter().any(|id| going.contains(id) && silent.contains(id))
     };
     let is_urgent = |shard: &Shard| {
-        shard.nodes.iter().any(|id| going.contains(id)) && sites.len() - going.len() >= REPLICAS
+        let is_short = shard.nodes.len() < REPLICAS || shard.nodes.iter().any(|id| going.contains(id));
+        is_short && sites.len() - going.len() >= REPLICAS
     };
     // Nodes that are only restarting, or that join one after another, must not set replicas wandering.
     let may_balance = news.is_calm && silent.is_subset(&going);
