@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 
 use super::connection::Connection;
-use super::{json, status, wait};
+use super::{json, salvage, status, wait};
 use crate::units;
 
 #[derive(Debug, clap::Subcommand)]

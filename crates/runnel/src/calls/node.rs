@@ -1,11 +1,11 @@
-//! `runnel node`: emptying and removing a node, and vouching for one.
+//! `runnel node`: looking at a node, emptying and removing it, and vouching for it.
 //!
 //! The cluster does the work. Waiting only watches it, so a command can be interrupted and run again.
 
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use runnel_client::{Client, Cluster, Code, Error, Failure, NodeId};
+use runnel_client::{Client, Cluster, Code, Error, Failure, NodeId, NodeState, NodeStatus};
 use serde_json::json;
 
 use super::connection::Connection;
@@ -18,6 +18,15 @@ const POLL: Duration = Duration::from_millis(250);
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
+    /// Ask one node how it is, as a probe would
+    Status {
+        /// The node
+        #[arg(value_name = "HOST:PORT")]
+        address: String,
+        /// End with status 1 if it is waiting or catching up
+        #[arg(long)]
+        check: bool,
+    },
     /// Move a node's replicas to the others, and wait until it has none
     ///
     /// This is refused if the others could not keep three copies. The node stays a member, and gets no
@@ -87,10 +96,18 @@ pub async fn run(command: Command, connection: &Connection) -> Result<()> {
             }
             done(node, "has been removed")
         }
-        Command::Vouch { .. } => unreachable!("it needs no client"),
+        Command::Status { .. } | Command::Vouch { .. } => unreachable!("they need no client"),
     };
     match &command {
-        Command::Vouch { address } => vouch(address, connection).await,
+        Command::Status { address, check } => {
+            let status = runnel_client::node_status(address, connection.deadline).await?;
+            tell(address, &status, connection)?;
+            ensure!(!check || status.state() == NodeState::Serving, "node {} is not ready", status.node);
+            Ok(())
+        }
+        Command::Vouch { address } => {
+            tell(address, &runnel_client::vouch(address, connection.deadline).await?, connection)
+        }
         _ => connection.with_client(calls).await,
     }
 }
@@ -160,9 +177,8 @@ async fn remove_when_emptied(client: &Client, node: NodeId) -> Result<()> {
     }
 }
 
-async fn vouch(address: &str, connection: &Connection) -> Result<()> {
-    let status = runnel_client::vouch(address, connection.deadline).await?;
+fn tell(address: &str, status: &NodeStatus, connection: &Connection) -> Result<()> {
     let detail = printable(status.detail.as_bytes());
-    let text = format!("Node {} is {}. {detail}", status.node, state_in_words(&status));
-    connection.answer(text.trim_end(), json::node(address, &status))
+    let text = format!("Node {} is {}. {detail}", status.node, state_in_words(status));
+    connection.answer(text.trim_end(), json::node(address, status))
 }

@@ -27,6 +27,8 @@ mod names;
 #[cfg(target_os = "linux")]
 mod partitions;
 mod pauses;
+#[cfg(target_os = "linux")]
+mod pods;
 mod scenarios;
 mod serve;
 mod stopping;

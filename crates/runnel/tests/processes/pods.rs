@@ -1,0 +1,99 @@
+//! The start script and the probes of `deploy/kubernetes.yaml`, with processes for pods and a hosts file for
+//! the headless service.
+
+use std::path::Path;
+use std::process::Command;
+use std::{env, fs};
+
+use runnel_bench::cluster::disk;
+use runnel_client::Client;
+use rustix::process::Signal;
+
+use crate::harness::isolation::isolated;
+use crate::harness::program::{RUNNEL, Running, run, runnel};
+use crate::harness::*;
+
+const SERVICE: &str = "runnel.default.svc.cluster.local";
+const MANIFEST: &str = include_str!("../../../../deploy/kubernetes.yaml");
+
+fn ip(pod: usize) -> String {
+    format!("127.0.1.{}", pod + 1)
+}
+
+fn start(root: &Path, pod: usize, founders: usize) -> Running {
+    let path = format!("{}:{}", Path::new(RUNNEL).parent().unwrap().display(), env::var("PATH").unwrap());
+    let mut command = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/start-pod"));
+    command.env_clear().env("PATH", path).env("RUNNEL_DATA", root.join(pod.to_string())).envs([
+        ("POD", format!("runnel-{pod}")),
+        ("SERVICE", SERVICE.into()),
+        ("FOUNDERS", founders.to_string()),
+        ("RUNNEL_LISTEN", format!("{}:7400", ip(pod))),
+        ("RUNNEL_SHARDS", "8".into()),
+        // The last is on a machine that has no zone.
+        ("RUNNEL_ZONE", ["a", "b", "c", ""][pod].into()),
+    ]);
+    Running::start(&mut command)
+}
+
+/// Whether the manifest's probe of that kind passes.
+async fn passes(kind: &str, pod: usize) -> bool {
+    let (_, probe) = MANIFEST.split_once(&format!("{kind}Probe:")).unwrap();
+    let words = probe.split_once("[runnel,").unwrap().1.split_once(']').unwrap().0;
+    run(&mut runnel(&words.replace(',', "").replace("127.0.0.1", &ip(pod)))).await.status == Some(0)
+}
+
+async fn until_ready(pods: std::ops::Range<usize>) {
+    for pod in pods {
+        until("the pod is ready", async || passes("readiness", pod).await).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pods_found_a_cluster_and_it_is_scaled_up_rolled_and_scaled_down() {
+    isolated(async |namespaces| {
+        let root = tempfile::tempdir().unwrap();
+        let hosts: String =
+            (0..4).map(|pod| format!("{} runnel-{pod}.{SERVICE} {SERVICE}\n", ip(pod))).collect();
+        fs::write(root.path().join("hosts"), hosts).unwrap();
+        namespaces.use_hosts(&root.path().join("hosts"));
+        let operate = async |words: &str| run(&mut runnel(&format!("{words} -s {SERVICE}:7400"))).await;
+
+        assert!(!passes("startup", 0).await && !passes("liveness", 0).await);
+        let mut pods: Vec<Running> = (0..3).map(|pod| start(root.path(), pod, 3)).collect();
+        until_ready(0..3).await;
+        let client = Client::builder().servers([format!("{SERVICE}:7400")]).deadline(PATIENCE);
+        let client = client.connect().await.unwrap();
+        let mut ledger = Ledger::new(&client, "chat").await;
+        ledger.write(&client).await;
+
+        // A pod that waits for its witnesses must be left alive, and not be counted on.
+        pods.clear();
+        pods.push(start(root.path(), 0, 3));
+        until("the pod has started", async || passes("startup", 0).await).await;
+        assert!(passes("liveness", 0).await && !passes("readiness", 0).await);
+        pods.extend((1..4).map(|pod| start(root.path(), pod, 3)));
+        until_ready(0..4).await;
+        operate("cluster wait").await.ok();
+        let members = &client.describe().await.unwrap().members;
+        assert!(members.iter().map(|member| &member.zone).eq(["a", "b", "c", ""]));
+
+        // Now without founders, and one of them has lost its volume.
+        for pod in (0..4).rev() {
+            let old = pods.remove(pod);
+            old.signal(Signal::TERM);
+            old.end().await.ok();
+            if pod == 1 {
+                disk::wipe(&root.path().join("1")).unwrap();
+            }
+            pods.insert(pod, start(root.path(), pod, 0));
+            until_ready(pod..pod + 1).await;
+            ledger.write(&client).await;
+        }
+
+        operate(&format!("node remove runnel-3.{SERVICE}:7400")).await.ok();
+        pods.pop().unwrap().end().await.failed(5, "has been removed");
+        assert_eq!(client.describe().await.unwrap().members.len(), 3);
+        ledger.verify(&client).await;
+    })
+    .await;
+}
