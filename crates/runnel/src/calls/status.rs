@@ -48,7 +48,10 @@ pub async fn status(every_shard: bool, connection: &Connection) -> Result<()> {
     }
     if nodes.iter().all(|node| node.status.is_err()) {
         let addresses = nodes.iter().map(|node| node.address.as_str()).collect::<Vec<_>>().join(", ");
-        let message = format!("no node answers at {addresses}; start `runnel dev`, or give --servers");
+        let message = format!(
+            "no node answers at {addresses}; start `runnel dev`, or give --servers. A node that is still founding or \
+             joining does not answer yet, and its log says why"
+        );
         return Err(Failure::Refused(Error::new(Code::Unavailable, message)).into());
     }
 
