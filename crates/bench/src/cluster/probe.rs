@@ -13,9 +13,7 @@ use bytes::{Bytes, BytesMut};
 use runnel_proto::frame::{self, Caller};
 use runnel_proto::wire::node_status::State;
 use runnel_proto::wire::replica_status::Role;
-use runnel_proto::wire::{
-    Cluster, Empty, Event, Hello, NodeStatus, ReplicaStatus, Request, Shard, event, request,
-};
+use runnel_proto::wire::{Cluster, Empty, Event, Hello, NodeStatus, ReplicaStatus, Request, event, request};
 use runnel_proto::{NodeId, ShardId};
 
 /// How long a node may be silent before it counts as not answering.
@@ -123,12 +121,10 @@ impl Survey {
         })
     }
 
-    /// Like [`Self::unready`], but a replica that a move is adding is not waited for. So `None` means that
-    /// any one disk could be lost, while shards may be moving.
+    /// Like [`Self::unready`], but a replica that a move is adding is not waited for, and every voter must be
+    /// among those that answered. So `None` means that any one disk could be lost, while shards may be moving.
     pub fn short_of_copies(&self) -> Option<String> {
-        let Some(cluster) = self.cluster().filter(|it| it.shards.iter().any(Shard::is_moving)) else {
-            return self.unready();
-        };
+        let Some(cluster) = self.cluster() else { return self.unready() };
         for (address, answer) in &self.answers {
             let Ok(Probed { status, .. }) = answer else { return Some(format!("{address} does not answer")) };
             let is_receiving =
@@ -146,10 +142,12 @@ impl Survey {
                 let replicas = self.statuses().filter(|it| it.node == *node).flat_map(|it| &it.replicas);
                 replicas.filter(|it| it.shard == shard.id).any(|it| it.role() != Role::Learner)
             };
-            let is_whole = leader.voters.iter().all(votes)
-                && leader.voters.len()
-                    >= shard.nodes.len().min(shard.nodes.len() + shard.leaving.len() - shard.joining.len());
-            (!is_whole).then(|| format!("shard {} is moving, and short of a voter", shard.id))
+            let before_move = shard.nodes.len() + shard.leaving.len() - shard.joining.len();
+            let is_placed = shard.is_moving() || shard.nodes.iter().all(|node| leader.voters.contains(node));
+            let is_whole = is_placed
+                && leader.voters.iter().all(votes)
+                && leader.voters.len() >= shard.nodes.len().min(before_move);
+            (!is_whole).then(|| format!("shard {} is short of a voter among {:?}", shard.id, leader.voters))
         })
     }
 
