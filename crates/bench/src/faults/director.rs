@@ -37,6 +37,8 @@ const SURVEY_GAP: Duration = Duration::from_millis(250);
 const LAST_STRETCH: Duration = Duration::from_secs(10);
 /// Soon over, so that it says what it waits for, and does not long outlive this process.
 const WAIT: &str = "cluster wait --timeout 15s";
+/// The exit status of a node that has been removed.
+const REMOVED: i32 = 5;
 
 #[derive(Debug)]
 pub(super) struct Active {
@@ -165,7 +167,7 @@ impl Director {
             if status.success() && self.active.iter().any(was_asked) {
                 continue;
             }
-            if status.success() && self.changes.expects_exit(node) {
+            if status.code() == Some(REMOVED) && self.changes.expects_exit(node) {
                 self.retire(node)?;
                 continue;
             }
