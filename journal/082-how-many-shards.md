@@ -44,10 +44,9 @@ In the third round, 960 shards delivered only 46,500 of the 60,000 messages a se
 
 ## The choice
 
-240, or four for each founder if that is more, rounded up to a multiple of the founders. Three nodes pay about a quarter more CPU
-and 50 MB each, which another node can make up for. Nothing makes up for too few shards. 240 is good to 60 nodes and usable to
-240, and divides evenly by 3, 4, 5, 6, 8, 10, 12, 20, 24, 30, 40 and 60. Someone who will stay below 12 nodes can ask for 48, and
-someone who expects more than 60 should ask for four times the most nodes they expect.
+120, or four for each founder if that is more, rounded up to a multiple of the founders. It is nearly free on three nodes. Up to
+40 nodes the busiest leads at most 30% more than the mean, and it is usable to 120.
 
-120 would be nearly free on three nodes, but at 39 nodes the busiest leads 30% more than the mean. We have not measured failover on
-three nodes with 240 shards, nor 40 nodes with 240 instead of 160.
+240 was the first choice, since nothing makes up for too few shards and another node makes up for CPU. But every small cluster
+would pay a quarter more CPU and 50 MB a node for a size that few reach. Someone who expects more than 40 nodes should ask for
+four times the most that they expect.

@@ -34,6 +34,10 @@ pub enum Command<'a> {
     Topics(&'a [u8]),
     /// In the control group: the first description, or the next if no other change has come between.
     Describe(&'a [u8]),
+    /// Ends a loan, if the group still has it. The record is written in any case, which is all that token 0 does.
+    Recall(Key<'a>, GroupId, Token),
+    /// A topic's records have been written for the groups that were added up to this version.
+    Swept(TopicId, u64),
     Call(Origin, Action<'a>),
 }
 
@@ -64,7 +68,19 @@ pub enum Change {
     SuspendFor(u64),
     Resume,
     Fail,
-    Delete { force: bool },
+    Delete {
+        force: bool,
+    },
+    /// An attach for at most so many messages, if the group's token is still the call's.
+    Borrow {
+        turn: u64,
+    },
+    /// With an end that is a time, or else a duration.
+    CommitAndSuspend {
+        position: Position,
+        end: u64,
+        is_time: bool,
+    },
 }
 
 mod tag {
@@ -75,6 +91,8 @@ mod tag {
     pub const CHANGE: u8 = 5;
     pub const ADMIN: u8 = 6;
     pub const DESCRIBE: u8 = 7;
+    pub const RECALL: u8 = 10;
+    pub const SWEPT: u8 = 11;
 }
 
 impl<'a> Command<'a> {
@@ -101,6 +119,18 @@ impl<'a> Command<'a> {
                 out.push(tag::DESCRIBE);
                 out.string(cluster);
             }
+            Command::Recall(key, group, token) => {
+                out.push(tag::RECALL);
+                out.number(key.topic.0);
+                out.string(key.name);
+                out.number(group.0);
+                out.number(token.0);
+            }
+            Command::Swept(topic, version) => {
+                out.push(tag::SWEPT);
+                out.number(topic.0);
+                out.number(version);
+            }
             Command::Call(origin, Action::Send(message)) => {
                 begin(tag::SEND, origin);
                 out.string(message);
@@ -116,6 +146,9 @@ impl<'a> Command<'a> {
                 out.number(group.0);
                 out.number(token.0);
                 change.to_numbers().into_iter().for_each(|number| out.number(number));
+                if let Change::CommitAndSuspend { end, .. } = change {
+                    out.number(end);
+                }
             }
         }
     }
@@ -128,6 +161,11 @@ impl<'a> Command<'a> {
             tag::FORGET => return Ok(Command::Forget(SessionId(reader.number()?))),
             tag::TOPICS => return Ok(Command::Topics(reader.string()?)),
             tag::DESCRIBE => return Ok(Command::Describe(reader.string()?)),
+            tag::RECALL => {
+                let key = Key { topic: TopicId(reader.number()?), name: reader.string()? };
+                return Ok(Command::Recall(key, GroupId(reader.number()?), Token(reader.number()?)));
+            }
+            tag::SWEPT => return Ok(Command::Swept(TopicId(reader.number()?), reader.number()?)),
             _ => {}
         }
         let origin = Origin {
@@ -142,7 +180,7 @@ impl<'a> Command<'a> {
                 Key { topic: TopicId(reader.number()?), name: reader.string()? },
                 GroupId(reader.number()?),
                 Token(reader.number()?),
-                Change::from_numbers([reader.number()?, reader.number()?, reader.number()?])?,
+                Change::from_numbers([reader.number()?, reader.number()?, reader.number()?], reader)?,
             ),
             _ => return Err(Malformed),
         };
@@ -153,7 +191,7 @@ impl<'a> Command<'a> {
     #[inline]
     pub fn key(&self) -> Result<Option<Key<'a>>, Malformed> {
         Ok(match *self {
-            Command::Call(_, Action::Change(key, ..)) => Some(key),
+            Command::Call(_, Action::Change(key, ..)) | Command::Recall(key, ..) => Some(key),
             Command::Call(_, Action::Send(message)) => {
                 let message = Stored::decode(message)?;
                 Some(Key { topic: message.topic, name: message.channel })
@@ -179,10 +217,14 @@ impl Change {
             Change::Resume => [6, 0, 0],
             Change::Fail => [7, 0, 0],
             Change::Delete { force } => [8, force.into(), 0],
+            Change::Borrow { turn } => [9, turn, 0],
+            Change::CommitAndSuspend { position, is_time, .. } => {
+                [10 + u64::from(is_time), position.life, position.seq]
+            }
         }
     }
 
-    fn from_numbers([kind, first, second]: [u64; 3]) -> Result<Change, Malformed> {
+    fn from_numbers([kind, first, second]: [u64; 3], rest: &mut Reader) -> Result<Change, Malformed> {
         Ok(match kind {
             1 => Change::Commit(Position::new(first, second)),
             2 => Change::Attach,
@@ -192,6 +234,12 @@ impl Change {
             6 => Change::Resume,
             7 => Change::Fail,
             8 => Change::Delete { force: first != 0 },
+            9 => Change::Borrow { turn: first },
+            10 | 11 => Change::CommitAndSuspend {
+                position: Position::new(first, second),
+                end: rest.number()?,
+                is_time: kind == 11,
+            },
             _ => return Err(Malformed),
         })
     }
@@ -250,15 +298,17 @@ mod tests {
 
     proptest! {
         #[test]
-        fn commands_round_trip(time: u64, [a, b, c]: [u64; 3], small: u32, kind in 1..=8u64, bytes: Vec<u8>) {
+        fn commands_round_trip(time: u64, [a, b, c]: [u64; 3], small: u32, kind in 1..=11u64, bytes: Vec<u8>) {
             let origin = Origin { session: SessionId(a), number: b, awaited: small };
             let key = Key { topic: TopicId(small), name: &bytes };
-            let change = Change::from_numbers([kind, b, c]).unwrap();
+            let change = Change::from_numbers([kind, b, c], &mut Reader(&[5])).unwrap();
             let commands = [
                 Command::Open([3; 16]),
                 Command::Forget(SessionId(c)),
                 Command::Topics(&bytes),
                 Command::Describe(&bytes),
+                Command::Recall(key, GroupId(small), Token(a)),
+                Command::Swept(TopicId(small), b),
                 Command::Call(origin, Action::Send(&bytes)),
                 Command::Call(origin, Action::Admin(&bytes)),
                 Command::Call(origin, Action::Change(key, GroupId(small), Token(a), change)),

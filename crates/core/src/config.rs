@@ -55,6 +55,10 @@ pub struct Config {
     pub commit_delay: Duration,
     /// How fast a node takes in shards that are moving to it. Lost replicas are rebuilt as fast as can be.
     pub move_bytes_per_second: u64,
+    /// About how many channels a pool keeps in memory in each shard. The rest wait in the index.
+    pub pool_channels: usize,
+    /// A holder that has lost its connection, or its leader, has this long before a pool may take its channels.
+    pub absence: Duration,
     /// Replicas are evened out only when no node has come or gone for this long.
     pub calm: Duration,
 }
@@ -73,6 +77,8 @@ impl Default for Config {
             session_age: Duration::from_secs(600),
             commit_delay: millis(5),
             move_bytes_per_second: 64 << 20,
+            pool_channels: 4_096,
+            absence: Duration::from_secs(3),
             calm: Duration::from_secs(3),
         }
     }

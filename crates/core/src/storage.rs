@@ -9,7 +9,7 @@ use runnel_proto::{Position, id, wire};
 
 use crate::channel::{Key, Run};
 use crate::codec::{Malformed, Put, Reader};
-use crate::ids::{LogTime, SessionId, SpaceId, TopicId};
+use crate::ids::{GroupId, LogTime, SessionId, SpaceId, TopicId};
 use crate::message::{Address, Location};
 use crate::summary::Summary;
 
@@ -177,6 +177,8 @@ pub struct List {
     pub after: Bytes,
     /// The most records to give.
     pub limit: u32,
+    /// Only those that were stored as unread by this group. The others cost nothing.
+    pub unread_by: Option<GroupId>,
 }
 
 /// Reads one chunk of a space for another node. Chunk 0 fixes the checkpoint that is sent. The same
@@ -215,12 +217,23 @@ pub struct Changes {
     pub summary: Summary,
     /// Each name at most once, in no order. A record with no bytes is removed.
     pub records: Records,
+    /// Which of those have unread messages or had some when they were last stored, by rising place.
+    pub unread: Vec<Unread>,
     /// Each at most once, in no order. A session with no bytes is removed.
     pub sessions: Vec<(SessionId, Bytes)>,
     /// New runs, each by the position of its last message, in no order.
     pub runs: Vec<(Position, Run)>,
     /// New messages, in the order of the shard's log.
     pub placed: Vec<Placed>,
+}
+
+/// A record whose groups must be listed in the index as having something to read, or taken off that list.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Unread {
+    /// Its place among the records.
+    pub place: u32,
+    /// It is listed so far, for some group.
+    pub was_listed: bool,
 }
 
 /// A message that has got its position. The store keeps these by segment, to know what lies in each.

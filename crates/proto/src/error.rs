@@ -57,6 +57,9 @@ impl Code {
             Code::Closed => "the client has been closed",
             Code::UnknownNode => "the cluster has no such node; see `runnel cluster status`",
             Code::Unsafe => "the change would endanger data; add a node, or let this one be emptied first",
+            Code::LoanEnded => "the loan is over: the channel is caught up or paused, or has had its turn",
+            Code::LoanOverrun => "the loan's deadline has passed; commit sooner, or extend it",
+            Code::NotAvailable => "the channel has a holder by now, is paused, or has nothing unread",
         }
     }
 }

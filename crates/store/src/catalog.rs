@@ -146,6 +146,14 @@ impl Catalog {
             {
                 Verdict::Forget
             }
+            IndexKey::Unread(space, group, _)
+                if self
+                    .summaries
+                    .get(&space)
+                    .is_some_and(|summary| summary.groups().all(|kept| kept != group)) =>
+            {
+                Verdict::Forget
+            }
             IndexKey::Contents(address) if is_gone(address) => Verdict::Forget,
             _ => Verdict::Keep,
         }

@@ -3,14 +3,14 @@
 use std::sync::Arc;
 
 use prost::Message;
-use runnel_core::channel::encode_run;
-use runnel_core::ids::SpaceId;
-use runnel_core::storage::{Changes, Checkpoint, Placed};
+use runnel_core::channel::{Record, encode_run};
+use runnel_core::ids::{GroupId, SpaceId};
+use runnel_core::storage::{Changes, Checkpoint, Placed, Unread};
 use runnel_core::summary::Summary;
 
 use crate::contents::{Item, Label, Packer};
 use crate::error::Error;
-use crate::keys::{IndexKey, Writes};
+use crate::keys::{IndexKey, LISTED, Writes};
 use crate::parts::Parts;
 use crate::segments::SegmentId;
 
@@ -56,10 +56,11 @@ fn room_for(all: &[Changes]) -> Writes {
     /// For a shard's pieces and its share of the catalog.
     const OTHER_WRITES: usize = 64;
     let (mut count, mut bytes) = (0, 0);
-    for Changes { summary, records, sessions, runs, placed, .. } in all {
-        let writes = records.len() + sessions.len() + runs.len() + OTHER_WRITES;
+    for Changes { summary, records, unread, sessions, runs, placed, .. } in all {
+        let writes = records.len() + unread.len() + sessions.len() + runs.len() + OTHER_WRITES;
         count += writes;
         bytes += writes * KEY_BYTES + summary.encoded_len() + records.bytes();
+        bytes += records.bytes() * unread.len() / records.len().max(1) / 2;
         bytes += runs.len() * RUN_BYTES + placed.len() * ITEM_BYTES;
         bytes += sessions.iter().map(|(_, outcomes)| KEY_BYTES + outcomes.len()).sum::<usize>();
     }
@@ -72,8 +73,23 @@ fn add(changes: Changes, writes: &mut Writes) -> (SpaceId, Arc<Summary>) {
     for (session, outcomes) in &changes.sessions {
         writes.put_or_remove(IndexKey::Session(space, *session), outcomes);
     }
-    for (key, record) in changes.records.iter() {
+    let mut unread = changes.unread.iter().peekable();
+    for (place, (key, record)) in (0..).zip(changes.records.iter()) {
         writes.put_or_remove(IndexKey::Record(space, key), record);
+        let Some(&Unread { was_listed, .. }) = unread.next_if(|unread| unread.place == place) else {
+            continue;
+        };
+        let record = Record::decode(record).expect("the broker has just encoded it");
+        let groups = changes.summary.eras(key.topic).into_iter().flat_map(|eras| &eras.topic().groups);
+        for group in groups.map(|group| GroupId(group.id)) {
+            let is_unread = record.unread_groups().any(|unread| unread == group);
+            if is_unread || was_listed {
+                writes.put_or_remove(
+                    IndexKey::Unread(space, group, key.name),
+                    if is_unread { LISTED } else { &[] },
+                );
+            }
+        }
     }
     for (last, run) in &changes.runs {
         writes.put_with(IndexKey::Run(space, *last), |out| encode_run(out, run));

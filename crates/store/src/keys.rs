@@ -6,6 +6,7 @@
 //! space | 2 | topic | name      a channel's record
 //! space | 3 | life | last seq   a run: where up to eight messages were first written
 //! space | 4 | life | seq        where a message lies since it was moved
+//! space | 8 | group | name      the group has something to read, by the channel's record
 //! NODE  | 5                     what the last checkpoint said of the node as a whole
 //! NODE  | 6 | segment           a segment that is needed, and how much of it
 //! NODE  | 7 | address           a piece of a segment's contents, by its first message
@@ -15,7 +16,7 @@ use std::ops::Range;
 
 use runnel_core::channel::Key;
 use runnel_core::codec::{Malformed, Reader};
-use runnel_core::ids::{SessionId, SpaceId, TopicId};
+use runnel_core::ids::{GroupId, SessionId, SpaceId, TopicId};
 use runnel_core::message::Address;
 use runnel_proto::Position;
 
@@ -33,6 +34,10 @@ const MOVED: u8 = 4;
 const STANDING: u8 = 5;
 const SEGMENT: u8 = 6;
 const CONTENTS: u8 = 7;
+const UNREAD: u8 = 8;
+
+/// The value of an [`IndexKey::Unread`], since one without bytes would remove it.
+pub const LISTED: &[u8] = &[1];
 
 /// See the module.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,6 +47,7 @@ pub enum IndexKey<'a> {
     Record(SpaceId, Key<'a>),
     Run(SpaceId, Position),
     Moved(SpaceId, Position),
+    Unread(SpaceId, GroupId, &'a [u8]),
     Standing,
     Segment(SegmentId),
     Contents(Address),
@@ -62,6 +68,7 @@ impl<'a> IndexKey<'a> {
             IndexKey::Record(space, key) => put(space, RECORD, &key.topic.0.to_be_bytes(), key.name),
             IndexKey::Run(space, at) => put(space, RUN, &at.life.to_be_bytes(), &at.seq.to_be_bytes()),
             IndexKey::Moved(space, at) => put(space, MOVED, &at.life.to_be_bytes(), &at.seq.to_be_bytes()),
+            IndexKey::Unread(space, group, name) => put(space, UNREAD, &group.0.to_be_bytes(), name),
             IndexKey::Standing => put(NODE, STANDING, &[], &[]),
             IndexKey::Segment(segment) => put(NODE, SEGMENT, &segment.0.to_be_bytes(), &[]),
             IndexKey::Contents(address) => put(NODE, CONTENTS, &address.0.to_be_bytes(), &[]),
@@ -89,6 +96,9 @@ impl<'a> IndexKey<'a> {
             }
             (false, [RUN]) => IndexKey::Run(space, Position::new(wide(reader)?, wide(reader)?)),
             (false, [MOVED]) => IndexKey::Moved(space, Position::new(wide(reader)?, wide(reader)?)),
+            (false, [UNREAD]) => {
+                IndexKey::Unread(space, GroupId(narrow(reader)?), std::mem::take(&mut reader.0))
+            }
             (true, [STANDING]) => IndexKey::Standing,
             (true, [SEGMENT]) => IndexKey::Segment(SegmentId(narrow(reader)?)),
             (true, [CONTENTS]) => IndexKey::Contents(Address(wide(reader)?)),
@@ -104,7 +114,8 @@ impl<'a> IndexKey<'a> {
             | IndexKey::Session(space, _)
             | IndexKey::Record(space, _)
             | IndexKey::Run(space, _)
-            | IndexKey::Moved(space, _) => Some(space),
+            | IndexKey::Moved(space, _)
+            | IndexKey::Unread(space, ..) => Some(space),
             IndexKey::Standing | IndexKey::Segment(_) | IndexKey::Contents(_) => None,
         }
     }
@@ -134,7 +145,7 @@ pub fn spaces_from(space: SpaceId) -> Range<Vec<u8>> {
 
 /// Every key of a space.
 pub fn space(space: SpaceId) -> Range<Vec<u8>> {
-    kinds(space, SUMMARY..MOVED + 1)
+    kinds(space, SUMMARY..UNREAD + 1)
 }
 
 /// What all replicas of a shard have alike: the summary, the sessions and the records.
@@ -142,9 +153,13 @@ pub fn replicated(space: SpaceId) -> Range<Vec<u8>> {
     kinds(space, SUMMARY..RECORD + 1)
 }
 
-/// A topic's records whose names start with `prefix` and lie above `after`.
-pub fn names(space: SpaceId, topic: TopicId, prefix: &[u8], after: &[u8]) -> Range<Vec<u8>> {
-    let key = |name| IndexKey::Record(space, Key { topic, name }).to_vec();
+/// The keys of the names that start with `prefix` and lie above `after`.
+pub fn names<'a>(
+    key: impl Fn(&'a [u8]) -> IndexKey<'a>,
+    prefix: &'a [u8],
+    after: &'a [u8],
+) -> Range<Vec<u8>> {
+    let key = |name| key(name).to_vec();
     let mut above = key(after);
     above.push(0);
     above.max(key(prefix))..after_prefix(key(prefix))
@@ -255,6 +270,7 @@ mod tests {
                 IndexKey::Record(space, Key { topic: TopicId(narrow), name: &name }),
                 IndexKey::Run(space, position),
                 IndexKey::Moved(space, position),
+                IndexKey::Unread(space, GroupId(narrow), &name),
                 IndexKey::Standing,
                 IndexKey::Segment(SegmentId(narrow)),
                 IndexKey::Contents(Address(life)),
@@ -273,7 +289,7 @@ mod tests {
             let (space, topic, prefix) = (SpaceId(1), TopicId(u32::MAX), &prefix[..cut.min(prefix.len())]);
             let key = IndexKey::Record(space, Key { topic, name: &name }).to_vec();
             let wanted = name.starts_with(prefix) && name > after;
-            prop_assert_eq!(names(space, topic, prefix, &after).contains(&key), wanted);
+            prop_assert_eq!(names(|name| IndexKey::Record(space, Key { topic, name }), prefix, &after).contains(&key), wanted);
         }
 
         #[test]

@@ -33,14 +33,22 @@ pub fn load(parts: &Parts, space: SpaceId, names: &Records) -> Result<Records, E
 
 /// See [`List`].
 pub fn list(parts: &Parts, list: &List) -> Result<Records, Error> {
-    let names = keys::names(list.space, list.topic, &list.prefix, &list.after);
+    let (&List { space, topic, .. }, index) = (list, parts.ledger.view().index);
+    let key = |name| match list.unread_by {
+        Some(group) => IndexKey::Unread(space, group, name),
+        None => IndexKey::Record(space, Key { topic, name }),
+    };
     let mut records = Records::default();
-    for entry in parts.ledger.view().index.range(names).take(list.limit as usize) {
-        let (key, record) = entry?;
-        let Ok(IndexKey::Record(_, key)) = IndexKey::decode(&key) else {
-            return Err(Error::malformed("key"));
-        };
-        records.push(key, &record);
+    for entry in index.range(keys::names(key, &list.prefix, &list.after)).take(list.limit as usize) {
+        let (key, value) = entry?;
+        match IndexKey::decode(&key) {
+            Ok(IndexKey::Record(_, key)) => records.push(key, &value),
+            Ok(IndexKey::Unread(.., name)) => {
+                let record = index.get(&IndexKey::Record(space, Key { topic, name }).to_vec())?;
+                records.push(Key { topic, name }, record.as_deref().unwrap_or_default());
+            }
+            _ => return Err(Error::malformed("key")),
+        }
     }
     Ok(records)
 }

@@ -136,7 +136,12 @@ impl Hold {
         activity.messages = VecDeque::new();
         activity.state = State::Restarting(number);
         self.uncredited = 0;
-        self.call(Kind::Reattach(wire::Reattach { window, round: self.round, taken: Some(self.taken) }))
+        self.call(Kind::Reattach(wire::Reattach {
+            window,
+            round: self.round,
+            taken: Some(self.taken),
+            deadline: 0,
+        }))
     }
 
     /// The latest reattach has been answered.

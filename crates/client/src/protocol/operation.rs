@@ -103,7 +103,7 @@ impl Suspension {
             Suspension::For(span) => suspend::End::Duration(millis(span)),
             Suspension::Until(time) => suspend::End::Until(millis(time)),
         };
-        Kind::Suspend(wire::Suspend { end: Some(end) })
+        Kind::Suspend(wire::Suspend { end: Some(end), commit: None })
     }
 }
 
@@ -134,7 +134,7 @@ impl Operation {
                 check_message(&body, &headers)?;
                 (channel, Kind::Send(wire::Send { body, headers }))
             }
-            Operation::Attach(channel) => (channel, Kind::Attach(wire::Attach { window })),
+            Operation::Attach(channel) => (channel, Kind::Attach(wire::Attach { window, loan: None })),
             Operation::Suspend(channel, suspension) => (channel, suspension.into_kind()),
             Operation::Resume(channel) => (channel, Kind::Resume(Empty {})),
             Operation::Read(channel, start, limit) => (channel, read(start, limit)),

@@ -122,14 +122,14 @@ fn an_open_that_is_never_answered_is_taken_elsewhere() {
 #[test]
 fn an_offered_description_is_asked_of_one_node_and_of_another_if_that_fails() {
     let (mut stage, _) = Stage::holding(config());
-    stage.tell(1, event::Kind::Offer(1));
+    stage.tell(1, event::Kind::Newest(1));
     assert_eq!(stage.requests(), NOTHING);
-    [2, 3].into_iter().for_each(|node| stage.tell(node, event::Kind::Offer(2)));
+    [2, 3].into_iter().for_each(|node| stage.tell(node, event::Kind::Newest(2)));
     assert_eq!(stage.requests(), ["node 2: cluster"]);
 
     stage.wait(250);
     assert_eq!(stage.requests(), ["node 3: cluster"]);
-    stage.tell(1, event::Kind::Offer(2));
+    stage.tell(1, event::Kind::Newest(2));
     stage.tell(3, event::Kind::Cluster(wire::Cluster { version: 2, ..crate::stage::cluster() }));
     stage.wait(1_000);
     assert_eq!(stage.requests(), NOTHING);

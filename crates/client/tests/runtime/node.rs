@@ -50,7 +50,7 @@ impl Node {
                 request::Kind::Status(_) | request::Kind::Vouch(_) | request::Kind::Salvage(_) => {
                     event::Kind::Status(wire::NodeStatus { node: 1, ..wire::NodeStatus::default() })
                 }
-                request::Kind::Credit(_) | request::Kind::Cluster(_) => continue,
+                request::Kind::Credit(_) | request::Kind::Cluster(_) | request::Kind::Pass(_) => continue,
             };
             self.tell([reply]).await;
         }

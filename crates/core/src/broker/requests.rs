@@ -78,6 +78,9 @@ impl Broker {
             Some(request::Kind::Credit(credit)) if is_greeted => {
                 self.lead(credit.shard, |mut leading| leading.credit(id, &credit))
             }
+            Some(request::Kind::Pass(pass)) if is_greeted => {
+                self.lead(pass.shard, |mut leading| leading.pass(id, &pass))
+            }
             Some(request::Kind::Open(open)) if is_greeted => match self.replicas.get(ShardId(open.shard)) {
                 Some(replica) if replica.leader().is_some() => {
                     self.lead(open.shard, |mut leading| leading.open(id, open))

@@ -3,8 +3,9 @@
 //! ```text
 //! record  era | life | last | active_at | aged | count, stamp* | count, cursor* | run
 //! stamp   last - seq | active_at - time
-//! cursor  group | last - committed | token | session | paused?
-//! paused  0, or 1 + parked | round | suspended_until | retry_at | attempts
+//! cursor  group | last - committed | token | session | rare
+//! rare    0, or 1 + parked | round | suspended_until | retry_at | attempts,
+//!         or for a loan 3 | round | lent_until | attempts
 //! run     (address - previous address | length)*
 //! ```
 
@@ -14,6 +15,9 @@ use super::{Cursor, RUN_LENGTH, Record, Run, Stamp};
 use crate::codec::{Malformed, Put, Reader};
 use crate::ids::{GroupId, SessionId};
 use crate::message::{Address, Location};
+
+/// A loan ends when its channel is paused, so it has none of those fields.
+const LOAN: u8 = 3;
 
 /// Appends the encoding of a run.
 pub fn encode_run(out: &mut Vec<u8>, run: &[Location]) {
@@ -62,7 +66,12 @@ impl Record {
                 out.number(number);
             }
             let rare = [cursor.round, cursor.suspended_until, cursor.retry_at, cursor.attempts.into()];
-            if rare == [0; 4] && !cursor.parked {
+            if cursor.lent_until != 0 {
+                out.push(LOAN);
+                [cursor.round, cursor.lent_until, cursor.attempts.into()]
+                    .into_iter()
+                    .for_each(|number| out.number(number));
+            } else if rare == [0; 4] && !cursor.parked {
                 out.push(0);
             } else {
                 out.push(1 + u8::from(cursor.parked));
@@ -117,7 +126,11 @@ impl Record {
                 session: SessionId(reader.number()?),
                 ..Cursor::default()
             };
-            if let paused @ 1.. = reader.number::<u8>()? {
+            let paused = reader.number::<u8>()?;
+            if paused == LOAN {
+                (cursor.round, cursor.lent_until) = (reader.number()?, reader.number()?);
+                cursor.attempts = reader.number()?;
+            } else if paused != 0 {
                 (cursor.round, cursor.suspended_until) = (reader.number()?, reader.number()?);
                 (cursor.retry_at, cursor.attempts) = (reader.number()?, reader.number()?);
                 cursor.parked = paused == 2;

@@ -77,6 +77,8 @@ pub struct Cursor {
     pub attempts: u32,
     /// Waits for `resume`.
     pub parked: bool,
+    /// If the hold is a loan, the last message that it may have. Otherwise 0.
+    pub lent_until: u64,
 }
 
 /// Every message up to `seq` was sent by `time`.
@@ -100,6 +102,11 @@ impl Record {
     /// The last message that every group has committed.
     pub fn read_by_all(&self) -> u64 {
         self.cursors.iter().map(|cursor| cursor.committed).min().unwrap_or(self.last)
+    }
+
+    /// The groups that have not committed its last message.
+    pub fn unread_groups(&self) -> impl Iterator<Item = GroupId> + '_ {
+        self.cursors.iter().filter(|cursor| cursor.committed < self.last).map(|cursor| cursor.group)
     }
 
     /// The oldest message that is held, or one past the last if none is.

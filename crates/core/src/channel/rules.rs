@@ -138,11 +138,39 @@ impl Record {
     ) -> Result<(), Code> {
         let cursor =
             self.cursors.iter_mut().find(|cursor| cursor.group == group).ok_or(Code::UnknownGroup)?;
-        *cursor = Cursor { token, session, round: 0, ..*cursor };
+        *cursor = Cursor { token, session, round: 0, lent_until: 0, ..*cursor };
         if self.exists() {
             self.active_at = now;
         }
         Ok(())
+    }
+
+    /// Lends the channel for `turn` messages, if it has some to deliver and its token is still `offered`.
+    pub fn borrow(
+        &mut self,
+        hold: (GroupId, Token, SessionId),
+        offered: Token,
+        turn: u64,
+        now: LogTime,
+    ) -> Result<(), Code> {
+        let (group, token, session) = hold;
+        let cursor = self.cursor(group).ok_or(Code::UnknownGroup)?;
+        // The absent holder's session may have been forgotten since, which leaves no token at all.
+        let is_free = cursor.token == offered || cursor.token == Token(0);
+        if !is_free || cursor.committed == self.last || cursor.open_at() != 0 {
+            return Err(Code::NotAvailable);
+        }
+        self.attach(group, token, session, now)?;
+        let cursor = self.held(group, token, session)?;
+        cursor.lent_until = cursor.committed.saturating_add(turn.max(1));
+        Ok(())
+    }
+
+    /// Ends a loan that has overrun its deadline, unless it has ended already.
+    pub fn recall(&mut self, group: GroupId, token: Token) {
+        let is_it =
+            |cursor: &&mut Cursor| (cursor.group, cursor.token) == (group, token) && cursor.lent_until != 0;
+        self.cursors.iter_mut().filter(is_it).for_each(Cursor::release);
     }
 
     /// The fence: the group's cursor, if `token` is its present hold and belongs to `session`.
@@ -164,8 +192,9 @@ impl Record {
         now: LogTime,
         lives: u64,
     ) -> Result<(), Code> {
-        let (life, end) = (
+        let (life, last, end) = (
             self.life,
+            self.last,
             if self.exists() { self.position(self.last) } else { Position::new(lives, u64::MAX) },
         );
         let cursor = self.held(hold.0, hold.1, hold.2)?;
@@ -175,6 +204,9 @@ impl Record {
         if life != 0 && position.life == life {
             if position.seq > cursor.committed {
                 (cursor.committed, cursor.attempts) = (position.seq, 0);
+            }
+            if cursor.lent_until != 0 && cursor.committed >= cursor.lent_until.min(last) {
+                cursor.release();
             }
             self.active_at = now;
         }
@@ -209,8 +241,8 @@ impl Record {
         if !force && self.read_by_all() < self.last {
             return Err(Code::Unread);
         }
-        self.end_life();
         self.cursors.iter_mut().for_each(Cursor::hand_back);
+        self.end_life();
         Ok(())
     }
 }
@@ -223,8 +255,11 @@ impl Cursor {
     }
 
     /// Only a hold has rounds. A count without one would be lost on a replica that has dropped the
-    /// record as vacant, and kept on another.
+    /// record as vacant, and kept on another. A loan ends instead, so that its member can take another.
     fn hand_back(&mut self) {
+        if self.lent_until != 0 {
+            self.release();
+        }
         self.round += u64::from(self.token != Token(0));
     }
 
@@ -235,6 +270,6 @@ impl Cursor {
 
     /// Ends the hold.
     pub fn release(&mut self) {
-        *self = Cursor { token: Token(0), session: SessionId(0), round: 0, ..*self };
+        *self = Cursor { token: Token(0), session: SessionId(0), round: 0, lent_until: 0, ..*self };
     }
 }

@@ -71,7 +71,7 @@ impl Clients {
                 self.with_output.push(to);
             }
             if let Some(version) = connection.offer.take() {
-                connection.out.push(&Event { kind: Some(event::Kind::Offer(version)) });
+                connection.out.push(&Event { kind: Some(event::Kind::Newest(version)) });
             }
             connection.closing = connection.out.len() > MAX_TURN_BYTES;
             let kind = if connection.closing { event::Kind::Fatal(asked_too_much()) } else { kind };

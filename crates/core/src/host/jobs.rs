@@ -25,6 +25,8 @@ pub enum Purpose {
         number: u64,
     },
     Import,
+    /// A page of channels for the shard's leader itself.
+    Sweep,
 }
 
 #[derive(Default)]

@@ -1,13 +1,15 @@
 //! A call's way in: it is checked, then becomes a command in the log, a query behind the log, or both.
 
+use bytes::Bytes;
 use prost::Message;
 use runnel_proto::limits::{self, MAX_AWAITED, MAX_HEADERS};
-use runnel_proto::wire::{Call, Send, Topic, call, suspend};
+use runnel_proto::wire::{Attach, Call, Join, Send, Suspend, Topic, call, suspend};
 use runnel_proto::{Code, Error, ShardId, Token, name};
 
 use super::Leading;
 use super::asker::Asker;
 use super::pages::{PageCall, PageKind};
+use super::pools::Scope;
 use super::queries::{Condition, Query, Wanted};
 use crate::channel::Key;
 use crate::command::{Action, Change, Command, EVERY_GROUP, Origin};
@@ -15,6 +17,9 @@ use crate::control;
 use crate::host::Load;
 use crate::ids::{ConnectionId, GroupId, TopicId};
 use crate::message::Stored;
+
+/// How many messages a loan is for, unless its member says otherwise.
+const DEFAULT_TURN: u64 = 64;
 
 /// What a call names, once it has been checked.
 #[derive(Clone, Copy)]
@@ -50,6 +55,11 @@ impl Leading<'_> {
             Some(kind) => self.admit(asker, call, kind),
             None => Err(Error::new(Code::BadRequest, "this node does not know that kind of call")),
         };
+        if let Some(call::Kind::Attach(Attach { loan: Some(loan), .. })) =
+            call.kind.as_ref().filter(|_| !is_retry)
+        {
+            self.leader.pools.borrowed((connection, loan.member), &call.channel, result.is_ok());
+        }
         if let Err(error) = result {
             self.refuse(connection, call.number, error);
         }
@@ -81,23 +91,18 @@ impl Leading<'_> {
 
     fn admit(&mut self, asker: Asker, call: &Call, kind: &call::Kind) -> Result<(), Error> {
         let token = Token(call.token);
-        let (change, window) = match kind {
+        let change = match kind {
             call::Kind::Send(send) => return self.send(asker, call, send),
-            call::Kind::Commit(position) => (Change::Commit(*position), 0),
-            call::Kind::Attach(attach) => (Change::Attach, attach.window),
-            call::Kind::Detach(_) => (Change::Detach, 0),
-            call::Kind::Suspend(suspend) => match suspend.end {
-                Some(suspend::End::Until(time)) => (Change::SuspendUntil(time), 0),
-                Some(suspend::End::Duration(duration)) => {
-                    // Counted from the latest that it can be now, and not from the log's time.
-                    let doubt = self.host.clock.latest(self.host.now).saturating_sub(self.time());
-                    (Change::SuspendFor(duration.saturating_add(doubt)), 0)
-                }
-                None => return Err(Error::new(Code::BadRequest, "a suspension needs a time or a duration")),
-            },
-            call::Kind::Resume(_) => (Change::Resume, 0),
-            call::Kind::Fail(_) => (Change::Fail, 0),
-            call::Kind::Delete(delete) => (Change::Delete { force: delete.force }, 0),
+            call::Kind::Commit(position) => Change::Commit(*position),
+            call::Kind::Attach(Attach { loan: None, .. }) => Change::Attach,
+            call::Kind::Attach(Attach { loan: Some(loan), .. }) => {
+                Change::Borrow { turn: if loan.turn == 0 { DEFAULT_TURN } else { loan.turn.into() } }
+            }
+            call::Kind::Detach(_) => Change::Detach,
+            call::Kind::Suspend(suspend) => self.suspension(suspend, token)?,
+            call::Kind::Resume(_) => Change::Resume,
+            call::Kind::Fail(_) => Change::Fail,
+            call::Kind::Delete(delete) => Change::Delete { force: delete.force },
             call::Kind::Admin(admin) => {
                 self.check_control()?;
                 control::check(&self.host.cluster, admin)?;
@@ -108,12 +113,39 @@ impl Leading<'_> {
             _ => return self.ask(asker, call, kind),
         };
         let target = self.target(call, kind)?;
+        if matches!(change, Change::Borrow { .. }) && self.has_holder(target) {
+            return Err(Code::NotAvailable.into());
+        }
         self.log(asker, call, Action::Change(target.key, target.group, token, change))?;
         if change.stops_deliveries() {
-            let wanted = (change == Change::Attach).then(|| self.want(target, window));
+            let wanted = matches!(kind, call::Kind::Attach(_)).then(|| self.want(target, kind));
             self.await_outcome(asker, Condition::Fence, wanted);
         }
         Ok(())
+    }
+
+    /// The log knows tokens, but not whether the holder that was absent has come back since the offer.
+    fn has_holder(&self, target: Target) -> bool {
+        let slot = self.state.table.peek(target.key);
+        slot.is_some_and(|slot| self.leader.holds.find(&self.state.table, slot, target.group).is_some())
+    }
+
+    fn suspension(&mut self, suspend: &Suspend, token: Token) -> Result<Change, Error> {
+        let (end, is_time) = match suspend.end {
+            Some(suspend::End::Until(time)) => (time, true),
+            Some(suspend::End::Duration(duration)) => {
+                // Counted from the latest that it can be now, and not from the log's time.
+                let doubt = self.host.clock.latest(self.host.now).saturating_sub(self.time());
+                (duration.saturating_add(doubt), false)
+            }
+            None => return Err(Error::new(Code::BadRequest, "a suspension needs a time or a duration")),
+        };
+        match suspend.commit {
+            Some(_) if token == Token(0) => Err(Error::new(Code::BadRequest, "only a holder can commit")),
+            Some(position) => Ok(Change::CommitAndSuspend { position, end, is_time }),
+            None if is_time => Ok(Change::SuspendUntil(end)),
+            None => Ok(Change::SuspendFor(end)),
+        }
     }
 
     fn send(&mut self, asker: Asker, call: &Call, send: &Send) -> Result<(), Error> {
@@ -167,14 +199,15 @@ impl Leading<'_> {
     /// A retry writes nothing. It is answered from its session, once all before it has been applied.
     fn repeat(&mut self, asker: Asker, call: &Call, kind: &call::Kind) {
         self.host.counters.repeats += 1;
-        let (condition, window) = match kind {
-            call::Kind::Attach(attach) => (Condition::Fence, Some(attach.window)),
-            call::Kind::Suspend(_) | call::Kind::Fail(_) | call::Kind::Delete(_) => (Condition::Fence, None),
-            call::Kind::Admin(_) => (Condition::Spread, None),
-            _ => (Condition::None, None),
+        let condition = match kind {
+            call::Kind::Attach(_) | call::Kind::Suspend(_) | call::Kind::Fail(_) | call::Kind::Delete(_) => {
+                Condition::Fence
+            }
+            call::Kind::Admin(_) => Condition::Spread,
+            _ => Condition::None,
         };
-        let wanted =
-            window.and_then(|window| self.target(call, kind).ok().map(|target| self.want(target, window)));
+        let target = self.target(call, kind).ok().filter(|_| matches!(kind, call::Kind::Attach(_)));
+        let wanted = target.map(|target| self.want(target, kind));
         self.await_outcome(asker, condition, wanted);
     }
 
@@ -182,9 +215,39 @@ impl Leading<'_> {
         self.leader.batches.wait(Query::Outcome { asker, condition, wanted }, self.host.now);
     }
 
-    fn want(&mut self, target: Target, window: u32) -> Wanted {
+    fn want(&mut self, target: Target, kind: &call::Kind) -> Wanted {
+        let (window, deadline) = match kind {
+            call::Kind::Attach(attach) => (attach.window, attach.loan.map_or(0, |loan| loan.deadline)),
+            call::Kind::Reattach(reattach) => (reattach.window, reattach.deadline),
+            call::Kind::Extend(deadline) => (0, *deadline),
+            _ => unreachable!("the call is about a hold"),
+        };
         let window = if window == 0 { limits::DEFAULT_WINDOW } else { window.min(limits::MAX_WINDOW) };
-        Wanted { slot: self.state.table.pin(target.key), group: target.group, window }
+        Wanted { slot: self.state.table.pin(target.key), group: target.group, window, deadline }
+    }
+
+    fn ask_to_join(
+        &mut self,
+        asker: Asker,
+        call: &Call,
+        &Join { member, ref prefix, room }: &Join,
+    ) -> Result<(), Error> {
+        if prefix.len() > limits::MAX_NAME_BYTES {
+            return Err(Code::BadName.into());
+        }
+        if self.leader.shard == ShardId::CONTROL {
+            return Err(Error::new(Code::WrongShard, "shard 0 has no channels"));
+        }
+        let topic = self.topic(call)?;
+        let group = GroupId(topic.group(&call.group).ok_or(Code::UnknownGroup)?.id);
+        let scope = Scope { topic: TopicId(topic.id), group, prefix: Bytes::copy_from_slice(prefix) };
+        // A new pool waits for the log, which may not have brought its group yet.
+        if self.leader.pools.has(&scope) {
+            self.join(asker, scope, member, room);
+        } else {
+            self.leader.batches.wait(Query::Join { asker, scope, member, room }, self.host.now);
+        }
+        Ok(())
     }
 
     /// The calls that change nothing.
@@ -192,7 +255,7 @@ impl Leading<'_> {
         if let call::Kind::Reattach(reattach) = kind {
             let target =
                 self.target(call, kind).map_err(|error| Error::new(Code::HoldLost, error.message))?;
-            let (wanted, taken) = (self.want(target, reattach.window), reattach.taken.unwrap_or_default());
+            let (wanted, taken) = (self.want(target, kind), reattach.taken.unwrap_or_default());
             let query =
                 Query::Reattach { asker, wanted, token: Token(call.token), round: reattach.round, taken };
             self.leader.batches.wait(query, self.host.now);
@@ -202,6 +265,12 @@ impl Leading<'_> {
             return self.shed(Code::Overloaded);
         }
         let query = match kind {
+            call::Kind::Join(join) => return self.ask_to_join(asker, call, join),
+            call::Kind::Extend(_) => Query::Extend {
+                asker,
+                wanted: self.want(self.target(call, kind)?, kind),
+                token: Token(call.token),
+            },
             call::Kind::Describe(_) => self.check_control().map(|()| Query::Describe(asker))?,
             call::Kind::List(list) => {
                 let topic = TopicId(self.topic(call)?.id);
@@ -264,6 +333,6 @@ impl Leading<'_> {
 }
 
 fn changes_something(kind: &call::Kind) -> bool {
-    use call::Kind::{Describe, Inspect, List, Read, Reattach};
-    !matches!(kind, Reattach(_) | Read(_) | Inspect(_) | List(_) | Describe(_))
+    use call::Kind::{Describe, Extend, Inspect, Join, List, Read, Reattach};
+    !matches!(kind, Reattach(_) | Extend(_) | Join(_) | Read(_) | Inspect(_) | List(_) | Describe(_))
 }

@@ -16,7 +16,7 @@ use super::pages::Reading;
 use super::queries::Wanted;
 use crate::channel::{Key, Record};
 use crate::host::Turn;
-use crate::ids::{ConnectionId, TopicId};
+use crate::ids::{ConnectionId, GroupId, TopicId};
 use crate::message::Stored;
 use crate::state::{HoldId, Subject};
 use crate::storage::{JobId, Missing};
@@ -31,7 +31,7 @@ const DUE_PER_TICK: usize = 500;
 impl Leading<'_> {
     /// Starts or restarts the hold whose token the record has, after `taken`.
     pub(super) fn grant(&mut self, asker: Asker, wanted: Wanted, record: &Record, taken: Position) {
-        let Wanted { slot, group, window } = wanted;
+        let Wanted { slot, group, window, deadline } = wanted;
         let cursor = record.cursor(group).expect("its token has been checked");
         let holds = &mut self.leader.holds;
         // Any other token's hold ended when this one's attach was applied, and any other
@@ -48,6 +48,10 @@ impl Leading<'_> {
         (hold.round, hold.credit) = (cursor.round, window as i32);
         hold.delivered = taken.min(record.position(record.last));
         holds.set_wait(id, Wait::Nothing);
+        if cursor.lent_until != 0 {
+            holds.loans.renew(id, Some(deadline), self.host.now);
+        }
+        self.leader.pools.forget(self.state.table.get(slot).0, group);
 
         let committed = record.exists().then(|| record.position(cursor.committed));
         let held =
@@ -75,8 +79,9 @@ impl Leading<'_> {
         }
     }
 
-    /// A channel has been changed by something other than a send or a commit.
-    pub(super) fn changed(&mut self, Subject { slot, record }: Subject) {
+    /// A channel has been changed by something other than a send. `loan_end` is what to tell the member
+    /// of a loan that has ended with that.
+    pub(super) fn changed(&mut self, Subject { slot, record }: Subject, loan_end: Option<Code>) {
         let mut next = Holds::first(&self.state.table, slot);
         while let Some(id) = next {
             next = self.leader.holds.after(id);
@@ -85,7 +90,8 @@ impl Leading<'_> {
             if cursor.token != hold.token {
                 let displaced = cursor.token > hold.token;
                 self.host.counters.displacements += u64::from(displaced);
-                self.end_hold(id, displaced.then_some(Code::Displaced));
+                let loan_end = loan_end.filter(|_| self.leader.holds.loans.contains(id));
+                self.end_hold(id, displaced.then_some(Code::Displaced).or(loan_end));
             } else if std::mem::replace(&mut hold.round, cursor.round) != cursor.round {
                 let (connection, token) = (hold.connection, hold.token);
                 self.leader.holds.set_wait(id, Wait::Restart);
@@ -93,6 +99,18 @@ impl Leading<'_> {
             } else {
                 self.wake(id, record);
             }
+        }
+    }
+
+    /// A group has committed, which ends its loan or renews it, if it has one.
+    #[inline]
+    pub(super) fn committed_to(&mut self, subject: Subject, group: GroupId) {
+        if !self.leader.holds.loans.is_empty()
+            && let Some(id) = self.leader.holds.find(&self.state.table, subject.slot, group)
+            && self.leader.holds.loans.contains(id)
+        {
+            self.leader.holds.loans.renew(id, None, self.host.now);
+            self.changed(subject, Some(Code::LoanEnded));
         }
     }
 
@@ -135,6 +153,7 @@ impl Leading<'_> {
         let next = delivered.max(cursor.committed) + 1;
         match cursor.open_at() {
             _ if next > record.last || hold.credit <= 0 => Err(Wait::Nothing),
+            _ if cursor.lent_until != 0 && next > cursor.lent_until => Err(Wait::Nothing),
             time if time != 0 && time > self.time() => Err(Wait::Until(time)),
             _ => Ok(next),
         }

@@ -6,6 +6,7 @@ use std::ops::{Index, IndexMut};
 use runnel_proto::{Position, Token};
 use slab::Slab;
 
+use super::loans::Loans;
 use crate::ids::{ConnectionId, GroupId, LogTime};
 use crate::state::{HoldId, SlotId, Table};
 
@@ -56,6 +57,7 @@ pub struct Holds {
     due: BTreeSet<(LogTime, HoldId)>,
     /// Those that wait for the lease.
     pub unleased: Vec<HoldId>,
+    pub loans: Loans,
 }
 
 impl Index<HoldId> for Holds {
@@ -141,6 +143,7 @@ impl Holds {
 
     pub fn remove(&mut self, id: HoldId, table: &mut Table) -> Hold {
         self.set_wait(id, Wait::Nothing);
+        self.loans.remove(id);
         let (slot, next) = (self[id].slot, self[id].next);
         let before = self.on(table, slot).find(|&other| self[other].next == id);
         match before {

@@ -13,9 +13,13 @@ mod batch;
 mod calls;
 mod delivery;
 mod holds;
+mod late_groups;
+mod loans;
 mod pages;
+mod pools;
 mod queries;
 mod sessions;
+mod sweep;
 mod watch;
 
 use std::collections::VecDeque;
@@ -34,10 +38,13 @@ use crate::host::{Host, drift};
 use crate::ids::{ConnectionId, LogTime, Map};
 use crate::state::State;
 use crate::storage::JobId;
+use crate::summary::LateGroup;
 use batch::Batches;
 use holds::Holds;
+use pools::Pools;
 use queries::Query;
 use sessions::Bindings;
+use sweep::Sweep;
 
 /// A quiet shard appends the time now and then, since the disk is reclaimed by its log's time. The
 /// pauses double, so this costs next to nothing and reclaiming is never late by more than the quiet.
@@ -66,6 +73,8 @@ pub struct Leader {
     has_described: bool,
     bindings: Bindings,
     holds: Holds,
+    pools: Pools,
+    late_group: Option<(LateGroup, Sweep)>,
     /// Outcomes that may not be told yet, each with the moment at which it was first put off.
     held_back: Vec<(Instant, Query)>,
     reads: Map<JobId, pages::Reading>,
@@ -100,6 +109,8 @@ impl Leader {
             has_described: false,
             bindings: Bindings::new(now),
             holds: Holds::default(),
+            pools: Pools::default(),
+            late_group: None,
             held_back: Vec::new(),
             reads: Map::default(),
             active_at: now,
@@ -194,6 +205,7 @@ impl Leading<'_> {
             self.retry_held_back();
         }
         self.run_queries();
+        self.lend();
     }
 
     pub fn tick(&mut self) {
@@ -204,6 +216,9 @@ impl Leading<'_> {
         self.take_put_off();
         self.retry_held_back();
         self.wake_due();
+        self.recall_overruns();
+        self.tick_pools();
+        self.tick_late_groups();
         self.forget_absent_sessions();
         let Leader { active_at, proposed_at, .. } = *self.leader;
         let quiet =
@@ -250,6 +265,7 @@ impl Leading<'_> {
     /// Tells the clients to look elsewhere, and lets go of the table. The leader must then be dropped.
     pub fn resign(mut self, successor: Route) {
         self.host.counters.deposed_in_flight += u64::from(!self.leader.in_flight.is_empty());
+        self.leader.pools = Pools::default();
         let held_back = std::mem::take(&mut self.leader.held_back).into_iter().map(|(_, query)| query);
         for query in self.leader.batches.take_queries().into_iter().chain(held_back) {
             self.abandon(query, successor);

@@ -212,7 +212,11 @@ impl Leading<'_> {
     /// Tells a client that what it needs is damaged, and that there is no other copy.
     pub fn give_up(&mut self, stranded: Stranded) {
         match stranded {
-            Stranded::Hold(id) => self.end_hold(id, Some(Code::Damaged)),
+            Stranded::Hold(id) => {
+                let slot = self.leader.holds[id].slot;
+                self.end_hold(id, Some(Code::Damaged));
+                self.reconsider(slot, &self.state.record(slot));
+            }
             Stranded::Read(asker) => self.refuse(asker.connection, asker.number, Code::Damaged),
         }
     }
@@ -226,14 +230,16 @@ impl Leading<'_> {
         }
         let id =
             self.expect(asker.connection, Reading::Names { asker, topic, limit: limit as usize, unsaved });
-        self.host
-            .jobs
-            .push(Job::List(id, storage::List { space: self.state.space, topic, prefix, after, limit }));
+        self.host.jobs.push(Job::List(
+            id,
+            storage::List { space: self.state.space, topic, prefix, after, limit, unread_by: None },
+        ));
     }
 
     pub fn list_done(&mut self, job: JobId, stored: &Records) {
         let Some(Reading::Names { asker, topic, limit, unsaved }) = self.leader.reads.remove(&job) else {
-            return;
+            self.late_group_page(job, stored);
+            return self.pool_page(job, stored);
         };
         let all: BTreeMap<&[u8], &[u8]> =
             stored.iter().chain(unsaved.iter()).map(|(key, record)| (key.name, record)).collect();

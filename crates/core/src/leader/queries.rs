@@ -9,6 +9,7 @@ use runnel_proto::{Code, Error, Position, Token};
 use super::Leading;
 use super::asker::Asker;
 use super::pages::PageCall;
+use super::pools::Scope;
 use crate::channel::{Key, Record};
 use crate::config::SLOW_BEAT;
 use crate::ids::{ConnectionId, GroupId};
@@ -23,6 +24,8 @@ pub struct Wanted {
     pub slot: SlotId,
     pub group: GroupId,
     pub window: u32,
+    /// If it is a loan.
+    pub deadline: u32,
 }
 
 /// What must be so before an outcome is told.
@@ -41,6 +44,8 @@ pub enum Query {
     Open { connection: ConnectionId, attempt: u64 },
     Outcome { asker: Asker, condition: Condition, wanted: Option<Wanted> },
     Reattach { asker: Asker, wanted: Wanted, token: Token, round: u64, taken: Position },
+    Extend { asker: Asker, wanted: Wanted, token: Token },
+    Join { asker: Asker, scope: Scope, member: u64, room: u32 },
     Inspect(Asker, SlotId),
     Describe(Asker),
     Page(PageCall),
@@ -49,9 +54,9 @@ pub enum Query {
 impl Query {
     fn slot(&self) -> Option<SlotId> {
         match self {
-            Query::Open { .. } | Query::Describe(_) => None,
+            Query::Open { .. } | Query::Join { .. } | Query::Describe(_) => None,
             Query::Outcome { wanted, .. } => wanted.map(|wanted| wanted.slot),
-            Query::Reattach { wanted, .. } => Some(wanted.slot),
+            Query::Reattach { wanted, .. } | Query::Extend { wanted, .. } => Some(wanted.slot),
             Query::Inspect(_, slot) => Some(*slot),
             Query::Page(page) => page.slot(),
         }
@@ -62,6 +67,8 @@ impl Query {
             Query::Open { .. } => None,
             Query::Outcome { asker, .. }
             | Query::Reattach { asker, .. }
+            | Query::Extend { asker, .. }
+            | Query::Join { asker, .. }
             | Query::Page(PageCall { asker, .. }) => Some(asker),
             Query::Inspect(asker, _) | Query::Describe(asker) => Some(asker),
         }
@@ -124,6 +131,8 @@ impl Leading<'_> {
                     Err(_) => self.refuse(asker.connection, asker.number, Code::HoldLost),
                 }
             }
+            Query::Extend { asker, wanted, token } => self.extend(asker, wanted, token),
+            Query::Join { asker, scope, member, room } => self.join(asker, scope, member, room),
             Query::Inspect(asker, slot) => self.inspect(asker, slot),
             Query::Describe(asker) => {
                 let cluster =

@@ -35,6 +35,8 @@ pub struct Binding {
     pub inherited: u64,
     pub holds: Vec<HoldId>,
     pub pages: VecDeque<PageCall>,
+    /// The numbers of its members in pools.
+    pub members: Vec<u64>,
     attempt: u64,
     away_since: Instant,
     forgetting: bool,
@@ -57,6 +59,14 @@ impl Bindings {
     pub fn of(&mut self, connection: ConnectionId) -> Option<(SessionId, &mut Binding)> {
         let session = *self.by_connection.get(&connection)?;
         Some((session, self.by_session.get_mut(&session)?))
+    }
+
+    /// For how long a session has had no connection here.
+    pub fn away_for(&self, session: SessionId, now: Instant) -> Duration {
+        match self.by_session.get(&session) {
+            Some(binding) if binding.connection.is_some() => Duration::ZERO,
+            binding => now - binding.map_or(self.since, |binding| binding.away_since),
+        }
     }
 
     pub fn connections(&self) -> Vec<ConnectionId> {
@@ -115,9 +125,13 @@ impl Leading<'_> {
         (binding.connection, binding.away_since) = (None, self.host.now);
         binding.generation += 1;
         let (holds, pages) = (std::mem::take(&mut binding.holds), std::mem::take(&mut binding.pages));
+        self.leader.pools.remove_members(binding.members.drain(..).map(|member| (connection, member)));
         self.leader.bindings.by_connection.remove(&connection);
         for hold in holds {
-            self.leader.holds.remove(hold, &mut self.state.table);
+            let slot = self.leader.holds.remove(hold, &mut self.state.table).slot;
+            if !self.leader.pools.is_empty() {
+                self.reconsider(slot, &self.state.record(slot));
+            }
         }
         pages.into_iter().filter_map(|page| page.slot()).for_each(|slot| self.state.table.unpin(slot));
     }

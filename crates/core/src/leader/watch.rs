@@ -1,5 +1,6 @@
 //! What the leader does as each call is applied: answer it, and push to the channel's holders.
 
+use bytes::Bytes;
 use runnel_proto::Code;
 
 use super::holds::Holds;
@@ -9,7 +10,7 @@ use crate::command::{Action, Change};
 use crate::counters::Counters;
 use crate::host::Host;
 use crate::ids::GroupId;
-use crate::state::{Applied, Observer, Outcome, SlotId, State};
+use crate::state::{Applied, Observer, Outcome, SlotId, State, Subject};
 
 /// Watches a replica apply its entries. On a follower it does nothing.
 pub struct Watch<'a> {
@@ -38,12 +39,21 @@ impl Observer for Watch<'_> {
         }
     }
 
+    fn recalled(&mut self, state: &mut State, subject: Subject) {
+        if let Some(leader) = self.leader.as_deref_mut() {
+            let mut leading = Leading { leader, state, host: self.host };
+            leading.changed(subject, Some(Code::LoanOverrun));
+            leading.reconsider(subject.slot, subject.record);
+        }
+    }
+
     fn groups_removed(&mut self, state: &mut State, groups: &[GroupId]) {
         if let Some(leader) = self.leader.as_deref_mut().filter(|_| !groups.is_empty()) {
             let mut leading = Leading { leader, state, host: self.host };
             for hold in leading.leader.holds.in_groups(groups) {
                 leading.end_hold(hold, Some(Code::HoldLost));
             }
+            leading.end_pools(groups);
         }
     }
 }
@@ -65,7 +75,18 @@ impl Leading<'_> {
             self.answer(connection, origin.number, to_answer(outcome));
         }
 
-        let Some(subject) = subject.filter(|_| !matches!(outcome, Outcome::Refused(_))) else { return };
+        let Some(subject) = subject else { return };
+        if let Action::Change(key, group, _, Change::Borrow { .. }) = action {
+            self.leader.pools.forget(key, group);
+        }
+        if !matches!(outcome, Outcome::Refused(_)) {
+            self.took_effect(action, subject, entry);
+        }
+        self.reconsider(subject.slot, subject.record);
+    }
+
+    #[inline]
+    fn took_effect(&mut self, action: Action, subject: Subject, entry: &Bytes) {
         let counters = &mut self.host.counters;
         match action {
             Action::Send(message) => {
@@ -73,12 +94,17 @@ impl Leading<'_> {
                 counters.births += u64::from(subject.record.last == 1);
                 self.appended(subject, message, entry);
             }
-            Action::Change(.., Change::Commit(_)) => counters.commits += 1,
+            Action::Change(_, group, _, Change::Commit(_)) => {
+                counters.commits += 1;
+                self.committed_to(subject, group);
+            }
             Action::Change(.., change) => {
+                let commits = matches!(change, Change::CommitAndSuspend { .. });
+                counters.commits += u64::from(commits);
                 counters.suspensions +=
-                    u64::from(matches!(change, Change::SuspendFor(_) | Change::SuspendUntil(_)));
+                    u64::from(commits || matches!(change, Change::SuspendFor(_) | Change::SuspendUntil(_)));
                 counters.failures += u64::from(change == Change::Fail);
-                self.changed(subject);
+                self.changed(subject, (change != Change::Detach).then_some(Code::LoanEnded));
             }
             Action::Admin(_) => {}
         }

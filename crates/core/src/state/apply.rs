@@ -14,6 +14,7 @@ use crate::counters::Counters;
 use crate::ids::{GroupId, ReplicaId, SessionId, TopicId};
 use crate::message::{Address, Location};
 use crate::storage::{EntryHeader, Placed};
+use crate::summary::LateGroup;
 
 /// A call that has just been applied.
 pub struct Applied<'a> {
@@ -39,6 +40,7 @@ pub trait Observer {
     /// The calls on these slots come next.
     fn expect(&mut self, _: &State, _: &[SlotId]) {}
     fn call_applied(&mut self, state: &mut State, applied: Applied);
+    fn recalled(&mut self, _: &mut State, _: Subject) {}
     fn groups_removed(&mut self, state: &mut State, groups: &[GroupId]);
 }
 
@@ -144,6 +146,16 @@ impl State {
                         self.summary.cluster = Some(next);
                     }
                 }
+                Command::Recall(_, group, token) => {
+                    let (_, slot) = slots.next().expect(CHECKED);
+                    let mut record = self.record(slot);
+                    record.recall(group, token);
+                    self.table.put(slot, &record);
+                    observer.recalled(self, Subject { slot, record: &record });
+                }
+                Command::Swept(TopicId(topic), version) => {
+                    self.summary.late_groups.retain(|late| (late.topic, late.version) != (topic, version))
+                }
                 Command::Call(origin, action @ Action::Admin(bytes)) => {
                     let outcome = self.administer(bytes).map_or_else(Outcome::Refused, |()| Outcome::Done);
                     self.sessions.record(origin, outcome);
@@ -232,6 +244,18 @@ impl State {
                 self.summary.tokens = token.0;
                 return Ok(Outcome::Attached(token));
             }
+            Change::Borrow { turn } => {
+                let lent = Token(self.summary.tokens + 1);
+                record.borrow((group, lent, session), token, turn, now)?;
+                self.summary.tokens = lent.0;
+                return Ok(Outcome::Attached(lent));
+            }
+            Change::CommitAndSuspend { position, end, is_time } => {
+                record.commit(hold, position, now, self.summary.lives)?;
+                // The commit has passed the fence, and may have ended a loan.
+                let change = if is_time { Change::SuspendUntil(end) } else { Change::SuspendFor(end) };
+                return self.change(topic, record, (group, Token(0), session), change);
+            }
             Change::Detach => record.held(group, token, session)?.release(),
             Change::SuspendUntil(time) => return suspend(record, hold, time, now),
             // The entry's time is rounded down, and a suspension must not end early.
@@ -252,9 +276,17 @@ impl State {
         }
         let kept: Vec<u32> =
             cluster.topics.iter().flat_map(|topic| &topic.groups).map(|group| group.id).collect();
-        let groups = self.summary.topics.iter().flat_map(|eras| &eras.topic().groups);
-        let removed =
-            groups.filter(|group| !kept.contains(&group.id)).map(|group| GroupId(group.id)).collect();
+        let before: Vec<GroupId> = self.summary.groups().collect();
+        let removed = before.iter().copied().filter(|group| !kept.contains(&group.0)).collect();
+        for topic in cluster.topics.iter().filter(|_| self.summary.lives != 0) {
+            let added = topic.groups.iter().map(|group| group.id).find(|&id| !before.contains(&GroupId(id)));
+            if let Some(added) = added.filter(|_| self.summary.eras(TopicId(topic.id)).is_some()) {
+                let late = &mut self.summary.late_groups;
+                let group =
+                    late.extract_if(.., |late| late.topic == topic.id).fold(added, |_, late| late.group);
+                late.push(LateGroup { topic: topic.id, version: cluster.version, group });
+            }
+        }
         let now = self.summary.time;
         let topics =
             cluster.topics.into_iter().map(|topic| match self.summary.eras(TopicId(topic.id)).cloned() {

@@ -173,10 +173,12 @@ impl State {
         let placed = placed.collect();
         self.saving_index = self.summary.index;
         self.saving_runs = std::mem::take(&mut self.runs);
+        let (records, unread) = self.table.begin_saving();
         Changes {
             space: self.space,
             summary: self.summary.clone(),
-            records: self.table.begin_saving(),
+            records,
+            unread,
             sessions: self.sessions.take_changed(),
             runs: self.saving_runs.iter().map(|(end, run)| (*end, run.clone())).collect(),
             placed,

@@ -15,7 +15,7 @@ use crate::channel::{Key, Record};
 use crate::codec::{Malformed, Put, Reader};
 use crate::config::TICK;
 use crate::ids::TopicId;
-use crate::storage::Records;
+use crate::storage::{Records, Unread};
 
 id! {
     /// A place in the table. It means the same name for as long as it is pinned.
@@ -63,6 +63,8 @@ const USED: u8 = 16;
 const UNREAD: u8 = 32;
 /// Its record has a token, so the conversation is going on.
 const HELD: u8 = 64;
+/// The index lists it as unread, or will once the checkpoint under way is durable.
+const LISTED: u8 = 128;
 
 impl Slot {
     #[inline]
@@ -219,7 +221,9 @@ impl Table {
     pub fn loaded(&mut self, key: Key, record: &[u8]) -> Result<(), Malformed> {
         let id = self.find(key, self.hash(key)).expect("a slot is not evicted while it loads");
         self.slots[id.0 as usize].flags = if record.is_empty() { USED } else { USED | STORED };
-        self.replace(id, &Record::decode(record)?, |out| out.extend_from_slice(record));
+        let decoded = Record::decode(record)?;
+        self.slots[id.0 as usize].flags |= if decoded.read_by_all() < decoded.last { LISTED } else { 0 };
+        self.replace(id, &decoded, |out| out.extend_from_slice(record));
         Ok(())
     }
 
@@ -294,14 +298,21 @@ impl Table {
 
     /// The records that the index does not have yet. A name may come twice.
     pub fn unsaved(&self) -> impl Iterator<Item = (Key<'_>, &[u8])> {
-        self.dirty.iter().chain(&self.saving).map(|&id| self.get(id))
+        self.unsaved_where(false)
+    }
+
+    /// With `unread`, leaves out most of those that have nothing unread, without a look at their bytes.
+    pub fn unsaved_where(&self, unread: bool) -> impl Iterator<Item = (Key<'_>, &[u8])> {
+        let is_wanted =
+            move |id: &&SlotId| !unread || self.slots[id.0 as usize].flags & (UNREAD | LISTED) != 0;
+        self.dirty.iter().chain(&self.saving).filter(is_wanted).map(|&id| self.get(id))
     }
 
     /// Copies what has changed. It stays in the table until [`Table::saved`].
-    pub fn begin_saving(&mut self) -> Records {
+    pub fn begin_saving(&mut self) -> (Records, Vec<Unread>) {
         assert!(self.saving.is_empty(), "one checkpoint runs at a time");
         self.saving = std::mem::take(&mut self.dirty);
-        let mut records = Records::default();
+        let (mut records, mut unread) = (Records::default(), Vec::new());
         for (at, id) in self.saving.iter().enumerate() {
             if at % WARM_AT_ONCE == 0 {
                 self.warm(&self.saving[at..self.saving.len().min(at + WARM_AT_ONCE)]);
@@ -310,11 +321,15 @@ impl Table {
             let (key, record) = slot.parts();
             let stored = if record.is_empty() { 0 } else { STORED };
             if (slot.flags | stored) & STORED != 0 {
+                if slot.flags & (UNREAD | LISTED) != 0 {
+                    unread.push(Unread { place: records.len() as u32, was_listed: slot.flags & LISTED != 0 });
+                }
                 records.push(key, record);
             }
-            slot.flags = slot.flags & (USED | HELD) | SAVING | stored;
+            let listed = if slot.flags & UNREAD != 0 { LISTED } else { 0 };
+            slot.flags = slot.flags & (USED | HELD) | SAVING | stored | listed;
         }
-        records
+        (records, unread)
     }
 
     pub fn saved(&mut self) {

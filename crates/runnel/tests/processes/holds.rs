@@ -94,7 +94,10 @@ async fn a_displaced_holder_changes_nothing() {
     assert_eq!(told.code(), Code::Displaced);
 
     let late_calls = |session: &mut Session| {
-        let suspend = call::Kind::Suspend(Suspend { end: Some(suspend::End::Duration(3_600_000)) });
+        let suspend = call::Kind::Suspend(Suspend {
+            end: Some(suspend::End::Duration(3_600_000)),
+            ..Default::default()
+        });
         let (fail, reattach) = (call::Kind::Fail(Empty {}), call::Kind::Reattach(Reattach::default()));
         for kind in [call::Kind::Commit(sent[1]), suspend, fail, call::Kind::Resume(Empty {}), reattach] {
             let answer = session.call("chat", token, kind.clone());

@@ -45,7 +45,14 @@ impl States {
 fn records(store: &Store, space: SpaceId, summary: &Summary) -> Result<Vec<(Bytes, Record)>, Error> {
     let (mut records, mut done) = (Vec::new(), Vec::new());
     for topic in summary.topics.iter().map(|eras| TopicId(eras.topic().id)) {
-        let list = List { space, topic, prefix: Bytes::new(), after: Bytes::new(), limit: u32::MAX };
+        let list = List {
+            space,
+            topic,
+            prefix: Bytes::new(),
+            after: Bytes::new(),
+            limit: u32::MAX,
+            unread_by: None,
+        };
         store.run(Job::List(JobId(0), list), &mut done)?;
         let Some(Done::Listed(_, listed)) = done.pop() else { unreachable!("a list gives a listing") };
         for (key, bytes) in listed.iter() {

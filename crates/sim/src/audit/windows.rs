@@ -31,8 +31,9 @@ impl Windows {
     }
 
     pub fn granted(&mut self, connection: ConnectionId, call: &Call, held: &Held) {
-        if let Some(call::Kind::Attach(Attach { window }) | call::Kind::Reattach(Reattach { window, .. })) =
-            call.kind
+        if let Some(
+            call::Kind::Attach(Attach { window, .. }) | call::Kind::Reattach(Reattach { window, .. }),
+        ) = call.kind
         {
             self.left
                 .insert((connection, ShardId(call.shard), Token(held.token)), (window.into(), Moment::ZERO));

@@ -86,10 +86,10 @@ fn call_kind() -> impl Strategy<Value = call::Kind> {
     prop_oneof![
         8 => send().prop_map(Kind::Send),
         4 => position().prop_map(Kind::Commit),
-        2 => small_number().prop_map(|window| Kind::Attach(wire::Attach { window })),
+        2 => small_number().prop_map(|window| Kind::Attach(wire::Attach { window, loan: None })),
         3 => (small_number(), number(), option::of(position()))
-            .prop_map(|(window, round, taken)| Kind::Reattach(wire::Reattach { window, round, taken })),
-        2 => option::weighted(0.9, end).prop_map(|end| Kind::Suspend(wire::Suspend { end })),
+            .prop_map(|(window, round, taken)| Kind::Reattach(wire::Reattach { window, round, taken, deadline: 0 })),
+        2 => option::weighted(0.9, end).prop_map(|end| Kind::Suspend(wire::Suspend { end, commit: None })),
         4 => (option::weighted(0.9, start), small_number())
             .prop_map(|(start, limit)| Kind::Read(wire::Read { start, limit })),
         1 => any::<bool>().prop_map(|force| Kind::Delete(wire::Delete { force })),

@@ -122,6 +122,10 @@ impl Import {
                         return Err(Malformed);
                     }
                     self.writes.put_or_remove(IndexKey::Record(self.space, key), bytes);
+                    for group in record.unread_groups() {
+                        self.writes
+                            .put_or_remove(IndexKey::Unread(self.space, group, key.name), keys::LISTED);
+                    }
                     self.channel = Some((key.topic, key.name.to_vec(), record));
                 }
                 Item::Message(seq, bytes) => self.take_message(seq, bytes)?,

@@ -72,6 +72,10 @@ fn the_commands_of_an_entry() {
         change(Change::Resume),
         change(Change::Fail),
         change(Change::Delete { force: true }),
+        change(Change::Borrow { turn: 5 }),
+        change(Change::CommitAndSuspend { position: Position::new(5, 6), end: 7, is_time: true }),
+        Command::Recall(key, GroupId(2), Token(4)),
+        Command::Swept(TopicId(1), 2),
     ];
     let encoded = commands.map(|command| {
         let mut bytes = Vec::new();
@@ -92,6 +96,10 @@ fn the_commands_of_an_entry() {
         "050203010104636861740204060000",
         "050203010104636861740204070000",
         "050203010104636861740204080100",
+        "050203010104636861740204090500",
+        "0502030101046368617402040b050607",
+        "0a0104636861740204",
+        "0b0102",
     ];
     assert_eq!(encoded, expected);
 }

@@ -41,7 +41,14 @@ fn a_list_pages_through_a_prefix() {
         rig.checkpoint().unwrap();
     }
     let page = |after: &'static str| -> Vec<Vec<u8>> {
-        let list = List { space: SPACE, topic: TOPIC, prefix: "b".into(), after: after.into(), limit: 3 };
+        let list = List {
+            space: SPACE,
+            topic: TOPIC,
+            prefix: "b".into(),
+            after: after.into(),
+            limit: 3,
+            unread_by: None,
+        };
         let Ok(Done::Listed(_, records)) = run(&rig.store, Job::List(JobId(0), list)) else { panic!() };
         records.iter().map(|(key, _)| key.name.to_vec()).collect()
     };

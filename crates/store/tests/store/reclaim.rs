@@ -101,7 +101,8 @@ fn a_death_writes_nothing_and_its_record_goes_in_the_end() {
     rig.store.scrub(&mut Vec::new()).unwrap();
     tidy(&rig.store).unwrap();
 
-    let list = List { space: SPACE, topic: TOPIC, prefix: "".into(), after: "".into(), limit: 1 };
+    let list =
+        List { space: SPACE, topic: TOPIC, prefix: "".into(), after: "".into(), limit: 1, unread_by: None };
     let listed = run(&rig.store, Job::List(JobId(0), list)).unwrap();
     assert!(matches!(listed, Done::Listed(_, records) if records.is_empty()));
     assert_eq!((rig.counter("index_records"), rig.counter("index_sweeps")), (records, 1));

@@ -169,7 +169,7 @@ impl Session {
     /// Returns the hold's token.
     #[track_caller]
     pub fn attach(&mut self, channel: &str, window: u32) -> u64 {
-        match self.call(channel, 0, call::Kind::Attach(Attach { window })) {
+        match self.call(channel, 0, call::Kind::Attach(Attach { window, ..Default::default() })) {
             Ok(answer::Kind::Held(held)) => held.token,
             other => panic!("the attach was answered with {other:?}"),
         }

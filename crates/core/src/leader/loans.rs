@@ -1,0 +1,99 @@
+//! The deadlines of loans. A loan is a hold like any other, but that its record says when it is over, and
+//! that the leader recalls it if its member makes no progress.
+//!
+//! Deadlines are not replicated. After a failover each starts afresh, when its token is presented.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use runnel_proto::wire::{Empty, answer};
+use runnel_proto::{Code, Token};
+
+use super::Leading;
+use super::asker::Asker;
+use super::queries::Wanted;
+use crate::command::Command;
+use crate::config::Instant;
+use crate::ids::Map;
+use crate::state::HoldId;
+
+const DEFAULT_DEADLINE: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+pub struct Loans {
+    /// How long each may go without progress, and when that is up. Never, once it has been recalled.
+    terms: Map<HoldId, (Duration, Option<Instant>)>,
+    due: BTreeSet<(Instant, HoldId)>,
+}
+
+impl Loans {
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.terms.is_empty()
+    }
+
+    /// Starts a loan's deadline afresh, with a new length in milliseconds if one is given. Says whether
+    /// it was in time.
+    pub fn renew(&mut self, id: HoldId, millis: Option<u32>, now: Instant) -> bool {
+        let (length, end) = self.terms.entry(id).or_insert((DEFAULT_DEADLINE, Some(now)));
+        let Some(end) = end else { return false };
+        self.due.remove(&(*end, id));
+        *length = match millis {
+            None => *length,
+            Some(0) => DEFAULT_DEADLINE,
+            Some(millis) => Duration::from_millis(millis.into()),
+        };
+        *end = now + *length;
+        self.due.insert((*end, id))
+    }
+
+    pub fn contains(&self, id: HoldId) -> bool {
+        self.terms.contains_key(&id)
+    }
+
+    #[inline]
+    pub fn remove(&mut self, id: HoldId) {
+        if let Some((_, Some(end))) = self.terms.remove(&id) {
+            self.due.remove(&(end, id));
+        }
+    }
+
+    fn next_overrun(&mut self, now: Instant) -> Option<HoldId> {
+        self.due.first().filter(|(end, _)| *end <= now)?;
+        let (_, id) = self.due.pop_first()?;
+        self.terms.get_mut(&id)?.1 = None;
+        Some(id)
+    }
+}
+
+impl Leading<'_> {
+    pub(super) fn recall_overruns(&mut self) {
+        // After a pause, the commits that would renew them may only be waiting to be read.
+        while self.host.now >= self.host.dazed_until
+            && let Some(id) = self.leader.holds.loans.next_overrun(self.host.now)
+        {
+            let hold = &self.leader.holds[id];
+            let recall = Command::Recall(self.state.table.get(hold.slot).0, hold.group, hold.token);
+            self.leader.batches.push(recall, self.host.now);
+        }
+    }
+
+    pub(super) fn extend(
+        &mut self,
+        asker: Asker,
+        Wanted { slot, group, deadline, .. }: Wanted,
+        token: Token,
+    ) {
+        let is_loan =
+            self.state.record(slot).held(group, token, asker.session).map(|cursor| cursor.lent_until != 0);
+        // Without a hold, the client is about to present its token, and names the deadline again then.
+        let hold = self.leader.holds.find(&self.state.table, slot, group).filter(|_| is_loan == Ok(true));
+        let is_in_time =
+            hold.is_none_or(|id| self.leader.holds.loans.renew(id, Some(deadline), self.host.now));
+        match is_loan {
+            Ok(_) if is_in_time => self.answer(asker.connection, asker.number, answer::Kind::Done(Empty {})),
+            Ok(_) => self.refuse(asker.connection, asker.number, Code::LoanOverrun),
+            Err(code) => self.refuse(asker.connection, asker.number, code),
+        }
+    }
+}

@@ -1,0 +1,282 @@
+//! Worker pools: offering the channels that have unread messages and no holder to members with room.
+//!
+//! An offer binds nobody. The member takes it with an attach that succeeds only if the channel's token
+//! is still the one that was offered, so whatever is wrong or stale here costs time and never a promise.
+//! What must not happen is that a channel is forgotten: each is either in its pools' [`Waiting`], or
+//! will be met by a sweep of the index's unread channels.
+
+mod members;
+mod waiting;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use runnel_proto::wire::{Empty, Offer, Pass, Rejoin, answer, event};
+use runnel_proto::{Code, Error, Token};
+
+use super::Leading;
+use super::asker::Asker;
+use super::sweep::Sweep;
+use crate::channel::{Key, Record};
+use crate::config::Instant;
+use crate::ids::{ConnectionId, GroupId, LogTime, TopicId};
+use crate::state::SlotId;
+use crate::storage::{JobId, Records};
+use members::{MemberId, Members};
+use waiting::{Candidate, Waiting};
+
+/// Each change of a channel is held against every pool of its shard.
+const MAX_POOLS: usize = 256;
+/// How many members one connection can have in one shard.
+const MAX_MEMBERS: usize = 256;
+/// An offer that has not been answered for this long is made to another member as well.
+const OFFER_PATIENCE: Duration = Duration::from_millis(200);
+
+/// The channels that a pool is for.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Scope {
+    pub topic: TopicId,
+    pub group: GroupId,
+    pub prefix: Bytes,
+}
+
+impl Scope {
+    #[inline]
+    fn covers(&self, key: Key) -> bool {
+        key.topic == self.topic && key.name.starts_with(&self.prefix)
+    }
+}
+
+/// It lasts for as long as it has members.
+pub struct Pool {
+    scope: Scope,
+    members: Members,
+    waiting: Waiting,
+    /// The offers of the last [`OFFER_PATIENCE`], each with its number and when it was made.
+    offers: VecDeque<(u64, Instant, Bytes)>,
+    sweep: Option<Sweep>,
+}
+
+#[derive(Default)]
+pub struct Pools {
+    all: Vec<Pool>,
+    offers: u64,
+}
+
+impl Pools {
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.all.is_empty()
+    }
+
+    pub fn has(&self, scope: &Scope) -> bool {
+        self.all.iter().any(|pool| pool.scope == *scope)
+    }
+
+    fn of(&mut self, member: MemberId) -> Option<&mut Pool> {
+        self.all.iter_mut().find(|pool| pool.members.contains(member))
+    }
+
+    /// A member has answered an offer with an attach. `is_logged` says whether that will be applied.
+    pub fn borrowed(&mut self, member: MemberId, name: &[u8], is_logged: bool) {
+        if let Some(pool) = self.of(member) {
+            pool.members.answered(member, false);
+            is_logged.then(|| pool.waiting.take(name));
+        }
+    }
+
+    /// Drops whatever is known of a channel, since its attach has been applied or its hold has begun.
+    #[inline]
+    pub fn forget(&mut self, key: Key, group: GroupId) {
+        let pools = self.all.iter_mut().filter(|pool| pool.scope.group == group && pool.scope.covers(key));
+        pools.for_each(|pool| pool.waiting.remove(key.name));
+    }
+
+    pub fn remove_members(&mut self, ids: impl IntoIterator<Item = MemberId>) {
+        for id in ids {
+            self.all.iter_mut().for_each(|pool| pool.members.remove(id));
+        }
+        self.all.retain(|pool| !pool.members.is_empty());
+    }
+}
+
+impl Leading<'_> {
+    /// Makes a member, or says that one has room again. Offers go ahead of the answer.
+    pub(super) fn join(&mut self, asker: Asker, scope: Scope, member: u64, room: u32) {
+        match self.admit_member((asker.connection, member), scope, room) {
+            Ok(()) => {
+                self.lend();
+                self.answer(asker.connection, asker.number, answer::Kind::Done(Empty {}));
+            }
+            Err(error) => self.refuse(asker.connection, asker.number, error),
+        }
+    }
+
+    fn admit_member(&mut self, id: MemberId, scope: Scope, room: u32) -> Result<(), Error> {
+        let topic = self.state.summary.eras(scope.topic).ok_or(Code::UnknownTopic)?.topic();
+        if !topic.groups.iter().any(|group| group.id == scope.group.0) {
+            return Err(Code::UnknownGroup.into());
+        }
+        let pools = &mut self.leader.pools;
+        if pools.of(id).is_some_and(|pool| pool.scope != scope) {
+            return Err(Error::new(Code::BadRequest, "that member's number is in use in another pool"));
+        }
+        let numbers = &mut self.leader.bindings.of(id.0).expect("it is bound").1.members;
+        let is_new = !numbers.contains(&id.1);
+        if is_new && numbers.len() >= MAX_MEMBERS || !pools.has(&scope) && pools.all.len() >= MAX_POOLS {
+            let message =
+                format!("there can be {MAX_POOLS} pools, and a client can have {MAX_MEMBERS} members");
+            return Err(Error::new(Code::LimitReached, message));
+        }
+        numbers.extend(is_new.then_some(id.1));
+        if !pools.has(&scope) {
+            let (waiting, members, offers) =
+                (Waiting::new(self.host.config.pool_channels), Members::default(), VecDeque::new());
+            pools.all.push(Pool { scope: scope.clone(), members, waiting, offers, sweep: None });
+        }
+        pools.all.iter_mut().filter(|pool| pool.scope == scope).for_each(|pool| pool.members.join(id, room));
+        Ok(())
+    }
+
+    /// A member declines an offer, or leaves.
+    pub fn pass(&mut self, connection: ConnectionId, pass: &Pass) {
+        let id = (connection, pass.member);
+        let Some(pool) = self.leader.pools.of(id) else { return };
+        pool.waiting.withdraw(&pass.channel, pass.offer);
+        pool.members.answered(id, true);
+        if pass.leave {
+            self.dismiss_member(id);
+        }
+        self.lend();
+    }
+
+    fn dismiss_member(&mut self, id: MemberId) {
+        self.leader.pools.remove_members([id]);
+        self.leader.bindings.of(id.0).expect("it is bound").1.members.retain(|&number| number != id.1);
+    }
+
+    /// Ends the pools of groups that are no more. Their members find out why when they join again.
+    pub(super) fn end_pools(&mut self, groups: &[GroupId]) {
+        let ended = self.leader.pools.all.iter().filter(|pool| groups.contains(&pool.scope.group));
+        for id in ended.flat_map(|pool| pool.members.ids()).collect::<Vec<_>>() {
+            self.dismiss_member(id);
+            self.host
+                .clients
+                .send(id.0, event::Kind::Rejoin(Rejoin { shard: self.leader.shard.0, member: id.1 }));
+        }
+    }
+
+    /// Call whenever a channel's record has changed, or a hold on it has ended.
+    #[inline]
+    pub(super) fn reconsider(&mut self, slot: SlotId, record: &Record) {
+        for at in 0..self.leader.pools.all.len() {
+            let scope = &self.leader.pools.all[at].scope;
+            if scope.covers(self.state.table.get(slot).0) {
+                let (group, time) = (scope.group, self.time());
+                let candidate = self.candidate(record, Some(slot), group, time);
+                self.leader.pools.all[at].waiting.set(
+                    self.state.table.get(slot).0.name,
+                    candidate,
+                    time,
+                    false,
+                );
+            }
+        }
+    }
+
+    fn candidate(
+        &self,
+        record: &Record,
+        slot: Option<SlotId>,
+        group: GroupId,
+        time: LogTime,
+    ) -> Option<Candidate> {
+        let cursor =
+            record.cursor(group).filter(|cursor| cursor.committed < record.last && !cursor.parked)?;
+        if slot.is_some_and(|slot| self.leader.holds.find(&self.state.table, slot, group).is_some()) {
+            return None;
+        }
+        // A token without a hold is one whose attach has yet to be answered, or whose holder may be back.
+        let left = self
+            .host
+            .config
+            .absence
+            .saturating_sub(self.leader.bindings.away_for(cursor.session, self.host.now));
+        let absent_until = if cursor.token == Token(0) { 0 } else { time + left.as_millis() as u64 };
+        Some(Candidate { token: cursor.token, absent_until, open_at: cursor.open_at() })
+    }
+
+    /// Makes every offer that can be made, and keeps the sweeps going.
+    pub(super) fn lend(&mut self) {
+        for at in 0..self.leader.pools.all.len() {
+            self.continue_sweep(at);
+            let Pools { all, offers } = &mut self.leader.pools;
+            let pool = &mut all[at];
+            while let Some(id) = pool.members.next()
+                && let Some((channel, Token(token))) = pool.waiting.offer(*offers + 1)
+            {
+                *offers += 1;
+                pool.members.offered(id);
+                pool.offers.push_back((*offers, self.host.now, channel.clone()));
+                let offer =
+                    Offer { shard: self.leader.shard.0, member: id.1, channel, token, offer: *offers };
+                self.host.clients.send(id.0, event::Kind::Offer(offer));
+            }
+        }
+    }
+
+    pub(super) fn tick_pools(&mut self) {
+        let (time, now) = (self.time(), self.host.now);
+        for pool in &mut self.leader.pools.all {
+            while let Some((offer, _, name)) =
+                pool.offers.pop_front_if(|(_, at, _)| now >= *at + OFFER_PATIENCE)
+            {
+                pool.waiting.withdraw(&name, offer);
+            }
+            // After a pause, absent holders may only be waiting to be heard.
+            if now >= self.host.dazed_until {
+                pool.waiting.wake(time);
+            }
+        }
+        self.lend();
+    }
+
+    fn continue_sweep(&mut self, at: usize) {
+        let time = self.time();
+        let pool = &mut self.leader.pools.all[at];
+        let Some(room) = pool.waiting.room_for_sweep(pool.sweep.is_none()) else { return };
+        let Scope { topic, group, ref prefix } = pool.scope;
+        if pool.sweep.is_none() && pool.waiting.sweep_at.take_if(|at| *at <= time).is_some() {
+            let (sweep, unsaved) = Sweep::begin(topic, prefix.clone(), Some(group), self.state);
+            pool.sweep = Some(sweep);
+            self.swept(at, &unsaved);
+        }
+        if let Some(sweep) = &mut self.leader.pools.all[at].sweep {
+            sweep.ask(room, self.leader.shard, self.state, self.host);
+        }
+    }
+
+    /// Takes a page of a sweep, if it is for a pool.
+    pub(super) fn pool_page(&mut self, job: JobId, page: &Records) {
+        let awaits = |pool: &Pool| pool.sweep.as_ref().is_some_and(|sweep| sweep.awaits(job));
+        let Some(at) = self.leader.pools.all.iter().position(awaits) else { return };
+        let sweep = &mut self.leader.pools.all[at].sweep;
+        if sweep.as_mut().is_some_and(|sweep| sweep.takes(page, self.state)) {
+            sweep.take_if(|sweep| sweep.is_over());
+            self.swept(at, page);
+        }
+        self.lend();
+    }
+
+    fn swept(&mut self, at: usize, records: &Records) {
+        let (group, time) = (self.leader.pools.all[at].scope.group, self.time());
+        for (key, stored) in records.iter() {
+            let slot = self.state.table.peek(key);
+            let bytes = slot.map_or(stored, |slot| self.state.table.get(slot).1);
+            let record = self.state.summary.record(key.topic, bytes).ok();
+            let candidate = record.and_then(|record| self.candidate(&record, slot, group, time));
+            self.leader.pools.all[at].waiting.set(key.name, candidate, time, true);
+        }
+    }
+}

@@ -1,0 +1,194 @@
+//! The channels that wait for a pool, as far as they are in memory: the ready ones in the order of their
+//! coming, those whose time has yet to come, and those that have been offered.
+//!
+//! It is bounded. What does not fit is left to the next sweep of the index, and this says when that is due.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use runnel_proto::Token;
+
+use crate::ids::{LogTime, Map};
+
+/// A channel that has unread messages and no holder.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Candidate {
+    /// The token of a holder that is not here, or 0.
+    pub token: Token,
+    /// Until then that holder may come back.
+    pub absent_until: LogTime,
+    /// The end of its suspension or back-off.
+    pub open_at: LogTime,
+}
+
+impl Candidate {
+    fn due(&self) -> LogTime {
+        self.absent_until.max(self.open_at)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Stage {
+    Later,
+    /// With its place in the queue, which it keeps if the offer comes to nothing.
+    Ready(u64),
+    Offered {
+        place: u64,
+        offer: u64,
+    },
+    /// A member's attach is in the log.
+    Taken,
+}
+
+pub struct Waiting {
+    all: Map<Bytes, (Candidate, Stage)>,
+    ready: BTreeMap<u64, Bytes>,
+    later: BTreeSet<(LogTime, Bytes)>,
+    places: u64,
+    limit: usize,
+    /// From then on there may be channels to lend that are not here.
+    pub sweep_at: Option<LogTime>,
+}
+
+impl Waiting {
+    pub fn new(limit: usize) -> Waiting {
+        let (all, ready, later) = Default::default();
+        Waiting { all, ready, later, places: 0, limit: limit.max(4), sweep_at: Some(0) }
+    }
+
+    /// How many channels a sweep may bring at a time, if it may go on or, with `anew`, begin.
+    ///
+    /// A sweep keeps the queue fuller than news may, so under a lasting backlog every channel has to
+    /// wait for the sweep to come round, and busy ones can't crowd out the rest.
+    pub fn room_for_sweep(&self, anew: bool) -> Option<usize> {
+        (self.ready.len() < self.limit * if anew { 2 } else { 3 } / 4).then_some(self.limit / 4)
+    }
+
+    /// Takes the latest on a channel. One that a sweep has found is kept however long the queue is.
+    pub fn set(&mut self, name: &[u8], candidate: Option<Candidate>, now: LogTime, is_swept: bool) {
+        let Some(mut candidate) = candidate else { return self.remove(name) };
+        let mut room = if is_swept { usize::MAX } else { self.limit / 2 };
+        if let Some((known, stage)) = self.all.get_mut(name) {
+            if known.token == candidate.token {
+                candidate.absent_until = candidate.absent_until.min(known.absent_until);
+                if *stage != Stage::Later && candidate.due() <= now || *known == candidate {
+                    return;
+                }
+            }
+            self.remove(name);
+            room = room.max(self.limit);
+        }
+        self.insert(Bytes::copy_from_slice(name), candidate, now, room);
+    }
+
+    fn insert(&mut self, name: Bytes, candidate: Candidate, now: LogTime, room: usize) {
+        if candidate.due() > now {
+            self.later.insert((candidate.due(), name.clone()));
+            self.all.insert(name, (candidate, Stage::Later));
+            if self.later.len() > self.limit {
+                let (due, name) = self.later.pop_last().expect("it is too full");
+                self.all.remove(&name);
+                self.leave_to_sweep(due);
+            }
+        } else if self.ready.len() < room {
+            self.places += 1;
+            self.ready.insert(self.places, name.clone());
+            self.all.insert(name, (candidate, Stage::Ready(self.places)));
+        } else {
+            self.leave_to_sweep(now);
+        }
+    }
+
+    fn leave_to_sweep(&mut self, due: LogTime) {
+        self.sweep_at = Some(self.sweep_at.map_or(due, |at| at.min(due)));
+    }
+
+    pub fn remove(&mut self, name: &[u8]) {
+        match self.all.remove_entry(name) {
+            Some((name, (candidate, Stage::Later))) => drop(self.later.remove(&(candidate.due(), name))),
+            Some((_, (_, Stage::Ready(place)))) => drop(self.ready.remove(&place)),
+            _ => {}
+        }
+    }
+
+    /// Queues those whose time has come.
+    pub fn wake(&mut self, now: LogTime) {
+        while self.later.first().is_some_and(|(due, _)| *due <= now) {
+            let (_, name) = self.later.pop_first().expect("it has just been seen");
+            let (candidate, _) = self.all.remove(&name).expect("it is listed");
+            self.insert(name, candidate, now, self.limit);
+        }
+    }
+
+    /// The channel that has waited longest, and the token that a loan would replace.
+    pub fn offer(&mut self, offer: u64) -> Option<(Bytes, Token)> {
+        let (place, name) = self.ready.pop_first()?;
+        let (candidate, stage) = self.all.get_mut(&name).expect("it is listed");
+        *stage = Stage::Offered { place, offer };
+        Some((name, candidate.token))
+    }
+
+    /// Puts a channel back where it was, unless something has happened to it since that offer.
+    pub fn withdraw(&mut self, name: &[u8], withdrawn: u64) {
+        if let Some((name, (_, stage))) = self.all.get_key_value_mut(name)
+            && let Stage::Offered { place, offer } = *stage
+            && offer == withdrawn
+        {
+            *stage = Stage::Ready(place);
+            self.ready.insert(place, name.clone());
+        }
+    }
+
+    /// Keeps a channel from being offered until it is removed.
+    pub fn take(&mut self, name: &[u8]) {
+        if let Some(&(candidate, _)) = self.all.get(name) {
+            self.remove(name);
+            self.all.insert(Bytes::copy_from_slice(name), (candidate, Stage::Taken));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FREE: Candidate = Candidate { token: Token(0), absent_until: 0, open_at: 0 };
+
+    fn drain(waiting: &mut Waiting) -> Vec<u8> {
+        std::iter::from_fn(|| waiting.offer(0)).map(|(name, _)| name[0]).collect()
+    }
+
+    #[test]
+    fn a_channel_keeps_its_place_through_further_sends_and_a_declined_offer() {
+        let mut waiting = Waiting::new(8);
+        [1, 2, 3, 1].into_iter().for_each(|name| waiting.set(&[name], Some(FREE), 0, false));
+        waiting.offer(7);
+        waiting.withdraw(&[1], 7);
+        assert_eq!(drain(&mut waiting), [1, 2, 3]);
+    }
+
+    #[test]
+    fn sends_do_not_prolong_an_absent_holder_s_time() {
+        let mut waiting = Waiting::new(8);
+        for now in [0, 50] {
+            waiting.set(
+                &[1],
+                Some(Candidate { token: Token(9), absent_until: now + 100, ..FREE }),
+                now,
+                false,
+            );
+        }
+        waiting.wake(100);
+        assert_eq!(drain(&mut waiting), [1]);
+    }
+
+    #[test]
+    fn what_does_not_fit_is_left_to_a_sweep_at_its_time() {
+        let mut waiting = Waiting { sweep_at: None, ..Waiting::new(4) };
+        (1..=6)
+            .for_each(|name| waiting.set(&[name], Some(Candidate { open_at: name.into(), ..FREE }), 0, true));
+        assert_eq!(waiting.sweep_at, Some(5));
+        (7..=9).for_each(|name| waiting.set(&[name], Some(FREE), 0, false));
+        assert_eq!((waiting.sweep_at, drain(&mut waiting)), (Some(0), vec![7, 8]));
+    }
+}

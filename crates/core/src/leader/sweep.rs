@@ -1,0 +1,76 @@
+//! Going once through a topic's channels, or only through those that a group has not read, a page at a time.
+//!
+//! A sweep meets every channel that was such when it began and has not changed since. Whoever sweeps must
+//! follow the changes by itself.
+
+use bytes::Bytes;
+use runnel_proto::ShardId;
+
+use crate::host::{Host, Purpose};
+use crate::ids::{GroupId, TopicId};
+use crate::state::State;
+use crate::storage::{Job, JobId, List, Records};
+
+/// A page is gone through on the thread that delivers messages, so it is short.
+const MAX_PAGE: usize = 256;
+
+pub struct Sweep {
+    topic: TopicId,
+    prefix: Bytes,
+    unread_by: Option<GroupId>,
+    after: Bytes,
+    /// The page that is awaited, its size, and the checkpoint that the index had when it was asked for.
+    asked: Option<(JobId, usize, u64)>,
+    is_over: bool,
+}
+
+impl Sweep {
+    /// Also gives the records with unread messages that the index does not have yet. For a sweep of all
+    /// channels, it gives all that the index does not have.
+    pub fn begin(
+        topic: TopicId,
+        prefix: Bytes,
+        unread_by: Option<GroupId>,
+        state: &State,
+    ) -> (Sweep, Records) {
+        let mut unsaved = Records::default();
+        for (key, record) in state.table.unsaved_where(unread_by.is_some()) {
+            if key.topic == topic && key.name.starts_with(&prefix) {
+                unsaved.push(key, record);
+            }
+        }
+        (Sweep { topic, prefix, unread_by, after: Bytes::new(), asked: None, is_over: false }, unsaved)
+    }
+
+    /// Asks for the next page, unless one is on its way.
+    pub fn ask(&mut self, most: usize, shard: ShardId, state: &State, host: &mut Host) {
+        if self.asked.is_none() {
+            let (job, limit) = (host.jobs.expect(shard, Purpose::Sweep), most.min(MAX_PAGE));
+            self.asked = Some((job, limit, state.saved_index()));
+            let Sweep { topic, unread_by, .. } = *self;
+            let (space, prefix, after) = (state.space, self.prefix.clone(), self.after.clone());
+            host.jobs
+                .push(Job::List(job, List { space, topic, prefix, after, limit: limit as u32, unread_by }));
+        }
+    }
+
+    pub fn awaits(&self, job: JobId) -> bool {
+        self.asked.is_some_and(|(asked, ..)| asked == job)
+    }
+
+    /// Says whether the awaited page can be used. If so, each of its records is the latest, unless the
+    /// table has one. That is not sure once a checkpoint has let records leave the table.
+    pub fn takes(&mut self, page: &Records, state: &State) -> bool {
+        let Some((_, limit, _)) = self.asked.take().filter(|(.., saved)| *saved == state.saved_index())
+        else {
+            return false;
+        };
+        self.is_over = page.len() < limit;
+        page.iter().last().into_iter().for_each(|(key, _)| self.after = Bytes::copy_from_slice(key.name));
+        true
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.is_over
+    }
+}
