@@ -25,7 +25,13 @@ impl Broker {
         let cluster = self.host.cluster.clone();
         let before = std::mem::replace(&mut self.followed, cluster.clone());
         // Each step of each move is a new description, and every client has a connection to every node.
-        if concerns_clients(&before, &cluster) || cluster.is_at_rest() && before.shards != cluster.shards {
+        // But a client hears of a new leader only if it is connected to the node that a shard is moving to.
+        let has_begun_a_move =
+            cluster.shards_on(self.host.node).any(|shard| shard.moved_version > before.version);
+        if has_begun_a_move
+            || concerns_clients(&before, &cluster)
+            || cluster.is_at_rest() && before.shards != cluster.shards
+        {
             let connections: Vec<_> = self.host.clients.all.keys().copied().collect();
             connections.into_iter().for_each(|id| self.announce_to(id));
         }
