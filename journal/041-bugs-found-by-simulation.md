@@ -97,3 +97,8 @@ At fe29e0a, when the first 100,000 had all passed.
   again, within one turn of the control group, so the history never showed it gone. The group's ids, 9 and then 14, settled that. The
   recorder now compares ids.
 - **103950: a hold was still taking its backlog when its 10 s ran out.** Its window allowed no more: see [071](071-a-backlog-through-a-small-window.md).
+
+## A read ahead of the write
+
+Seed 1000129: a leader read an entry back for a new learner from a place in its log that was not written yet, and took its own
+healthy disk for damaged. Reads of messages had always waited for the sync; reads of entries now do too.

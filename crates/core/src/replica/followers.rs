@@ -279,7 +279,10 @@ impl Replica {
                         first: follower.next,
                     },
                 );
-                host.jobs.push(Job::Entries(id, log.locate(self.state.space, follower.next, APPEND_BYTES)));
+                // An entry may not be durable yet where it now lies, as when it has been carried forward.
+                let wanted = log.locate(self.state.space, follower.next, APPEND_BYTES);
+                let newest = wanted.iter().map(|(_, location)| location.address).max();
+                host.jobs.push_after(newest.unwrap_or_default(), Job::Entries(id, wanted));
             }
         }
     }
