@@ -203,3 +203,25 @@ async fn a_drained_node_gives_its_disk_space_back() {
         assert_eq!(read_all(&client, name).await.len(), SENDS_PER_SHARD);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_newcomer_that_a_stale_node_takes_for_a_removed_one_joins_as_new() {
+    let mut cluster = Cluster::start(5);
+    let (removed, stale) = (NodeId(4), NodeId(5));
+    cluster.run("node drain 4").await.ok();
+    cluster.run("node drain 5").await.ok();
+    cluster.until_even(3).await;
+    cluster.kill(stale).unwrap();
+    cluster.run("node remove 4").await.ok();
+    cluster.until_stopped_as_removed(removed).await;
+
+    (1..=3).for_each(|node| cluster.pause(NodeId(node)).unwrap());
+    cluster.start_node(stale).unwrap();
+    disk::wipe(&cluster.folder(removed)).unwrap();
+    let _newcomer =
+        Running::start(cluster.command(removed).arg(format!("--join={}", cluster.address(stale))));
+    assert_eq!(cluster.status(removed).await.node, removed.0);
+    (1..=3).for_each(|node| cluster.resume(NodeId(node)).unwrap());
+    assert_eq!(until_serving(cluster.address(removed)).await, 6);
+    cluster.until_even(4).await;
+}
