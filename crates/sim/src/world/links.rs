@@ -26,10 +26,17 @@ pub struct Links {
     pub weather: Weather,
     /// From and to.
     pub cut: BTreeSet<(NodeId, NodeId)>,
+    /// Of the chunks of all transfers so far.
+    pub transferred_bytes: u64,
     last_arrival: BTreeMap<(NodeId, NodeId), Moment>,
 }
 
 impl World {
+    /// How long all transfers so far must take at the rate that is set for moves.
+    pub(crate) fn throttled_for(&self) -> Duration {
+        Duration::from_millis(self.links.transferred_bytes * 1_000 / self.setup.config.move_bytes_per_second)
+    }
+
     pub(super) fn write_to_nodes(&mut self, from: NodeId) {
         while let Some((to, bytes)) = self.process_mut(from).and_then(|process| process.broker.poll_peer()) {
             self.digest(&bytes);
@@ -38,6 +45,8 @@ impl World {
                 tracing::trace!(%to, "sends {item:?}");
                 if let Some(Kind::Raft(message)) = &item.kind {
                     self.took_part(from, message);
+                } else if let Some(Kind::Chunk(chunk)) = &item.kind {
+                    self.links.transferred_bytes += chunk.data.len() as u64;
                 }
             }
             // It can dial the members that it knows, and answer whoever has dialled it.
