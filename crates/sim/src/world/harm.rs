@@ -181,7 +181,11 @@ impl World {
     fn can_be_found_out(&self, id: NodeId, mark: Mark, contents: Contents) -> Option<BadDisk> {
         let (Contents { description, replicas }, known) = (contents, &self.audit.descriptions);
         // A disk from the time when the node was alone asks nobody.
-        description.member(id).filter(|member| !member.witnesses.is_empty())?;
+        let member = description.member(id).filter(|member| !member.witnesses.is_empty())?;
+        // Nobody rebuilds a removed node's disk, so one that was emptied stays a bad one beside this.
+        if member.witness_ids().any(|witness| self.nodes[witness.0 as usize - 1].has_forgotten) {
+            return None;
+        }
         let is_recorded = self.nodes[id.0 as usize - 1].past.long_confirmed() > mark;
         let knows = |&&witness: &&u32| {
             let node = &self.nodes[witness as usize - 1];
@@ -206,6 +210,11 @@ impl World {
         self.bad_disk.as_ref().is_some_and(|bad| bad.rests_on_memory)
     }
 
+    /// Whether an old disk is about, whose witnesses must not be emptied.
+    pub(super) fn has_old_disk(&self) -> bool {
+        self.bad_disk.as_ref().is_some_and(|bad| bad.old.is_some())
+    }
+
     pub(crate) fn has_bad_disk(&self) -> bool {
         self.bad_disk.is_some()
     }
@@ -222,9 +231,14 @@ impl World {
     /// A node no longer trusts its disk, and starts again with an empty one.
     pub(super) fn set_aside(&mut self, id: NodeId, why: &str) {
         tracing::info!(node = id.0, at = ?self.now, "sets its disk aside: {why}");
-        self.assert_bad(id, why);
         self.end_process(id);
-        self.replace_disk(id);
+        // Only other removed nodes may have spoken to it, and those need not know of its former disk's runs.
+        if self.cluster.has_removed(id) && self.node(id).has_forgotten {
+            self.renew_disk(id);
+        } else {
+            self.assert_bad(id, why);
+            self.replace_disk(id);
+        }
         self.start(id);
     }
 
@@ -247,7 +261,7 @@ impl World {
     pub(super) fn renew_disk(&mut self, id: NodeId) {
         let (drive, disk) = (Drive::new(self.chance.number()), self.chance.number());
         let node = self.node(id);
-        (node.drive, node.disk) = (drive, disk);
+        (node.drive, node.disk, node.has_forgotten) = (drive, disk, true);
         node.past.forget_entries();
     }
 
@@ -286,8 +300,10 @@ impl World {
 
     /// Call after a node's turn: its disk may be good again.
     pub(super) fn review_disk(&mut self, id: NodeId) {
-        let node = &self.nodes[id.0 as usize - 1];
+        let node = &mut self.nodes[id.0 as usize - 1];
         let process = node.process.as_ref().expect("it is running");
+        node.has_forgotten =
+            node.has_forgotten && !(process.broker.is_whole() && self.cluster.member(id).is_some());
         self.bad_disk.take_if(|bad| {
             bad.node == id
                 && !bad.must_go

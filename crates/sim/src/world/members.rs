@@ -170,8 +170,9 @@ impl World {
         if let Some(asked) = self.any_running(self.node_ids()) {
             let cluster = self.process(asked).expect("it is running").broker.cluster().clone();
             self.post(asked, Input::Join(joiner.address.clone(), joiner.zone.clone()));
-            if let Some(member) = cluster.members.iter().find(|member| member.address == address) {
-                return self.start_as(NodeId(member.id), joiner, cluster);
+            let id = cluster.members.iter().find(|member| member.address == address).map(|it| NodeId(it.id));
+            if let Some(id) = id.filter(|&id| !self.cluster.has_removed(id) || !self.has_old_disk()) {
+                return self.start_as(id, joiner, cluster);
             }
         }
         let pause = self.chance.span(ASKING / 16..ASKING);

@@ -45,6 +45,8 @@ pub struct Node {
     pub given: Cluster,
     /// Its machine has taken another's place, and asks to join again if it is told that it is no member.
     pub is_new: bool,
+    /// Its disk was emptied, and it has not been a whole member since.
+    pub has_forgotten: bool,
     pub drive: Drive,
     /// The id that the drive got when it was empty.
     pub disk: u64,
@@ -102,6 +104,7 @@ impl Node {
             zone: String::new(),
             given: Cluster::default(),
             is_new: false,
+            has_forgotten: false,
             drive: Drive::new(chance.number()),
             disk: chance.number(),
             process: None,
