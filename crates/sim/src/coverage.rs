@@ -40,6 +40,7 @@ const OWN: &[&str] = &[
     "removed_nodes_returned",
     "rollbacks_past_new_witnesses",
     "descriptions_without_founders",
+    "witness_changes_audited",
     "moves_audited",
     "moves_overtaken",
     "deletions_audited",

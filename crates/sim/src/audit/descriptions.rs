@@ -70,8 +70,9 @@ impl Descriptions {
                 }
             }
         }
-        let is_given_up =
-            |&id: &NodeId| now.member(id).is_none_or(|member| member.dead && now.is_emptied(id));
+        let is_given_up = |&id: &NodeId| {
+            now.member(id).is_none_or(|member| member.dead && now.shards_on(id).next().is_none())
+        };
         self.given_up
             .values_mut()
             .filter(|until| **until == u64::MAX)
@@ -85,7 +86,7 @@ impl Descriptions {
         self.is_replicated |= is_replicated(now) && is_witnessed && now.is_at_rest();
     }
 
-    /// Whether, at or after a version, a node was removed or was dead with nothing that depended on it.
+    /// Whether, at or after a version, a node was removed or was dead and had no shards.
     pub fn was_given_up(&self, node: NodeId, version: u64) -> bool {
         self.given_up.get(&node).is_some_and(|until| *until >= version)
     }

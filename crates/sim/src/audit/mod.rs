@@ -9,6 +9,7 @@
 //! - `notes`: a vote is durable before it is sent, and never forgotten.
 //! - `states`: replicas that have applied the same entries have the same state.
 //! - `windows`: what is in flight to a hold is bounded.
+//! - `witnesses`: a node's witnesses change so that no older disk can slip through.
 
 mod copies;
 mod descriptions;
@@ -18,10 +19,11 @@ mod notes;
 mod spaces;
 mod states;
 mod windows;
+mod witnesses;
 
 use foldhash::HashMap;
 use runnel_core::ids::{ConnectionId, SessionId};
-use runnel_core::storage::Logged;
+use runnel_core::storage::{Logged, Mark};
 use runnel_proto::wire::{Answer, Call, Cluster, Request, answer, call, event, request};
 use runnel_proto::{NodeId, ShardId};
 
@@ -38,6 +40,7 @@ use crate::setup::{PROMPT, Setup};
 use copies::CallKey;
 use fences::Fences;
 use windows::Windows;
+use witnesses::Witnesses;
 
 pub struct Audit {
     pub copies: Copies,
@@ -47,6 +50,7 @@ pub struct Audit {
     pub states: States,
     fences: Fences,
     pub windows: Windows,
+    witnesses: Witnesses,
     /// The calls that brokers have been handed and have not answered.
     calls: HashMap<(ConnectionId, ShardId, u64), Call>,
     sessions: HashMap<(ConnectionId, ShardId), SessionId>,
@@ -54,10 +58,10 @@ pub struct Audit {
 
 impl Audit {
     pub fn new(setup: &Setup, founded: &Cluster) -> Audit {
-        let (copies, notes, states, fences, calls, sessions) = Default::default();
+        let (copies, notes, states, fences, witnesses, calls, sessions) = Default::default();
         let windows = Windows::new(2 * setup.latency.end + PROMPT.end);
         let (descriptions, groups) = (Descriptions::new(founded), Groups::new(founded));
-        Audit { copies, descriptions, groups, notes, states, fences, windows, calls, sessions }
+        Audit { copies, descriptions, groups, notes, states, fences, windows, witnesses, calls, sessions }
     }
 
     /// Takes what a node's recovery has read, some of which is old.
@@ -71,7 +75,7 @@ impl Audit {
     /// Takes a batch that a node has synced, and gives the shard and index of each entry in it.
     pub fn synced(
         &mut self,
-        node: NodeId,
+        (node, mark): (NodeId, Mark),
         spaces: &mut Spaces,
         appends: &[Logged],
         coverage: &mut Coverage,
@@ -84,7 +88,15 @@ impl Audit {
         deleted.into_iter().for_each(|(shard, replica)| self.groups.deleted(shard, replica, coverage));
         self.notes.synced(node, appends);
         self.descriptions.synced(appends);
+        self.witnesses.synced(node, mark, appends);
         places
+    }
+
+    /// Takes a description that is newer than any before it.
+    pub fn described(&mut self, before: &Cluster, now: &Cluster, coverage: &mut Coverage) {
+        self.descriptions.follows(before, now, coverage);
+        self.groups.described(before, now, coverage);
+        self.witnesses.described(before, now, &self.notes, coverage);
     }
 
     pub fn asked(&mut self, connection: ConnectionId, request: &Request, now: Moment) {

@@ -95,7 +95,10 @@ impl Notes {
         );
     }
 
-    pub fn has_recorded(&self, witness: NodeId, node: NodeId, mark: Mark) -> bool {
-        self.marks.get(&(witness, node)).copied().unwrap_or_default() >= mark
+    /// Whether half of some witnesses have recorded a node's mark, or a later one.
+    pub fn have_enough_recorded(&self, witnesses: &[u32], node: NodeId, mark: Mark) -> bool {
+        let has_recorded =
+            |&&it: &&u32| self.marks.get(&(NodeId(it), node)).copied().unwrap_or_default() >= mark;
+        witnesses.iter().filter(has_recorded).count() >= witnesses.len().div_ceil(2)
     }
 }

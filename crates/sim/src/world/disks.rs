@@ -109,7 +109,7 @@ impl World {
         let synced = self.with_trap(id, Work::Sync, |node| storage(node).writer.write(batch))?;
         let Done::Synced(_, mark) = synced else { unreachable!("a write gives a sync") };
         let node = &mut self.nodes[id.0 as usize - 1];
-        let places = self.audit.synced(id, &mut storage(node).spaces, &appends, &mut self.coverage);
+        let places = self.audit.synced((id, mark), &mut storage(node).spaces, &appends, &mut self.coverage);
         node.past.synced(mark, places.into_iter(), self.now);
         done.push(synced);
         Ok(())

@@ -84,7 +84,9 @@ impl World {
         let Some(bad) = &mut self.bad_disk else { return };
         if self.audit.descriptions.was_given_up(bad.node, self.cluster.version) {
             bad.is_forgotten = true;
-            if self.nodes[bad.node.0 as usize - 1].presence == Presence::Gone {
+            if self.nodes[bad.node.0 as usize - 1].presence == Presence::Gone
+                && self.cluster.is_emptied(bad.node)
+            {
                 self.bad_disk = None;
             }
         }
@@ -286,10 +288,7 @@ impl World {
             for member in
                 [own.member(id), self.cluster.member(id).filter(|_| !is_given_up)].into_iter().flatten()
             {
-                let has_recorded =
-                    |&&witness: &&u32| self.audit.notes.has_recorded(NodeId(witness), id, mark);
-                let recorded = member.witnesses.iter().filter(has_recorded).count();
-                let is_enough = recorded >= member.witnesses.len().div_ceil(2);
+                let is_enough = self.audit.notes.have_enough_recorded(&member.witnesses, id, mark);
                 assert!(
                     is_enough,
                     "a node confirms writes that its witnesses lag behind: node {id} at {mark:?}"

@@ -95,8 +95,7 @@ impl World {
             return;
         }
         tracing::info!(at = ?self.now, "{}", self.describe_cluster());
-        self.audit.descriptions.follows(&before, &self.cluster, &mut self.coverage);
-        self.audit.groups.described(&before, &self.cluster, &mut self.coverage);
+        self.audit.described(&before, &self.cluster, &mut self.coverage);
         while self.nodes.len() < self.cluster.last_node as usize {
             self.nodes.push(Node::new(&self.setup, &mut self.chance));
         }
