@@ -28,13 +28,14 @@ enum Change {
     Rezone,
     Outage,
     CutOff,
+    Withhold,
     Destroy,
     Revive,
     LoseZone,
     LoseControl,
 }
 
-const CHANGES: [(Change, u64); 15] = [
+const CHANGES: [(Change, u64); 16] = [
     (Change::Join, 8),
     (Change::JoinAtOldAddress, 3),
     (Change::JoinAndVanish, 1),
@@ -46,6 +47,7 @@ const CHANGES: [(Change, u64); 15] = [
     (Change::Rezone, 2),
     (Change::Outage, 6),
     (Change::CutOff, 3),
+    (Change::Withhold, 6),
     (Change::Destroy, 4),
     (Change::Revive, 4),
     (Change::LoseZone, 2),
@@ -167,6 +169,14 @@ impl Operator {
                 let Some(node) = machine else { return };
                 world.isolate(node);
                 self.after_outage(Errand::Mend(node), world);
+            }
+            Change::Withhold => {
+                for node in world.node_ids() {
+                    if self.chance.one_in(3) {
+                        world.withhold_descriptions(node);
+                        self.later(millis(12_000), Errand::Mend(node), world);
+                    }
+                }
             }
             Change::Destroy => {
                 if machine.is_some_and(|node| world.destroy(node)) && self.chance.one_in(2) {

@@ -81,8 +81,15 @@ impl World {
         }
     }
 
-    /// Ends every cut to or from a node.
+    /// Drops the descriptions that are sent to a node, so that it goes on with an old one.
+    pub fn withhold_descriptions(&mut self, id: NodeId) {
+        self.fault(FaultKind::Network, format!("descriptions to node {id}"));
+        self.links.uninformed.insert(id);
+    }
+
+    /// Ends every cut to or from a node, and the withholding of descriptions.
     pub fn rejoin(&mut self, id: NodeId) {
+        self.links.uninformed.remove(&id);
         self.links.cut.retain(|&(from, to)| from != id && to != id);
     }
 
@@ -213,7 +220,7 @@ impl World {
 
     /// Ends every fault and starts every node. A bad disk is left for the cluster to deal with.
     pub fn heal(&mut self) {
-        (self.links.cut, self.links.weather) = Default::default();
+        (self.links.cut, self.links.uninformed, self.links.weather) = Default::default();
         self.nodes_that_are(Presence::Away).into_iter().for_each(|id| _ = self.bring_back(id));
         for id in (1..=self.nodes.len() as u32).map(NodeId) {
             let node = self.node(id);

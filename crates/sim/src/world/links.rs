@@ -26,6 +26,8 @@ pub struct Links {
     pub weather: Weather,
     /// From and to.
     pub cut: BTreeSet<(NodeId, NodeId)>,
+    /// Every description that is sent to one of these is lost, and nothing else.
+    pub uninformed: BTreeSet<NodeId>,
     /// Of the chunks of all transfers so far.
     pub transferred_bytes: u64,
     last_arrival: BTreeMap<(NodeId, NodeId), Moment>,
@@ -40,7 +42,10 @@ impl World {
     pub(super) fn write_to_nodes(&mut self, from: NodeId) {
         while let Some((to, bytes)) = self.process_mut(from).and_then(|process| process.broker.poll_peer()) {
             self.digest(&bytes);
-            let items: Vec<Item> = items(&bytes);
+            let mut items: Vec<Item> = items(&bytes);
+            if self.links.uninformed.contains(&to) {
+                items.retain(|item| !matches!(item.kind, Some(Kind::Cluster(_))));
+            }
             for item in &items {
                 tracing::trace!(%to, "sends {item:?}");
                 if let Some(Kind::Raft(message)) = &item.kind {

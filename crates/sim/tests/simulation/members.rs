@@ -1,5 +1,7 @@
 //! The stories of a cluster that grows, shrinks and heals.
 
+use std::time::Duration;
+
 use runnel_client::protocol::Operation;
 use runnel_client::{Code, NodeId, ShardId};
 use runnel_sim::{Setup, Subject};
@@ -154,6 +156,48 @@ fn once_a_move_is_over_any_node_may_be_lost() {
             assert_eq!(world.sent(client), acknowledged.next());
         });
     }
+}
+
+#[test]
+fn a_voter_that_is_elected_just_before_its_removal_is_committed_steps_down() {
+    play(3, |world, client| {
+        world.joined("");
+        assert_eq!(world.ask(client, Operation::DrainNode(C)), Ok(()));
+        // A proposes the removal in its next tick.
+        while !world.voters(A).contains(&D.0) {
+            assert!(world.now() < seconds(20));
+            world.run_for(Duration::from_millis(1));
+        }
+        [B, D].into_iter().for_each(|node| world.cut(A, node));
+        world.run_for(Duration::from_millis(60));
+        world.kill(A);
+
+        world.run_until("C is out", seconds(10), |world| !world.voters(C).contains(&C.0));
+        assert_ne!(world.leader(SHARD), Some(C));
+        world.sent(client);
+    });
+}
+
+#[test]
+fn a_founder_to_which_a_shard_returns_does_not_found_it_again() {
+    play(3, |world, client| {
+        world.joined("");
+        assert_eq!(world.ask(client, Operation::DrainNode(A)), Ok(()));
+        world.await_rest();
+        world.cut_power(A);
+        assert_eq!(world.ask(client, Operation::UndrainNode(A)), Ok(()));
+        assert_eq!(world.ask(client, Operation::DrainNode(D)), Ok(()));
+        world.run_until("the shard is to return", seconds(2), |world| world.cluster().shards[1].is_on(A));
+
+        // It hears of that while it waits for its witnesses, so it starts next with the shard and no replica.
+        [C, D].into_iter().for_each(|node| world.cut(node, A));
+        world.start(A);
+        world.run_for(seconds(1));
+        assert!(world.is_waiting(A));
+        world.kill(A);
+        world.heal();
+        world.await_rest();
+    });
 }
 
 #[test]
