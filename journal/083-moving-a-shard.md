@@ -48,4 +48,4 @@ the silent node may be merely cut off and the promises still apply. Adding first
 - Every node used to send each new description to every client. With 200 nodes and 3,000 clients that is 600,000
   copies for each step. So I had them get one only when members or topics change, when all is at rest, or when they ask the
   wrong node. That was too little: seed 1000074 had a leader fall silent in the middle of a move, and its client took 4.4 s to find
-  a successor that it had never heard of. A shard's nodes now also tell their clients when it begins to move.
+  a successor that it had never heard of. Its leader now tells them the shard's nodes when it begins to move ([096](096-bugs-in-changes-of-members.md)).

@@ -25,15 +25,14 @@ impl Broker {
         let cluster = self.host.cluster.clone();
         let before = std::mem::replace(&mut self.followed, cluster.clone());
         // Each step of each move is a new description, and every client has a connection to every node.
-        // But a client hears of a new leader only if it is connected to the node that a shard is moving to.
-        let has_begun_a_move =
-            cluster.shards_on(self.host.node).any(|shard| shard.moved_version > before.version);
-        if has_begun_a_move
-            || concerns_clients(&before, &cluster)
-            || cluster.is_at_rest() && before.shards != cluster.shards
-        {
+        if concerns_clients(&before, &cluster) || cluster.is_at_rest() && before.shards != cluster.shards {
             let connections: Vec<_> = self.host.clients.all.keys().copied().collect();
             connections.into_iter().for_each(|id| self.announce_to(id));
+        }
+        for shard in cluster.shards.iter().filter(|shard| shard.moved_version > before.version) {
+            let leading =
+                self.replicas.touch(ShardId(shard.id)).and_then(|replica| replica.leading(&mut self.host));
+            leading.into_iter().for_each(|mut leading| leading.began_to_move());
         }
         self.witnessing.follow(&cluster, self.host.node);
         Note { cluster: Some(cluster), ..Note::default() }.append(self.host.next_space, log);

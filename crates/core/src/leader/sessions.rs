@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use runnel_proto::wire::{Open, Opened, Route, event};
+use runnel_proto::wire::{Open, Opened, Placed, Route, event};
 
 use super::Leading;
 use super::pages::PageCall;
@@ -117,6 +117,23 @@ impl Leading<'_> {
         let opened =
             Opened { shard: self.leader.shard.0, term: self.leader.term, session: session.0, attempt };
         self.host.clients.send(connection, event::Kind::Opened(opened));
+        self.tell_placement(connection);
+    }
+
+    /// The shard has begun to move. Its clients get no description until all moves are over, and must
+    /// be connected to its new nodes before one of those is elected.
+    pub fn began_to_move(&mut self) {
+        self.leader.bindings.connections().into_iter().for_each(|connection| self.tell_placement(connection));
+    }
+
+    fn tell_placement(&mut self, to: ConnectionId) {
+        let known = self.host.clients.all.get(&to).map_or(0, |connection| connection.cluster_version);
+        if let Some(shard) =
+            self.host.cluster.shard(self.leader.shard).filter(|shard| shard.moved_version > known)
+        {
+            let placed = Placed { shard: shard.id, nodes: shard.all_node_ids().map(|node| node.0).collect() };
+            self.host.clients.send(to, event::Kind::Placed(placed));
+        }
     }
 
     /// Ends a connection's holds here. Their tokens stay good.

@@ -78,3 +78,24 @@ fn a_leader_whose_disk_hangs_during_a_change_of_members_hands_over() {
         world.sent(client);
     });
 }
+
+#[test]
+fn a_client_that_has_no_description_of_a_move_follows_a_failover_to_the_new_node() {
+    let setup = |seed| {
+        let mut setup = Setup::plain(3, seed);
+        setup.config.described_shards = 0;
+        setup
+    };
+    play_on(setup, |world, client| {
+        world.joined("");
+        world.sent(client);
+        let operator = world.add_client();
+        assert_eq!(world.ask(operator, Operation::DrainNode(B)), Ok(()));
+        world.run_until("D has taken B's place", seconds(10), |world| world.voters(B).is_empty());
+
+        world.cut_power(A);
+        world.set_deadline(client, seconds(2));
+        world.sent(client);
+        assert_eq!(world.leader(SHARD), Some(D));
+    });
+}

@@ -84,6 +84,13 @@ impl Machine {
         }
     }
 
+    /// A node that the description lacks comes with the one that has been offered.
+    pub(super) fn handle_placed(&mut self, placed: &wire::Placed) {
+        if let Some(cluster) = &self.cluster {
+            placed.nodes.iter().for_each(|&node| self.pool.want(NodeId(node), cluster, &mut self.agenda));
+        }
+    }
+
     pub(super) fn connect_now(&mut self, node: NodeId) {
         if let Some(cluster) = &self.cluster {
             self.pool.connect_now(node, cluster, &mut self.agenda);

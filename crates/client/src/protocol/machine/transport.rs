@@ -200,6 +200,7 @@ impl Machine {
             event::Kind::Opened(opened) => self.handle_opened(now, id, node, opened),
             event::Kind::Closed(route) => self.handle_closed(now, id, route),
             event::Kind::Route(route) => self.handle_route(now, route),
+            event::Kind::Placed(placed) => self.handle_placed(&placed),
             event::Kind::Newest(version) => {
                 self.pool.get_mut(id).into_iter().for_each(|connection| connection.offered = version);
                 self.take_up_offer();
