@@ -77,6 +77,9 @@ spec:
           env:
             - name: FOUNDERS
               value: "3"
+            # Fixed at founding: four for each node that the cluster may ever have.
+            - name: RUNNEL_SHARDS
+              value: "240"
             - name: POD
               valueFrom:
                 fieldRef:
