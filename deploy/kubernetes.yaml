@@ -79,7 +79,7 @@ spec:
               value: "3"
             # Fixed at founding: four for each node that the cluster may ever have.
             - name: RUNNEL_SHARDS
-              value: "240"
+              value: "120"
             - name: POD
               valueFrom:
                 fieldRef:

@@ -10,7 +10,7 @@ could not even start: it has no witness left. The remedy must be deliberate, and
 - **Edit the survivor's folder offline.** No protocol is needed, and for three nodes it is one command. But in a larger cluster each
   shard has another survivor, nothing stops an operator from choosing two for one shard, and the other nodes must somehow be told.
 - **Found a new cluster from the survivors' folders.** A new id shuts out every old node and client at once. It also means stopping
-  all nodes and restarting all clients, for what may be two shards in 240.
+  all nodes and restarting all clients, for what may be two shards in 120.
 - **Ask the control group to choose.** It may be among the losses, and the survivors may be waiting for lost witnesses.
 - **One new description, taken on an operator's word,** which spreads like any other.
 
@@ -34,6 +34,14 @@ always starts anew from the description, which spares a second path for when it 
 
 **What we could not save** is the `seq` of a lost message in a channel that the survivor has. It is given again. To skip some would
 leave a hole, and to begin a new life would drop the unread messages of the old one. Both are worse than saying so.
+
+Beside the tests, we ran 18 clusters by script that were growing from four nodes to seven under 24 streams of sends, killed two to four
+nodes, salvaged, in about half restarted all survivors at once, and then started the lost nodes again. In 17 shards were moving at the kill. Every cluster came to rest, and
+every lost node stopped. Of 432 channels, 288 had all that was acknowledged, in order; 144 were gone or reborn, all in runs in which the command had named shards with
+no copy left. The simulator does not draw salvages yet.
+
+The first version left a salvaged shard with one copy until every node had been up for a while, as for any balancing. A shard with too
+few nodes is now urgent.
 
 ## Backups
 
