@@ -1,0 +1,146 @@
+"""A call's life, from the moment it is made to its one ending.
+
+A call is refused only if the shard says so, or if it changes nothing or has never been written to a socket.
+Once it has ended it is never sent again, but for a detach, which is never reported refused while it may be.
+"""
+
+from __future__ import annotations
+
+import asyncio
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Any, Generic, TypeVar
+
+from ._errors import Error, Refused, Unknown, refusal
+from ._nodes import Nodes
+from ._session import Session
+from ._values import channel_from, page_from, paused_from, position_from
+from .wire import runnel_pb2 as pb
+from .wire.codes import Code
+
+T = TypeVar("T")
+
+# How long to wait before repeating a call of the library's own that an overloaded node refused.
+OVERLOAD_PAUSE = 0.1
+_ONLY_LOOK = frozenset({"read", "inspect", "list", "describe", "reattach", "join"})
+
+
+@dataclass(frozen=True)
+class Reply(Generic[T]):
+    """The kind of answer that a call expects, and what the application gets of it."""
+
+    kind: str
+    convert: Callable[[pb.Answer], T]
+
+
+SENT = Reply("sent", lambda answer: position_from(answer.sent))
+DONE: Reply[None] = Reply("done", lambda _: None)
+PAUSED = Reply("paused", lambda answer: paused_from(answer.paused))
+PAGE = Reply("page", lambda answer: page_from(answer.page))
+CHANNEL = Reply("channel", lambda answer: channel_from(answer.channel))
+LISTING = Reply(
+    "listing", lambda answer: ([*map(channel_from, answer.listing.channels)], answer.listing.next)
+)
+
+
+class Budget:
+    """Bounds the application's unanswered calls."""
+
+    def __init__(self, max_calls: int, max_bytes: int) -> None:
+        self.calls, self.bytes = 0, 0
+        self._max_calls, self._max_bytes = max_calls, max_bytes
+
+    def check(self, size: int) -> None:
+        if self.calls >= self._max_calls or (size and self.bytes >= self._max_bytes):
+            message = "the client has too many unanswered calls; wait for some, or raise its bounds"
+            raise Refused(Code.OVERLOADED, message)
+
+
+class Call(Generic[T]):
+    """Until it is given a caller it is the library's own, which has no deadline and tells nobody."""
+
+    __slots__ = ("wire", "reply", "size", "number", "is_sent", "session", "record", "_caller")
+
+    def __init__(self, wire: pb.Call, reply: Reply[T], size: int = 0) -> None:
+        self.wire, self.reply, self.size = wire, reply, size
+        self.number = 0
+        self.is_sent = False
+        # None until the cluster's description has come.
+        self.session: Session | None = None
+        # Writes the ending to a history.
+        self.record: Callable[[pb.Answer | Error], None] | None = None
+        self._caller: tuple[asyncio.Future[T], asyncio.TimerHandle, Budget] | None = None
+
+    def set_caller(self, future: asyncio.Future[T], timer: asyncio.TimerHandle, budget: Budget) -> None:
+        self._caller = (future, timer, budget)
+        budget.calls += 1
+        budget.bytes += self.size
+
+    def enqueue(self, session: Session, can_linger: bool = False) -> None:
+        self.session = session
+        session.push(self, can_linger)
+
+    def may_have_taken_effect(self) -> bool:
+        return self.is_sent and self.wire.WhichOneof("kind") not in _ONLY_LOOK
+
+    def handle_answer(self, answer: pb.Answer) -> None:
+        kind = answer.WhichOneof("kind")
+        if kind == self.reply.kind:
+            self.succeed(answer)
+        else:
+            self.fail(refusal(answer.refused) if kind == "refused" else Unknown(Code.BAD_FRAME))
+
+    def expire(self, nodes: Nodes) -> None:
+        """The deadline has passed."""
+        if self.session is not None:
+            self.session.withdraw(self.number)
+        if self.may_have_taken_effect():
+            self.fail(Unknown(Code.DEADLINE))
+        else:
+            self.fail(Refused(Code.UNAVAILABLE, nodes.unavailable()))
+
+    def give_up(self, code: Code) -> None:
+        """Ends a call that will never be sent again."""
+        self.fail(Unknown(code) if self.may_have_taken_effect() else Refused(code))
+
+    def succeed(self, answer: pb.Answer) -> None:
+        if future := self._end(answer):
+            future.set_result(self.reply.convert(answer))
+
+    def fail(self, error: Error) -> None:
+        if future := self._end(error):
+            future.set_exception(error)
+
+    def _end(self, outcome: pb.Answer | Error) -> asyncio.Future[T] | None:
+        """Frees what the call counted for, and returns its future unless that has been cancelled."""
+        if self._caller is None:
+            return None
+        (future, timer, budget), self._caller = self._caller, None
+        timer.cancel()
+        budget.calls -= 1
+        budget.bytes -= self.size
+        if self.record is not None:
+            self.record(outcome)
+        return None if future.done() else future
+
+
+class Detach(Call[None]):
+    """The shard keeps a token until it is detached, so this goes on trying when its caller has gone."""
+
+    __slots__ = ()
+
+    def __init__(self, wire: pb.Call) -> None:
+        wire.detach.SetInParent()
+        super().__init__(wire, DONE)
+
+    def expire(self, nodes: Nodes) -> None:
+        self.fail(Unknown(Code.DEADLINE))
+
+    def fail(self, error: Error) -> None:
+        if error.code == Code.OVERLOADED and self.session is not None:
+            error = Unknown(error.code, error.message)
+            asyncio.get_running_loop().call_later(OVERLOAD_PAUSE, Detach(self.wire).enqueue, self.session)
+        super().fail(error)
+
+
+AnyCall = Call[Any]

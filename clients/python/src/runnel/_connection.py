@@ -1,0 +1,223 @@
+"""One connection: how it is made, its frames, and whether it is alive.
+
+It holds no calls, only the sessions that have some. They are encoded when the socket can take them, so a
+stalled socket costs no memory, and a call that never left can be refused.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import os
+from collections import OrderedDict
+from dataclasses import dataclass, field
+from typing import Protocol, cast
+
+from google.protobuf.message import DecodeError
+
+from ._errors import Refused, refusal
+from ._limits import MAX_FRAME_BYTES
+from .wire import runnel_pb2 as pb
+from .wire.cluster_pb2 import Cluster
+from .wire.codes import Code
+
+PREAMBLE = b"RUNNELC\x01"
+# One frame takes no further requests past this size.
+FULL_FRAME_BYTES = 256 << 10
+# How long a commit or a credit waits for an urgent request to ride with.
+LINGER = 0.005
+# Silence is counted in sweeps and not in time, so that a client that was itself paused, or whose loop was
+# blocked, does not blame its nodes.
+SWEEP = 0.25
+# 1 s: a connection that owes an answer and is silent for longer is pinged.
+SUSPECT_SWEEPS = 4
+# 3 s: a connection is dead if it takes longer to welcome the client, or to react to a ping.
+DEAD_SWEEPS = 12
+# 5 s: a connection on which nothing was sent for this long is pinged.
+KEEP_ALIVE_SWEEPS = 20
+
+
+def split_address(address: str) -> tuple[str, int]:
+    host, _, port = address.rpartition(":")
+    if not (host and port.isdecimal() and int(port) < 1 << 16):
+        raise Refused(Code.BAD_REQUEST, f"the server {address!r} is not host:port")
+    return host.strip("[]"), int(port)
+
+
+@dataclass(frozen=True)
+class Dialer:
+    """Opens every socket of a client, and introduces the client on it."""
+
+    name: str = ""
+    # Shards recognise retries by this.
+    client: bytes = field(default_factory=lambda: os.urandom(16))
+
+    async def dial(self, address: str, protocol: asyncio.Protocol) -> None:
+        # asyncio looks the name up each time, and sets TCP_NODELAY.
+        await asyncio.get_running_loop().create_connection(lambda: protocol, *split_address(address))
+
+    def hello(self, cluster: Cluster | None) -> pb.Hello:
+        hello = pb.Hello(client=self.client, name=self.name)
+        if cluster is not None:
+            hello.cluster_id, hello.cluster_version = cluster.id, cluster.version
+        return hello
+
+
+class Owner(Protocol):
+    """Hears of all that happens to a connection."""
+
+    def handle_connected(self, connection: Connection) -> None: ...
+    def handle_event(self, connection: Connection, kind: str | None, event: pb.Event) -> None: ...
+    def handle_disconnected(self, connection: Connection, cause: Refused) -> None: ...
+
+
+class Source(Protocol):
+    """Has requests for a connection."""
+
+    def fill(self, connection: Connection, frame: pb.ClientFrame, room: int) -> int:
+        """Adds requests until about `room` bytes are used, and returns the room that is left."""
+
+
+class Connection(asyncio.Protocol):
+    def __init__(self, owner: Owner, dialer: Dialer, address: str, node: int | None) -> None:
+        self.address = address
+        # Whom it is meant to reach, if anyone in particular. Once it is welcomed, whom it has reached.
+        self.node = node
+        self.is_welcomed = False
+        self.is_closed = False
+        # Set before each sweep if the node owes an answer.
+        self.is_awaited = False
+        # The version of the description that the node has told of, until it is asked for.
+        self.newest = 0
+        self._owner = owner
+        self._loop = asyncio.get_running_loop()
+        self._transport: asyncio.Transport | None = None
+        self._received = bytearray()
+        # What belongs to no session. It goes first.
+        self._frame = pb.ClientFrame()
+        self._sources: OrderedDict[Source, None] = OrderedDict()
+        self._is_flush_due = False
+        self._is_full = False
+        self._linger: asyncio.TimerHandle | None = None
+        self._silent_sweeps = 0
+        self._unused_sweeps = 0
+        self._is_pinged = False
+        self._dialling = self._loop.create_task(self._dial(dialer))
+
+    def send(self, request: pb.Request) -> None:
+        self._frame.requests.append(request)
+        self._flush_soon()
+
+    def enlist(self, source: Source, can_linger: bool = False) -> None:
+        """Notes that a session has something to send."""
+        self._sources[source] = None
+        if not can_linger:
+            self._flush_soon()
+        elif self._linger is None and not self._is_flush_due:
+            self._linger = self._loop.call_later(LINGER, self._flush)
+
+    def close(self, cause: Refused | str) -> None:
+        if self.is_closed:
+            return
+        self.is_closed = True
+        self._dialling.cancel()
+        if self._transport is not None:
+            self._transport.abort()
+        if isinstance(cause, str):
+            cause = Refused(Code.UNAVAILABLE, cause)
+        self._owner.handle_disconnected(self, cause)
+
+    def sweep(self) -> None:
+        """Pings if it is time to, and closes if that has been in vain."""
+        is_awaited, self.is_awaited = self.is_awaited, False
+        self._unused_sweeps += 1
+        self._silent_sweeps += 1
+        if self._is_pinged or not self.is_welcomed:
+            if self._silent_sweeps > DEAD_SWEEPS:
+                self.close("it does not answer")
+            return
+        if not is_awaited:
+            self._silent_sweeps = 0
+        if self._silent_sweeps > SUSPECT_SWEEPS or self._unused_sweeps >= KEEP_ALIVE_SWEEPS:
+            self._is_pinged, self._silent_sweeps, self._unused_sweeps = True, 0, 0
+            self.send(pb.Request(ping=pb.Empty()))
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        # Other event loops have transports that only look like asyncio's.
+        self._transport = cast(asyncio.Transport, transport)
+        if self.is_closed:
+            self._transport.abort()
+        else:
+            self._transport.write(PREAMBLE)
+            self._owner.handle_connected(self)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self.close(str(exc or "the node closed the connection"))
+
+    def eof_received(self) -> None:
+        self.close("the node closed the connection")
+
+    def pause_writing(self) -> None:
+        self._is_full = True
+
+    def resume_writing(self) -> None:
+        self._is_full = False
+        self._flush_soon()
+
+    def data_received(self, data: bytes) -> None:
+        self._silent_sweeps, self._is_pinged = 0, False
+        received = self._received
+        received += data
+        while len(received) >= 4 and not self.is_closed:
+            end = 4 + int.from_bytes(received[:4], "big")
+            if end > 4 + MAX_FRAME_BYTES:
+                self.close(Refused(Code.BAD_FRAME, "the bytes received are not a Runnel frame"))
+            elif end > len(received):
+                return
+            else:
+                frame = bytes(received[4:end])
+                del received[:end]
+                self._handle_frame(frame)
+
+    def _handle_frame(self, frame: bytes) -> None:
+        try:
+            events = pb.ServerFrame.FromString(frame).events
+        except DecodeError:
+            return self.close(Refused(Code.BAD_FRAME, "the bytes received are not a Runnel frame"))
+        for event in events:
+            kind = event.WhichOneof("kind")
+            if kind == "fatal":
+                self.close(refusal(event.fatal))
+            if self.is_closed:
+                return
+            self._owner.handle_event(self, kind, event)
+
+    async def _dial(self, dialer: Dialer) -> None:
+        try:
+            await dialer.dial(self.address, self)
+        except (OSError, ValueError, Refused) as error:
+            self.close(str(error))
+
+    def _flush_soon(self) -> None:
+        """Whatever else is asked for in this turn of the loop goes in the same frame."""
+        if not self._is_flush_due:
+            self._is_flush_due = True
+            self._loop.call_soon(self._flush)
+
+    def _flush(self) -> None:
+        self._is_flush_due = False
+        if self._linger is not None:
+            self._linger.cancel()
+            self._linger = None
+        transport = self._transport
+        while transport is not None and not self._is_full and not transport.is_closing():
+            frame, room = self._frame, FULL_FRAME_BYTES
+            while room > 0 and self._sources:
+                source, _ = self._sources.popitem(last=False)
+                room = source.fill(self, frame, room)
+                if room <= 0:
+                    self._sources[source] = None
+            if not frame.requests:
+                return
+            self._frame, self._unused_sweeps = pb.ClientFrame(), 0
+            encoded = frame.SerializeToString()
+            transport.write(len(encoded).to_bytes(4, "big") + encoded)

@@ -1,0 +1,307 @@
+"""What a client's calls, holds and pools share: it routes calls to sessions, and events back to them.
+
+Everything runs in callbacks of one event loop and never awaits, so cancelling a task can't leave it half way.
+"""
+
+from __future__ import annotations
+
+import asyncio
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import TypeVar
+
+from ._calls import AnyCall, Budget, Call
+from ._connection import SWEEP, Connection, Dialer
+from ._errors import Error, Refused, refusal
+from ._nodes import Description, Nodes
+from ._session import Session
+from .history import Recorder, Tape
+from .wire import runnel_pb2 as pb
+from .wire.cluster_pb2 import Cluster
+from .wire.codes import Code
+
+T = TypeVar("T")
+
+# 2 s, which is longer than a failover. The nodes that are connected may be as out of date as the client.
+STUCK_SWEEPS = 8
+# How often a client that is closing looks whether its calls have ended.
+CLOSING_POLL = 0.005
+
+
+@dataclass(frozen=True)
+class Settings:
+    servers: list[str]
+    dialer: Dialer
+    timeout: float
+    window: int
+    budget: Budget
+    recorder: Recorder | None
+
+
+class Engine:
+    def __init__(self, settings: Settings) -> None:
+        self.settings = settings
+        self.loop = asyncio.get_running_loop()
+        self.nodes = Nodes(self, settings.dialer, settings.servers)
+        self.is_running = True
+        # Set once the description has come, or never will.
+        self.has_started = asyncio.Event()
+        # Each pool that has been joined, as two callbacks: for a new description, and for the client's end.
+        self.pools: dict[int, tuple[Callable[[Description], None], Callable[[], None]]] = {}
+        self.last_member = 0
+        self._is_closed = False
+        self._sessions: dict[int, Session] = {}
+        # Calls that wait for the description.
+        self._unrouted: dict[AnyCall, None] = {}
+        self._stuck_sweeps = 0
+        # A node has been asked for a newer description since the last sweep.
+        self._has_asked = False
+        self._sweeper = self.loop.call_later(SWEEP, self._sweep)
+        self.nodes.explore()
+
+    def session(self, shard: int) -> Session:
+        session = self._sessions.get(shard)
+        if session is None:
+            session = self._sessions[shard] = Session(shard, self.nodes)
+        return session
+
+    def ask(
+        self,
+        call: Call[T],
+        timeout: float | None,
+        *,
+        tape: Tape | None = None,
+        is_bounded: bool = True,
+        can_linger: bool = False,
+    ) -> asyncio.Future[T]:
+        """Makes a call, which takes its place in the order now and ends within the timeout."""
+        try:
+            if not self.is_running:
+                raise Refused(Code.CLOSED)
+            if is_bounded:
+                self.settings.budget.check(call.size)
+        except Refused as error:
+            return self.refuse(error)
+        future: asyncio.Future[T] = self.loop.create_future()
+        timer = self.loop.call_later(
+            self.settings.timeout if timeout is None else timeout, self._expire, call
+        )
+        call.set_caller(future, timer, self.settings.budget)
+        if self.settings.recorder is not None:
+            call.record = self.settings.recorder.begin(call.wire, tape)
+        self._route(call, can_linger)
+        return future
+
+    def refuse(self, error: Error) -> asyncio.Future[T]:
+        """The future of a call that is refused on the spot."""
+        future: asyncio.Future[T] = self.loop.create_future()
+        future.set_exception(Refused(error.code, error.message))
+        return future
+
+    def take_back(self, call: AnyCall) -> None:
+        """Ends a call that has not been sent."""
+        self._unrouted.pop(call, None)
+        if call.session is not None:
+            call.session.withdraw(call.number)
+        call.fail(Refused(Code.UNAVAILABLE, "the call was cancelled before it was sent"))
+
+    async def close(self) -> None:
+        deadline = self.loop.time() + self.settings.timeout
+        try:
+            if self.is_running:
+                self._stop()
+                for session in list(self._sessions.values()):
+                    for hold in list(session.holds.values()):
+                        hold.give_up(Error(Code.CLOSED))
+            while not self._is_settled() and self.loop.time() < deadline:
+                await asyncio.sleep(CLOSING_POLL)
+        finally:
+            self.abort()
+
+    def abort(self) -> None:
+        if self._is_closed:
+            return
+        self._is_closed = True
+        self._stop()
+        self._sweeper.cancel()
+        self.nodes.close()
+        for call in self._unrouted:
+            call.give_up(Code.CLOSED)
+        self._unrouted.clear()
+        for session in self._sessions.values():
+            session.abort()
+        self.has_started.set()
+
+    def learn_cluster(self, cluster: Cluster) -> None:
+        if not self.nodes.learn(cluster):
+            return
+        description = self.nodes.description
+        assert description is not None
+        for session in self._sessions.values():
+            for node in description.nodes.get(session.shard, []):
+                self.nodes.want(node)
+            # A shard none of whose nodes could be reached may have moved to some that are connected.
+            session.seek_if_idle()
+        for learn, _ in list(self.pools.values()):
+            learn(description)
+
+    def handle_connected(self, connection: Connection) -> None:
+        description = self.nodes.description
+        connection.send(
+            pb.Request(hello=self.settings.dialer.hello(description.cluster if description else None))
+        )
+
+    def handle_disconnected(self, connection: Connection, cause: Refused) -> None:
+        if self._is_closed:
+            return
+        self.nodes.forget(connection, cause)
+        for session in [session for session in self._sessions.values() if session.connection is connection]:
+            session.seek()
+
+    def handle_event(self, connection: Connection, kind: str | None, event: pb.Event) -> None:
+        if not connection.is_welcomed:
+            if kind == "welcome":
+                self._handle_welcome(connection, event.welcome)
+        elif kind == "answer":
+            answer = event.answer
+            if session := self._open_on(connection, answer.shard):
+                session.handle_answer(answer)
+        elif kind == "delivery":
+            delivery = event.delivery
+            session = self._open_on(connection, delivery.shard)
+            if session and (hold := session.holds.get(delivery.token)):
+                hold.deliver(delivery.message)
+        elif kind == "interrupt":
+            self._handle_interrupt(connection, event.interrupt)
+        elif kind == "offer":
+            self._handle_offer(connection, event.offer)
+        elif kind == "rejoin":
+            session = self._open_on(connection, event.rejoin.shard)
+            if session and (member := session.members.get(event.rejoin.member)):
+                member.join(session)
+        elif kind == "opened":
+            if session := self._sessions.get(event.opened.shard):
+                session.handle_opened(connection, event.opened)
+        elif kind == "closed":
+            if session := self._sessions.get(event.closed.shard):
+                session.handle_closed(connection, event.closed)
+            self._learn_route(event.closed)
+        elif kind == "route":
+            self._handle_route(event.route)
+        elif kind == "cluster":
+            self.learn_cluster(event.cluster)
+        elif kind == "newest":
+            connection.newest = event.newest
+            # Every node tells of the same, so one is asked, and another only after a sweep.
+            self._has_asked = self._has_asked or self.nodes.ask_for_newest()
+
+    def _open_on(self, connection: Connection, shard: int) -> Session | None:
+        """Whatever another connection says about a shard is from before the session moved."""
+        session = self._sessions.get(shard)
+        return session if session and session.is_open and session.connection is connection else None
+
+    def _handle_welcome(self, connection: Connection, welcome: pb.Welcome) -> None:
+        if not self.nodes.welcome(connection, welcome):
+            return
+        if welcome.HasField("cluster"):
+            self.learn_cluster(welcome.cluster)
+        for route in welcome.routes:
+            self._learn_route(route)
+        for session in [session for session in self._sessions.values() if not session.is_open]:
+            if self.nodes.leaders.get(session.shard, (0, 0))[1] == welcome.node:
+                session.follow(welcome.node)
+            else:
+                session.seek_if_idle()
+        unrouted, self._unrouted = self._unrouted, {}
+        for call in unrouted:
+            self._route(call, False)
+        self.has_started.set()
+
+    def _handle_interrupt(self, connection: Connection, interrupt: pb.Interrupt) -> None:
+        session = self._open_on(connection, interrupt.shard)
+        if session and (hold := session.holds.get(interrupt.token)):
+            if interrupt.HasField("lost"):
+                hold.lose(refusal(interrupt.lost))
+            else:
+                hold.restart()
+
+    def _handle_offer(self, connection: Connection, offer: pb.Offer) -> None:
+        if session := self._open_on(connection, offer.shard):
+            if member := session.members.get(offer.member):
+                member.handle_offer(session, offer)
+            else:
+                session.tell(decline(session.shard, offer.member, offer, leave=True))
+
+    def _handle_route(self, route: pb.Route) -> None:
+        """A node says that it leads. That is news even in a known term: it may have called off a handover."""
+        session = self._sessions.get(route.shard)
+        if (
+            session
+            and not session.is_open
+            and self.nodes.leaders.get(route.shard) == (route.term, route.leader)
+        ):
+            session.follow(route.leader)
+        else:
+            self._learn_route(route)
+
+    def _learn_route(self, route: pb.Route) -> None:
+        known = self.nodes.leaders.get(route.shard)
+        if route.leader and (known is None or known[0] < route.term):
+            self.nodes.leaders[route.shard] = (route.term, route.leader)
+            if session := self._sessions.get(route.shard):
+                session.follow(route.leader, is_news=True)
+
+    def _route(self, call: AnyCall, can_linger: bool) -> None:
+        description, wire = self.nodes.description, call.wire
+        if call.session is not None:
+            call.enqueue(call.session, can_linger)
+        elif description is None:
+            self._unrouted[call] = None
+        else:
+            channel = wire.channel
+            shard = description.shard_of(wire.topic, channel) if channel else wire.shard
+            if shard is None or shard not in description.nodes:
+                call.fail(Refused(Code.WRONG_SHARD, "the cluster has no such shard"))
+            else:
+                call.enqueue(self.session(shard), can_linger)
+
+    def _expire(self, call: AnyCall) -> None:
+        self._unrouted.pop(call, None)
+        call.expire(self.nodes)
+
+    def _sweep(self) -> None:
+        self._sweeper = self.loop.call_later(SWEEP, self._sweep)
+        is_stuck = False
+        for session in self._sessions.values():
+            if session.connection and (session.calls or not session.is_open):
+                session.connection.is_awaited = True
+            is_stuck |= session.is_needed() and not session.is_open
+        for connection in list(self.nodes.connections):
+            connection.sweep()
+        self._stuck_sweeps = self._stuck_sweeps + 1 if is_stuck else 0
+        if not self.nodes.is_connected() or self._stuck_sweeps >= STUCK_SWEEPS:
+            self._stuck_sweeps = 0
+            self.nodes.explore()
+        self._has_asked = self.nodes.ask_for_newest()
+
+    def _stop(self) -> None:
+        if self.is_running and self.settings.recorder is not None:
+            self.settings.recorder.gone()
+        self.is_running = False
+        for _, leave in list(self.pools.values()):
+            leave()
+
+    def _is_settled(self) -> bool:
+        """Detaches for a shard that can't be reached are not waited for: it will forget the session."""
+        is_busy = any(session.is_open and session.calls for session in self._sessions.values())
+        return self.settings.budget.calls == 0 and not is_busy
+
+
+def decline(shard: int, member: int, offer: pb.Offer | None, leave: bool) -> pb.Request:
+    wire = pb.Pass(shard=shard, member=member, leave=leave)
+    if offer is not None:
+        wire.channel, wire.offer = offer.channel, offer.offer
+    request = pb.Request()
+    # The field's name is a keyword in Python.
+    getattr(request, "pass").CopyFrom(wire)
+    return request

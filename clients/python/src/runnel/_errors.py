@@ -1,0 +1,49 @@
+"""How a call ends when it is not ok, and how a hold does."""
+
+from __future__ import annotations
+
+from .wire import runnel_pb2 as pb
+from .wire.codes import Code
+
+# The causes that the library finds by itself. A node's errors bring their own words.
+_EXPLANATIONS = {
+    Code.UNAVAILABLE: "no leader was reached by the deadline; check `runnel cluster status`",
+    Code.DEADLINE: "no answer came by the deadline; the call may or may not have taken effect",
+    Code.SESSION_FORGOTTEN: "the client was away too long to learn what became of the call",
+    Code.CLOSED: "the client has been closed",
+    Code.HOLD_LOST: "the hold has ended; attach again if the channel is still yours",
+    Code.LOAN_ENDED: "the loan is over: the channel is caught up or paused, or has had its turn",
+    Code.BAD_FRAME: "the node's answer does not fit the call",
+}
+
+
+class Error(Exception):
+    """Has a stable `code` for programs, and a `message` for people."""
+
+    def __init__(self, code: Code, message: str = "") -> None:
+        super().__init__(code, message)
+        self.code = code
+        self.message = message or _EXPLANATIONS.get(code, "")
+
+    def __str__(self) -> str:
+        return f"{self.message} ({self.code.name})"
+
+
+class Refused(Error):
+    """The call certainly had no effect, and never will."""
+
+
+class Unknown(Error):
+    """The call may have taken effect, or may yet, though not after a later call on the same channel."""
+
+
+class HoldLost(Error):
+    """The hold is over, most often because a newer attach has taken the channel: `Code.DISPLACED`."""
+
+
+def refusal(error: pb.Error) -> Refused:
+    """A node's error. A code that is newer than this library reads as `UNSPECIFIED`."""
+    try:
+        return Refused(Code(error.code), error.message)
+    except ValueError:
+        return Refused(Code.UNSPECIFIED, error.message)

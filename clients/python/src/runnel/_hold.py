@@ -1,0 +1,224 @@
+"""The application's side of a hold. Whichever way it is let go of, the channel is detached."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+from collections.abc import Generator
+from datetime import datetime
+from time import monotonic
+from typing import Any, TypeVar
+
+from ._calls import DONE, PAUSED
+from ._engine import Engine
+from ._errors import HoldLost
+from ._holding import Attach, Holding
+from ._limits import DEFAULT, Duration, suspension
+from ._values import Held, Message, Paused, Position
+from .wire import runnel_pb2 as pb
+from .wire.codes import Code
+
+_Self = TypeVar("_Self", bound="Hold")
+
+# A task that works through a backlog without ever waiting lets the others run after this long.
+TIME_SLICE = 0.001
+
+
+class Hold:
+    """A channel that this client holds: iterate over it for the messages after the committed position.
+
+    It lasts through failovers and reconnects unnoticed. Messages come again only after a suspension or a
+    `fail`, and then with a higher `round`. An application that stops taking messages pauses this channel
+    and no other. Once another attach has taken the channel, iterating raises `HoldLost`, and calls are
+    refused and change nothing.
+    """
+
+    __slots__ = ("_holding", "_slice_end")
+
+    def __init__(self, holding: Holding) -> None:
+        self._holding = holding
+        self._slice_end = 0.0
+
+    @property
+    def channel(self) -> str:
+        return self._holding.channel.decode()
+
+    @property
+    def topic(self) -> str:
+        return self._holding.topic.decode() or DEFAULT
+
+    @property
+    def held(self) -> Held:
+        """The answer to the attach."""
+        return self._holding.held
+
+    @property
+    def token(self) -> int:
+        """Higher for each attach of the channel, so it can fence writes to other systems."""
+        return self._holding.held.token
+
+    @property
+    def committed(self) -> Position:
+        """The committed position at the time of the attach."""
+        return self._holding.held.committed
+
+    @property
+    def lost(self) -> HoldLost | None:
+        """Why the hold is over, if the client has heard that it is."""
+        reason = self._holding.lost
+        return HoldLost(reason.code, reason.message) if reason else None
+
+    async def next(self) -> Message:
+        """The next message. Raises `HoldLost` if there will be none. Cancelling it loses nothing."""
+        while True:
+            event = await self.next_event()
+            if isinstance(event, Message):
+                return event
+
+    async def next_event(self) -> Message | Held:
+        """Like `next`, but also gives a `Held` when what was uncommitted has been handed back."""
+        holding = self._holding
+        if holding.is_readable() and monotonic() >= self._slice_end:
+            await asyncio.sleep(0)
+            self._slice_end = monotonic() + TIME_SLICE
+        while (event := holding.take()) is None:
+            if holding.lost is not None:
+                raise HoldLost(holding.lost.code, holding.lost.message)
+            await holding.changed()
+            self._slice_end = monotonic() + TIME_SLICE
+        return event
+
+    def commit(self, through: Message | Position, *, timeout: float | None = None) -> asyncio.Future[None]:
+        """Records that everything up to here has been dealt with, so that the next holder starts after it.
+
+        A lower position than before changes nothing. There is no need to await it before the next message.
+        """
+        wire = self._holding.wire()
+        _put(wire.commit, through)
+        return self._holding.ask(wire, DONE, timeout, can_linger=True)
+
+    def suspend(
+        self,
+        end: Duration | datetime,
+        *,
+        commit: Message | Position | None = None,
+        timeout: float | None = None,
+    ) -> asyncio.Future[Paused]:
+        """Stops delivery on any server, for so many seconds or until a time, and hands back the uncommitted.
+
+        No message comes out of the hold from this moment until then. `math.inf` means until a resume.
+        `commit` takes effect together with the suspension, or not at all.
+        """
+        wire = self._holding.wire()
+        wire.suspend.CopyFrom(suspension(end))
+        if commit is not None:
+            _put(wire.suspend.commit, commit)
+        return self._pause(wire, timeout)
+
+    def resume(self, *, timeout: float | None = None) -> asyncio.Future[None]:
+        """Ends a suspension, a back-off or parking, and forgets earlier failures."""
+        wire = self._holding.wire()
+        wire.resume.SetInParent()
+        return self._holding.ask(wire, DONE, timeout)
+
+    def fail(self, *, timeout: float | None = None) -> asyncio.Future[Paused]:
+        """Says that the first uncommitted message could not be handled.
+
+        It comes again after a back-off, with all that follow it. After the topic's `max_attempts` the
+        channel is parked until a resume.
+        """
+        wire = self._holding.wire()
+        wire.fail.SetInParent()
+        return self._pause(wire, timeout)
+
+    def detach(self, *, timeout: float | None = None) -> asyncio.Future[None]:
+        """Ends the hold, after the calls made before. If that is unknown, the client goes on trying."""
+        future = self._holding.detach(timeout)
+        self.release()
+        return future
+
+    def release(self) -> None:
+        """Like `detach`, but it neither waits nor fails. Leaving an `async with` does this."""
+        self._holding.release()
+
+    def __aiter__(self: _Self) -> _Self:
+        return self
+
+    async def __anext__(self) -> Message:
+        try:
+            return await self.next()
+        except HoldLost as error:
+            if self._holding.is_let_go or self._is_ordinary_end(error.code):
+                raise StopAsyncIteration from None
+            raise
+
+    async def __aenter__(self: _Self) -> _Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        self.release()
+
+    def __del__(self) -> None:
+        # The collector may run on any thread, in the middle of anything, or after the loop has closed.
+        if not self._holding.is_let_go:
+            with contextlib.suppress(RuntimeError):
+                self._holding.engine.loop.call_soon_threadsafe(self._holding.release)
+
+    def _is_ordinary_end(self, code: Code) -> bool:
+        return False
+
+    def _pause(self, wire: pb.Call, timeout: float | None) -> asyncio.Future[Paused]:
+        future = self._holding.ask(wire, PAUSED, timeout)
+        if not future.done():
+            self._holding.restart()
+        return future
+
+
+def _put(wire: pb.Position, through: Message | Position) -> None:
+    wire.life, wire.seq = through.position if isinstance(through, Message) else through
+
+
+class Attaching:
+    """An attach that has been made. Await it for the `Hold`, or use it in `async with`."""
+
+    __slots__ = ("_engine", "_call", "_future", "_hold")
+
+    def __init__(self, engine: Engine, call: Attach | None, future: asyncio.Future[Holding]) -> None:
+        self._engine, self._call, self._future = engine, call, future
+        self._hold: Hold | None = None
+
+    def __await__(self) -> Generator[Any, None, Hold]:
+        try:
+            holding = yield from self._future.__await__()
+        except asyncio.CancelledError:
+            self._abandon()
+            raise
+        self._hold = self._hold or Hold(holding)
+        return self._hold
+
+    async def __aenter__(self) -> Hold:
+        return await self
+
+    async def __aexit__(self, *_: object) -> None:
+        assert self._hold is not None
+        self._hold.release()
+
+    def __del__(self) -> None:
+        if self._hold is None and self._call is not None:
+            with contextlib.suppress(RuntimeError):
+                self._engine.loop.call_soon_threadsafe(_abandon, self._engine, self._call, self._future)
+
+    def _abandon(self) -> None:
+        if self._hold is None and self._call is not None:
+            _abandon(self._engine, self._call, self._future)
+            self._call = None
+
+
+def _abandon(engine: Engine, call: Attach, future: asyncio.Future[Holding]) -> None:
+    future.cancel()
+    if not future.cancelled():
+        if future.exception() is None:
+            future.result().release()
+    elif not call.is_sent:
+        # It would only take the channel from its holder, and give it back.
+        engine.take_back(call)

@@ -1,0 +1,178 @@
+"""A member of a pool: it is joined in every shard, counts its room across them, and answers their offers.
+
+It never has more loans than room, counting those on their way and those that the application has not taken.
+A shard that was turned down for want of room waits in a queue, so each has its turn.
+"""
+
+from __future__ import annotations
+
+import asyncio
+from collections import deque
+from itertools import islice
+
+from ._calls import DONE, OVERLOAD_PAUSE, Call
+from ._engine import Engine, decline
+from ._errors import Error, refusal
+from ._holding import Attach, Holding
+from ._limits import MAX_UINT32
+from ._nodes import Description
+from ._session import Session
+from .history import Tape, now
+from .wire import runnel_pb2 as pb
+from .wire.codes import Code
+
+# A borrow or a join that is unanswered for this long stops counting against the room. Otherwise one shard
+# whose leader has died would keep the member from all the others.
+PATIENCE = 0.5
+
+
+class Member:
+    def __init__(self, engine: Engine, join: pb.Call, loan: pb.Loan, room: int) -> None:
+        engine.last_member += 1
+        self.engine = engine
+        self.has_left = False
+        # Why it has left, unless the application wanted it to.
+        self.failure: Error | None = None
+        # Loans that the application has not taken yet, each with the time of its offer.
+        self.loans: deque[tuple[Holding, int]] = deque()
+        self.changed = asyncio.Event()
+        self._number = join.join.member = loan.member = engine.last_member
+        self._join, self._loan, self._free = join, loan, room
+        self._sessions: dict[int, Session] = {}
+        # The number of each session's unanswered join.
+        self._joins: dict[Session, int] = {}
+        # The joins among them that still count against the room.
+        self._asking: dict[Session, asyncio.TimerHandle] = {}
+        self._passed: dict[Session, None] = {}
+        if not engine.is_running:
+            self.leave(Error(Code.CLOSED))
+            return
+        if engine.settings.recorder is not None:
+            engine.settings.recorder.join(join, loan, room)
+        engine.pools[self._number] = (self._learn, self.leave)
+        if engine.nodes.description is not None:
+            self._learn(engine.nodes.description)
+
+    def join(self, session: Session) -> None:
+        if self.has_left or not session.is_open:
+            return
+        self._forget_join(session)
+        self._passed.pop(session, None)
+        call = _Join(pb.Call(), DONE)
+        call.wire.CopyFrom(self._join)
+        # Even without room, for only an offer can put the shard in the queue.
+        call.wire.join.room = min(max(self._free, 1), MAX_UINT32)
+        call.member = self
+        call.enqueue(session)
+        self._joins[session] = call.number
+        self._asking[session] = self.engine.loop.call_later(PATIENCE, self._stop_counting, session)
+
+    def handle_joined(self, session: Session, answer: pb.Answer) -> None:
+        self._forget_join(session)
+        kind = answer.WhichOneof("kind")
+        if kind != "done":
+            error = refusal(answer.refused) if kind == "refused" else Error(Code.BAD_FRAME)
+            if error.code != Code.OVERLOADED:
+                return self.leave(error)
+            self.engine.loop.call_later(OVERLOAD_PAUSE, self.join, session)
+        self.ask_for_more()
+
+    def handle_offer(self, session: Session, offer: pb.Offer) -> None:
+        if not self.take_room():
+            session.tell(decline(session.shard, self._number, offer, leave=False))
+            self._passed.setdefault(session)
+            return
+        wire = pb.Call(
+            topic=self._join.topic, group=self._join.group, channel=offer.channel, token=offer.token
+        )
+        wire.attach.loan.CopyFrom(self._loan)
+        call = Attach(self.engine, wire)
+        call.session = session
+        # The shard bounds its offers, and none may go unanswered.
+        self.engine.ask(call, None, is_bounded=False).add_done_callback(_Borrow(self).handle_ending)
+
+    def take_room(self) -> bool:
+        if not self._free:
+            return False
+        self._free -= 1
+        return True
+
+    def free_room(self) -> None:
+        self._free += 1
+        self.ask_for_more()
+
+    def tape_for(self, loan: Holding, since: int) -> Tape | None:
+        recorder = self.engine.settings.recorder
+        return recorder.loan(loan.wire(), loan.held, self._number, since) if recorder else None
+
+    def ask_for_more(self) -> None:
+        """A shard's offers come ahead of its answer, so this asks one after another until one has work."""
+        if not (self._passed and self._free and self.engine.is_running):
+            return
+        wanted = self._free - sum(session.is_open for session in self._asking)
+        for session in list(islice((session for session in self._passed if session.is_open), max(wanted, 0))):
+            self.join(session)
+
+    def leave(self, failure: Error | None = None) -> None:
+        if self.has_left:
+            return
+        self.has_left, self.failure = True, failure
+        if self.engine.pools.pop(self._number, None) and self.engine.settings.recorder is not None:
+            self.engine.settings.recorder.leave(self._number)
+        for session in self._sessions.values():
+            del session.members[self._number]
+            self._forget_join(session)
+            session.tell(decline(session.shard, self._number, None, leave=True))
+        while self.loans:
+            self.loans.popleft()[0].release()
+        self.changed.set()
+
+    def _learn(self, description: Description) -> None:
+        for shard in description.data_shards:
+            if shard not in self._sessions:
+                session = self._sessions[shard] = self.engine.session(shard)
+                session.members[self._number] = self
+                self.join(session)
+                session.seek_if_idle()
+
+    def _forget_join(self, session: Session) -> None:
+        session.withdraw(self._joins.pop(session, 0))
+        if timer := self._asking.pop(session, None):
+            timer.cancel()
+
+    def _stop_counting(self, session: Session) -> None:
+        del self._asking[session]
+        self.ask_for_more()
+
+
+class _Borrow:
+    """An offer that has been taken, and the room that is kept for it."""
+
+    def __init__(self, member: Member) -> None:
+        self._member, self._since, self._has_room = member, now(), True
+        self._timer = member.engine.loop.call_later(PATIENCE, self._give_up_room)
+
+    def handle_ending(self, future: asyncio.Future[Holding]) -> None:
+        self._timer.cancel()
+        if future.exception() is not None:
+            return self._give_up_room()
+        member, loan = self._member, future.result()
+        if member.has_left or not (self._has_room or member.take_room()):
+            return loan.release()
+        loan.on_let_go = member.free_room
+        member.loans.append((loan, self._since))
+        member.changed.set()
+
+    def _give_up_room(self) -> None:
+        if self._has_room:
+            self._has_room = False
+            self._member.free_room()
+
+
+class _Join(Call[None]):
+    __slots__ = ("member",)
+    member: Member
+
+    def handle_answer(self, answer: pb.Answer) -> None:
+        assert self.session is not None
+        self.member.handle_joined(self.session, answer)

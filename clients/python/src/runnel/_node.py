@@ -1,0 +1,60 @@
+"""Questions for one node about itself.
+
+Each takes a connection of its own and needs no leader, for they matter most when the cluster is unwell.
+"""
+
+from __future__ import annotations
+
+import asyncio
+
+from ._connection import Connection, Dialer
+from ._errors import Refused, Unknown
+from .wire import runnel_pb2 as pb
+from .wire.codes import Code
+
+
+async def node_status(address: str, *, timeout: float = 10.0) -> pb.NodeStatus:
+    """Asks the node at `address` for its state, its replicas and its counters."""
+    return await _Question(Dialer(), pb.Request(status=pb.Empty())).ask(address, timeout)
+
+
+async def vouch(address: str, *, timeout: float = 10.0) -> pb.NodeStatus:
+    """Gives a waiting node an operator's word that its disk is current, and returns its status.
+
+    Vouching for a disk that was rolled back can lose acknowledged messages.
+    """
+    return await _Question(Dialer(), pb.Request(vouch=pb.Empty())).ask(address, timeout)
+
+
+class _Question:
+    def __init__(self, dialer: Dialer, request: pb.Request) -> None:
+        self._dialer, self._request = dialer, request
+        self._is_sent = False
+        self._answer: asyncio.Future[pb.NodeStatus] = asyncio.get_running_loop().create_future()
+
+    async def ask(self, address: str, timeout: float) -> pb.NodeStatus:
+        connection = Connection(self, self._dialer, address, None)
+        timer = self._answer.get_loop().call_later(
+            timeout, connection.close, "no answer came by the deadline"
+        )
+        try:
+            return await self._answer
+        finally:
+            timer.cancel()
+            connection.close("the question has been answered")
+
+    def handle_connected(self, connection: Connection) -> None:
+        self._is_sent = True
+        connection.send(pb.Request(hello=self._dialer.hello(None)))
+        connection.send(self._request)
+
+    def handle_event(self, connection: Connection, kind: str | None, event: pb.Event) -> None:
+        if kind == "status" and not self._answer.done():
+            self._answer.set_result(event.status)
+
+    def handle_disconnected(self, connection: Connection, cause: Refused) -> None:
+        if not self._answer.done():
+            has_no_answer = cause.code in (Code.UNAVAILABLE, Code.BAD_FRAME)
+            is_unknown = has_no_answer and self._is_sent and self._request.HasField("vouch")
+            failure = Unknown if is_unknown else Refused
+            self._answer.set_exception(failure(cause.code, f"{connection.address}: {cause.message}"))

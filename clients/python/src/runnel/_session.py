@@ -1,0 +1,264 @@
+"""The client's side of its session in one shard: its calls in order, and the search for its leader.
+
+Calls leave in the order of their numbers, from the lowest unanswered one each time the shard is opened, and
+never further than `MAX_AWAITED` above that one. Failover is driven by news: the client is connected to all of
+the shard's nodes, and follows the winner's `route` at once. Asking the nodes in turn is only the fallback.
+"""
+
+from __future__ import annotations
+
+import asyncio
+from collections import OrderedDict
+from typing import Protocol
+
+from ._connection import Connection
+from ._errors import Error
+from ._limits import MAX_AWAITED
+from ._nodes import Nodes
+from .wire import runnel_pb2 as pb
+from .wire.codes import Code
+
+# The pause after a node refuses to open a shard. It doubles with each refusal, up to the longest.
+FIRST_PAUSE = 0.01
+LONGEST_PAUSE = 0.25
+# A node that answers pings but not an `Open` is given up after this long.
+OPEN_PATIENCE = 3.0
+# More than a request takes in a frame beside its message.
+REQUEST_BYTES = 1 << 10
+
+
+class Queued(Protocol):
+    """A call, as its session sees it."""
+
+    wire: pb.Call
+    size: int
+    number: int
+    is_sent: bool
+
+    def may_have_taken_effect(self) -> bool: ...
+    def handle_answer(self, answer: pb.Answer) -> None: ...
+    def give_up(self, code: Code) -> None: ...
+
+
+class Holding(Protocol):
+    """A hold, as its session sees it."""
+
+    def deliver(self, message: pb.Message) -> None: ...
+    def restart(self) -> None: ...
+    def lose(self, reason: Error) -> None: ...
+    def give_up(self, reason: Error) -> None: ...
+    def take_credit(self) -> pb.Credit | None: ...
+
+
+class Borrowing(Protocol):
+    """A member of a pool, as each of its sessions sees it."""
+
+    def join(self, session: Session) -> None: ...
+    def handle_offer(self, session: Session, offer: pb.Offer) -> None: ...
+    def ask_for_more(self) -> None: ...
+
+
+class Session:
+    def __init__(self, shard: int, nodes: Nodes) -> None:
+        self.shard = shard
+        # Where the shard is open or opening.
+        self.connection: Connection | None = None
+        self.is_open = False
+        self.calls: OrderedDict[int, Queued] = OrderedDict()
+        # By token, the holds that are not lost.
+        self.holds: dict[int, Holding] = {}
+        self.members: dict[int, Borrowing] = {}
+        self._nodes = nodes
+        # The calls that have not been sent since the shard was opened.
+        self._unsent: OrderedDict[int, Queued] = OrderedDict()
+        self._credits: dict[Holding, None] = {}
+        # Attaches that are past their deadline but may yet be answered, with a token to give back.
+        self._abandoned: OrderedDict[int, Queued] = OrderedDict()
+        self._is_blocked = False
+        self._last_number = 0
+        self._id: int | None = None
+        self._term = 0
+        self._attempt = 0
+        # Whether the last node that was asked gave reason to doubt the known leader.
+        self._doubt = False
+        self._pause = FIRST_PAUSE
+        self._turn = 0
+        self._timer: asyncio.TimerHandle | None = None
+
+    def is_needed(self) -> bool:
+        return bool(self.calls or self.holds or self.members)
+
+    def push(self, call: Queued, can_linger: bool = False) -> None:
+        """Gives a call its number."""
+        self._last_number = number = self._last_number + 1
+        call.number = call.wire.number = number
+        call.wire.shard = self.shard
+        self.calls[number] = call
+        if self.is_open and self.connection:
+            self._unsent[number] = call
+            self.connection.enlist(self, can_linger)
+        else:
+            self.seek_if_idle()
+
+    def withdraw(self, number: int) -> Queued | None:
+        """Stops awaiting a call, which may make room for later ones."""
+        self._unsent.pop(number, None)
+        if self._is_blocked and self.connection:
+            self._is_blocked = False
+            self.connection.enlist(self)
+        return self.calls.pop(number, None)
+
+    def watch_for_answer(self, call: Queued) -> None:
+        """Passes on the answer to a call that has been withdrawn, if that comes after all."""
+        if self.is_open:
+            self._abandoned[call.number] = call
+            if len(self._abandoned) > MAX_AWAITED:
+                self._abandoned.popitem(last=False)
+
+    def credit(self, hold: Holding, can_linger: bool) -> None:
+        if self.is_open and self.connection:
+            self._credits[hold] = None
+            self.connection.enlist(self, can_linger)
+
+    def tell(self, request: pb.Request) -> None:
+        """Sends what means something only while the shard is open."""
+        if self.is_open and self.connection:
+            self.connection.send(request)
+
+    def fill(self, connection: Connection, frame: pb.ClientFrame, room: int) -> int:
+        if not self.is_open or connection is not self.connection:
+            return room
+        add = frame.requests.add
+        while self._credits and room > 0:
+            if credit := self._credits.popitem()[0].take_credit():
+                add(credit=credit)
+                room -= REQUEST_BYTES
+        lowest = next(iter(self.calls), 0)
+        while self._unsent and room > 0:
+            number = next(iter(self._unsent))
+            if number - lowest > MAX_AWAITED:
+                self._is_blocked = True
+                break
+            call = self._unsent.pop(number)
+            call.is_sent, call.wire.awaited = True, number - lowest
+            add().call.CopyFrom(call.wire)
+            room -= REQUEST_BYTES + call.size
+        return room
+
+    def handle_answer(self, answer: pb.Answer) -> None:
+        number = answer.number
+        if call := self.withdraw(number) or self._abandoned.pop(number, None):
+            call.handle_answer(answer)
+
+    def handle_opened(self, connection: Connection, opened: pb.Opened) -> None:
+        if self.is_open or connection is not self.connection or opened.attempt != self._attempt:
+            return
+        if self._known_term() > opened.term:
+            # It has been replaced, and does not know yet.
+            return self._seek_later(doubt=False)
+        assert connection.node is not None
+        self._nodes.leaders[self.shard] = (opened.term, connection.node)
+        self._set_timer(None)
+        self._doubt, self._pause = False, FIRST_PAUSE
+        self.is_open, self._term = True, max(self._term, opened.term)
+        is_forgotten, self._id = self._id not in (None, opened.session), opened.session
+        self._unsent = self.calls.copy()
+        if is_forgotten:
+            self._forget()
+        for hold in list(self.holds.values()):
+            hold.restart()
+        for member in list(self.members.values()):
+            member.join(self)
+        connection.enlist(self)
+
+    def handle_closed(self, connection: Connection, route: pb.Route) -> None:
+        if connection is self.connection:
+            self._seek_later(doubt=route.leader == 0 or route.term < self._known_term())
+
+    def follow(self, leader: int, is_news: bool = False) -> None:
+        """Goes to the known leader, unless an `Open` is already on its way there."""
+        self._doubt = False
+        if is_news:
+            self._pause = FIRST_PAUSE
+            self._nodes.connect_now(leader)
+        if self.is_open or self.connection is None or self.connection is not self._nodes.welcomed(leader):
+            self.seek()
+
+    def seek_if_idle(self) -> None:
+        """Starts the search for the leader, unless it is under way or over."""
+        if self.connection is None and self._timer is None:
+            self.seek()
+
+    def seek(self) -> None:
+        """Opens the shard at the likeliest node that is connected. With none, a `Welcome` comes back here."""
+        self._close()
+        if self.is_needed() and (connection := self._likeliest()):
+            self._attempt += 1
+            self.connection = connection
+            connection.send(
+                pb.Request(open=pb.Open(shard=self.shard, term=self._term, attempt=self._attempt))
+            )
+            self._set_timer(OPEN_PATIENCE)
+
+    def abort(self) -> None:
+        """The client has closed."""
+        self._close()
+        for hold in list(self.holds.values()):
+            hold.lose(Error(Code.CLOSED))
+        while self.calls:
+            self.calls.popitem(last=False)[1].give_up(Code.CLOSED)
+
+    def _forget(self) -> None:
+        for call in [call for call in self.calls.values() if call.may_have_taken_effect()]:
+            self.withdraw(call.number)
+            call.give_up(Code.SESSION_FORGOTTEN)
+        reason = "the client was away for so long that the hold has ended; attach again"
+        for hold in list(self.holds.values()):
+            hold.lose(Error(Code.SESSION_FORGOTTEN, reason))
+
+    def _known_term(self) -> int:
+        return self._nodes.leaders.get(self.shard, (0, 0))[0]
+
+    def _likeliest(self) -> Connection | None:
+        """The known leader's connection, or else that of the shard's next node in turn."""
+        assert self._nodes.description is not None
+        nodes = self._nodes.description.nodes.get(self.shard, [])
+        _, leader = self._nodes.leaders.get(self.shard, (0, 0))
+        for node in [leader, *nodes]:
+            self._nodes.want(node)
+        if not self._doubt and (connection := self._nodes.welcomed(leader)):
+            return connection
+        for _ in nodes:
+            turn = self._turn % len(nodes)
+            self._turn = turn + 1
+            if connection := self._nodes.welcomed(nodes[turn]):
+                return connection
+        return None
+
+    def _close(self) -> None:
+        was_open = self.is_open
+        self.connection, self.is_open, self._is_blocked = None, False, False
+        self._unsent.clear()
+        self._credits.clear()
+        self._abandoned.clear()
+        self._set_timer(None)
+        if was_open:
+            # A member that was waiting for this shard's answer can ask another.
+            for member in list(self.members.values()):
+                member.ask_for_more()
+
+    def _seek_later(self, doubt: bool) -> None:
+        self._close()
+        self._set_timer(self._pause)
+        self._doubt, self._pause = doubt, min(2 * self._pause, LONGEST_PAUSE)
+
+    def _seek_again(self) -> None:
+        self._doubt |= self.connection is not None
+        self.seek()
+
+    def _set_timer(self, delay: float | None) -> None:
+        if self._timer is not None:
+            self._timer.cancel()
+        self._timer = (
+            None if delay is None else asyncio.get_running_loop().call_later(delay, self._seek_again)
+        )

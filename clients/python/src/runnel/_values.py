@@ -1,0 +1,176 @@
+"""What calls answer with. Each value owns its bytes, so keeping one never keeps the frame that it came in.
+
+Fields that end in `_ms` are milliseconds since the Unix epoch on the cluster's clock.
+"""
+
+from __future__ import annotations
+
+from dataclasses import dataclass
+from datetime import datetime, timezone
+from typing import NamedTuple
+
+from .wire import runnel_pb2 as pb
+
+
+class Position(NamedTuple):
+    """A message's place in its channel. Positions compare as they should, and so do their texts."""
+
+    life: int = 0
+    seq: int = 0
+
+    def __str__(self) -> str:
+        return f"{self.life:016}-{self.seq:016}"
+
+    @staticmethod
+    def parse(text: str) -> Position:
+        """Reads `LIFE-SEQ`, such as `7-42`."""
+        life, _, seq = text.partition("-")
+        if not (text.isascii() and life.isdigit() and seq.isdigit()):
+            raise ValueError(f"a position is LIFE-SEQ, such as 7-42, and {text!r} is not")
+        return Position(int(life), int(seq))
+
+    def next(self) -> Position:
+        """The position that follows this one in the same life."""
+        return Position(self.life, self.seq + 1)
+
+
+@dataclass(slots=True)
+class Message:
+    """One message of a channel."""
+
+    position: Position
+    body: bytes
+    # Names may repeat. `dict(message.headers)` keeps the last of each.
+    headers: tuple[tuple[str, bytes], ...]
+    time_ms: int
+    # The hold's round in which it was delivered. 0 if it was read.
+    round: int
+
+    @property
+    def text(self) -> str:
+        """The body, as UTF-8."""
+        return self.body.decode()
+
+    @property
+    def time(self) -> datetime:
+        """When the broker took it."""
+        return datetime.fromtimestamp(self.time_ms / 1000, timezone.utc)
+
+
+@dataclass(frozen=True, slots=True)
+class Paused:
+    """Why a group gets no deliveries from a channel. All zero if it does."""
+
+    suspended_until_ms: int
+    # The end of the back-off after a `fail`.
+    retry_at_ms: int
+    # Failures since the position last advanced.
+    attempts: int
+    # The attempts are used up, and only `resume` helps.
+    parked: bool
+
+
+@dataclass(frozen=True, slots=True)
+class Held:
+    """A hold as the broker described it, at the attach or when messages were handed back."""
+
+    # Unique in the shard and higher for each attach, so it can fence writes to other systems.
+    token: int
+    # Delivery starts after this position.
+    committed: Position
+    # Rises whenever what is uncommitted is handed back. Within a round no message comes twice.
+    round: int
+    paused: Paused
+
+
+@dataclass(frozen=True, slots=True)
+class Page:
+    """A run of a channel's messages, and the channel's last position when it was read."""
+
+    messages: list[Message]
+    end: Position
+
+    @property
+    def next_start(self) -> Position | None:
+        """Where the next page starts, or `None` if this one reaches the end."""
+        if self.messages and self.messages[-1].position < self.end:
+            return self.messages[-1].position.next()
+        return None
+
+
+@dataclass(frozen=True, slots=True)
+class GroupInfo:
+    """Where one group stands in a channel."""
+
+    committed: Position
+    unread: int
+    # The name of the holder's client.
+    holder: str | None
+    paused: Paused
+
+
+@dataclass(frozen=True, slots=True)
+class Location:
+    """Where a channel lives."""
+
+    shard: int
+    leader: int | None
+    nodes: tuple[int, ...]
+
+
+@dataclass(frozen=True, slots=True)
+class ChannelInfo:
+    """A channel as it is now."""
+
+    name: str
+    exists: bool
+    # The oldest message that is held, and the newest that was sent.
+    first: Position | None
+    last: Position | None
+    # The latest send, commit or attach.
+    active_at_ms: int
+    groups: dict[str, GroupInfo]
+    location: Location
+
+
+def position_from(wire: pb.Position) -> Position:
+    return Position(wire.life, wire.seq)
+
+
+def message_from(wire: pb.Message, round: int = 0) -> Message:
+    position, headers = wire.position, wire.headers
+    pairs = tuple((header.name, header.value) for header in headers) if headers else ()
+    return Message(Position(position.life, position.seq), wire.body, pairs, wire.time, round)
+
+
+def paused_from(wire: pb.Paused) -> Paused:
+    return Paused(wire.suspended_until, wire.retry_at, wire.attempts, wire.parked)
+
+
+def held_from(wire: pb.Held) -> Held:
+    return Held(wire.token, position_from(wire.committed), wire.round, paused_from(wire.paused))
+
+
+def page_from(wire: pb.Page) -> Page:
+    return Page([message_from(message) for message in wire.messages], position_from(wire.end))
+
+
+def channel_from(wire: pb.ChannelInfo) -> ChannelInfo:
+    groups = {
+        group.name: GroupInfo(
+            position_from(group.committed),
+            group.unread,
+            group.holder if group.HasField("holder") else None,
+            paused_from(group.paused),
+        )
+        for group in wire.groups
+    }
+    return ChannelInfo(
+        name=wire.name.decode(),
+        exists=wire.exists,
+        first=position_from(wire.first) if wire.HasField("first") else None,
+        last=position_from(wire.last) if wire.HasField("last") else None,
+        active_at_ms=wire.active_at,
+        groups=groups,
+        location=Location(wire.shard, wire.leader or None, tuple(wire.nodes)),
+    )

@@ -1,0 +1,1 @@
+"""Generated from the .proto files by `clients/python/generate`. Do not edit."""

@@ -1,0 +1,166 @@
+from google.protobuf.internal import containers as _containers
+from google.protobuf import descriptor as _descriptor
+from google.protobuf import message as _message
+from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Mapping, Optional as _Optional, Union as _Union
+
+DESCRIPTOR: _descriptor.FileDescriptor
+
+class Cluster(_message.Message):
+    __slots__ = ("id", "version", "members", "shards", "topics", "last_id", "last_node", "heal_after")
+    ID_FIELD_NUMBER: _ClassVar[int]
+    VERSION_FIELD_NUMBER: _ClassVar[int]
+    MEMBERS_FIELD_NUMBER: _ClassVar[int]
+    SHARDS_FIELD_NUMBER: _ClassVar[int]
+    TOPICS_FIELD_NUMBER: _ClassVar[int]
+    LAST_ID_FIELD_NUMBER: _ClassVar[int]
+    LAST_NODE_FIELD_NUMBER: _ClassVar[int]
+    HEAL_AFTER_FIELD_NUMBER: _ClassVar[int]
+    id: int
+    version: int
+    members: _containers.RepeatedCompositeFieldContainer[Member]
+    shards: _containers.RepeatedCompositeFieldContainer[Shard]
+    topics: _containers.RepeatedCompositeFieldContainer[Topic]
+    last_id: int
+    last_node: int
+    heal_after: int
+    def __init__(self, id: _Optional[int] = ..., version: _Optional[int] = ..., members: _Optional[_Iterable[_Union[Member, _Mapping]]] = ..., shards: _Optional[_Iterable[_Union[Shard, _Mapping]]] = ..., topics: _Optional[_Iterable[_Union[Topic, _Mapping]]] = ..., last_id: _Optional[int] = ..., last_node: _Optional[int] = ..., heal_after: _Optional[int] = ...) -> None: ...
+
+class Member(_message.Message):
+    __slots__ = ("id", "address", "founding_disk", "zone", "draining", "dead", "witnesses", "next_witnesses", "witnesses_version")
+    ID_FIELD_NUMBER: _ClassVar[int]
+    ADDRESS_FIELD_NUMBER: _ClassVar[int]
+    FOUNDING_DISK_FIELD_NUMBER: _ClassVar[int]
+    ZONE_FIELD_NUMBER: _ClassVar[int]
+    DRAINING_FIELD_NUMBER: _ClassVar[int]
+    DEAD_FIELD_NUMBER: _ClassVar[int]
+    WITNESSES_FIELD_NUMBER: _ClassVar[int]
+    NEXT_WITNESSES_FIELD_NUMBER: _ClassVar[int]
+    WITNESSES_VERSION_FIELD_NUMBER: _ClassVar[int]
+    id: int
+    address: str
+    founding_disk: int
+    zone: str
+    draining: bool
+    dead: bool
+    witnesses: _containers.RepeatedScalarFieldContainer[int]
+    next_witnesses: _containers.RepeatedScalarFieldContainer[int]
+    witnesses_version: int
+    def __init__(self, id: _Optional[int] = ..., address: _Optional[str] = ..., founding_disk: _Optional[int] = ..., zone: _Optional[str] = ..., draining: bool = ..., dead: bool = ..., witnesses: _Optional[_Iterable[int]] = ..., next_witnesses: _Optional[_Iterable[int]] = ..., witnesses_version: _Optional[int] = ...) -> None: ...
+
+class Shard(_message.Message):
+    __slots__ = ("id", "first_hash", "nodes", "founders", "joining", "leaving", "moved_version", "salvaged_version", "salvaged_disk")
+    ID_FIELD_NUMBER: _ClassVar[int]
+    FIRST_HASH_FIELD_NUMBER: _ClassVar[int]
+    NODES_FIELD_NUMBER: _ClassVar[int]
+    FOUNDERS_FIELD_NUMBER: _ClassVar[int]
+    JOINING_FIELD_NUMBER: _ClassVar[int]
+    LEAVING_FIELD_NUMBER: _ClassVar[int]
+    MOVED_VERSION_FIELD_NUMBER: _ClassVar[int]
+    SALVAGED_VERSION_FIELD_NUMBER: _ClassVar[int]
+    SALVAGED_DISK_FIELD_NUMBER: _ClassVar[int]
+    id: int
+    first_hash: int
+    nodes: _containers.RepeatedScalarFieldContainer[int]
+    founders: _containers.RepeatedScalarFieldContainer[int]
+    joining: _containers.RepeatedScalarFieldContainer[int]
+    leaving: _containers.RepeatedScalarFieldContainer[int]
+    moved_version: int
+    salvaged_version: int
+    salvaged_disk: int
+    def __init__(self, id: _Optional[int] = ..., first_hash: _Optional[int] = ..., nodes: _Optional[_Iterable[int]] = ..., founders: _Optional[_Iterable[int]] = ..., joining: _Optional[_Iterable[int]] = ..., leaving: _Optional[_Iterable[int]] = ..., moved_version: _Optional[int] = ..., salvaged_version: _Optional[int] = ..., salvaged_disk: _Optional[int] = ...) -> None: ...
+
+class Topic(_message.Message):
+    __slots__ = ("id", "name", "idle", "history", "groups", "max_attempts", "backoff", "max_backoff", "max_message_bytes", "max_unread_messages")
+    ID_FIELD_NUMBER: _ClassVar[int]
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    IDLE_FIELD_NUMBER: _ClassVar[int]
+    HISTORY_FIELD_NUMBER: _ClassVar[int]
+    GROUPS_FIELD_NUMBER: _ClassVar[int]
+    MAX_ATTEMPTS_FIELD_NUMBER: _ClassVar[int]
+    BACKOFF_FIELD_NUMBER: _ClassVar[int]
+    MAX_BACKOFF_FIELD_NUMBER: _ClassVar[int]
+    MAX_MESSAGE_BYTES_FIELD_NUMBER: _ClassVar[int]
+    MAX_UNREAD_MESSAGES_FIELD_NUMBER: _ClassVar[int]
+    id: int
+    name: str
+    idle: int
+    history: int
+    groups: _containers.RepeatedCompositeFieldContainer[Group]
+    max_attempts: int
+    backoff: int
+    max_backoff: int
+    max_message_bytes: int
+    max_unread_messages: int
+    def __init__(self, id: _Optional[int] = ..., name: _Optional[str] = ..., idle: _Optional[int] = ..., history: _Optional[int] = ..., groups: _Optional[_Iterable[_Union[Group, _Mapping]]] = ..., max_attempts: _Optional[int] = ..., backoff: _Optional[int] = ..., max_backoff: _Optional[int] = ..., max_message_bytes: _Optional[int] = ..., max_unread_messages: _Optional[int] = ...) -> None: ...
+
+class Group(_message.Message):
+    __slots__ = ("id", "name")
+    ID_FIELD_NUMBER: _ClassVar[int]
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    id: int
+    name: str
+    def __init__(self, id: _Optional[int] = ..., name: _Optional[str] = ...) -> None: ...
+
+class Admin(_message.Message):
+    __slots__ = ("create_topic", "set_topic", "delete_topic", "drain_node", "undrain_node", "remove_node", "heal_after")
+    CREATE_TOPIC_FIELD_NUMBER: _ClassVar[int]
+    SET_TOPIC_FIELD_NUMBER: _ClassVar[int]
+    DELETE_TOPIC_FIELD_NUMBER: _ClassVar[int]
+    DRAIN_NODE_FIELD_NUMBER: _ClassVar[int]
+    UNDRAIN_NODE_FIELD_NUMBER: _ClassVar[int]
+    REMOVE_NODE_FIELD_NUMBER: _ClassVar[int]
+    HEAL_AFTER_FIELD_NUMBER: _ClassVar[int]
+    create_topic: TopicChange
+    set_topic: TopicChange
+    delete_topic: str
+    drain_node: int
+    undrain_node: int
+    remove_node: int
+    heal_after: int
+    def __init__(self, create_topic: _Optional[_Union[TopicChange, _Mapping]] = ..., set_topic: _Optional[_Union[TopicChange, _Mapping]] = ..., delete_topic: _Optional[str] = ..., drain_node: _Optional[int] = ..., undrain_node: _Optional[int] = ..., remove_node: _Optional[int] = ..., heal_after: _Optional[int] = ...) -> None: ...
+
+class TopicChange(_message.Message):
+    __slots__ = ("name", "idle", "history", "add_groups", "remove_groups", "max_attempts", "backoff", "max_backoff", "max_message_bytes", "max_unread_messages")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    IDLE_FIELD_NUMBER: _ClassVar[int]
+    HISTORY_FIELD_NUMBER: _ClassVar[int]
+    ADD_GROUPS_FIELD_NUMBER: _ClassVar[int]
+    REMOVE_GROUPS_FIELD_NUMBER: _ClassVar[int]
+    MAX_ATTEMPTS_FIELD_NUMBER: _ClassVar[int]
+    BACKOFF_FIELD_NUMBER: _ClassVar[int]
+    MAX_BACKOFF_FIELD_NUMBER: _ClassVar[int]
+    MAX_MESSAGE_BYTES_FIELD_NUMBER: _ClassVar[int]
+    MAX_UNREAD_MESSAGES_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    idle: int
+    history: int
+    add_groups: _containers.RepeatedScalarFieldContainer[str]
+    remove_groups: _containers.RepeatedScalarFieldContainer[str]
+    max_attempts: int
+    backoff: int
+    max_backoff: int
+    max_message_bytes: int
+    max_unread_messages: int
+    def __init__(self, name: _Optional[str] = ..., idle: _Optional[int] = ..., history: _Optional[int] = ..., add_groups: _Optional[_Iterable[str]] = ..., remove_groups: _Optional[_Iterable[str]] = ..., max_attempts: _Optional[int] = ..., backoff: _Optional[int] = ..., max_backoff: _Optional[int] = ..., max_message_bytes: _Optional[int] = ..., max_unread_messages: _Optional[int] = ...) -> None: ...
+
+class Salvage(_message.Message):
+    __slots__ = ("cluster_id", "cluster_version", "lost", "sources")
+    CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
+    CLUSTER_VERSION_FIELD_NUMBER: _ClassVar[int]
+    LOST_FIELD_NUMBER: _ClassVar[int]
+    SOURCES_FIELD_NUMBER: _ClassVar[int]
+    cluster_id: int
+    cluster_version: int
+    lost: _containers.RepeatedScalarFieldContainer[int]
+    sources: _containers.RepeatedCompositeFieldContainer[Source]
+    def __init__(self, cluster_id: _Optional[int] = ..., cluster_version: _Optional[int] = ..., lost: _Optional[_Iterable[int]] = ..., sources: _Optional[_Iterable[_Union[Source, _Mapping]]] = ...) -> None: ...
+
+class Source(_message.Message):
+    __slots__ = ("shard", "node", "disk")
+    SHARD_FIELD_NUMBER: _ClassVar[int]
+    NODE_FIELD_NUMBER: _ClassVar[int]
+    DISK_FIELD_NUMBER: _ClassVar[int]
+    shard: int
+    node: int
+    disk: int
+    def __init__(self, shard: _Optional[int] = ..., node: _Optional[int] = ..., disk: _Optional[int] = ...) -> None: ...

@@ -1,0 +1,614 @@
+from runnel.wire import cluster_pb2 as _cluster_pb2
+from google.protobuf.internal import containers as _containers
+from google.protobuf.internal import enum_type_wrapper as _enum_type_wrapper
+from google.protobuf import descriptor as _descriptor
+from google.protobuf import message as _message
+from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Mapping, Optional as _Optional, Union as _Union
+
+DESCRIPTOR: _descriptor.FileDescriptor
+
+class Code(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+    __slots__ = ()
+    UNSPECIFIED: _ClassVar[Code]
+    BAD_REQUEST: _ClassVar[Code]
+    BAD_NAME: _ClassVar[Code]
+    MESSAGE_TOO_LARGE: _ClassVar[Code]
+    UNKNOWN_TOPIC: _ClassVar[Code]
+    UNKNOWN_GROUP: _ClassVar[Code]
+    TOPIC_EXISTS: _ClassVar[Code]
+    NO_SUCH_CHANNEL: _ClassVar[Code]
+    NOT_HELD: _ClassVar[Code]
+    BEYOND_END: _ClassVar[Code]
+    DISPLACED: _ClassVar[Code]
+    HOLD_LOST: _ClassVar[Code]
+    UNREAD: _ClassVar[Code]
+    NOTHING_UNREAD: _ClassVar[Code]
+    LIMIT_REACHED: _ClassVar[Code]
+    OVERLOADED: _ClassVar[Code]
+    DISK_FULL: _ClassVar[Code]
+    DAMAGED: _ClassVar[Code]
+    WRONG_SHARD: _ClassVar[Code]
+    WRONG_VERSION: _ClassVar[Code]
+    WRONG_CLUSTER: _ClassVar[Code]
+    BAD_FRAME: _ClassVar[Code]
+    UNAVAILABLE: _ClassVar[Code]
+    DEADLINE: _ClassVar[Code]
+    SESSION_FORGOTTEN: _ClassVar[Code]
+    CLOSED: _ClassVar[Code]
+    UNKNOWN_NODE: _ClassVar[Code]
+    UNSAFE: _ClassVar[Code]
+    LOAN_ENDED: _ClassVar[Code]
+    LOAN_OVERRUN: _ClassVar[Code]
+    NOT_AVAILABLE: _ClassVar[Code]
+UNSPECIFIED: Code
+BAD_REQUEST: Code
+BAD_NAME: Code
+MESSAGE_TOO_LARGE: Code
+UNKNOWN_TOPIC: Code
+UNKNOWN_GROUP: Code
+TOPIC_EXISTS: Code
+NO_SUCH_CHANNEL: Code
+NOT_HELD: Code
+BEYOND_END: Code
+DISPLACED: Code
+HOLD_LOST: Code
+UNREAD: Code
+NOTHING_UNREAD: Code
+LIMIT_REACHED: Code
+OVERLOADED: Code
+DISK_FULL: Code
+DAMAGED: Code
+WRONG_SHARD: Code
+WRONG_VERSION: Code
+WRONG_CLUSTER: Code
+BAD_FRAME: Code
+UNAVAILABLE: Code
+DEADLINE: Code
+SESSION_FORGOTTEN: Code
+CLOSED: Code
+UNKNOWN_NODE: Code
+UNSAFE: Code
+LOAN_ENDED: Code
+LOAN_OVERRUN: Code
+NOT_AVAILABLE: Code
+
+class ClientFrame(_message.Message):
+    __slots__ = ("requests",)
+    REQUESTS_FIELD_NUMBER: _ClassVar[int]
+    requests: _containers.RepeatedCompositeFieldContainer[Request]
+    def __init__(self, requests: _Optional[_Iterable[_Union[Request, _Mapping]]] = ...) -> None: ...
+
+class ServerFrame(_message.Message):
+    __slots__ = ("events",)
+    EVENTS_FIELD_NUMBER: _ClassVar[int]
+    events: _containers.RepeatedCompositeFieldContainer[Event]
+    def __init__(self, events: _Optional[_Iterable[_Union[Event, _Mapping]]] = ...) -> None: ...
+
+class Request(_message.Message):
+    __slots__ = ("call", "credit", "open", "hello", "ping", "status", "vouch", "cluster", "salvage")
+    CALL_FIELD_NUMBER: _ClassVar[int]
+    CREDIT_FIELD_NUMBER: _ClassVar[int]
+    OPEN_FIELD_NUMBER: _ClassVar[int]
+    HELLO_FIELD_NUMBER: _ClassVar[int]
+    PING_FIELD_NUMBER: _ClassVar[int]
+    STATUS_FIELD_NUMBER: _ClassVar[int]
+    VOUCH_FIELD_NUMBER: _ClassVar[int]
+    CLUSTER_FIELD_NUMBER: _ClassVar[int]
+    SALVAGE_FIELD_NUMBER: _ClassVar[int]
+    PASS_FIELD_NUMBER: _ClassVar[int]
+    call: Call
+    credit: Credit
+    open: Open
+    hello: Hello
+    ping: Empty
+    status: Empty
+    vouch: Empty
+    cluster: Empty
+    salvage: _cluster_pb2.Salvage
+    def __init__(self, call: _Optional[_Union[Call, _Mapping]] = ..., credit: _Optional[_Union[Credit, _Mapping]] = ..., open: _Optional[_Union[Open, _Mapping]] = ..., hello: _Optional[_Union[Hello, _Mapping]] = ..., ping: _Optional[_Union[Empty, _Mapping]] = ..., status: _Optional[_Union[Empty, _Mapping]] = ..., vouch: _Optional[_Union[Empty, _Mapping]] = ..., cluster: _Optional[_Union[Empty, _Mapping]] = ..., salvage: _Optional[_Union[_cluster_pb2.Salvage, _Mapping]] = ..., **kwargs) -> None: ...
+
+class Event(_message.Message):
+    __slots__ = ("answer", "delivery", "interrupt", "opened", "closed", "route", "welcome", "cluster", "pong", "status", "fatal", "newest", "placed", "offer", "rejoin")
+    ANSWER_FIELD_NUMBER: _ClassVar[int]
+    DELIVERY_FIELD_NUMBER: _ClassVar[int]
+    INTERRUPT_FIELD_NUMBER: _ClassVar[int]
+    OPENED_FIELD_NUMBER: _ClassVar[int]
+    CLOSED_FIELD_NUMBER: _ClassVar[int]
+    ROUTE_FIELD_NUMBER: _ClassVar[int]
+    WELCOME_FIELD_NUMBER: _ClassVar[int]
+    CLUSTER_FIELD_NUMBER: _ClassVar[int]
+    PONG_FIELD_NUMBER: _ClassVar[int]
+    STATUS_FIELD_NUMBER: _ClassVar[int]
+    FATAL_FIELD_NUMBER: _ClassVar[int]
+    NEWEST_FIELD_NUMBER: _ClassVar[int]
+    PLACED_FIELD_NUMBER: _ClassVar[int]
+    OFFER_FIELD_NUMBER: _ClassVar[int]
+    REJOIN_FIELD_NUMBER: _ClassVar[int]
+    answer: Answer
+    delivery: Delivery
+    interrupt: Interrupt
+    opened: Opened
+    closed: Route
+    route: Route
+    welcome: Welcome
+    cluster: _cluster_pb2.Cluster
+    pong: Empty
+    status: NodeStatus
+    fatal: Error
+    newest: int
+    placed: Placed
+    offer: Offer
+    rejoin: Rejoin
+    def __init__(self, answer: _Optional[_Union[Answer, _Mapping]] = ..., delivery: _Optional[_Union[Delivery, _Mapping]] = ..., interrupt: _Optional[_Union[Interrupt, _Mapping]] = ..., opened: _Optional[_Union[Opened, _Mapping]] = ..., closed: _Optional[_Union[Route, _Mapping]] = ..., route: _Optional[_Union[Route, _Mapping]] = ..., welcome: _Optional[_Union[Welcome, _Mapping]] = ..., cluster: _Optional[_Union[_cluster_pb2.Cluster, _Mapping]] = ..., pong: _Optional[_Union[Empty, _Mapping]] = ..., status: _Optional[_Union[NodeStatus, _Mapping]] = ..., fatal: _Optional[_Union[Error, _Mapping]] = ..., newest: _Optional[int] = ..., placed: _Optional[_Union[Placed, _Mapping]] = ..., offer: _Optional[_Union[Offer, _Mapping]] = ..., rejoin: _Optional[_Union[Rejoin, _Mapping]] = ...) -> None: ...
+
+class Empty(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
+class Hello(_message.Message):
+    __slots__ = ("client", "name", "cluster_id", "cluster_version")
+    CLIENT_FIELD_NUMBER: _ClassVar[int]
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
+    CLUSTER_VERSION_FIELD_NUMBER: _ClassVar[int]
+    client: bytes
+    name: str
+    cluster_id: int
+    cluster_version: int
+    def __init__(self, client: _Optional[bytes] = ..., name: _Optional[str] = ..., cluster_id: _Optional[int] = ..., cluster_version: _Optional[int] = ...) -> None: ...
+
+class Welcome(_message.Message):
+    __slots__ = ("node", "cluster", "routes")
+    NODE_FIELD_NUMBER: _ClassVar[int]
+    CLUSTER_FIELD_NUMBER: _ClassVar[int]
+    ROUTES_FIELD_NUMBER: _ClassVar[int]
+    node: int
+    cluster: _cluster_pb2.Cluster
+    routes: _containers.RepeatedCompositeFieldContainer[Route]
+    def __init__(self, node: _Optional[int] = ..., cluster: _Optional[_Union[_cluster_pb2.Cluster, _Mapping]] = ..., routes: _Optional[_Iterable[_Union[Route, _Mapping]]] = ...) -> None: ...
+
+class Route(_message.Message):
+    __slots__ = ("shard", "term", "leader")
+    SHARD_FIELD_NUMBER: _ClassVar[int]
+    TERM_FIELD_NUMBER: _ClassVar[int]
+    LEADER_FIELD_NUMBER: _ClassVar[int]
+    shard: int
+    term: int
+    leader: int
+    def __init__(self, shard: _Optional[int] = ..., term: _Optional[int] = ..., leader: _Optional[int] = ...) -> None: ...
+
+class Placed(_message.Message):
+    __slots__ = ("shard", "nodes")
+    SHARD_FIELD_NUMBER: _ClassVar[int]
+    NODES_FIELD_NUMBER: _ClassVar[int]
+    shard: int
+    nodes: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, shard: _Optional[int] = ..., nodes: _Optional[_Iterable[int]] = ...) -> None: ...
+
+class Open(_message.Message):
+    __slots__ = ("shard", "term", "attempt")
+    SHARD_FIELD_NUMBER: _ClassVar[int]
+    TERM_FIELD_NUMBER: _ClassVar[int]
+    ATTEMPT_FIELD_NUMBER: _ClassVar[int]
+    shard: int
+    term: int
+    attempt: int
+    def __init__(self, shard: _Optional[int] = ..., term: _Optional[int] = ..., attempt: _Optional[int] = ...) -> None: ...
+
+class Opened(_message.Message):
+    __slots__ = ("shard", "term", "session", "attempt")
+    SHARD_FIELD_NUMBER: _ClassVar[int]
+    TERM_FIELD_NUMBER: _ClassVar[int]
+    SESSION_FIELD_NUMBER: _ClassVar[int]
+    ATTEMPT_FIELD_NUMBER: _ClassVar[int]
+    shard: int
+    term: int
+    session: int
+    attempt: int
+    def __init__(self, shard: _Optional[int] = ..., term: _Optional[int] = ..., session: _Optional[int] = ..., attempt: _Optional[int] = ...) -> None: ...
+
+class Call(_message.Message):
+    __slots__ = ("shard", "number", "awaited", "topic", "channel", "group", "token", "send", "commit", "attach", "reattach", "detach", "suspend", "resume", "fail", "read", "inspect", "delete", "list", "join", "extend", "admin", "describe")
+    SHARD_FIELD_NUMBER: _ClassVar[int]
+    NUMBER_FIELD_NUMBER: _ClassVar[int]
+    AWAITED_FIELD_NUMBER: _ClassVar[int]
+    TOPIC_FIELD_NUMBER: _ClassVar[int]
+    CHANNEL_FIELD_NUMBER: _ClassVar[int]
+    GROUP_FIELD_NUMBER: _ClassVar[int]
+    TOKEN_FIELD_NUMBER: _ClassVar[int]
+    SEND_FIELD_NUMBER: _ClassVar[int]
+    COMMIT_FIELD_NUMBER: _ClassVar[int]
+    ATTACH_FIELD_NUMBER: _ClassVar[int]
+    REATTACH_FIELD_NUMBER: _ClassVar[int]
+    DETACH_FIELD_NUMBER: _ClassVar[int]
+    SUSPEND_FIELD_NUMBER: _ClassVar[int]
+    RESUME_FIELD_NUMBER: _ClassVar[int]
+    FAIL_FIELD_NUMBER: _ClassVar[int]
+    READ_FIELD_NUMBER: _ClassVar[int]
+    INSPECT_FIELD_NUMBER: _ClassVar[int]
+    DELETE_FIELD_NUMBER: _ClassVar[int]
+    LIST_FIELD_NUMBER: _ClassVar[int]
+    JOIN_FIELD_NUMBER: _ClassVar[int]
+    EXTEND_FIELD_NUMBER: _ClassVar[int]
+    ADMIN_FIELD_NUMBER: _ClassVar[int]
+    DESCRIBE_FIELD_NUMBER: _ClassVar[int]
+    shard: int
+    number: int
+    awaited: int
+    topic: bytes
+    channel: bytes
+    group: bytes
+    token: int
+    send: Send
+    commit: Position
+    attach: Attach
+    reattach: Reattach
+    detach: Empty
+    suspend: Suspend
+    resume: Empty
+    fail: Empty
+    read: Read
+    inspect: Empty
+    delete: Delete
+    list: List
+    join: Join
+    extend: int
+    admin: _cluster_pb2.Admin
+    describe: Empty
+    def __init__(self, shard: _Optional[int] = ..., number: _Optional[int] = ..., awaited: _Optional[int] = ..., topic: _Optional[bytes] = ..., channel: _Optional[bytes] = ..., group: _Optional[bytes] = ..., token: _Optional[int] = ..., send: _Optional[_Union[Send, _Mapping]] = ..., commit: _Optional[_Union[Position, _Mapping]] = ..., attach: _Optional[_Union[Attach, _Mapping]] = ..., reattach: _Optional[_Union[Reattach, _Mapping]] = ..., detach: _Optional[_Union[Empty, _Mapping]] = ..., suspend: _Optional[_Union[Suspend, _Mapping]] = ..., resume: _Optional[_Union[Empty, _Mapping]] = ..., fail: _Optional[_Union[Empty, _Mapping]] = ..., read: _Optional[_Union[Read, _Mapping]] = ..., inspect: _Optional[_Union[Empty, _Mapping]] = ..., delete: _Optional[_Union[Delete, _Mapping]] = ..., list: _Optional[_Union[List, _Mapping]] = ..., join: _Optional[_Union[Join, _Mapping]] = ..., extend: _Optional[int] = ..., admin: _Optional[_Union[_cluster_pb2.Admin, _Mapping]] = ..., describe: _Optional[_Union[Empty, _Mapping]] = ...) -> None: ...
+
+class Answer(_message.Message):
+    __slots__ = ("shard", "number", "sent", "done", "held", "paused", "page", "channel", "listing", "cluster", "refused")
+    SHARD_FIELD_NUMBER: _ClassVar[int]
+    NUMBER_FIELD_NUMBER: _ClassVar[int]
+    SENT_FIELD_NUMBER: _ClassVar[int]
+    DONE_FIELD_NUMBER: _ClassVar[int]
+    HELD_FIELD_NUMBER: _ClassVar[int]
+    PAUSED_FIELD_NUMBER: _ClassVar[int]
+    PAGE_FIELD_NUMBER: _ClassVar[int]
+    CHANNEL_FIELD_NUMBER: _ClassVar[int]
+    LISTING_FIELD_NUMBER: _ClassVar[int]
+    CLUSTER_FIELD_NUMBER: _ClassVar[int]
+    REFUSED_FIELD_NUMBER: _ClassVar[int]
+    shard: int
+    number: int
+    sent: Position
+    done: Empty
+    held: Held
+    paused: Paused
+    page: Page
+    channel: ChannelInfo
+    listing: Listing
+    cluster: _cluster_pb2.Cluster
+    refused: Error
+    def __init__(self, shard: _Optional[int] = ..., number: _Optional[int] = ..., sent: _Optional[_Union[Position, _Mapping]] = ..., done: _Optional[_Union[Empty, _Mapping]] = ..., held: _Optional[_Union[Held, _Mapping]] = ..., paused: _Optional[_Union[Paused, _Mapping]] = ..., page: _Optional[_Union[Page, _Mapping]] = ..., channel: _Optional[_Union[ChannelInfo, _Mapping]] = ..., listing: _Optional[_Union[Listing, _Mapping]] = ..., cluster: _Optional[_Union[_cluster_pb2.Cluster, _Mapping]] = ..., refused: _Optional[_Union[Error, _Mapping]] = ...) -> None: ...
+
+class Position(_message.Message):
+    __slots__ = ("life", "seq")
+    LIFE_FIELD_NUMBER: _ClassVar[int]
+    SEQ_FIELD_NUMBER: _ClassVar[int]
+    life: int
+    seq: int
+    def __init__(self, life: _Optional[int] = ..., seq: _Optional[int] = ...) -> None: ...
+
+class Header(_message.Message):
+    __slots__ = ("name", "value")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    VALUE_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    value: bytes
+    def __init__(self, name: _Optional[str] = ..., value: _Optional[bytes] = ...) -> None: ...
+
+class Send(_message.Message):
+    __slots__ = ("body", "headers")
+    BODY_FIELD_NUMBER: _ClassVar[int]
+    HEADERS_FIELD_NUMBER: _ClassVar[int]
+    body: bytes
+    headers: _containers.RepeatedCompositeFieldContainer[Header]
+    def __init__(self, body: _Optional[bytes] = ..., headers: _Optional[_Iterable[_Union[Header, _Mapping]]] = ...) -> None: ...
+
+class Message(_message.Message):
+    __slots__ = ("position", "time", "body", "headers")
+    POSITION_FIELD_NUMBER: _ClassVar[int]
+    TIME_FIELD_NUMBER: _ClassVar[int]
+    BODY_FIELD_NUMBER: _ClassVar[int]
+    HEADERS_FIELD_NUMBER: _ClassVar[int]
+    position: Position
+    time: int
+    body: bytes
+    headers: _containers.RepeatedCompositeFieldContainer[Header]
+    def __init__(self, position: _Optional[_Union[Position, _Mapping]] = ..., time: _Optional[int] = ..., body: _Optional[bytes] = ..., headers: _Optional[_Iterable[_Union[Header, _Mapping]]] = ...) -> None: ...
+
+class Attach(_message.Message):
+    __slots__ = ("window", "loan")
+    WINDOW_FIELD_NUMBER: _ClassVar[int]
+    LOAN_FIELD_NUMBER: _ClassVar[int]
+    window: int
+    loan: Loan
+    def __init__(self, window: _Optional[int] = ..., loan: _Optional[_Union[Loan, _Mapping]] = ...) -> None: ...
+
+class Reattach(_message.Message):
+    __slots__ = ("window", "round", "taken", "deadline")
+    WINDOW_FIELD_NUMBER: _ClassVar[int]
+    ROUND_FIELD_NUMBER: _ClassVar[int]
+    TAKEN_FIELD_NUMBER: _ClassVar[int]
+    DEADLINE_FIELD_NUMBER: _ClassVar[int]
+    window: int
+    round: int
+    taken: Position
+    deadline: int
+    def __init__(self, window: _Optional[int] = ..., round: _Optional[int] = ..., taken: _Optional[_Union[Position, _Mapping]] = ..., deadline: _Optional[int] = ...) -> None: ...
+
+class Held(_message.Message):
+    __slots__ = ("token", "committed", "round", "paused")
+    TOKEN_FIELD_NUMBER: _ClassVar[int]
+    COMMITTED_FIELD_NUMBER: _ClassVar[int]
+    ROUND_FIELD_NUMBER: _ClassVar[int]
+    PAUSED_FIELD_NUMBER: _ClassVar[int]
+    token: int
+    committed: Position
+    round: int
+    paused: Paused
+    def __init__(self, token: _Optional[int] = ..., committed: _Optional[_Union[Position, _Mapping]] = ..., round: _Optional[int] = ..., paused: _Optional[_Union[Paused, _Mapping]] = ...) -> None: ...
+
+class Delivery(_message.Message):
+    __slots__ = ("shard", "token", "message")
+    SHARD_FIELD_NUMBER: _ClassVar[int]
+    TOKEN_FIELD_NUMBER: _ClassVar[int]
+    MESSAGE_FIELD_NUMBER: _ClassVar[int]
+    shard: int
+    token: int
+    message: Message
+    def __init__(self, shard: _Optional[int] = ..., token: _Optional[int] = ..., message: _Optional[_Union[Message, _Mapping]] = ...) -> None: ...
+
+class Interrupt(_message.Message):
+    __slots__ = ("shard", "token", "lost")
+    SHARD_FIELD_NUMBER: _ClassVar[int]
+    TOKEN_FIELD_NUMBER: _ClassVar[int]
+    LOST_FIELD_NUMBER: _ClassVar[int]
+    shard: int
+    token: int
+    lost: Error
+    def __init__(self, shard: _Optional[int] = ..., token: _Optional[int] = ..., lost: _Optional[_Union[Error, _Mapping]] = ...) -> None: ...
+
+class Credit(_message.Message):
+    __slots__ = ("shard", "topic", "channel", "token", "cost")
+    SHARD_FIELD_NUMBER: _ClassVar[int]
+    TOPIC_FIELD_NUMBER: _ClassVar[int]
+    CHANNEL_FIELD_NUMBER: _ClassVar[int]
+    TOKEN_FIELD_NUMBER: _ClassVar[int]
+    COST_FIELD_NUMBER: _ClassVar[int]
+    shard: int
+    topic: bytes
+    channel: bytes
+    token: int
+    cost: int
+    def __init__(self, shard: _Optional[int] = ..., topic: _Optional[bytes] = ..., channel: _Optional[bytes] = ..., token: _Optional[int] = ..., cost: _Optional[int] = ...) -> None: ...
+
+class Suspend(_message.Message):
+    __slots__ = ("until", "duration", "commit")
+    UNTIL_FIELD_NUMBER: _ClassVar[int]
+    DURATION_FIELD_NUMBER: _ClassVar[int]
+    COMMIT_FIELD_NUMBER: _ClassVar[int]
+    until: int
+    duration: int
+    commit: Position
+    def __init__(self, until: _Optional[int] = ..., duration: _Optional[int] = ..., commit: _Optional[_Union[Position, _Mapping]] = ...) -> None: ...
+
+class Paused(_message.Message):
+    __slots__ = ("suspended_until", "retry_at", "attempts", "parked")
+    SUSPENDED_UNTIL_FIELD_NUMBER: _ClassVar[int]
+    RETRY_AT_FIELD_NUMBER: _ClassVar[int]
+    ATTEMPTS_FIELD_NUMBER: _ClassVar[int]
+    PARKED_FIELD_NUMBER: _ClassVar[int]
+    suspended_until: int
+    retry_at: int
+    attempts: int
+    parked: bool
+    def __init__(self, suspended_until: _Optional[int] = ..., retry_at: _Optional[int] = ..., attempts: _Optional[int] = ..., parked: bool = ...) -> None: ...
+
+class Join(_message.Message):
+    __slots__ = ("member", "prefix", "room")
+    MEMBER_FIELD_NUMBER: _ClassVar[int]
+    PREFIX_FIELD_NUMBER: _ClassVar[int]
+    ROOM_FIELD_NUMBER: _ClassVar[int]
+    member: int
+    prefix: bytes
+    room: int
+    def __init__(self, member: _Optional[int] = ..., prefix: _Optional[bytes] = ..., room: _Optional[int] = ...) -> None: ...
+
+class Offer(_message.Message):
+    __slots__ = ("shard", "member", "channel", "token", "offer")
+    SHARD_FIELD_NUMBER: _ClassVar[int]
+    MEMBER_FIELD_NUMBER: _ClassVar[int]
+    CHANNEL_FIELD_NUMBER: _ClassVar[int]
+    TOKEN_FIELD_NUMBER: _ClassVar[int]
+    OFFER_FIELD_NUMBER: _ClassVar[int]
+    shard: int
+    member: int
+    channel: bytes
+    token: int
+    offer: int
+    def __init__(self, shard: _Optional[int] = ..., member: _Optional[int] = ..., channel: _Optional[bytes] = ..., token: _Optional[int] = ..., offer: _Optional[int] = ...) -> None: ...
+
+class Loan(_message.Message):
+    __slots__ = ("member", "deadline", "turn")
+    MEMBER_FIELD_NUMBER: _ClassVar[int]
+    DEADLINE_FIELD_NUMBER: _ClassVar[int]
+    TURN_FIELD_NUMBER: _ClassVar[int]
+    member: int
+    deadline: int
+    turn: int
+    def __init__(self, member: _Optional[int] = ..., deadline: _Optional[int] = ..., turn: _Optional[int] = ...) -> None: ...
+
+class Pass(_message.Message):
+    __slots__ = ("shard", "member", "channel", "offer", "leave")
+    SHARD_FIELD_NUMBER: _ClassVar[int]
+    MEMBER_FIELD_NUMBER: _ClassVar[int]
+    CHANNEL_FIELD_NUMBER: _ClassVar[int]
+    OFFER_FIELD_NUMBER: _ClassVar[int]
+    LEAVE_FIELD_NUMBER: _ClassVar[int]
+    shard: int
+    member: int
+    channel: bytes
+    offer: int
+    leave: bool
+    def __init__(self, shard: _Optional[int] = ..., member: _Optional[int] = ..., channel: _Optional[bytes] = ..., offer: _Optional[int] = ..., leave: bool = ...) -> None: ...
+
+class Rejoin(_message.Message):
+    __slots__ = ("shard", "member")
+    SHARD_FIELD_NUMBER: _ClassVar[int]
+    MEMBER_FIELD_NUMBER: _ClassVar[int]
+    shard: int
+    member: int
+    def __init__(self, shard: _Optional[int] = ..., member: _Optional[int] = ...) -> None: ...
+
+class Read(_message.Message):
+    __slots__ = ("since", "last", "limit")
+    FROM_FIELD_NUMBER: _ClassVar[int]
+    SINCE_FIELD_NUMBER: _ClassVar[int]
+    LAST_FIELD_NUMBER: _ClassVar[int]
+    LIMIT_FIELD_NUMBER: _ClassVar[int]
+    since: int
+    last: int
+    limit: int
+    def __init__(self, since: _Optional[int] = ..., last: _Optional[int] = ..., limit: _Optional[int] = ..., **kwargs) -> None: ...
+
+class Page(_message.Message):
+    __slots__ = ("messages", "end")
+    MESSAGES_FIELD_NUMBER: _ClassVar[int]
+    END_FIELD_NUMBER: _ClassVar[int]
+    messages: _containers.RepeatedCompositeFieldContainer[Message]
+    end: Position
+    def __init__(self, messages: _Optional[_Iterable[_Union[Message, _Mapping]]] = ..., end: _Optional[_Union[Position, _Mapping]] = ...) -> None: ...
+
+class ChannelInfo(_message.Message):
+    __slots__ = ("name", "exists", "first", "last", "active_at", "groups", "shard", "leader", "nodes")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    EXISTS_FIELD_NUMBER: _ClassVar[int]
+    FIRST_FIELD_NUMBER: _ClassVar[int]
+    LAST_FIELD_NUMBER: _ClassVar[int]
+    ACTIVE_AT_FIELD_NUMBER: _ClassVar[int]
+    GROUPS_FIELD_NUMBER: _ClassVar[int]
+    SHARD_FIELD_NUMBER: _ClassVar[int]
+    LEADER_FIELD_NUMBER: _ClassVar[int]
+    NODES_FIELD_NUMBER: _ClassVar[int]
+    name: bytes
+    exists: bool
+    first: Position
+    last: Position
+    active_at: int
+    groups: _containers.RepeatedCompositeFieldContainer[GroupInfo]
+    shard: int
+    leader: int
+    nodes: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, name: _Optional[bytes] = ..., exists: bool = ..., first: _Optional[_Union[Position, _Mapping]] = ..., last: _Optional[_Union[Position, _Mapping]] = ..., active_at: _Optional[int] = ..., groups: _Optional[_Iterable[_Union[GroupInfo, _Mapping]]] = ..., shard: _Optional[int] = ..., leader: _Optional[int] = ..., nodes: _Optional[_Iterable[int]] = ...) -> None: ...
+
+class GroupInfo(_message.Message):
+    __slots__ = ("name", "committed", "unread", "holder", "paused")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    COMMITTED_FIELD_NUMBER: _ClassVar[int]
+    UNREAD_FIELD_NUMBER: _ClassVar[int]
+    HOLDER_FIELD_NUMBER: _ClassVar[int]
+    PAUSED_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    committed: Position
+    unread: int
+    holder: str
+    paused: Paused
+    def __init__(self, name: _Optional[str] = ..., committed: _Optional[_Union[Position, _Mapping]] = ..., unread: _Optional[int] = ..., holder: _Optional[str] = ..., paused: _Optional[_Union[Paused, _Mapping]] = ...) -> None: ...
+
+class Delete(_message.Message):
+    __slots__ = ("force",)
+    FORCE_FIELD_NUMBER: _ClassVar[int]
+    force: bool
+    def __init__(self, force: bool = ...) -> None: ...
+
+class List(_message.Message):
+    __slots__ = ("prefix", "after", "limit")
+    PREFIX_FIELD_NUMBER: _ClassVar[int]
+    AFTER_FIELD_NUMBER: _ClassVar[int]
+    LIMIT_FIELD_NUMBER: _ClassVar[int]
+    prefix: bytes
+    after: bytes
+    limit: int
+    def __init__(self, prefix: _Optional[bytes] = ..., after: _Optional[bytes] = ..., limit: _Optional[int] = ...) -> None: ...
+
+class Listing(_message.Message):
+    __slots__ = ("channels", "next")
+    CHANNELS_FIELD_NUMBER: _ClassVar[int]
+    NEXT_FIELD_NUMBER: _ClassVar[int]
+    channels: _containers.RepeatedCompositeFieldContainer[ChannelInfo]
+    next: bytes
+    def __init__(self, channels: _Optional[_Iterable[_Union[ChannelInfo, _Mapping]]] = ..., next: _Optional[bytes] = ...) -> None: ...
+
+class NodeStatus(_message.Message):
+    __slots__ = ("node", "state", "detail", "cluster_version", "replicas", "counters", "disk")
+    class State(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+        __slots__ = ()
+        SERVING: _ClassVar[NodeStatus.State]
+        WAITING: _ClassVar[NodeStatus.State]
+        CATCHING_UP: _ClassVar[NodeStatus.State]
+    SERVING: NodeStatus.State
+    WAITING: NodeStatus.State
+    CATCHING_UP: NodeStatus.State
+    class CountersEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: int
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[int] = ...) -> None: ...
+    NODE_FIELD_NUMBER: _ClassVar[int]
+    STATE_FIELD_NUMBER: _ClassVar[int]
+    DETAIL_FIELD_NUMBER: _ClassVar[int]
+    CLUSTER_VERSION_FIELD_NUMBER: _ClassVar[int]
+    REPLICAS_FIELD_NUMBER: _ClassVar[int]
+    COUNTERS_FIELD_NUMBER: _ClassVar[int]
+    DISK_FIELD_NUMBER: _ClassVar[int]
+    node: int
+    state: NodeStatus.State
+    detail: str
+    cluster_version: int
+    replicas: _containers.RepeatedCompositeFieldContainer[ReplicaStatus]
+    counters: _containers.ScalarMap[str, int]
+    disk: int
+    def __init__(self, node: _Optional[int] = ..., state: _Optional[_Union[NodeStatus.State, str]] = ..., detail: _Optional[str] = ..., cluster_version: _Optional[int] = ..., replicas: _Optional[_Iterable[_Union[ReplicaStatus, _Mapping]]] = ..., counters: _Optional[_Mapping[str, int]] = ..., disk: _Optional[int] = ...) -> None: ...
+
+class ReplicaStatus(_message.Message):
+    __slots__ = ("shard", "role", "term", "leader", "last_index", "applied_index", "voters", "last_term")
+    class Role(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+        __slots__ = ()
+        FOLLOWER: _ClassVar[ReplicaStatus.Role]
+        LEADER: _ClassVar[ReplicaStatus.Role]
+        CANDIDATE: _ClassVar[ReplicaStatus.Role]
+        LEARNER: _ClassVar[ReplicaStatus.Role]
+    FOLLOWER: ReplicaStatus.Role
+    LEADER: ReplicaStatus.Role
+    CANDIDATE: ReplicaStatus.Role
+    LEARNER: ReplicaStatus.Role
+    SHARD_FIELD_NUMBER: _ClassVar[int]
+    ROLE_FIELD_NUMBER: _ClassVar[int]
+    TERM_FIELD_NUMBER: _ClassVar[int]
+    LEADER_FIELD_NUMBER: _ClassVar[int]
+    LAST_INDEX_FIELD_NUMBER: _ClassVar[int]
+    APPLIED_INDEX_FIELD_NUMBER: _ClassVar[int]
+    VOTERS_FIELD_NUMBER: _ClassVar[int]
+    LAST_TERM_FIELD_NUMBER: _ClassVar[int]
+    shard: int
+    role: ReplicaStatus.Role
+    term: int
+    leader: int
+    last_index: int
+    applied_index: int
+    voters: _containers.RepeatedScalarFieldContainer[int]
+    last_term: int
+    def __init__(self, shard: _Optional[int] = ..., role: _Optional[_Union[ReplicaStatus.Role, str]] = ..., term: _Optional[int] = ..., leader: _Optional[int] = ..., last_index: _Optional[int] = ..., applied_index: _Optional[int] = ..., voters: _Optional[_Iterable[int]] = ..., last_term: _Optional[int] = ...) -> None: ...
+
+class Error(_message.Message):
+    __slots__ = ("code", "message")
+    CODE_FIELD_NUMBER: _ClassVar[int]
+    MESSAGE_FIELD_NUMBER: _ClassVar[int]
+    code: Code
+    message: str
+    def __init__(self, code: _Optional[_Union[Code, str]] = ..., message: _Optional[str] = ...) -> None: ...

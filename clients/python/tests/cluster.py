@@ -1,0 +1,87 @@
+"""A real cluster of processes on this machine, for the tests and the benchmark."""
+
+from __future__ import annotations
+
+import asyncio
+import inspect
+import os
+import random
+import signal
+import socket
+import subprocess
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+
+import runnel
+
+ROOT = Path(__file__).resolve().parents[3]
+PROGRAM = os.environ.get("RUNNEL") or str(ROOT / "target/debug/runnel")
+# How long a test waits for something that should happen at once.
+PATIENCE = 60.0
+
+
+async def until(condition: Callable[[], object | Awaitable[object]]) -> None:
+    """Waits until the condition holds."""
+    loop = asyncio.get_running_loop()
+    deadline = loop.time() + PATIENCE
+    while not (await value if inspect.isawaitable(value := condition()) else value):
+        assert loop.time() < deadline, "the condition never held"
+        await asyncio.sleep(0.005)
+
+
+def free_ports(count: int) -> range:
+    """Below those that the system hands to outgoing connections, so that a node can restart on its own."""
+    while True:
+        first = random.SystemRandom().randrange(10_000, 30_000)
+        try:
+            for port in range(first, first + count):
+                socket.create_server(("127.0.0.1", port)).close()
+        except OSError:
+            continue
+        return range(first, first + count)
+
+
+class Cluster:
+    def __init__(self, folder: Path, shards: int | None = 6) -> None:
+        self.servers = [f"127.0.0.1:{port}" for port in free_ports(3)]
+        self._folder, self._shards = folder, shards
+        self._processes: dict[int, subprocess.Popen[bytes]] = {}
+
+    def start(self, node: int) -> None:
+        command = [PROGRAM, "serve", "--listen", self.servers[node - 1], "--peers", ",".join(self.servers)]
+        command += ["--data", str(self._folder / f"node-{node}")]
+        command += ["--shards", str(self._shards)] if self._shards else []
+        with open(self._folder / f"node-{node}.log", "ab") as log:
+            self._processes[node] = subprocess.Popen(command, stdout=log, stderr=log)
+
+    def kill(self, node: int) -> None:
+        process = self._processes.pop(node)
+        process.kill()
+        process.wait()
+
+    def signal(self, node: int, number: signal.Signals) -> None:
+        self._processes[node].send_signal(number)
+
+    def wait(self) -> None:
+        """Until every node serves and has caught up."""
+        subprocess.run([PROGRAM, "cluster", "wait", "--timeout", "60s"], env=self.environment(), check=True)
+
+    def environment(self) -> dict[str, str]:
+        return {**os.environ, "RUNNEL_SERVERS": ",".join(self.servers)}
+
+    def client(self, name: str = "") -> runnel.Client:
+        return runnel.Client(self.servers, name=name, timeout=PATIENCE)
+
+    def __enter__(self) -> Cluster:
+        try:
+            for node in (1, 2, 3):
+                self.start(node)
+            self.wait()
+        except BaseException:
+            self.__exit__()
+            raise
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        for node in list(self._processes):
+            self.kill(node)

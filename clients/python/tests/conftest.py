@@ -1,0 +1,37 @@
+from __future__ import annotations
+
+import asyncio
+import gc
+import tempfile
+from collections.abc import AsyncIterator, Iterator
+from pathlib import Path
+from typing import Any
+
+import pytest
+from cluster import Cluster
+
+import runnel
+
+
+@pytest.fixture(scope="session")
+def cluster() -> Iterator[Cluster]:
+    """One cluster for all the tests that do it no harm."""
+    with tempfile.TemporaryDirectory() as folder, Cluster(Path(folder)) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+async def clean_loop() -> AsyncIterator[None]:
+    """Fails on what asyncio only logs: an exception in a callback, or a future that failed unseen."""
+    troubles: list[dict[str, Any]] = []
+    asyncio.get_running_loop().set_exception_handler(lambda _, context: troubles.append(context))
+    yield
+    await asyncio.sleep(0)
+    gc.collect()
+    assert not troubles
+
+
+@pytest.fixture
+async def client(cluster: Cluster, clean_loop: None) -> AsyncIterator[runnel.Client]:
+    async with cluster.client("first") as client:
+        yield client
