@@ -99,9 +99,17 @@ fn start_moves(cluster: &mut Cluster, news: &News) {
                 moving: is_under_way(shard).then_some(Move { from, to }),
             }
         };
-        for (at, nodes) in placement::next_moves(&sites, &data.iter().map(placed).collect::<Vec<_>>(), LIMITS)
-        {
-            aim(&mut data[at], &nodes, version);
+        // A shard without its majority can't move, and must not take the turns of those that can.
+        let can_move = |shard: &&mut Shard| {
+            let had = || shard.all_node_ids().filter(|node| !shard.joining.contains(&node.0));
+            let has_majority = 2 * had().filter(|node| silent.contains(&node.0)).count() < had().count();
+            // One that is half moved may have a majority by its new node.
+            has_majority || shard.is_moving() && !is_under_way(shard)
+        };
+        let mut movable: Vec<&mut Shard> = data.iter_mut().filter(can_move).collect();
+        let placements: Vec<Placed> = movable.iter().map(|shard| placed(shard)).collect();
+        for (at, nodes) in placement::next_moves(&sites, &placements, LIMITS) {
+            aim(movable[at], &nodes, version);
         }
     }
 }

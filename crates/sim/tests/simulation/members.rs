@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use runnel_client::protocol::Operation;
 use runnel_client::{Code, NodeId, ShardId};
+use runnel_proto::wire::Shard;
 use runnel_sim::{Setup, Subject};
 
 use crate::cast::*;
@@ -280,6 +281,25 @@ fn without_the_control_group_channels_are_born_and_shards_fail_over() {
             let send = world.send(client, &Subject::new("default", &name.unwrap()), 100);
             world.outcome(send).unwrap();
             assert_eq!(world.ask(client, Operation::UndrainNode(A)), Err(Code::Unavailable));
+        },
+    );
+}
+
+#[test]
+fn shards_that_have_lost_their_majority_do_not_hold_up_the_healing_of_the_others() {
+    play_on(
+        |seed| Setup { shards: 18, ..Setup::plain(6, seed) },
+        |world, _| {
+            world.set_least_heal_after();
+            let dead = [NodeId(5), NodeId(6)];
+            let dead_in = |shard: &Shard| dead.iter().filter(|&&node| shard.is_on(node)).count();
+            let stopped = world.cluster().shards.iter().filter(|shard| dead_in(shard) == 2).count();
+            assert!(stopped > 2);
+
+            dead.into_iter().for_each(|node| world.take_away(node));
+            world.run_until("the others are rebuilt", seconds(30), |world| {
+                world.cluster().shards.iter().filter(|shard| dead_in(shard) > 0).count() == stopped
+            });
         },
     );
 }
