@@ -25,10 +25,10 @@ mod agenda;
 mod call;
 mod config;
 mod connection;
+mod connections;
 mod hold;
 mod machine;
 mod operation;
-mod pool;
 mod session;
 mod tokens;
 

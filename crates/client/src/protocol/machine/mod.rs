@@ -21,8 +21,8 @@ use super::agenda::{Agenda, CallId, HoldId, Output, Timer};
 use super::call::Call;
 use super::config::Config;
 use super::connection::{Haste, SWEEP};
+use super::connections::Connections;
 use super::hold::Hold;
-use super::pool::Pool;
 use super::session::{Session, State};
 
 /// The client's present view of where a channel lives.
@@ -64,7 +64,7 @@ pub struct Machine {
     client: [u8; 16],
     phase: Phase,
     agenda: Agenda,
-    pool: Pool,
+    connections: Connections,
     /// Why the latest connection ended, to explain calls that find no node.
     trouble: Option<String>,
     /// How many sweeps in a row have found a shard that is needed and not open.
@@ -90,7 +90,7 @@ impl Machine {
         config.check()?;
         let seed = u128::from_le_bytes(client);
         let mut machine = Machine {
-            pool: Pool::new(config.servers.clone(), (seed ^ (seed >> 64)) as u64),
+            connections: Connections::new(config.servers.clone(), (seed ^ (seed >> 64)) as u64),
             config,
             client,
             phase: Phase::Running,
@@ -106,7 +106,7 @@ impl Machine {
             queued: Queued::default(),
             holds: Slab::new(),
         };
-        machine.pool.explore(None, &mut machine.agenda);
+        machine.connections.explore(None, &mut machine.agenda);
         machine.agenda.set(now + SWEEP, Timer::Sweep);
         Ok(machine)
     }
@@ -134,7 +134,7 @@ impl Machine {
                 Timer::Deadline(shard, number) => self.expire(shard, number),
                 Timer::Unrouted(id) => self.expire_unrouted(id),
                 Timer::Linger(id) => {
-                    if let Some(connection) = self.pool.get_mut(id) {
+                    if let Some(connection) = self.connections.get_mut(id) {
                         connection.hasten(Haste::Now, &mut self.agenda);
                     }
                 }
@@ -170,7 +170,7 @@ impl Machine {
             return;
         }
         self.phase = Phase::Closed;
-        self.pool.disconnect_all(&mut self.agenda);
+        self.connections.disconnect_all(&mut self.agenda);
         for hold in self.live_holds() {
             self.lose(hold, Code::Closed.into());
         }

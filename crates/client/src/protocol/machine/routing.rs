@@ -45,9 +45,9 @@ impl Machine {
         }
         let used = self.sessions.keys().filter_map(|&shard| cluster.shard(shard));
         for node in used.flat_map(wire::Shard::all_node_ids) {
-            self.pool.want(node, &cluster, &mut self.agenda);
+            self.connections.want(node, &cluster, &mut self.agenda);
         }
-        let removed = self.pool.forget_removed(&cluster, &mut self.agenda);
+        let removed = self.connections.forget_removed(&cluster, &mut self.agenda);
         self.cluster = Some(cluster);
         for id in removed {
             self.handle_disconnected(now, id, REMOVED);
@@ -87,13 +87,16 @@ impl Machine {
     /// A node that the description lacks comes with the one that has been offered.
     pub(super) fn handle_placed(&mut self, placed: &wire::Placed) {
         if let Some(cluster) = &self.cluster {
-            placed.nodes.iter().for_each(|&node| self.pool.want(NodeId(node), cluster, &mut self.agenda));
+            placed
+                .nodes
+                .iter()
+                .for_each(|&node| self.connections.want(NodeId(node), cluster, &mut self.agenda));
         }
     }
 
     pub(super) fn connect_now(&mut self, node: NodeId) {
         if let Some(cluster) = &self.cluster {
-            self.pool.connect_now(node, cluster, &mut self.agenda);
+            self.connections.connect_now(node, cluster, &mut self.agenda);
         }
     }
 
@@ -132,7 +135,7 @@ impl Machine {
             && let Some(id) = self.likeliest(shard)
         {
             let open = self.session(shard).start_opening(shard, id);
-            let connection = self.pool.get_mut(id).expect("the pool has just named it");
+            let connection = self.connections.get_mut(id).expect("it has just been named");
             connection.send(request::Kind::Open(open), &mut self.agenda);
             self.set_seek_timer(shard, Some(now + OPEN_PATIENCE));
         }
@@ -180,7 +183,7 @@ impl Machine {
 
     /// Goes to the known leader, unless an `Open` is already on its way there.
     fn seek_leader(&mut self, now: Instant, shard: ShardId, leader: NodeId) {
-        let opening_there = self.pool.welcomed(leader).map(State::Opening);
+        let opening_there = self.connections.welcomed(leader).map(State::Opening);
         let session = self.session(shard);
         session.search.doubt = false;
         if opening_there != Some(session.state()) {
@@ -194,14 +197,14 @@ impl Machine {
         let nodes: Vec<NodeId> = cluster.shard(shard)?.all_node_ids().collect();
         let leader = self.leaders.get(&shard).map(|leader| leader.node);
         for node in leader.into_iter().chain(nodes.iter().copied()) {
-            self.pool.want(node, cluster, &mut self.agenda);
+            self.connections.want(node, cluster, &mut self.agenda);
         }
         let search = &mut self.sessions.get_mut(&shard)?.search;
-        leader.filter(|_| !search.doubt).and_then(|leader| self.pool.welcomed(leader)).or_else(|| {
+        leader.filter(|_| !search.doubt).and_then(|leader| self.connections.welcomed(leader)).or_else(|| {
             (0..nodes.len()).find_map(|_| {
                 let turn = search.turn % nodes.len();
                 search.turn = turn + 1;
-                self.pool.welcomed(nodes[turn])
+                self.connections.welcomed(nodes[turn])
             })
         })
     }

@@ -23,7 +23,7 @@ const STUCK_SWEEPS: u32 = 8;
 impl Machine {
     /// A connection has been established.
     pub fn handle_connected(&mut self, id: ConnectionId) {
-        let Some(connection) = self.pool.get_mut(id) else { return };
+        let Some(connection) = self.connections.get_mut(id) else { return };
         let hello = wire::Hello {
             client: Bytes::copy_from_slice(&self.client),
             name: self.config.name.clone(),
@@ -35,10 +35,10 @@ impl Machine {
 
     /// A connection could not be established, or has ended. The cause is for people to read.
     pub fn handle_disconnected(&mut self, now: Instant, id: ConnectionId, cause: &str) {
-        let Some(whom) = self.pool.describe(id) else { return };
+        let Some(whom) = self.connections.describe(id) else { return };
         tracing::debug!("no connection to {whom}: {cause}");
         self.trouble = Some(format!("{whom}: {cause}"));
-        self.pool.disconnect(now, id, &mut self.agenda);
+        self.connections.disconnect(now, id, &mut self.agenda);
         for shard in self.shards_where(|session| session.connection() == Some(id)) {
             self.seek(now, shard);
         }
@@ -46,14 +46,14 @@ impl Machine {
 
     /// Bytes have arrived, in pieces of any size.
     pub fn handle_bytes(&mut self, now: Instant, id: ConnectionId, bytes: &[u8]) {
-        let Some(connection) = self.pool.get_mut(id) else { return };
+        let Some(connection) = self.connections.get_mut(id) else { return };
         connection.heard();
         let mut received = std::mem::take(&mut connection.received);
         received.extend_from_slice(bytes);
         if let Err(error) = self.handle_frames(now, id, &mut received) {
             self.handle_disconnected(now, id, &error.to_string());
         } else if !received.is_empty()
-            && let Some(connection) = self.pool.get_mut(id)
+            && let Some(connection) = self.connections.get_mut(id)
         {
             // Only then, so that a connection between frames keeps no buffer.
             connection.received = received;
@@ -63,7 +63,7 @@ impl Machine {
     /// An event has arrived. This is [`handle_bytes`](Self::handle_bytes) for drivers that do without
     /// framing.
     pub fn handle_event(&mut self, now: Instant, id: ConnectionId, event: Event) {
-        let Some(connection) = self.pool.get_mut(id) else { return };
+        let Some(connection) = self.connections.get_mut(id) else { return };
         connection.heard();
         let Some(event) = event.kind else { return };
         match (connection.node(), event) {
@@ -85,7 +85,7 @@ impl Machine {
         }
         if writer.is_empty() {
             None
-        } else if std::mem::replace(&mut self.pool.get_mut(id)?.preamble_sent, true) {
+        } else if std::mem::replace(&mut self.connections.get_mut(id)?.preamble_sent, true) {
             Some(writer.take())
         } else {
             Some([&frame::Caller::Client.preamble()[..], &writer.take()].concat())
@@ -95,7 +95,7 @@ impl Machine {
     /// The next request to send. This is [`poll_transmit`](Self::poll_transmit) for drivers that do
     /// without framing.
     pub fn poll_request(&mut self, id: ConnectionId) -> Option<Request> {
-        let kind = self.pool.get_mut(id)?.next_request(|shard| {
+        let kind = self.connections.get_mut(id)?.next_request(|shard| {
             let session =
                 self.sessions.get_mut(&shard).filter(|session| session.state() == State::Open(id))?;
             while let Some(token) = session.credits.pop_front() {
@@ -113,7 +113,7 @@ impl Machine {
     /// Tells a shard's connection, if the shard is open, that there is something to send.
     pub(super) fn enlist(&mut self, shard: ShardId, haste: Haste) {
         if let State::Open(id) = self.session(shard).state()
-            && let Some(connection) = self.pool.get_mut(id)
+            && let Some(connection) = self.connections.get_mut(id)
         {
             connection.enlist(shard, haste, &mut self.agenda);
         }
@@ -121,18 +121,18 @@ impl Machine {
 
     pub(super) fn sweep(&mut self, now: Instant) {
         for session in self.sessions.values().filter(|session| session.has_calls() || session.is_opening()) {
-            if let Some(connection) = session.connection().and_then(|id| self.pool.get_mut(id)) {
+            if let Some(connection) = session.connection().and_then(|id| self.connections.get_mut(id)) {
                 connection.awaited = true;
             }
         }
-        for id in self.pool.sweep(&mut self.agenda) {
+        for id in self.connections.sweep(&mut self.agenda) {
             self.handle_disconnected(now, id, "it does not answer");
         }
         let is_stuck = |session: &Session| session.is_needed() && !matches!(session.state(), State::Open(_));
         self.stuck_sweeps = if self.sessions.values().any(is_stuck) { self.stuck_sweeps + 1 } else { 0 };
-        if !self.pool.is_connected() || self.stuck_sweeps >= STUCK_SWEEPS {
+        if !self.connections.is_connected() || self.stuck_sweeps >= STUCK_SWEEPS {
             self.stuck_sweeps = 0;
-            self.pool.explore(self.cluster.as_deref(), &mut self.agenda);
+            self.connections.explore(self.cluster.as_deref(), &mut self.agenda);
         }
         self.has_asked = false;
         self.take_up_offer();
@@ -142,7 +142,7 @@ impl Machine {
     /// Every node offers the same, so one is asked, and another only after a sweep.
     fn take_up_offer(&mut self) {
         let known = self.cluster.as_ref().map_or(0, |cluster| cluster.version);
-        self.has_asked = self.has_asked || self.pool.take_up_offer(known, &mut self.agenda);
+        self.has_asked = self.has_asked || self.connections.take_up_offer(known, &mut self.agenda);
     }
 
     fn handle_frames(
@@ -174,7 +174,7 @@ impl Machine {
             return self.handle_disconnected(now, id, REMOVED);
         }
         self.trouble = None;
-        self.pool.welcome(now, id, node, &mut self.agenda);
+        self.connections.welcome(now, id, node, &mut self.agenda);
         if let Some(cluster) = welcome.cluster {
             self.learn_cluster(now, cluster.into());
         }
@@ -202,7 +202,7 @@ impl Machine {
             event::Kind::Route(route) => self.handle_route(now, route),
             event::Kind::Placed(placed) => self.handle_placed(&placed),
             event::Kind::Newest(version) => {
-                self.pool.get_mut(id).into_iter().for_each(|connection| connection.offered = version);
+                self.connections.get_mut(id).into_iter().for_each(|connection| connection.offered = version);
                 self.take_up_offer();
             }
             event::Kind::Cluster(cluster) => self.learn_cluster(now, cluster.into()),

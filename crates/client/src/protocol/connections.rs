@@ -29,8 +29,8 @@ struct Peer {
 }
 
 #[derive(Debug)]
-pub(super) struct Pool {
-    connections: BTreeMap<ConnectionId, Connection>,
+pub(super) struct Connections {
+    all: BTreeMap<ConnectionId, Connection>,
     last_id: u64,
     peers: BTreeMap<NodeId, Peer>,
     servers: Vec<String>,
@@ -42,11 +42,11 @@ pub(super) struct Pool {
     random: Xoshiro256PlusPlus,
 }
 
-impl Pool {
-    pub fn new(servers: Vec<String>, seed: u64) -> Pool {
+impl Connections {
+    pub fn new(servers: Vec<String>, seed: u64) -> Connections {
         let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
-        Pool {
-            connections: BTreeMap::new(),
+        Connections {
+            all: BTreeMap::new(),
             last_id: 0,
             peers: BTreeMap::new(),
             turn: random.random_range(0..servers.len()),
@@ -57,12 +57,12 @@ impl Pool {
     }
 
     pub fn get_mut(&mut self, id: ConnectionId) -> Option<&mut Connection> {
-        self.connections.get_mut(&id)
+        self.all.get_mut(&id)
     }
 
     /// The connection to a node, if the node has welcomed it.
     pub fn welcomed(&self, node: NodeId) -> Option<ConnectionId> {
-        self.peers.get(&node)?.connection.filter(|id| self.connections[id].welcomed)
+        self.peers.get(&node)?.connection.filter(|id| self.all[id].welcomed)
     }
 
     /// Connects to a node, and keeps connecting from now on.
@@ -89,7 +89,7 @@ impl Pool {
 
     /// Whether any node has welcomed the client, and is still connected.
     pub fn is_connected(&self) -> bool {
-        self.connections.values().any(|connection| connection.welcomed)
+        self.all.values().any(|connection| connection.welcomed)
     }
 
     /// Tries the next of the configured servers, and of the members that are not wanted anyway.
@@ -99,9 +99,7 @@ impl Pool {
         let addresses: Vec<&String> =
             self.servers.iter().chain(unwanted.map(|member| &member.address)).collect();
         let is_free = |turn: &usize| {
-            self.connections
-                .values()
-                .all(|connection| connection.address != *addresses[turn % addresses.len()])
+            self.all.values().all(|connection| connection.address != *addresses[turn % addresses.len()])
         };
         self.untried_servers = self.untried_servers.saturating_sub(1);
         if let Some(turn) = (self.turn..self.turn + addresses.len()).find(is_free) {
@@ -125,7 +123,7 @@ impl Pool {
         if self.welcomed(node).is_some() {
             return self.disconnect(now, id, agenda);
         }
-        let Some(connection) = self.connections.get_mut(&id) else { return };
+        let Some(connection) = self.all.get_mut(&id) else { return };
         connection.welcomed = true;
         if let Target::Node(meant) = std::mem::replace(&mut connection.target, Target::Node(node))
             && meant != node
@@ -135,14 +133,14 @@ impl Pool {
         self.end_back_off(node, agenda);
         let earlier = self.peers.insert(node, Peer { connection: Some(id), ..Peer::default() });
         if let Some(slower) = earlier.and_then(|peer| peer.connection).filter(|&other| other != id) {
-            self.connections.remove(&slower);
+            self.all.remove(&slower);
             agenda.emit(Output::Disconnect(slower));
         }
     }
 
     /// Ends a connection, and sees to its replacement.
     pub fn disconnect(&mut self, now: Instant, id: ConnectionId, agenda: &mut Agenda) {
-        let Some(connection) = self.connections.remove(&id) else { return };
+        let Some(connection) = self.all.remove(&id) else { return };
         agenda.emit(Output::Disconnect(id));
         match connection.target {
             Target::Node(node) if self.peers.contains_key(&node) => self.back_off(now, node, agenda),
@@ -154,7 +152,7 @@ impl Pool {
     /// Ends every connection for good.
     pub fn disconnect_all(&mut self, agenda: &mut Agenda) {
         self.peers.clear();
-        for id in std::mem::take(&mut self.connections).into_keys() {
+        for id in std::mem::take(&mut self.all).into_keys() {
             agenda.emit(Output::Disconnect(id));
         }
     }
@@ -162,12 +160,12 @@ impl Pool {
     /// Pings where it is time to, and returns the connections that are dead.
     pub fn sweep(&mut self, agenda: &mut Agenda) -> Vec<ConnectionId> {
         let dead = |(&id, connection): (_, &mut Connection)| (!connection.sweep(agenda)).then_some(id);
-        self.connections.iter_mut().filter_map(dead).collect()
+        self.all.iter_mut().filter_map(dead).collect()
     }
 
     /// Asks one node for the description, if any has offered a newer one than `known`. Says whether it did.
     pub fn take_up_offer(&mut self, known: u64, agenda: &mut Agenda) -> bool {
-        let newer = self.connections.values_mut().filter(|connection| connection.offered > known);
+        let newer = self.all.values_mut().filter(|connection| connection.offered > known);
         let Some(connection) = newer.max_by_key(|connection| connection.offered) else { return false };
         connection.offered = 0;
         connection.send(request::Kind::Cluster(Empty {}), agenda);
@@ -176,7 +174,7 @@ impl Pool {
 
     /// Whom a connection is for, in words.
     pub fn describe(&self, id: ConnectionId) -> Option<String> {
-        let connection = self.connections.get(&id)?;
+        let connection = self.all.get(&id)?;
         Some(match connection.target {
             Target::Anyone => connection.address.clone(),
             Target::Node(node) => format!("node {node}"),
@@ -186,7 +184,7 @@ impl Pool {
     fn connect(&mut self, target: Target, address: String, agenda: &mut Agenda) -> ConnectionId {
         self.last_id += 1;
         let id = ConnectionId(self.last_id);
-        self.connections.insert(id, Connection::new(id, target, address.clone()));
+        self.all.insert(id, Connection::new(id, target, address.clone()));
         agenda.emit(Output::Connect { connection: id, address });
         id
     }
