@@ -16,6 +16,7 @@ use crate::facts::Run;
 use crate::history::Event;
 use crate::judge::judge_channels;
 use crate::report::Report;
+use crate::rules;
 use crate::tally::Tally;
 
 /// How much of a file is read before its lines are shared out to be parsed.
@@ -67,7 +68,10 @@ pub fn check_files(paths: &[impl AsRef<Path>]) -> Result<Report, FileError> {
 
     let mut tally = Tally::default();
     match Run::new(&circumstances.iter().collect::<Vec<_>>()) {
-        Ok(run) => tally = judge_places(&run, &places, &files)?,
+        Ok(run) => {
+            tally = judge_places(&run, &places, &files)?;
+            rules::conclude(&run, &mut tally);
+        }
         Err(flaw) => tally.flawed(flaw),
     }
     tally.events = (places.len() + circumstances.len()) as u64;

@@ -18,7 +18,10 @@ pub fn check<'a>(events: impl IntoIterator<Item = &'a Event>) -> Report {
     let mut tally = Tally::default();
     tally.events = (circumstances.len() + on_channels.len()) as u64;
     match Run::new(&circumstances) {
-        Ok(run) => judge_channels(&run, on_channels, &mut tally),
+        Ok(run) => {
+            judge_channels(&run, on_channels, &mut tally);
+            rules::conclude(&run, &mut tally);
+        }
         Err(flaw) => tally.flawed(flaw),
     }
     tally.into_report()

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-/// The ten numbered promises, then what the contract says of single calls.
+/// The ten numbered promises, then what the contract says of single calls and of pools.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Promise {
@@ -23,11 +23,13 @@ pub enum Promise {
     Read,
     Fail,
     Delete,
+    Loans,
+    Lending,
 }
 
 impl Promise {
     /// In the contract's order.
-    pub const ALL: [Promise; 15] = [
+    pub const ALL: [Promise; 17] = [
         Promise::Durable,
         Promise::Ordered,
         Promise::Once,
@@ -43,6 +45,8 @@ impl Promise {
         Promise::Read,
         Promise::Fail,
         Promise::Delete,
+        Promise::Loans,
+        Promise::Lending,
     ];
 }
 
@@ -64,6 +68,8 @@ impl fmt::Display for Promise {
             Promise::Read => "read replays what is held",
             Promise::Fail => "fail backs off and parks",
             Promise::Delete => "delete spares what is unread",
+            Promise::Loans => "A loan keeps to its terms",
+            Promise::Lending => "A pool leaves nothing unread",
         })
     }
 }

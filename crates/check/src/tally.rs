@@ -9,6 +9,7 @@ use std::collections::btree_map::Entry;
 use crate::history::{Event, Time};
 use crate::promise::Promise;
 use crate::report::{Report, Status, Verdict, Violation};
+use crate::rules::Ledger;
 
 /// A breach of the rules of recording, after which any verdict might be a false alarm.
 pub struct Flaw<'a> {
@@ -23,6 +24,8 @@ type Rule = (Option<Promise>, &'static str);
 pub struct Tally {
     pub events: u64,
     pub channels: u64,
+    /// What only all channels together can show.
+    pub ledger: Ledger,
     exercised: [u64; Promise::ALL.len()],
     broken: BTreeMap<Rule, Violation>,
 }
@@ -50,6 +53,7 @@ impl Tally {
     pub fn merge(mut self, other: Tally) -> Tally {
         self.events += other.events;
         self.channels += other.channels;
+        self.ledger.merge(other.ledger);
         for (sum, count) in self.exercised.iter_mut().zip(other.exercised) {
             *sum += count;
         }

@@ -87,6 +87,14 @@ impl<'a, V: Ord + Copy> FromIterator<Mark<'a, V>> for Highest<'a, V> {
 }
 
 impl<'a, V: Copy> Highest<'a, V> {
+    /// The first mark that is at least so high.
+    pub fn reaching(&self, value: V) -> Option<Mark<'a, V>>
+    where
+        V: Ord,
+    {
+        self.0.get(self.0.partition_point(|mark| mark.value < value)).copied()
+    }
+
     /// Among the marks strictly before the moment.
     pub fn before(&self, moment: Micros) -> Option<Mark<'a, V>> {
         self.0[..self.0.partition_point(|mark| mark.at < moment)].last().copied()

@@ -37,6 +37,11 @@ impl Channel {
         Channel { group: group.into(), ..self }
     }
 
+    /// Its name in its topic. One that is not UTF-8, which no call accepts, is given as empty.
+    pub fn name(&self) -> &str {
+        str::from_utf8(&self.name).unwrap_or_default()
+    }
+
     pub(crate) fn check(&self) -> Result<(), Error> {
         name::check_label("topic", name::or_default(&self.topic))?;
         name::check_label("group", name::or_default(&self.group))?;

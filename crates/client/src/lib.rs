@@ -26,6 +26,11 @@
 //! after the committed position. A server with thousands of conversations need not have a task for each.
 //! It can [tag](Pending::tag) its calls, and take all messages and outcomes from one [`Inbox`].
 //!
+//! # Pools
+//!
+//! [`Client::join`] makes a [`Worker`], which names no channels. It is lent those that have unread messages
+//! and no holder, each as a [`Loan`] that ends when the channel is caught up.
+//!
 //! # Without tokio
 //!
 //! All of the logic is in [`protocol`], which does no IO.
@@ -35,6 +40,7 @@
 mod channel;
 mod message;
 mod outcome;
+mod pool;
 pub mod protocol;
 mod runtime;
 
@@ -50,7 +56,8 @@ pub use runnel_proto::{Code, Error, NEVER, NodeId, ParsePositionError, Position,
 pub use channel::Channel;
 pub use message::{Held, HoldEvent, Message, Page, Start};
 pub use outcome::{Failure, Outcome, Reply};
+pub use pool::{Lent, Pool};
 pub use protocol::Location;
 pub use runtime::{
-    Builder, Client, Event, Hold, Holder, Inbox, Listing, Pending, node_status, salvage, vouch,
+    Builder, Client, Event, Hold, Holder, Inbox, Listing, Loan, Pending, Worker, node_status, salvage, vouch,
 };

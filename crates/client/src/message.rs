@@ -4,7 +4,7 @@
 
 use bytes::Bytes;
 use runnel_proto::wire::{self, Header, Paused};
-use runnel_proto::{Error, Position, ShardId, Token};
+use runnel_proto::{Code, Error, Position, ShardId, Token};
 
 /// One message of a channel.
 #[derive(Clone, Debug, PartialEq)]
@@ -67,8 +67,16 @@ pub enum HoldEvent {
     /// A suspension, a `fail` or a deletion has begun a new round. Everything after the committed
     /// position comes again, once the channel is no longer paused.
     HandedBack(Held),
+    /// The hold was a loan, and has ended in the ordinary way. Nothing follows.
+    LoanEnded,
     /// The hold is over, for this reason. Nothing follows.
     Lost(Error),
+}
+
+impl HoldEvent {
+    pub(crate) fn last(reason: &Error) -> HoldEvent {
+        if reason.code() == Code::LoanEnded { HoldEvent::LoanEnded } else { HoldEvent::Lost(reason.clone()) }
+    }
 }
 
 /// Where a read starts.

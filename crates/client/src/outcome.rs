@@ -45,7 +45,7 @@ impl Failure {
 pub enum Reply {
     /// To a send: the message's position.
     Sent(Position),
-    /// To a commit, detach, resume or delete, and to a change of topics.
+    /// To a commit, detach, extend, resume or delete, and to a change of topics.
     Done,
     /// To a suspend or a fail.
     Paused(Paused),

@@ -68,6 +68,9 @@ impl World {
         report
             .verdicts
             .iter()
+            .filter(|verdict| {
+                !matches!(verdict.promise, runnel_check::Promise::Loans | runnel_check::Promise::Lending)
+            })
             .for_each(|verdict| self.coverage.add("judge", verdict.promise, verdict.exercised));
     }
 

@@ -92,7 +92,14 @@ pub fn asked_for_hold(operation: HoldOperation, hold: history::HoldId) -> Line {
     use history::Outcome::Unknown;
     match operation {
         HoldOperation::Commit(position) => Line::Commit { hold, position, outcome: Unknown },
-        HoldOperation::Suspend(suspension) => suspend(Actor::Hold(hold), suspension),
+        HoldOperation::Extend(deadline) => Line::Extend {
+            hold,
+            deadline_ms: deadline.as_nanos().div_ceil(1_000_000) as u64,
+            outcome: Unknown,
+        },
+        HoldOperation::Suspend(suspension) | HoldOperation::CommitAndSuspend(_, suspension) => {
+            suspend(Actor::Hold(hold), suspension)
+        }
         HoldOperation::Resume => Line::Resume { by: Actor::Hold(hold), outcome: Unknown },
         HoldOperation::Fail => Line::Fail { hold, outcome: Unknown },
     }
@@ -115,13 +122,17 @@ pub fn ended(line: &mut Line, ending: &Outcome<Reply>, held: Option<Held>) {
     match line {
         Line::Send { outcome: slot, .. } => fill!(slot, Reply::Sent(at) => history::Sent { position: *at }),
         Line::Attach { outcome: slot, .. } => {
-            let attached =
-                |held: Held| history::Attached { committed: held.committed, token: Some(held.token.0) };
+            let attached = |held: Held| history::Attached {
+                committed: held.committed,
+                token: Some(held.token.0),
+                member: None,
+            };
             *slot = outcome(ending, |_| held.map(attached));
         }
         Line::Commit { outcome: slot, .. }
         | Line::Resume { outcome: slot, .. }
         | Line::Detach { outcome: slot, .. }
+        | Line::Extend { outcome: slot, .. }
         | Line::Delete { outcome: slot, .. } => fill!(slot, Reply::Done => ()),
         Line::Suspend { outcome: slot, .. } | Line::Fail { outcome: slot, .. } => {
             fill!(slot, Reply::Paused(paused) => (*paused).into())

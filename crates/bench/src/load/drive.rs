@@ -177,6 +177,7 @@ impl Driver<'_> {
                     Event::Message(message) => worker.on_message(slot, &message),
                     Event::HandedBack(held) => worker.on_handed_back(slot, &held),
                     Event::Lost(error) => worker.on_lost(slot, &error),
+                    Event::Lent(_) | Event::LoanEnded => unreachable!("no agent joins a pool"),
                 }
             }
         }

@@ -16,8 +16,11 @@ impl Worker {
 
     pub fn record_attach(&self, asked: &Asked, outcome: Result<&Held, &Failure>, now: Moment) {
         self.stage.record(|| {
-            let attached =
-                |held: &Held| history::Attached { committed: held.committed, token: Some(held.token.0) };
+            let attached = |held: &Held| history::Attached {
+                committed: held.committed,
+                token: Some(held.token.0),
+                member: None,
+            };
             let (group, outcome) =
                 (runnel_proto::name::DEFAULT.into(), convert(outcome, |it| Some(attached(it))));
             self.call_event(asked, Operation::Attach { group, hold: HoldId(asked.number), outcome }, now)

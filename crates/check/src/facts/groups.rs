@@ -7,7 +7,7 @@ use super::pauses::Pauses;
 use super::run::{Run, Settings};
 use super::steps::Step;
 use crate::history::Operation;
-use crate::timeline::{Highest, Micros};
+use crate::timeline::{FOREVER, Highest, Micros};
 
 pub struct Group<'a> {
     pub name: &'a str,
@@ -46,6 +46,11 @@ impl<'a> Group<'a> {
     /// The highest that the committed position may have been by the moment.
     pub fn may_have_committed(&self, moment: Micros) -> Position {
         self.attempted.by(moment).map_or(Position::START, |mark| mark.value)
+    }
+
+    /// The earliest that a message may have been committed.
+    pub fn may_have_committed_by(&self, position: Position) -> Micros {
+        self.attempted.reaching(position).map_or(FOREVER, |mark| mark.at)
     }
 
     /// The commits of this position, the earliest first.

@@ -3,6 +3,7 @@
 use foldhash::HashMap;
 use runnel_proto::{Code, Position};
 
+use super::members::Member;
 use super::run::{Run, Settings};
 use super::steps::{Ending, Step};
 use crate::history::{Attached, Body, Event, HoldEndReason, HoldId, Operation, Outcome};
@@ -14,6 +15,8 @@ pub struct Hold<'a> {
     pub client: &'a str,
     pub group: &'a str,
     pub answer: Attached,
+    /// Who borrowed it, if it is a loan.
+    pub member: Option<&'a Member>,
     /// Of the attaches that were certainly newer, the first to be answered, and its answer.
     pub successor: Option<(Step<'a>, Attached)>,
     /// That attach or the hold's own detach, whichever was answered first.
@@ -34,6 +37,27 @@ pub struct Taken<'a> {
 }
 
 impl Hold<'_> {
+    /// The last message of a loan's turn.
+    pub fn last_lent(&self) -> Option<Position> {
+        let Position { life, seq } = self.answer.committed;
+        Some(Position::new(life, seq.saturating_add(self.member?.join.turn.into())))
+    }
+
+    /// When the application said that it no longer had the hold, or was gone.
+    pub fn let_go_at(&self, run: &Run) -> Micros {
+        let detaches = self.calls.iter().filter(|step| matches!(step.operation(), Operation::Detach { .. }));
+        let ends = self.ends.iter().map(|end| end.at).chain(detaches.map(|step| step.span.start));
+        ends.fold(run.gone_at(self.client), Micros::min)
+    }
+
+    /// Whether the application may have ended the hold of its own accord by the moment.
+    pub fn may_have_let_go(&self, run: &Run, by: Micros) -> bool {
+        let is_detach = |step: &Step| matches!(step.operation(), Operation::Detach { .. });
+        self.ends.iter().any(|end| end.value == HoldEndReason::Released && end.at <= by)
+            || self.calls.iter().any(|step| is_detach(step) && step.span.start <= by)
+            || run.gone_at(self.client) <= by
+    }
+
     /// From when the application could not be expected to take anything more.
     pub fn abandoned_at(&self, run: &Run) -> Micros {
         let by_call = self.calls.iter().filter_map(|step| match step.operation() {
@@ -46,7 +70,7 @@ impl Hold<'_> {
 
 /// Finds the holds, and gives each call that was made for one its group and the hold's end.
 pub fn collect<'a>(
-    run: &Run,
+    run: &'a Run,
     settings: &Settings,
     steps: &mut [Step<'a>],
     events: &[&'a Event],
@@ -64,11 +88,16 @@ pub fn collect<'a>(
             let events = vec![holds[other].attach.event, step.event];
             return Err(Flaw { what: "two holds of a client have the same id", events });
         }
+        let unjoined = || Flaw { what: "a loan's member or token is not recorded", events: vec![step.event] };
+        let member = answer.member.map(|member| {
+            run.members.get(&step.call.client, member).filter(|_| answer.token.is_some()).ok_or_else(unjoined)
+        });
         holds.push(Hold {
             attach: *step,
             client: &step.call.client,
             group,
             answer: *answer,
+            member: member.transpose()?,
             successor: None,
             ended_by: None,
             calls: Vec::new(),

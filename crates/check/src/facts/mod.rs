@@ -7,6 +7,7 @@ mod groups;
 mod holds;
 mod lives;
 mod log;
+mod members;
 mod pauses;
 mod run;
 mod steps;
@@ -17,6 +18,7 @@ pub use groups::Group;
 pub use holds::{Hold, Taken};
 pub use lives::{Life, Lives, Look, Shown};
 pub use log::{Conflict, Log};
+pub use members::Member;
 pub use pauses::Pause;
 pub use run::{Retry, Run, Settings};
 pub use steps::{Ending, Step};
@@ -29,6 +31,7 @@ use crate::timeline::{Mark, Span};
 pub struct Channel<'a> {
     pub run: &'a Run,
     pub settings: &'a Settings,
+    pub topic: &'a str,
     pub name: &'a str,
     /// Every call, in the order of their starts.
     pub steps: Vec<Step<'a>>,
@@ -41,7 +44,7 @@ pub struct Channel<'a> {
 }
 
 impl<'a> Channel<'a> {
-    pub fn new(run: &'a Run, topic: &str, name: &'a str, events: &[&'a Event]) -> Result<Self, Flaw<'a>> {
+    pub fn new(run: &'a Run, topic: &'a str, name: &'a str, events: &[&'a Event]) -> Result<Self, Flaw<'a>> {
         let undescribed = || Flaw { what: "a topic's settings are not recorded", events: events[..1].into() };
         let settings = run.settings(topic).ok_or_else(undescribed)?;
         let mut steps = steps::collect(run, events)?;
@@ -50,7 +53,7 @@ impl<'a> Channel<'a> {
         let groups: Vec<_> =
             settings.groups.iter().map(|group| Group::new(run, settings, group, &steps, &log)).collect();
         let lives = Lives::new(run, settings, &steps, &log, &groups);
-        Ok(Channel { run, settings, name, steps, holds, log, groups, lives })
+        Ok(Channel { run, settings, topic, name, steps, holds, log, groups, lives })
     }
 
     /// A message that the group certainly had unread throughout the span.

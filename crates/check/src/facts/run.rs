@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use foldhash::HashMap;
 
+use super::members::Members;
 use crate::history::{Event, FORMAT, FaultKind, Header, Name, Stall, Time, Topic};
 use crate::tally::Flaw;
 use crate::timeline::{FOREVER, Micros, Span, Spans, micros, millis, moment};
@@ -21,6 +22,7 @@ pub struct Run {
     pub end: Option<Micros>,
     pub first_fault: Micros,
     pub first_disk_fault: Micros,
+    pub members: Members,
     topics: HashMap<Name, Settings>,
     gone: HashMap<Name, Micros>,
     /// From the beginning and from each fault, until the next healing.
@@ -72,6 +74,7 @@ impl Run {
                     *earliest = moment(*at).min(*earliest);
                 }
                 Event::End { at } => ends.push(moment(*at)),
+                Event::Join(_) | Event::Leave { .. } => {}
                 Event::Call(_) | Event::Delivery(_) | Event::HandBack(_) | Event::HoldEnd(_) => {}
             }
         }
@@ -100,6 +103,7 @@ impl Run {
             first_disk_fault: first(|kind| {
                 matches!(kind, FaultKind::DiskWiped | FaultKind::DiskRolledBack | FaultKind::DiskDamaged)
             }),
+            members: Members::new(events, &gone)?,
             topics,
             gone,
             unhealed: unhealed(faults.iter().map(|(at, _)| *at), healings, clock_tolerance),
@@ -123,6 +127,11 @@ impl Run {
 
     pub fn is_unhealed(&self, span: Span) -> bool {
         self.unhealed.touching(span).next().is_some()
+    }
+
+    /// The times within a span at which the cluster was not healed.
+    pub fn unhealed(&self, span: Span) -> impl Iterator<Item = Span> {
+        self.unhealed.touching(span).copied()
     }
 
     /// The times within a span at which a client could not be expected to get a channel's messages.

@@ -27,17 +27,7 @@ pub enum Ending {
 
 impl<'a> Step<'a> {
     fn new(run: &Run, event: &'a Event, call: &'a Call) -> Step<'a> {
-        let ending = match &call.operation {
-            Operation::Send { outcome, .. } => Ending::of(outcome),
-            Operation::Attach { outcome, .. } => Ending::of(outcome),
-            Operation::Suspend { outcome, .. } | Operation::Fail { outcome, .. } => Ending::of(outcome),
-            Operation::Read { outcome, .. } => Ending::of(outcome),
-            Operation::Inspect { outcome } => Ending::of(outcome),
-            Operation::Commit { outcome, .. }
-            | Operation::Resume { outcome, .. }
-            | Operation::Detach { outcome, .. }
-            | Operation::Delete { outcome, .. } => Ending::of(outcome),
-        };
+        let ending = Ending::of_call(call);
         let group = match &call.operation {
             Operation::Attach { group, .. }
             | Operation::Suspend { by: Actor::Group(group), .. }
@@ -66,7 +56,23 @@ impl<'a> Step<'a> {
 
     /// Whether it was refused because its hold was over.
     pub fn is_fenced(&self) -> bool {
-        matches!(self.ending, Ending::Refused(Code::Displaced | Code::HoldLost))
+        matches!(
+            self.ending,
+            Ending::Refused(Code::Displaced | Code::HoldLost | Code::LoanEnded | Code::LoanOverrun)
+        )
+    }
+
+    /// Whether its client heard so. An unknown call counts as fenced too, if it came too late.
+    pub fn was_told_fenced(&self) -> bool {
+        self.is_fenced() && Ending::of_call(self.call) == self.ending
+    }
+
+    /// Whether it is an attach, and no loan.
+    pub fn is_named_attach(&self) -> bool {
+        match self.operation() {
+            Operation::Attach { outcome: Outcome::Ok(answer), .. } => answer.member.is_none(),
+            other => matches!(other, Operation::Attach { .. }),
+        }
     }
 
     pub fn concerns(&self, group: &str) -> bool {
@@ -79,6 +85,7 @@ impl<'a> Step<'a> {
             Operation::Commit { hold, .. }
             | Operation::Fail { hold, .. }
             | Operation::Detach { hold, .. }
+            | Operation::Extend { hold, .. }
             | Operation::Suspend { by: Actor::Hold(hold), .. }
             | Operation::Resume { by: Actor::Hold(hold), .. } => Some(*hold),
             _ => None,
@@ -110,13 +117,31 @@ impl<'a> Step<'a> {
     fn is_barrier(&self) -> bool {
         let weak = matches!(
             self.operation(),
-            Operation::Read { .. } | Operation::Inspect { .. } | Operation::Detach { .. }
+            Operation::Read { .. }
+                | Operation::Inspect { .. }
+                | Operation::Detach { .. }
+                | Operation::Extend { .. }
         );
         self.is_ok() && !weak
     }
 }
 
 impl Ending {
+    fn of_call(call: &Call) -> Ending {
+        match &call.operation {
+            Operation::Send { outcome, .. } => Ending::of(outcome),
+            Operation::Attach { outcome, .. } => Ending::of(outcome),
+            Operation::Suspend { outcome, .. } | Operation::Fail { outcome, .. } => Ending::of(outcome),
+            Operation::Read { outcome, .. } => Ending::of(outcome),
+            Operation::Inspect { outcome } => Ending::of(outcome),
+            Operation::Commit { outcome, .. }
+            | Operation::Resume { outcome, .. }
+            | Operation::Detach { outcome, .. }
+            | Operation::Extend { outcome, .. }
+            | Operation::Delete { outcome, .. } => Ending::of(outcome),
+        }
+    }
+
     fn of<T>(outcome: &Outcome<T>) -> Ending {
         match outcome {
             Outcome::Ok(_) => Ending::Ok,

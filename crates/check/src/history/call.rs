@@ -64,6 +64,12 @@ pub enum Operation {
         hold: HoldId,
         outcome: Outcome<()>,
     },
+    /// Starts a loan's deadline afresh, with a new length.
+    Extend {
+        hold: HoldId,
+        deadline_ms: u64,
+        outcome: Outcome<()>,
+    },
     /// One page. A `limit` of 0 is the default limit.
     Read {
         start: ReadStart,
@@ -137,6 +143,10 @@ pub struct Attached {
     /// If the library shows it. It orders attaches that overlap.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub token: Option<u64>,
+    /// The client's member that borrowed the channel, if this is a loan. The call then starts when the
+    /// library took the offer, or earlier, and ends when the application got the loan.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub member: Option<u64>,
 }
 
 /// Why a group gets no deliveries from a channel. All zero if it does.

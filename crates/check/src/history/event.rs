@@ -21,6 +21,13 @@ pub enum Event {
     Delivery(Delivery),
     HandBack(HandBack),
     HoldEnd(HoldEnd),
+    Join(Join),
+    /// A member is about to leave its pool, or has been ended by its library. Its loans go on.
+    Leave {
+        client: Name,
+        member: u64,
+        at: Time,
+    },
     Fault(Fault),
     /// Every fault so far is over. Progress is required from here to the next fault, and only then, so
     /// also write this when a run begins on a healthy cluster.
@@ -60,6 +67,8 @@ impl Event {
             Event::Delivery(Delivery { at, .. })
             | Event::HandBack(HandBack { at, .. })
             | Event::HoldEnd(HoldEnd { at, .. })
+            | Event::Join(Join { at, .. })
+            | Event::Leave { at, .. }
             | Event::Fault(Fault { at, .. })
             | Event::Healed { at }
             | Event::Gone { at, .. }
@@ -170,8 +179,28 @@ pub enum HoldEndReason {
     Displaced,
     /// The library said `HOLD_LOST`, or gave up for another reason.
     Lost,
+    /// The library said that a loan had ended in the ordinary way.
+    LoanEnded,
+    /// The library said `LOAN_OVERRUN`.
+    Overrun,
     /// The application let go without awaiting a detach.
     Released,
+}
+
+/// A member is about to join a pool.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Join {
+    pub client: Name,
+    /// Tells it from its client's other members.
+    pub member: u64,
+    pub topic: Name,
+    pub group: Name,
+    pub prefix: Name,
+    pub room: u32,
+    pub deadline_ms: u64,
+    pub turn: u32,
+    pub at: Time,
 }
 
 /// A fault began. It lasts until the next [`Event::Healed`].

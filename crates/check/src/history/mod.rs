@@ -22,7 +22,7 @@ pub use call::{
     Sent, SuspendEnd,
 };
 pub use event::{
-    Delivery, Event, FORMAT, Fault, FaultKind, HandBack, Header, HoldEnd, HoldEndReason, Stall, Topic,
+    Delivery, Event, FORMAT, Fault, FaultKind, HandBack, Header, HoldEnd, HoldEndReason, Join, Stall, Topic,
 };
 pub use values::{Body, HoldId, Name, Time};
 pub use writer::{Clock, Writer};

@@ -29,10 +29,12 @@ pub fn check<'a>(channel: &Channel<'a>, group: &Group<'a>, tally: &mut Tally) {
         }
         check_fenced(hold, tally);
         check_told(channel, hold, tally);
-        check_ended_for_a_reason(channel, hold, &attaches, tally);
+        if hold.member.is_none() {
+            check_ended_for_a_reason(channel, hold, &attaches, tally);
+        }
     }
     for step in &channel.steps {
-        check_holder_shown(step, group, &holds, &attaches, tally);
+        check_holder_shown(channel, step, group, &holds, &attaches, tally);
     }
 }
 
@@ -115,7 +117,10 @@ fn check_ended_for_a_reason<'a>(
             .iter()
             .any(|step| matches!(step.operation(), Operation::Detach { .. }) && step.span.start <= at)
         || run.gone_at(hold.client) <= held.end;
-    let may_be_forgotten = !displaced && run.may_have_reconnected(hold.client, channel.name, held);
+    // A loan that its member never heard of is not recorded.
+    let may_be_lent = run.members.of_channel(channel.topic, hold.group, channel.name, held).next().is_some();
+    let may_be_forgotten =
+        (!displaced || may_be_lent) && run.may_have_reconnected(hold.client, channel.name, held);
     if !(may_be_replaced || let_go || may_be_forgotten) {
         tally.violated(
             Promise::NewestAttachWins,
@@ -126,6 +131,7 @@ fn check_ended_for_a_reason<'a>(
 }
 
 fn check_holder_shown(
+    channel: &Channel<'_>,
     step: &Step<'_>,
     group: &Group<'_>,
     holds: &[&Hold<'_>],
@@ -141,9 +147,12 @@ fn check_holder_shown(
         !attach.is_ok() && *attach.call.client == *holder && attach.span.start <= step.span.end
     };
     let end_before = |hold: &Hold<'_>| hold.ended_by.is_some_and(|end| end.span.end < step.span.start);
+    let mut members =
+        channel.run.members.of_channel(channel.topic, group.name, channel.name, Span::new(0, step.span.end));
     if let Some(last) = its_holds().next_back()
         && its_holds().all(|hold| end_before(hold))
         && !attaches.iter().any(its_unknown)
+        && !members.any(|member| *member.join.client == *holder)
     {
         let events = [last.attach.event, step.event].into_iter().chain(last.ended_by.map(|end| end.event));
         tally.violated(

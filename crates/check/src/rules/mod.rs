@@ -5,13 +5,17 @@
 
 mod deliveries;
 mod holds;
+mod lending;
 mod lives;
+mod loans;
 mod looks;
 mod messages;
 mod pauses;
 mod positions;
 mod progress;
 mod replays;
+
+pub use lending::{Ledger, conclude};
 
 use crate::facts::Channel;
 use crate::tally::Tally;
@@ -29,6 +33,8 @@ pub fn apply(channel: &Channel<'_>, tally: &mut Tally) {
         positions::check(channel, group, tally);
         holds::check(channel, group, tally);
         pauses::check(channel, group, tally);
+        loans::check(channel, group, tally);
+        lending::note_waits(channel, group, tally);
         for hold in channel.holds.iter().filter(|hold| hold.group == group.name) {
             deliveries::check(channel, group, hold, tally);
             progress::check(channel, group, hold, tally);

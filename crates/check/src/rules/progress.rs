@@ -107,6 +107,9 @@ impl<'a> Wait<'_, 'a> {
         let Wait { channel, group, hold, .. } = self;
         loop {
             let entry = channel.log.first_above(above).filter(|entry| entry.span.end < self.span.end)?;
+            if hold.last_lent().is_some_and(|last| entry.position > last) {
+                return None;
+            }
             let life = channel.lives.of(entry.position);
             let due = Span::new(entry.span.end.max(since), self.span.end.min(life.may_end_at));
             let paused = group.pauses.suspensions.touching(due).chain(group.pauses.backoffs.touching(due));

@@ -99,6 +99,7 @@ impl Broker {
             }
             Operation::Read { start, limit, outcome } => *outcome = answer(self.read(*start, *limit)),
             Operation::Inspect { outcome } => *outcome = Outcome::Ok(self.inspect()),
+            Operation::Extend { .. } => unreachable!("the model has no pools"),
             Operation::Delete { force, outcome } => *outcome = answer(self.delete(*force)),
         }
     }
@@ -144,7 +145,7 @@ impl Broker {
         self.granted.push((hold, group));
         self.active_at = self.now_ms;
         self.counter += 1;
-        Attached { committed: self.committed(group), token: Some(self.counter) }
+        Attached { committed: self.committed(group), token: Some(self.counter), member: None }
     }
 
     fn commit(&mut self, hold: HoldId, position: Position) -> Result<(), Code> {

@@ -87,7 +87,7 @@ fn the_newest_attach_loses() {
     }
     plant(NewestAttachWins, "higher token", |story, bug| {
         moved(story);
-        let outcome = Ok(Attached { committed: at(0), token: Some(if bug { 2 } else { 3 }) });
+        let outcome = Ok(Attached { committed: at(0), token: Some(if bug { 2 } else { 3 }), member: None });
         story.call("c", Operation::Attach { group: "default".into(), hold: HoldId(1), outcome });
     });
 }

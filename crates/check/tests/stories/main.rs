@@ -4,5 +4,6 @@ mod calls;
 mod holds;
 mod lives;
 mod messages;
+mod pools;
 mod recording;
 mod story;

@@ -96,7 +96,7 @@ impl Story {
     /// Each client has one hold.
     pub fn attach(&mut self, client: &str, committed: Position) -> &mut Call {
         self.tokens += 1;
-        let outcome = Ok(Attached { committed, token: Some(self.tokens) });
+        let outcome = Ok(Attached { committed, token: Some(self.tokens), member: None });
         self.call(client, Operation::Attach { group: "default".into(), hold: HoldId(1), outcome })
     }
 

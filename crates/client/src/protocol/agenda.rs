@@ -31,6 +31,11 @@ id! {
 }
 
 id! {
+    /// A member of a pool, until the application has it leave. Never used twice.
+    MemberId(u64)
+}
+
+id! {
     /// A call's place in the order of its session.
     CallNumber(u64)
 }
@@ -54,6 +59,9 @@ pub enum Output {
     /// A hold may have an event to [take](super::Machine::take). This is not repeated until a take, and
     /// follows each take that leaves more.
     Readable(HoldId),
+    /// A member may have a loan to [take](super::Machine::take_loan), or has been ended. It is repeated
+    /// as `Readable` is.
+    Lent(MemberId),
     /// The machine has closed. It has no connections, live holds or timers, and refuses every call.
     Closed,
 }

@@ -18,7 +18,7 @@ pub(super) struct Caller {
 #[derive(Debug)]
 pub(super) struct Call {
     pub wire: wire::Call,
-    /// `None` for the machine's own reattaches and detaches, which have no deadline.
+    /// `None` for the machine's own reattaches, detaches, joins and borrows, which have no deadline.
     pub caller: Option<Caller>,
     /// Whether it has been handed to the driver, which may or may not have got it to a node.
     pub is_sent: bool,
@@ -52,7 +52,14 @@ impl Call {
     pub fn may_have_taken_effect(&self) -> bool {
         let only_looks = matches!(
             self.wire.kind,
-            Some(Kind::Read(_) | Kind::Inspect(_) | Kind::List(_) | Kind::Describe(_) | Kind::Reattach(_))
+            Some(
+                Kind::Read(_)
+                    | Kind::Inspect(_)
+                    | Kind::List(_)
+                    | Kind::Describe(_)
+                    | Kind::Reattach(_)
+                    | Kind::Join(_)
+            )
         );
         self.is_sent && !only_looks
     }

@@ -105,7 +105,7 @@ impl Hold {
         let activity = self.activity.as_mut()?;
         activity.announced = false;
         if let State::Lost { reason, told } = &mut activity.state {
-            return (!std::mem::replace(told, true)).then(|| HoldEvent::Lost(reason.clone()));
+            return (!std::mem::replace(told, true)).then(|| HoldEvent::last(reason));
         }
         let event = match activity.handed_back.take() {
             Some(held) => Some(HoldEvent::HandedBack(held)),
@@ -130,8 +130,9 @@ impl Hold {
         })
     }
 
-    /// Drops the buffered messages, and returns the reattach to be sent under `number`.
-    pub fn restart(&mut self, number: CallNumber, window: u32) -> wire::Call {
+    /// Drops the buffered messages, and returns the reattach to be sent under `number`. Only a loan has a
+    /// deadline.
+    pub fn restart(&mut self, number: CallNumber, window: u32, deadline: u32) -> wire::Call {
         let activity = self.activity.get_or_insert_default();
         activity.messages = VecDeque::new();
         activity.state = State::Restarting(number);
@@ -140,7 +141,7 @@ impl Hold {
             window,
             round: self.round,
             taken: Some(self.taken),
-            deadline: 0,
+            deadline,
         }))
     }
 

@@ -5,7 +5,7 @@
 //!
 //! A driver makes calls with [`Machine::call`] and [`Machine::call_hold`], reports what happens through
 //! the `handle_*` methods, and after each input acts on [`Machine::poll_output`] until it is `None`. It
-//! calls [`Machine::handle_timeout`] when [`Machine::poll_timeout`] says.
+//! calls [`Machine::handle_timeout`] when [`Machine::poll_timeout`] says. [`Machine::join`] makes a member of a pool.
 //!
 //! ```
 //! use std::time::Instant;
@@ -28,11 +28,12 @@ mod connection;
 mod connections;
 mod hold;
 mod machine;
+mod member;
 mod operation;
 mod session;
 mod tokens;
 
-pub use agenda::{CallId, ConnectionId, Ending, HoldId, Output};
+pub use agenda::{CallId, ConnectionId, Ending, HoldId, MemberId, Output};
 pub use config::Config;
 pub use machine::{Location, Machine};
 pub use operation::{HoldOperation, Operation, Suspension};

@@ -13,6 +13,7 @@ use runnel_proto::{Code, Error, NEVER, NodeId, Position, ShardId, name};
 
 use crate::channel::Channel;
 use crate::message::Start;
+use crate::pool::loan_millis;
 
 /// Every number on the wire but `NEVER` is below this, so that any language can hold it.
 const NUMBER_LIMIT: u64 = 1 << 53;
@@ -77,6 +78,10 @@ pub enum HoldOperation {
     Commit(Position),
     /// Suspends the channel.
     Suspend(Suspension),
+    /// Commits up to a position and suspends the channel, both or neither.
+    CommitAndSuspend(Position, Suspension),
+    /// Starts a loan's deadline afresh, with this length.
+    Extend(Duration),
     /// Resumes the channel.
     Resume,
     /// Gives up on the first uncommitted message for now.
@@ -98,12 +103,12 @@ impl Suspension {
         Suspension::Until(time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default())
     }
 
-    fn into_kind(self) -> Kind {
+    fn into_kind(self, commit: Option<Position>) -> Kind {
         let end = match self {
             Suspension::For(span) => suspend::End::Duration(millis(span)),
             Suspension::Until(time) => suspend::End::Until(millis(time)),
         };
-        Kind::Suspend(wire::Suspend { end: Some(end), commit: None })
+        Kind::Suspend(wire::Suspend { end: Some(end), commit })
     }
 }
 
@@ -119,7 +124,9 @@ impl HoldOperation {
     pub(super) fn into_kind(self) -> Kind {
         match self {
             HoldOperation::Commit(position) => Kind::Commit(position),
-            HoldOperation::Suspend(suspension) => suspension.into_kind(),
+            HoldOperation::Suspend(suspension) => suspension.into_kind(None),
+            HoldOperation::CommitAndSuspend(position, suspension) => suspension.into_kind(Some(position)),
+            HoldOperation::Extend(deadline) => Kind::Extend(loan_millis(deadline)),
             HoldOperation::Resume => Kind::Resume(Empty {}),
             HoldOperation::Fail => Kind::Fail(Empty {}),
         }
@@ -135,7 +142,7 @@ impl Operation {
                 (channel, Kind::Send(wire::Send { body, headers }))
             }
             Operation::Attach(channel) => (channel, Kind::Attach(wire::Attach { window, loan: None })),
-            Operation::Suspend(channel, suspension) => (channel, suspension.into_kind()),
+            Operation::Suspend(channel, suspension) => (channel, suspension.into_kind(None)),
             Operation::Resume(channel) => (channel, Kind::Resume(Empty {})),
             Operation::Read(channel, start, limit) => (channel, read(start, limit)),
             Operation::Inspect(channel) => (channel, Kind::Inspect(Empty {})),

@@ -45,6 +45,8 @@ pub(super) struct Session {
     pub abandoned: BTreeMap<CallNumber, Box<Call>>,
     /// Detaches that an overloaded node refused, to be made again shortly.
     pub postponed: Vec<wire::Call>,
+    /// Whether the client has members of pools, which need every shard that has channels.
+    pub has_members: bool,
     state: State,
     /// The shard's name for the session, once it has been open.
     id: Option<u64>,
@@ -73,6 +75,10 @@ impl Session {
         }
     }
 
+    pub fn is_open(&self) -> bool {
+        matches!(self.state, State::Open(_))
+    }
+
     pub fn is_opening(&self) -> bool {
         matches!(self.state, State::Opening(_))
     }
@@ -83,7 +89,7 @@ impl Session {
 
     /// Opening costs the shard's leader some work, so it waits until there is a reason.
     pub fn is_needed(&self) -> bool {
-        self.has_calls() || !self.holds.is_empty()
+        self.has_calls() || !self.holds.is_empty() || self.has_members
     }
 
     /// Returns the `Open` to send.
@@ -122,6 +128,10 @@ impl Session {
         call.wire.number = number.0;
         self.calls.insert(number, call);
         number
+    }
+
+    pub fn awaits(&self, number: CallNumber) -> bool {
+        self.calls.contains_key(&number)
     }
 
     pub fn get_mut(&mut self, number: CallNumber) -> Option<&mut Call> {

@@ -14,10 +14,12 @@ use super::hold::Hold;
 use super::inbox::Inbox;
 use super::listing::Listing;
 use super::pending::{CLUSTER, DONE, Finish, PAUSED, Pending};
+use super::pool::Worker;
 use super::shared::Shared;
 use crate::channel::Channel;
 use crate::message::{Page, Start};
 use crate::outcome::Reply;
+use crate::pool::Pool;
 use crate::protocol::{Config, Location, Machine, Operation, Suspension};
 
 /// Long enough to sit out several elections.
@@ -149,6 +151,13 @@ impl Client {
         self.call(Operation::Attach(channel.into()), Finish::Hold(Hold::new))
     }
 
+    /// Joins a pool, to be lent channels that have unread messages and no holder. This fails only for terms
+    /// that make no sense, or a closed client; what the cluster refuses comes out of [`Worker::next`].
+    pub fn join(&self, pool: Pool) -> Result<Worker, Error> {
+        let id = self.handle.turn(|state| state.machine.join(now(), pool))?;
+        Ok(Worker::new(self.handle.clone(), self.patience, id))
+    }
+
     /// As an operator, stops a channel's delivery and hands back what is uncommitted. Sends are still
     /// accepted. `Duration::MAX` means until a resume.
     ///
@@ -256,8 +265,8 @@ impl Client {
         Inbox::new(self.handle.clone())
     }
 
-    /// Refuses new calls, detaches every hold, waits up to the deadline for the calls made so far, and
-    /// disconnects. This closes all clones.
+    /// Refuses new calls, leaves every pool, detaches every hold, waits up to the deadline for the calls
+    /// made so far, and disconnects. This closes all clones.
     pub async fn close(&self) {
         self.handle.close(self.patience).await;
     }

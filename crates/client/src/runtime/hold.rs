@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 
 use futures_core::Stream;
 use runnel_proto::wire::Paused;
-use runnel_proto::{Error, Position, Token};
+use runnel_proto::{Code, Error, Position, Token};
 
 use super::clock::{Patience, now};
 use super::handle::Handle;
@@ -17,7 +17,8 @@ use crate::protocol::{HoldId, HoldOperation, Suspension};
 
 /// The calls that only a channel's holder can make. Dropping it detaches the channel.
 ///
-/// A tagged attach gives one of these through the [`Inbox`](crate::Inbox), and a [`Hold`] has one in it.
+/// A tagged attach gives one of these through the [`Inbox`](crate::Inbox), and a [`Hold`] or a
+/// [`Loan`](crate::Loan) has one in it.
 /// Once another attach has taken the channel, its calls are refused and change nothing.
 #[derive(Debug)]
 pub struct Holder {
@@ -52,6 +53,23 @@ impl Holder {
         self.call(HoldOperation::Suspend(Suspension::until(time)), PAUSED)
     }
 
+    /// Commits and [suspends](Self::suspend_for) in one step: both take effect, or neither. This is a rate
+    /// limit in a pool, where a commit of its own may end the loan, and with it the right to suspend.
+    pub fn commit_and_suspend_for(&self, position: Position, duration: Duration) -> Pending<Paused> {
+        self.call(HoldOperation::CommitAndSuspend(position, Suspension::For(duration)), PAUSED)
+    }
+
+    /// Like [`commit_and_suspend_for`](Self::commit_and_suspend_for), until a time on the cluster's clock.
+    pub fn commit_and_suspend_until(&self, position: Position, time: SystemTime) -> Pending<Paused> {
+        self.call(HoldOperation::CommitAndSuspend(position, Suspension::until(time)), PAUSED)
+    }
+
+    /// Gives a [loan](crate::Loan) this long from now, and from each later commit, before it is recalled.
+    /// Any other hold has no deadline, and stays as it is.
+    pub fn extend(&self, deadline: Duration) -> Pending<()> {
+        self.call(HoldOperation::Extend(deadline), DONE)
+    }
+
     /// Ends a suspension, a back-off or parking, and forgets earlier failures.
     pub fn resume(&self) -> Pending<()> {
         self.call(HoldOperation::Resume, DONE)
@@ -77,6 +95,24 @@ impl Holder {
     /// Sets the deadline of the hold's later calls. Until then it is that of the attach.
     pub fn set_deadline(&mut self, deadline: Duration) {
         self.patience = Patience::new(deadline);
+    }
+
+    pub(super) fn poll_event(&self, context: &mut Context<'_>) -> Poll<HoldEvent> {
+        // A long backlog must not keep the connections' tasks from running.
+        let budget = ready!(tokio::task::coop::poll_proceed(context));
+        let id = self.id;
+        let event = self.handle().turn(|state| {
+            let event = state.machine.take(now(), id).or_else(|| state.machine.lost(id).map(HoldEvent::last));
+            if event.is_none() {
+                state.waiters.wait_for_hold(id, context.waker());
+            }
+            event
+        });
+        event.inspect(|_| budget.made_progress()).map_or(Poll::Pending, Poll::Ready)
+    }
+
+    pub(super) fn tag(&self, tag: u64) {
+        self.handle().turn(|state| state.waiters.tag_hold(self.id, tag));
     }
 
     fn call<T>(&self, operation: HoldOperation, finish: Finish<T>) -> Pending<T> {
@@ -127,7 +163,7 @@ impl Hold {
 
     /// Like [`next`](Self::next), but also tells when messages have been handed back.
     pub async fn next_event(&mut self) -> HoldEvent {
-        std::future::poll_fn(|context| self.poll_event(context)).await
+        std::future::poll_fn(|context| self.holder.poll_event(context)).await
     }
 
     /// The answer to the attach.
@@ -152,29 +188,13 @@ impl Hold {
 
     fn poll_message(&mut self, context: &mut Context<'_>) -> Poll<Result<Message, Error>> {
         loop {
-            match ready!(self.poll_event(context)) {
+            match ready!(self.holder.poll_event(context)) {
                 HoldEvent::Message(message) => return Poll::Ready(Ok(message)),
                 HoldEvent::Lost(reason) => return Poll::Ready(Err(reason)),
+                HoldEvent::LoanEnded => return Poll::Ready(Err(Code::LoanEnded.into())),
                 HoldEvent::HandedBack(_) => {}
             }
         }
-    }
-
-    fn poll_event(&mut self, context: &mut Context<'_>) -> Poll<HoldEvent> {
-        // A long backlog must not keep the connections' tasks from running.
-        let budget = ready!(tokio::task::coop::poll_proceed(context));
-        let id = self.holder.id;
-        let event = self.holder.handle().turn(|state| {
-            let event = state
-                .machine
-                .take(now(), id)
-                .or_else(|| state.machine.lost(id).cloned().map(HoldEvent::Lost));
-            if event.is_none() {
-                state.waiters.wait_for_hold(id, context.waker());
-            }
-            event
-        });
-        event.inspect(|_| budget.made_progress()).map_or(Poll::Pending, Poll::Ready)
     }
 }
 

@@ -1,4 +1,4 @@
-//! One queue for the outcomes of tagged calls and the events of tagged holds.
+//! One queue for the outcomes of tagged calls and the events of tagged holds and members.
 
 use std::pin::Pin;
 use std::task::{Context, Poll, Waker, ready};
@@ -9,10 +9,12 @@ use runnel_proto::Error;
 use super::clock::now;
 use super::handle::Handle;
 use super::hold::Holder;
+use super::pool::Loan;
 use super::waiters::{Entry, Tagged};
 use crate::message::{Held, HoldEvent, Message};
 use crate::outcome::{Outcome, Reply};
-use crate::protocol::Ending;
+use crate::pool::Lent;
+use crate::protocol::{Ending, HoldId};
 
 /// What an [`Inbox`] gives, beside the tag.
 #[derive(Debug)]
@@ -26,6 +28,11 @@ pub enum Event {
     HandedBack(Held),
     /// A hold is over, for this reason. Nothing follows, so drop its [`Holder`].
     Lost(Error),
+    /// A [tagged](crate::Worker::tag) member's next loan, or why there will be no more. [Tag](Loan::tag) the
+    /// loan to have its messages come here too.
+    Lent(Result<Loan, Error>),
+    /// A loan has ended in the ordinary way. Nothing follows, so drop its [`Holder`].
+    LoanEnded,
     /// Any other call has ended.
     Done(Outcome<Reply>),
 }
@@ -63,6 +70,7 @@ pub struct Inbox {
 enum Taken {
     Ended(Tagged, Ending),
     Hold(u64, HoldEvent),
+    Loan(Tagged, Result<(HoldId, Lent), Error>),
 }
 
 impl Inbox {
@@ -99,6 +107,16 @@ impl Inbox {
                         }
                         return Poll::Ready(Some(Taken::Ended(tagged, ending)));
                     }
+                    Entry::Lent(member) => {
+                        if let Some(tagged) = state.waiters.tag_of_member(member)
+                            && let Some(loan) = state.machine.take_loan(now(), member).transpose()
+                        {
+                            if loan.is_err() {
+                                state.waiters.forget_member(member);
+                            }
+                            return Poll::Ready(Some(Taken::Loan(tagged, loan)));
+                        }
+                    }
                     Entry::Readable(hold) => {
                         if let Some(tag) = state.waiters.tag_of(hold)
                             && let Some(event) = state.machine.take(now(), hold)
@@ -127,6 +145,11 @@ impl Inbox {
             }
             Taken::Hold(tag, HoldEvent::Message(message)) => (tag, Event::Message(message)),
             Taken::Hold(tag, HoldEvent::HandedBack(held)) => (tag, Event::HandedBack(held)),
+            Taken::Loan(Tagged { tag, patience }, loan) => (
+                tag,
+                Event::Lent(loan.map(|(hold, lent)| Loan::new(self.handle.clone(), patience, hold, lent))),
+            ),
+            Taken::Hold(tag, HoldEvent::LoanEnded) => (tag, Event::LoanEnded),
             Taken::Hold(tag, HoldEvent::Lost(reason)) => (tag, Event::Lost(reason)),
         }
     }

@@ -110,6 +110,10 @@ impl State {
                 self.waiters.readable(hold, woken);
                 false
             }
+            Output::Lent(member) => {
+                self.waiters.lent(member, woken);
+                false
+            }
             Output::Ended(call, ending) => {
                 if let Some(unwanted) = self.waiters.end(call, ending, woken) {
                     self.discard(unwanted);

@@ -1,4 +1,4 @@
-//! Who waits for each call and each hold: a future, the inbox, or nobody.
+//! Who waits for each call, hold and member: a future, the inbox, or nobody.
 //!
 //! An idle hold costs one slot in a table. The inbox's queue names holds and does not contain their
 //! messages, which stay in the machine, where a suspension can still hold them back.
@@ -7,16 +7,16 @@ use std::collections::{BTreeMap, VecDeque};
 use std::task::{Poll, Waker};
 
 use super::clock::Patience;
-use crate::protocol::{CallId, Ending, HoldId};
+use crate::protocol::{CallId, Ending, HoldId, MemberId};
 
 /// Room in the inbox beyond this is given back once a burst has passed.
 const SPARE_ENTRIES: usize = 256;
 
-/// A call whose ending goes to the inbox.
+/// A call whose ending, or a member whose loans, go to the inbox.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Tagged {
     pub tag: u64,
-    /// What the hold inherits, if the call is an attach.
+    /// What a hold inherits, if one comes of it.
     pub patience: Patience,
 }
 
@@ -45,6 +45,7 @@ impl Reader {
 pub(super) enum Entry {
     Ended(Tagged, Ending),
     Readable(HoldId),
+    Lent(MemberId),
 }
 
 #[derive(Debug, Default)]
@@ -53,6 +54,8 @@ pub(super) struct Waiters {
     calls: BTreeMap<CallId, Waiter>,
     /// Indexed by `HoldId`.
     readers: Vec<Reader>,
+    members: BTreeMap<MemberId, Waker>,
+    tagged_members: BTreeMap<MemberId, Tagged>,
     inbox: VecDeque<Entry>,
     inbox_wakers: Vec<Waker>,
 }
@@ -126,6 +129,33 @@ impl Waiters {
 
     pub fn forget_hold(&mut self, hold: HoldId) {
         *self.reader(hold) = Reader::nobody();
+    }
+
+    pub fn lent(&mut self, member: MemberId, woken: &mut impl Extend<Waker>) {
+        if self.tagged_members.contains_key(&member) {
+            self.inbox.push_back(Entry::Lent(member));
+        }
+        woken.extend(self.members.remove(&member));
+    }
+
+    pub fn wait_for_member(&mut self, member: MemberId, waker: &Waker) {
+        self.members.insert(member, waker.clone());
+    }
+
+    /// Sends a member's loans to the inbox from now on.
+    pub fn tag_member(&mut self, member: MemberId, tag: u64, patience: Patience) {
+        self.tagged_members.insert(member, Tagged { tag, patience });
+        self.inbox.push_back(Entry::Lent(member));
+    }
+
+    /// `None` if the member has been forgotten since it was queued.
+    pub fn tag_of_member(&self, member: MemberId) -> Option<Tagged> {
+        self.tagged_members.get(&member).copied()
+    }
+
+    pub fn forget_member(&mut self, member: MemberId) {
+        self.members.remove(&member);
+        self.tagged_members.remove(&member);
     }
 
     pub fn next_entry(&mut self) -> Option<Entry> {

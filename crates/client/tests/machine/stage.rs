@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use runnel_client::protocol::{
-    CallId, Config, ConnectionId, Ending, HoldId, HoldOperation, Machine, Operation, Output,
+    CallId, Config, ConnectionId, Ending, HoldId, HoldOperation, Machine, MemberId, Operation, Output,
 };
 use runnel_client::{Code, Failure, HoldEvent, Position};
 use runnel_proto::wire::{self, answer, call, event, request};
@@ -37,6 +37,7 @@ pub struct Stage {
     pub dialled: Vec<(u128, u32)>,
     pub pings: Vec<u32>,
     pub readable: Vec<HoldId>,
+    pub lent: Vec<MemberId>,
     pub connections: BTreeMap<u32, ConnectionId>,
     pub is_closed: bool,
     start: Instant,
@@ -97,6 +98,7 @@ impl Stage {
             dialled: Vec::new(),
             pings: Vec::new(),
             readable: Vec::new(),
+            lent: Vec::new(),
             connections: BTreeMap::new(),
             is_closed: false,
             start,
@@ -143,6 +145,7 @@ impl Stage {
         let lines = events.map(|event| match event {
             HoldEvent::Message(message) => format!("{} in round {}", message.position.seq, message.round),
             HoldEvent::HandedBack(held) => format!("handed back for round {}", held.round),
+            HoldEvent::LoanEnded => "loan ended".into(),
             HoldEvent::Lost(reason) => format!("lost {}", reason.code().as_str_name()),
         });
         let lines = lines.collect();
@@ -251,6 +254,7 @@ impl Stage {
                 Output::Transmit(id) => self.receive(id),
                 Output::Ended(call, ending) => assert_eq!(self.endings.insert(call, ending), None),
                 Output::Readable(hold) => self.readable.push(hold),
+                Output::Lent(member) => self.lent.push(member),
                 Output::Closed => self.is_closed = true,
             }
         }

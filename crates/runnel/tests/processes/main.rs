@@ -29,6 +29,7 @@ mod partitions;
 mod pauses;
 #[cfg(target_os = "linux")]
 mod pods;
+mod pools;
 mod scenarios;
 mod serve;
 mod stopping;

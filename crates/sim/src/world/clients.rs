@@ -174,7 +174,7 @@ impl World {
                         self.take_soon(hold);
                     }
                 }
-                Output::Closed => {}
+                Output::Lent(_) | Output::Closed => {}
             }
         }
         let (origin, client) = (self.origin, self.client(id));
@@ -245,6 +245,7 @@ impl World {
                     at,
                 }))
             }
+            Some(HoldEvent::LoanEnded) => return self.let_go(id, HoldEndReason::LoanEnded),
             Some(HoldEvent::Lost(why)) => {
                 hold.lost = Some(why.code());
                 let is_displaced = why.code() == Code::Displaced;

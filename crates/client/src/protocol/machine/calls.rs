@@ -11,7 +11,7 @@ use runnel_proto::{Code, Error, ShardId};
 
 use super::{Machine, Phase};
 use crate::outcome::{Failure, Reply};
-use crate::protocol::agenda::{CallId, CallNumber, Ending, Output, Timer};
+use crate::protocol::agenda::{CallId, CallNumber, Ending, MemberId, Output, Timer};
 use crate::protocol::call::{self, Call, Caller};
 use crate::protocol::connection::{Haste, LINGER};
 use crate::protocol::operation::Operation;
@@ -110,6 +110,10 @@ impl Machine {
             return;
         };
         match (&call.wire.kind, answer.kind) {
+            (Some(Kind::Attach(wire::Attach { loan: Some(loan), .. })), answer) => {
+                self.handle_borrowed(now, MemberId(loan.member), &call, answer)
+            }
+            (Some(Kind::Join(join)), answer) => self.handle_joined(now, MemberId(join.member), shard, answer),
             (Some(Kind::Attach(_)), Some(answer::Kind::Held(held))) => self.handle_attached(now, &call, held),
             (Some(Kind::Attach(_)), other) => {
                 self.fail(&call, Reply::from_wire(other).err().unwrap_or_else(Failure::unfitting_answer));

@@ -12,6 +12,7 @@ use slab::Slab;
 use super::{Machine, Phase};
 use crate::message::{Held, HoldEvent};
 use crate::outcome::{Failure, Outcome, Reply};
+use crate::pool::loan_millis;
 use crate::protocol::agenda::{CallId, Ending, HoldId, Output, Timer};
 use crate::protocol::call::{Call, Caller};
 use crate::protocol::connection::{Haste, LINGER};
@@ -45,9 +46,21 @@ impl Machine {
         operation: HoldOperation,
     ) -> CallId {
         let caller = self.new_caller(deadline);
-        let is_made = self.enqueue_for_hold(now, id, operation.into_kind(), caller);
-        if is_made && matches!(operation, HoldOperation::Suspend(_) | HoldOperation::Fail) {
-            self.restart(now, id);
+        if self.enqueue_for_hold(now, id, operation.into_kind(), caller) {
+            match operation {
+                HoldOperation::Suspend(_) | HoldOperation::CommitAndSuspend(..) | HoldOperation::Fail => {
+                    self.restart(now, id)
+                }
+                HoldOperation::Extend(deadline) => {
+                    self.loans.entry(id).and_modify(|terms| terms.deadline = loan_millis(deadline));
+                }
+                // It may end the loan, so lingering would keep other channels waiting.
+                HoldOperation::Commit(_) if self.is_awaited_back(id) => {
+                    let shard = self.hold(id).shard;
+                    self.enlist(shard, Haste::Now);
+                }
+                HoldOperation::Commit(_) | HoldOperation::Resume => {}
+            }
         }
         caller.id
     }
@@ -56,7 +69,7 @@ impl Machine {
     pub fn detach(&mut self, now: Instant, deadline: Instant, id: HoldId) -> CallId {
         let caller = self.new_caller(deadline);
         self.enqueue_for_hold(now, id, Kind::Detach(Empty {}), caller);
-        self.forget(id);
+        self.forget(now, id);
         caller.id
     }
 
@@ -65,18 +78,23 @@ impl Machine {
         if self.lost(id).is_none() {
             self.enqueue_own_detach(now, id);
         }
-        self.forget(id);
+        self.forget(now, id);
     }
 
     pub(super) fn hold_by_token(&self, shard: ShardId, token: Token) -> Option<HoldId> {
         self.sessions.get(&shard)?.holds.find(token, &self.holds)
     }
 
-    pub(super) fn handle_attached(&mut self, now: Instant, attach: &Call, held: wire::Held) {
-        let held = Held::from_wire(ShardId(attach.wire.shard), held);
-        let id = HoldId(self.holds.insert(Hold::new(&attach.wire, &held)) as u32);
+    pub(super) fn add_hold(&mut self, attach: &wire::Call, held: &Held) -> HoldId {
+        let id = HoldId(self.holds.insert(Hold::new(attach, held)) as u32);
         let (tokens, holds) = self.tokens_for(id);
         tokens.insert(id, holds);
+        id
+    }
+
+    pub(super) fn handle_attached(&mut self, now: Instant, attach: &Call, held: wire::Held) {
+        let held = Held::from_wire(ShardId(attach.wire.shard), held);
+        let id = self.add_hold(&attach.wire, &held);
         self.end(attach, Ending::Attached(Ok((id, held))));
         if self.phase != Phase::Running {
             self.give_up_hold(now, id, Code::Closed.into());
@@ -93,7 +111,7 @@ impl Machine {
                 self.announce(id);
             }
             Some(answer::Kind::Refused(error)) => match error.code() {
-                Code::Displaced | Code::HoldLost => self.lose(id, error),
+                Code::Displaced | Code::HoldLost => self.fenced(id, error),
                 Code::Overloaded => {
                     self.agenda.set(now + OVERLOAD_PAUSE, Timer::Restart(shard, call.token()))
                 }
@@ -126,7 +144,7 @@ impl Machine {
                 self.consume(now, id, |hold| hold.skip_through(*position))
             }
             (_, Err(Failure::Refused(error))) if matches!(error.code(), Code::Displaced | Code::HoldLost) => {
-                self.lose(id, error.clone());
+                self.fenced(id, error.clone());
             }
             _ => {}
         }
@@ -154,7 +172,8 @@ impl Machine {
         let (shard, window) = (self.hold(id).shard, self.config.window);
         self.withdraw_reattach(id);
         let number = self.session(shard).next_number();
-        let reattach = self.hold(id).restart(number, window);
+        let deadline = self.loans.get(&id).map_or(0, |terms| terms.deadline);
+        let reattach = self.hold(id).restart(number, window, deadline);
         self.enqueue(now, shard, Call::new(reattach, None));
     }
 
@@ -163,6 +182,12 @@ impl Machine {
         self.unlist(id);
         self.hold(id).lose(reason);
         self.announce(id);
+    }
+
+    /// A refusal is the first news of a hold's end only if a failover has swallowed the `Interrupt`. Of a
+    /// loan that most likely told of its ordinary end, and any call that came too late says so itself.
+    fn fenced(&mut self, id: HoldId, refusal: Error) {
+        self.lose(id, if self.loans.contains_key(&id) { Code::LoanEnded.into() } else { refusal });
     }
 
     /// Ends a hold that the shard may still have.
@@ -219,11 +244,12 @@ impl Machine {
         }
     }
 
-    fn forget(&mut self, id: HoldId) {
+    fn forget(&mut self, now: Instant, id: HoldId) {
         if self.lost(id).is_none() {
             self.unlist(id);
         }
         self.holds.remove(id.0 as usize);
+        self.free_room(now, id);
     }
 
     /// Takes a live hold out of its session.

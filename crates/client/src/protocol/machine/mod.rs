@@ -2,10 +2,11 @@
 //!
 //! Its other methods are grouped by what they concern: `transport` turns bytes into events and requests
 //! into bytes, `routing` keeps each session open at its shard's leader, `calls` sees each call to its
-//! one ending, and `holds` looks after deliveries.
+//! one ending, `holds` looks after deliveries, and `pools` after members and their loans.
 
 mod calls;
 mod holds;
+mod pools;
 mod routing;
 mod transport;
 
@@ -17,12 +18,13 @@ use runnel_proto::wire::Cluster;
 use runnel_proto::{Code, Error, NodeId, ShardId};
 use slab::Slab;
 
-use super::agenda::{Agenda, CallId, HoldId, Output, Timer};
+use super::agenda::{Agenda, CallId, HoldId, MemberId, Output, Timer};
 use super::call::Call;
 use super::config::Config;
 use super::connection::{Haste, SWEEP};
 use super::connections::Connections;
 use super::hold::Hold;
+use super::member::{Member, Terms};
 use super::session::{Session, State};
 
 /// The client's present view of where a channel lives.
@@ -79,6 +81,10 @@ pub struct Machine {
     last_call: u64,
     queued: Queued,
     holds: Slab<Hold>,
+    members: BTreeMap<MemberId, Member>,
+    last_member: u64,
+    /// The holds that are loans.
+    loans: BTreeMap<HoldId, Terms>,
 }
 
 impl Machine {
@@ -105,6 +111,9 @@ impl Machine {
             last_call: 0,
             queued: Queued::default(),
             holds: Slab::new(),
+            members: BTreeMap::new(),
+            last_member: 0,
+            loans: BTreeMap::new(),
         };
         machine.connections.explore(None, &mut machine.agenda);
         machine.agenda.set(now + SWEEP, Timer::Sweep);
@@ -152,12 +161,15 @@ impl Machine {
         }
     }
 
-    /// Refuses new calls and detaches every hold. [`Output::Closed`] follows once the calls made so far
-    /// have ended, or at `deadline`.
+    /// Refuses new calls, leaves every pool and detaches every hold. [`Output::Closed`] follows once the
+    /// calls made so far have ended, or at `deadline`.
     pub fn close(&mut self, now: Instant, deadline: Instant) {
         if self.phase == Phase::Running {
             self.phase = Phase::Closing;
             self.agenda.set(deadline, Timer::Abort);
+            for member in self.live_members() {
+                self.dismiss(now, member, Code::Closed.into());
+            }
             for hold in self.live_holds() {
                 self.give_up_hold(now, hold, Code::Closed.into());
             }
@@ -171,6 +183,7 @@ impl Machine {
         }
         self.phase = Phase::Closed;
         self.connections.disconnect_all(&mut self.agenda);
+        self.abort_members();
         for hold in self.live_holds() {
             self.lose(hold, Code::Closed.into());
         }

@@ -56,6 +56,7 @@ impl Machine {
         for shard in self.shards_where(|session| session.state() == State::Closed) {
             self.seek_if_idle(now, shard);
         }
+        self.spread_members(now);
     }
 
     pub(super) fn learn_route(&mut self, now: Instant, route: Route) {
@@ -169,6 +170,7 @@ impl Machine {
         } else {
             holds.into_iter().for_each(|hold| self.restart(now, hold));
         }
+        self.rejoin_all(now, shard);
         self.enlist(shard, Haste::Now);
     }
 

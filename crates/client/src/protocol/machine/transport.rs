@@ -11,7 +11,7 @@ use runnel_proto::{Code, Error, NodeId, ShardId, frame};
 
 use super::Machine;
 use super::routing::REMOVED;
-use crate::protocol::agenda::{ConnectionId, Timer};
+use crate::protocol::agenda::{ConnectionId, MemberId, Timer};
 use crate::protocol::connection::{Haste, SWEEP};
 use crate::protocol::session::{Session, State};
 
@@ -134,6 +134,7 @@ impl Machine {
             self.stuck_sweeps = 0;
             self.connections.explore(self.cluster.as_deref(), &mut self.agenda);
         }
+        self.sweep_members(now);
         self.has_asked = false;
         self.take_up_offer();
         self.agenda.set(now + SWEEP, Timer::Sweep);
@@ -196,6 +197,10 @@ impl Machine {
             event::Kind::Delivery(delivery) if is_open(delivery.shard) => self.handle_delivery(delivery),
             event::Kind::Interrupt(interrupt) if is_open(interrupt.shard) => {
                 self.handle_interrupt(now, interrupt)
+            }
+            event::Kind::Offer(offer) if is_open(offer.shard) => self.handle_offer(now, offer),
+            event::Kind::Rejoin(wire::Rejoin { shard, member }) if is_open(shard) => {
+                self.handle_rejoin(now, MemberId(member), ShardId(shard))
             }
             event::Kind::Opened(opened) => self.handle_opened(now, id, node, opened),
             event::Kind::Closed(route) => self.handle_closed(now, id, route),

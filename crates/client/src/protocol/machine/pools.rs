@@ -1,0 +1,249 @@
+//! Members of pools: keeping each in every shard, answering its offers, and handing its loans over.
+//!
+//! Every offer is answered at once. A shard that was told that the member is full is told again when it
+//! has room, in its turn, so no shard is left out for good. The application hears only of loans that it got.
+
+use std::time::Instant;
+
+use runnel_proto::wire::{self, answer, request};
+use runnel_proto::{Code, Error, ShardId};
+
+use super::{Machine, Phase};
+use crate::message::Held;
+use crate::outcome::{Failure, Reply};
+use crate::pool::{Lent, Pool};
+use crate::protocol::agenda::{CallNumber, HoldId, MemberId, Output};
+use crate::protocol::call::Call;
+use crate::protocol::member::{Member, Terms};
+use crate::protocol::session::{Session, State};
+
+/// These methods panic if given a member that has left.
+impl Machine {
+    /// Makes a member of a pool. It stays one through failovers, and waits for a cluster that is away.
+    pub fn join(&mut self, now: Instant, pool: Pool) -> Result<MemberId, Error> {
+        pool.check()?;
+        if self.phase != Phase::Running {
+            return Err(Code::Closed.into());
+        }
+        self.last_member += 1;
+        let id = MemberId(self.last_member);
+        self.members.insert(id, Member::new(pool));
+        let known = self.shards_where(|session| session.has_members);
+        known.into_iter().for_each(|shard| self.ask_to_join(now, id, shard));
+        self.spread_members(now);
+        Ok(id)
+    }
+
+    /// Takes a member's next loan, or says why there will be no more. The loan is a hold, and takes up
+    /// room until it is detached or released, even once it has ended.
+    pub fn take_loan(&mut self, now: Instant, id: MemberId) -> Result<Option<(HoldId, Lent)>, Error> {
+        self.member(id).announced = false;
+        while let Some((hold, lent)) = self.member(id).waiting.pop_front() {
+            if self.lost(hold).is_some() {
+                self.release(now, hold);
+                continue;
+            }
+            if !self.member(id).waiting.is_empty() {
+                self.announce_member(id);
+            }
+            return Ok(Some((hold, lent)));
+        }
+        self.member(id).ended.clone().map_or(Ok(None), Err)
+    }
+
+    /// Takes a member out of its pool. The loans that have been taken go on, and the rest are given back.
+    pub fn leave(&mut self, now: Instant, id: MemberId) {
+        self.dismiss(now, id, Code::Closed.into());
+        self.members.remove(&id);
+    }
+
+    pub(super) fn live_members(&self) -> Vec<MemberId> {
+        self.members.iter().filter(|(_, member)| member.ended.is_none()).map(|(&id, _)| id).collect()
+    }
+
+    /// Has the members join in the shards that they have not known of.
+    pub(super) fn spread_members(&mut self, now: Instant) {
+        let members = self.live_members();
+        let Some(cluster) = self.cluster.clone().filter(|_| !members.is_empty()) else { return };
+        for shard in cluster.shards.iter().map(|shard| ShardId(shard.id)) {
+            if shard != ShardId::CONTROL
+                && !std::mem::replace(&mut self.sessions.entry(shard).or_default().has_members, true)
+            {
+                members.iter().for_each(|&id| self.ask_to_join(now, id, shard));
+            }
+        }
+    }
+
+    /// A shard has been opened, which ends every membership there.
+    pub(super) fn rejoin_all(&mut self, now: Instant, shard: ShardId) {
+        for id in self.live_members() {
+            self.handle_rejoin(now, id, shard);
+        }
+    }
+
+    pub(super) fn handle_rejoin(&mut self, now: Instant, id: MemberId, shard: ShardId) {
+        let has_members = self.session(shard).has_members;
+        if let Some(member) = self.live_member(id).filter(|_| has_members) {
+            member.passed.retain(|&other| other != shard);
+            self.ask_to_join(now, id, shard);
+        }
+    }
+
+    pub(super) fn handle_offer(&mut self, now: Instant, offer: wire::Offer) {
+        let (id, shard, window) = (MemberId(offer.member), ShardId(offer.shard), self.config.window);
+        let number = self.session(shard).next_number();
+        let leave = match self.live_member(id) {
+            Some(member) if member.free() > 0 => {
+                member.borrowing(now, (shard, number));
+                let borrow = member.pool.borrow(&offer, window);
+                return self.enqueue(now, shard, Call::new(borrow, None));
+            }
+            Some(member) => {
+                if !member.passed.contains(&shard) {
+                    member.passed.push_back(shard);
+                }
+                false
+            }
+            None => true,
+        };
+        let wire::Offer { shard, member, channel, offer, .. } = offer;
+        self.pass(wire::Pass { shard, member, channel, offer, leave });
+    }
+
+    /// Only a member's latest join in a shard is awaited, so this is the answer to that one.
+    pub(super) fn handle_joined(
+        &mut self,
+        now: Instant,
+        id: MemberId,
+        shard: ShardId,
+        answer: Option<answer::Kind>,
+    ) {
+        let Some(member) = self.live_member(id) else { return };
+        member.joins.remove(&shard);
+        match Reply::from_wire(answer) {
+            Ok(_) => {}
+            Err(Failure::Refused(error)) if error.code() == Code::Overloaded => member.postponed.push(shard),
+            Err(failure) => return self.dismiss(now, id, failure.error().clone()),
+        }
+        self.tell_of_room(now, id);
+    }
+
+    pub(super) fn handle_borrowed(
+        &mut self,
+        now: Instant,
+        id: MemberId,
+        borrow: &Call,
+        answer: Option<answer::Kind>,
+    ) {
+        let call = (ShardId(borrow.wire.shard), CallNumber(borrow.wire.number));
+        let asked = self.live_member(id).and_then(|member| member.borrowed(call));
+        if let Some(answer::Kind::Held(held)) = answer {
+            let held = Held::from_wire(call.0, held);
+            let hold = self.add_hold(&borrow.wire, &held);
+            let Some(asked) = asked else { return self.release(now, hold) };
+            let member = self.member(id);
+            let (channel, deadline) =
+                (member.pool.channel(borrow.wire.channel.clone()), member.pool.deadline);
+            member.loans += 1;
+            member.waiting.push_back((hold, Lent { channel, held, asked }));
+            self.loans.insert(hold, Terms { member: id, deadline });
+            self.announce_member(id);
+        }
+        self.tell_of_room(now, id);
+    }
+
+    /// A hold has been let go of, which makes room if it was a loan.
+    pub(super) fn free_room(&mut self, now: Instant, hold: HoldId) {
+        if let Some(Terms { member: id, .. }) = self.loans.remove(&hold)
+            && let Some(member) = self.live_member(id)
+        {
+            member.loans -= 1;
+            self.tell_of_room(now, id);
+        }
+    }
+
+    /// Whether a hold is the loan of a member that can take no other until one has ended.
+    pub(super) fn is_awaited_back(&self, hold: HoldId) -> bool {
+        let member = self.loans.get(&hold).and_then(|terms| self.members.get(&terms.member));
+        member.is_some_and(|member| member.free() == 0)
+    }
+
+    pub(super) fn sweep_members(&mut self, now: Instant) {
+        for id in self.live_members() {
+            let member = self.members.get_mut(&id).expect("it is live");
+            member.lose_patience(now, |shard, number| self.sessions[&shard].awaits(number));
+            for shard in std::mem::take(&mut member.postponed) {
+                self.ask_to_join(now, id, shard);
+            }
+            self.tell_of_room(now, id);
+        }
+    }
+
+    /// Ends a membership, unless it has ended.
+    pub(super) fn dismiss(&mut self, now: Instant, id: MemberId, reason: Error) {
+        let Some(member) = self.live_member(id) else { return };
+        member.ended = Some(reason);
+        let (joins, waiting) = (std::mem::take(&mut member.joins), std::mem::take(&mut member.waiting));
+        for (shard, (number, _)) in joins {
+            self.withdraw(shard, number);
+        }
+        let are_others_left = !self.live_members().is_empty();
+        for shard in self.shards_where(|session| session.has_members) {
+            self.session(shard).has_members = are_others_left;
+            self.pass(wire::Pass { shard: shard.0, member: id.0, leave: true, ..wire::Pass::default() });
+        }
+        waiting.into_iter().for_each(|(hold, _)| self.release(now, hold));
+        self.announce_member(id);
+    }
+
+    /// Ends every membership of a machine that sends nothing more.
+    pub(super) fn abort_members(&mut self) {
+        for id in self.live_members() {
+            self.member(id).ended = Some(Code::Closed.into());
+            self.announce_member(id);
+        }
+    }
+
+    fn tell_of_room(&mut self, now: Instant, id: MemberId) {
+        loop {
+            let is_open = |shard| self.sessions.get(&shard).is_some_and(Session::is_open);
+            let member = self.members.get_mut(&id).filter(|member| member.ended.is_none());
+            let Some(shard) = member.and_then(|member| member.next_to_tell(now, is_open)) else { return };
+            self.ask_to_join(now, id, shard);
+        }
+    }
+
+    /// An earlier join may have reached the shard ahead of a `Pass`, so it does not stand in for this one.
+    fn ask_to_join(&mut self, now: Instant, id: MemberId, shard: ShardId) {
+        if let Some((earlier, _)) = self.member(id).joins.remove(&shard) {
+            self.withdraw(shard, earlier);
+        }
+        let number = self.session(shard).next_number();
+        let member = self.member(id);
+        member.joining(now, shard, number);
+        let join = member.pool.join(id.0, member.free());
+        self.enqueue(now, shard, Call::new(join, None));
+    }
+
+    fn pass(&mut self, pass: wire::Pass) {
+        if let State::Open(id) = self.session(ShardId(pass.shard)).state()
+            && let Some(connection) = self.connections.get_mut(id)
+        {
+            connection.send(request::Kind::Pass(pass), &mut self.agenda);
+        }
+    }
+
+    fn announce_member(&mut self, id: MemberId) {
+        if !std::mem::replace(&mut self.member(id).announced, true) {
+            self.agenda.emit(Output::Lent(id));
+        }
+    }
+
+    fn live_member(&mut self, id: MemberId) -> Option<&mut Member> {
+        self.members.get_mut(&id).filter(|member| member.ended.is_none())
+    }
+
+    fn member(&mut self, id: MemberId) -> &mut Member {
+        self.members.get_mut(&id).expect("the member has not left")
+    }
+}

@@ -1,0 +1,89 @@
+//! One member of a pool: how its room is taken up, and which shards wait to hear that it has some.
+//!
+//! It never has more loans than its room. An answer that is late stops counting against the room, so that
+//! one shard which can't answer does not keep the member from all the others.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::{Duration, Instant};
+
+use runnel_proto::{Error, ShardId};
+
+use super::agenda::{CallNumber, HoldId, MemberId};
+use crate::pool::{Lent, Pool};
+
+/// How long room is kept for an answer.
+const PATIENCE: Duration = Duration::from_millis(500);
+
+/// When each of some calls was made.
+type Asked = BTreeMap<(ShardId, CallNumber), Instant>;
+
+#[derive(Debug)]
+pub(super) struct Member {
+    pub pool: Pool,
+    /// The loans that have not been let go of, whether or not the application has taken them.
+    pub loans: u32,
+    /// Those that it has not.
+    pub waiting: VecDeque<(HoldId, Lent)>,
+    /// Whether the driver has been told that there is something to take.
+    pub announced: bool,
+    /// Why it is no longer in its pool.
+    pub ended: Option<Error>,
+    /// The unanswered joins. Each keeps room for one offer until then.
+    pub joins: BTreeMap<ShardId, (CallNumber, Instant)>,
+    /// The shards that were told that it is full, in the order in which they will hear otherwise.
+    pub passed: VecDeque<ShardId>,
+    /// The shards that were too busy for a join.
+    pub postponed: Vec<ShardId>,
+    borrows: Asked,
+    late_borrows: Asked,
+}
+
+/// What a hold has if it is a loan.
+#[derive(Debug)]
+pub(super) struct Terms {
+    pub member: MemberId,
+    /// In milliseconds, as last asked for.
+    pub deadline: u32,
+}
+
+impl Member {
+    pub fn new(pool: Pool) -> Member {
+        let (waiting, joins, passed, postponed, borrows, late_borrows) = Default::default();
+        let (loans, announced, ended) = (0, false, None);
+        Member { pool, loans, waiting, announced, ended, joins, passed, postponed, borrows, late_borrows }
+    }
+
+    /// How many more offers it can take.
+    pub fn free(&self) -> u32 {
+        self.pool.room.saturating_sub(self.loans + self.borrows.len() as u32)
+    }
+
+    pub fn joining(&mut self, now: Instant, shard: ShardId, number: CallNumber) {
+        self.joins.insert(shard, (number, now + PATIENCE));
+    }
+
+    pub fn borrowing(&mut self, now: Instant, call: (ShardId, CallNumber)) {
+        self.borrows.insert(call, now);
+    }
+
+    /// A borrow has been answered. Gives when it was made, if there is still room for the loan.
+    pub fn borrowed(&mut self, call: (ShardId, CallNumber)) -> Option<Instant> {
+        self.borrows.remove(&call).or_else(|| self.late_borrows.remove(&call)).filter(|_| self.free() > 0)
+    }
+
+    /// Frees the room of borrows that are late, and forgets those that are no longer awaited.
+    pub fn lose_patience(&mut self, now: Instant, is_awaited: impl Fn(ShardId, CallNumber) -> bool) {
+        self.late_borrows.extend(self.borrows.extract_if(.., |_, asked| now >= *asked + PATIENCE));
+        self.late_borrows.retain(|&(shard, number), _| is_awaited(shard, number));
+    }
+
+    /// The shard that is to hear next that there is room, unless what there is has been spoken for.
+    pub fn next_to_tell(&mut self, now: Instant, is_open: impl Fn(ShardId) -> bool) -> Option<ShardId> {
+        let free = Some(self.free() as usize).filter(|&free| free > 0 && !self.passed.is_empty())?;
+        let expected = self.joins.iter().filter(|&(&shard, &(_, until))| now < until && is_open(shard));
+        if expected.take(free).count() == free {
+            return None;
+        }
+        self.passed.remove(self.passed.iter().position(|&shard| is_open(shard))?)
+    }
+}

@@ -1,0 +1,236 @@
+//! Worker pools: every unread channel is lent, to one member at a time, and for no longer than it should be.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use futures_util::future::try_join_all;
+use runnel_client::{Code, Event, Loan, Pool, Position, TopicChange, Worker};
+use tokio::sync::mpsc;
+
+use crate::harness::*;
+
+const PAUSE: Duration = Duration::from_secs(2);
+
+async fn borrow(worker: &mut Worker) -> Loan {
+    in_time("a loan", worker.next()).await.unwrap()
+}
+
+async fn assert_nothing_lent(worker: &mut Worker) {
+    if let Ok(lent) = tokio::time::timeout(QUIET, worker.next()).await {
+        panic!("expected nothing, and got {lent:?}");
+    }
+}
+
+async fn next_of(loan: &mut Loan) -> Option<Position> {
+    in_time("a delivery or the loan's end", loan.next()).await.unwrap().map(|message| message.position)
+}
+
+async fn why_lost(loan: &mut Loan) -> Code {
+    in_time("the loan's loss", loan.next()).await.unwrap_err().code()
+}
+
+/// Commits each message until the loan ends in the ordinary way.
+async fn finish(mut loan: Loan) -> Vec<Position> {
+    let mut taken = Vec::new();
+    while let Some(position) = next_of(&mut loan).await {
+        drop(loan.commit(position));
+        taken.push(position);
+    }
+    taken
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_channel_is_lent_whenever_it_is_unread_and_a_member_has_room() {
+    let cluster = Cluster::start(3);
+    let client = cluster.client().await;
+    let mut sent = BTreeMap::new();
+    for name in ["eu-1", "eu-2", "eu-3", "us-1"] {
+        sent.insert(name, send_numbers(&client, name, 3).await);
+    }
+    let mut worker = client.join(Pool::new().with_prefix("eu-").room(2)).unwrap();
+    let (first, second) = (borrow(&mut worker).await, borrow(&mut worker).await);
+    assert_nothing_lent(&mut worker).await;
+    for loan in [first, second] {
+        assert_eq!(sent.remove(loan.channel().name()).unwrap(), finish(loan).await);
+    }
+    let third = borrow(&mut worker).await;
+    assert_eq!(sent.remove(third.channel().name()).unwrap(), finish(third).await);
+    assert_nothing_lent(&mut worker).await;
+    assert_eq!(sent.into_keys().collect::<Vec<_>>(), ["us-1"]);
+
+    let later = client.send("eu-2", "later").await.unwrap();
+    assert_eq!(finish(borrow(&mut worker).await).await, [later]);
+    assert_eq!(group(&client, "eu-2").await.holder, None);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_named_attach_takes_precedence_both_ways() {
+    let cluster = Cluster::start(3);
+    let (agent, member) = (cluster.client().await, cluster.client().await);
+    let mut worker = member.join(Pool::new()).unwrap();
+    let sent = agent.send("chat", "hello").await.unwrap();
+    let mut loan = borrow(&mut worker).await;
+    assert_eq!(next_of(&mut loan).await, Some(sent));
+
+    let mut hold = agent.attach("chat").await.unwrap();
+    assert_eq!(why_lost(&mut loan).await, Code::Displaced);
+    assert_refused(loan.commit(sent).await, Code::Displaced);
+    take(&mut hold, &[sent]).await;
+    // Longer than an absent holder is waited for.
+    assert!(tokio::time::timeout(2 * PAUSE, worker.next()).await.is_err());
+    hold.detach().await.unwrap();
+    assert_eq!(finish(borrow(&mut worker).await).await, [sent]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_loan_is_recalled_at_its_deadline_unless_that_is_extended() {
+    let cluster = Cluster::start(3);
+    let client = cluster.client().await;
+    let sent = send_numbers(&client, "chat", 1).await;
+    let mut slow = client.join(Pool::new().room(1).deadline(5 * PAUSE)).unwrap();
+    let mut loan = borrow(&mut slow).await;
+    let mut other = client.join(Pool::new()).unwrap();
+    assert_eq!(next_of(&mut loan).await, Some(sent[0]));
+
+    let asked = Instant::now();
+    loan.extend(6 * PAUSE).await.unwrap();
+    assert_eq!(why_lost(&mut loan).await, Code::LoanOverrun);
+    assert_waited(asked, 6 * PAUSE);
+    assert_refused(loan.commit(sent[0]).await, Code::LoanOverrun);
+    assert_eq!(finish(borrow(&mut other).await).await, sent);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_a_dead_member_had_not_committed_goes_to_another() {
+    let cluster = Cluster::start(3);
+    let (dying, living) = (cluster.client().await, cluster.client().await);
+    let sent = send_numbers(&living, "chat", 3).await;
+    let mut worker = dying.join(Pool::new().deadline(Duration::MAX)).unwrap();
+    let loan = borrow(&mut worker).await;
+    loan.commit(sent[0]).await.unwrap();
+    dying.abort();
+    assert_eq!(worker.next().await.unwrap_err().code(), Code::Closed);
+    assert_eq!(finish(borrow(&mut living.join(Pool::new()).unwrap()).await).await, sent[1..]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rate_limit_is_one_suspend_and_holds_up_nobody_else() {
+    let cluster = Cluster::start(3);
+    let client = cluster.client().await;
+    let greedy = send_numbers(&client, "greedy", 3).await;
+    let mut worker = client.join(Pool::new().room(1)).unwrap();
+    let mut limited_at = None;
+    for position in greedy {
+        let mut loan = borrow(&mut worker).await;
+        assert_eq!(next_of(&mut loan).await, Some(position));
+        limited_at.replace(Instant::now()).into_iter().for_each(|at| assert_waited(at, PAUSE));
+        assert_eq!(loan.commit_and_suspend_for(position, PAUSE).await.unwrap().attempts, 0);
+        assert_eq!(next_of(&mut loan).await, None);
+    }
+    // The last commit caught up, which ends a loan, and the suspension took effect all the same.
+    let more = client.send("greedy", "more").await.unwrap();
+    let mut loan = borrow(&mut worker).await;
+    assert_waited(limited_at.unwrap(), PAUSE);
+    assert_eq!(next_of(&mut loan).await, Some(more));
+    loan.suspend_for(Duration::MAX).await.unwrap();
+    drop(loan);
+    let modest = send_numbers(&client, "modest", 2).await;
+    assert_eq!(finish(borrow(&mut worker).await).await, modest);
+    client.resume("greedy").await.unwrap();
+    assert_eq!(finish(borrow(&mut worker).await).await, [more]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn long_backlogs_take_turns_within_a_shard_and_between_shards() {
+    const TURN: usize = 5;
+    const TURNS: usize = 12;
+    let cluster = Cluster::start(3);
+    let client = cluster.client().await;
+    let shards = shards(&client).await;
+    let names: Vec<String> =
+        shards[..3].iter().flat_map(|&shard| names_in(&client, shard, "default", "chat").take(2)).collect();
+    for name in &names {
+        send_numbers(&client, name, (TURN * TURNS) as u64).await;
+    }
+    let mut worker = client.join(Pool::new().room(1).turn(TURN as u32)).unwrap();
+    let mut served = BTreeSet::new();
+    // Were any channel or shard served to its end first, these turns would not reach them all.
+    for _ in 0..2 * TURNS {
+        let loan = borrow(&mut worker).await;
+        served.insert(loan.channel().name().to_owned());
+        assert_eq!(finish(loan).await.len(), TURN);
+    }
+    assert_eq!(served, names.into_iter().collect());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_group_that_is_added_later_is_lent_all_there_is_until_it_is_removed() {
+    let mut cluster = Cluster::start(3);
+    let client = cluster.client().await;
+    let mut names: BTreeSet<String> = (0..50).map(|number| format!("chat-{number}")).collect();
+    try_join_all(names.iter().map(|name| client.send(name, "hello"))).await.unwrap();
+    let audit = || Pool::new().for_group("audit");
+    assert_eq!(client.join(audit()).unwrap().next().await.unwrap_err().code(), Code::UnknownGroup);
+    cluster.kill_all();
+    cluster.start_all();
+
+    client.set_topic(TopicChange { add_groups: vec!["audit".into()], ..topic("default") }).await.unwrap();
+    let mut worker = client.join(audit()).unwrap();
+    while !names.is_empty() {
+        let loan = borrow(&mut worker).await;
+        assert!(names.remove(loan.channel().name()));
+        assert_eq!(finish(loan).await.len(), 1);
+    }
+    client.set_topic(TopicChange { remove_groups: vec!["audit".into()], ..topic("default") }).await.unwrap();
+    assert_eq!(in_time("the member's end", worker.next()).await.unwrap_err().code(), Code::UnknownGroup);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn members_read_everything_in_order_while_each_node_restarts() {
+    const CHANNELS: u64 = 200;
+    let mut cluster = Cluster::start(3);
+    let client = cluster.client().await;
+    let (report, mut reports) = mpsc::unbounded_channel();
+    for _ in 0..3 {
+        let (member, report) = (cluster.client().await, report.clone());
+        tokio::spawn(async move {
+            let (worker, inbox) = (member.join(Pool::new().room(4).turn(3)).unwrap(), member.inbox());
+            let (mut loans, mut tags) = (BTreeMap::new(), 1..);
+            worker.tag(0);
+            while let Some((tag, event)) = inbox.next().await {
+                match event {
+                    Event::Lent(Ok(loan)) => {
+                        let (tag, lent) = (tags.next().unwrap(), loan.lent().clone());
+                        loans.insert(tag, (lent, loan.tag(tag)));
+                    }
+                    Event::Message(message) => {
+                        let (lent, holder) = &loans[&tag];
+                        let taken = (lent.channel.name().to_owned(), message.position.seq, loans.len());
+                        drop(report.send(Ok(taken)));
+                        drop(holder.commit(message.position));
+                    }
+                    Event::LoanEnded => drop(loans.remove(&tag)),
+                    other => drop(report.send(Err(format!("{other:?}")))),
+                }
+            }
+        });
+    }
+    let mut rounds = 0;
+    for node in cluster.client().await.ready().await.unwrap().members.clone() {
+        let round = || (0..CHANNELS).map(|number| client.send(format!("chat-{number}"), "hello"));
+        let sends: Vec<_> = (0..5).flat_map(|_| round()).collect();
+        cluster.restart(runnel_client::NodeId(node.id)).unwrap();
+        try_join_all(sends).await.unwrap();
+        cluster.until_whole();
+        rounds += 5;
+    }
+
+    let (mut reached, mut left) = (BTreeMap::<String, u64>::new(), CHANNELS * rounds);
+    while left > 0 {
+        let (name, seq, loans) = in_time("a delivery", reports.recv()).await.unwrap().unwrap();
+        let reached = reached.entry(name).or_default();
+        assert!(seq <= *reached + 1 && loans <= 4, "{seq} came after {reached}, among {loans} loans");
+        left -= u64::from(seq > *reached);
+        *reached = seq.max(*reached);
+    }
+}
