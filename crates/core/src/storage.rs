@@ -206,6 +206,8 @@ pub struct Checkpoint {
     pub next_space: SpaceId,
     /// The spaces that changed, in no order.
     pub changes: Vec<Changes>,
+    /// The spaces from whose log no other replica is catching up, so that none is kept for their transfers.
+    pub unfollowed: Vec<SpaceId>,
 }
 
 /// What has changed in one space.

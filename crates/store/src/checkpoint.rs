@@ -16,7 +16,7 @@ use crate::segments::SegmentId;
 
 /// Also records how far the log is durable, so that recovery knows what cannot be a torn tail.
 pub fn store(parts: &Parts, checkpoint: Checkpoint) -> Result<(), Error> {
-    let Checkpoint { replay_from, log_reaches, mut spaces, next_space, changes } = checkpoint;
+    let Checkpoint { replay_from, log_reaches, mut spaces, next_space, changes, .. } = checkpoint;
     let mut writes = room_for(&changes);
     let summaries: Vec<_> = changes.into_iter().map(|changes| add(changes, &mut writes)).collect();
     spaces.sort_unstable();

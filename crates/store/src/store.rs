@@ -117,6 +117,7 @@ impl Store {
                 Done::Imported(id, self.imports.store(parts, &self.kept, space, &chunk)?)
             }
             Job::Checkpoint(checkpoint) => {
+                self.exports.set_unfollowed(checkpoint.unfollowed.clone());
                 checkpoint::store(parts, checkpoint)?;
                 let catalog = parts.ledger.view().catalog;
                 self.imports.expire(&catalog);
@@ -145,7 +146,7 @@ impl Store {
     /// Watches the free room, and empties a few segments that hold little. Says whether more work
     /// is waiting. What is held is judged by the last checkpoint, so only checkpoints make room.
     pub fn reclaim(&self, done: &mut Vec<Done>) -> Result<bool, Error> {
-        self.reclaimer.lock().step(&self.parts, &self.kept, done)
+        self.reclaimer.lock().step(&self.parts, &self.kept, &self.exports, done)
     }
 
     /// Checks about 1 MiB more of the disk, and looks for garbage in the index. It is never done,

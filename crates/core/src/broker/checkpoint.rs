@@ -115,6 +115,8 @@ impl Broker {
         self.checkpoints.has_garbage = false;
         checkpoint.spaces = self.replicas.iter().flat_map(Replica::spaces).collect();
         checkpoint.changes.retain(|changes| checkpoint.spaces.contains(&changes.space));
+        let unfollowed = self.replicas.iter().filter(|replica| !replica.is_feeding(self.host.now));
+        checkpoint.unfollowed = unfollowed.map(|replica| replica.state.space).collect();
         checkpoint.next_space = self.host.next_space;
         // Once this is durable, so is every entry that the changes reflect and every note on a space.
         checkpoint.log_reaches = Note::default().append(self.host.next_space, log);

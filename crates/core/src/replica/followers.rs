@@ -213,10 +213,11 @@ impl Replica {
         }
     }
 
-    /// Whether the member that lags most is there, and so catching up.
-    pub(super) fn is_feeding(&self, now: Instant) -> bool {
-        let last = self.consensus.followers().min_by_key(|follower| follower.matched);
-        self.consensus.leads() && last.is_some_and(|last| self.followers.of(last.id, now).is_some())
+    /// Whether a member that is there needs entries from before the last checkpoint.
+    pub fn is_feeding(&self, now: Instant) -> bool {
+        let is_fed =
+            |it: Follower| it.matched < self.state.saved_index() && self.followers.of(it.id, now).is_some();
+        self.consensus.leads() && self.consensus.followers().any(is_fed)
     }
 
     /// The voter that should lead instead: the first fit one in the shard's list of nodes.

@@ -20,6 +20,7 @@ use crate::kept::{Haul, Kept};
 use crate::keys::Writes;
 use crate::parts::Parts;
 use crate::segments::SegmentId;
+use crate::transfer::Exports;
 
 /// The most segments that one step looks at. Those that it empties share one commit.
 const SEGMENTS_PER_STEP: usize = 8;
@@ -27,11 +28,14 @@ const SEGMENTS_PER_STEP: usize = 8;
 const STEPS_PER_EXTRA_LOOK: u64 = 16;
 /// A merge needs room for its output before its input goes, but seldom more than this.
 const MAX_COMPACTION_BYTES: u64 = 512 << 20;
+/// The log is kept for transfers only while so many reserves are free, so that no send is refused for it.
+const RESERVES_FOR_TRANSFERS: u64 = 4;
 
 /// What reclaiming remembers. None of it need outlast the run.
 #[derive(Default)]
 pub struct Reclaimer {
     nearly_full: bool,
+    has_room_for_transfers: bool,
     has_had_spaces: bool,
     /// Of the segments that had to stay.
     reviews: BTreeMap<SegmentId, Review>,
@@ -52,16 +56,27 @@ struct Review {
 
 impl Reclaimer {
     /// See [`crate::Store::reclaim`].
-    pub fn step(&mut self, parts: &Parts, kept: &Kept, done: &mut Vec<Done>) -> Result<bool, Error> {
+    pub fn step(
+        &mut self,
+        parts: &Parts,
+        kept: &Kept,
+        exports: &Exports,
+        done: &mut Vec<Done>,
+    ) -> Result<bool, Error> {
         self.watch_room(parts, done)?;
         if self.due.is_empty() {
             self.plan(&parts.ledger.view().catalog);
         }
 
+        let catalog = parts.ledger.view().catalog;
+        let wanted =
+            exports.log_wanted_from(&catalog).filter(|_| self.has_room_for_transfers).map(SegmentId::of);
         let (mut emptied, mut haul) = (Vec::new(), Haul::default());
         for _ in 0..SEGMENTS_PER_STEP {
             let Some(segment) = self.due.pop_front() else { break };
-            if let Some(survivors) = self.consider(parts, kept, segment, haul.bytes(), done)? {
+            if !segment.is_kept() && wanted.is_some_and(|first| segment >= first) {
+                self.reviews.insert(segment, Review { version: catalog.version, next_at: catalog.now() });
+            } else if let Some(survivors) = self.consider(parts, kept, segment, haul.bytes(), done)? {
                 emptied.push(segment);
                 haul.append(survivors);
             }
@@ -92,7 +107,9 @@ impl Reclaimer {
         let for_compaction = parts.ledger.view().index.bytes().min(MAX_COMPACTION_BYTES);
         let reserve = parts.options.min_free_bytes.saturating_add(for_compaction);
         let needed = if self.nearly_full { reserve.saturating_add(reserve / 4) } else { reserve };
-        if self.nearly_full != (parts.disk.free_bytes()? < needed) {
+        let free = parts.disk.free_bytes()?;
+        self.has_room_for_transfers = free >= reserve.saturating_mul(RESERVES_FOR_TRANSFERS);
+        if self.nearly_full != (free < needed) {
             self.nearly_full = !self.nearly_full;
             (self.reviews, self.planned) = Default::default();
             done.push(Done::NearlyFull(self.nearly_full));

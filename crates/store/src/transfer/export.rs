@@ -1,7 +1,10 @@
 //! The sending side of transfers.
 //!
-//! An export keeps one view of the index, but pins no segment. A message that is reclaimed while
-//! it runs is left out, but only if the latest checkpoint agrees that it is no longer held.
+//! An export keeps one view of the index, but none of the segments that it reads. A message that is
+//! reclaimed while it runs is left out, but only if the latest checkpoint agrees that it is no longer held.
+//!
+//! It does ask for the log after its checkpoint to be kept, until the receiver has caught up or the
+//! export is forgotten. Otherwise a transfer that took longer than `history` would be in vain every time.
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
@@ -11,15 +14,17 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use runnel_core::channel::Key;
 use runnel_core::ids::{LogTime, SpaceId, TopicId};
-use runnel_core::message::Location;
+use runnel_core::message::{Address, Location};
 use runnel_core::storage::Export;
 use runnel_core::summary::Summary;
 use runnel_proto::Position;
 
 use super::chunk::{ChunkWriter, Item};
+use crate::catalog::Catalog;
 use crate::error::{Error, Fault};
 use crate::index::{Entries, Snapshot};
 use crate::keys::{self, IndexKey};
+use crate::ledger::View;
 use crate::parts::Parts;
 use crate::read::{self, Finder};
 
@@ -39,11 +44,15 @@ struct Table {
     /// The most recently asked for first.
     open: VecDeque<Open>,
     period: u64,
+    /// As the latest checkpoint named them.
+    unfollowed: Vec<SpaceId>,
 }
 
 struct Open {
     id: (SpaceId, u64),
     asked_in_period: bool,
+    /// Its checkpoint reflects every entry before this.
+    replay_from: Address,
     progress: Arc<Mutex<Progress>>,
 }
 
@@ -77,17 +86,31 @@ impl Exports {
 
     fn find_or_begin(&self, parts: &Parts, export: &Export) -> Option<Arc<Mutex<Progress>>> {
         let (id, open) = ((export.space, export.transfer), &mut self.0.lock().open);
-        let progress = match open.iter().position(|open| open.id == id) {
-            Some(at) => open.remove(at)?.progress,
+        let (progress, replay_from) = match open.iter().position(|open| open.id == id) {
+            Some(at) => open.remove(at).map(|open| (open.progress, open.replay_from))?,
             None if export.chunk == 0 => {
-                let source = Some(Source::new(parts, export.space)?);
-                Arc::new(Mutex::new(Progress { source, count: 0, latest: Bytes::new() }))
+                let view = parts.ledger.view();
+                let replay_from = view.catalog.replay_from();
+                let source = Some(Source::new(view, export.space)?);
+                (Arc::new(Mutex::new(Progress { source, count: 0, latest: Bytes::new() })), replay_from)
             }
             None => return None,
         };
         open.truncate(MAX_EXPORTS - 1);
-        open.push_front(Open { id, asked_in_period: true, progress: progress.clone() });
+        open.push_front(Open { id, asked_in_period: true, replay_from, progress: progress.clone() });
         Some(progress)
+    }
+
+    /// Where the entries begin that the receivers will want. Those of a space that has gone won't come from here.
+    pub fn log_wanted_from(&self, catalog: &Catalog) -> Option<Address> {
+        let Table { open, unfollowed, .. } = &*self.0.lock();
+        let is_followed = |space| catalog.summaries.contains_key(space) && !unfollowed.contains(space);
+        open.iter().filter(|open| is_followed(&open.id.0)).map(|open| open.replay_from).min()
+    }
+
+    /// See [`runnel_core::storage::Checkpoint::unfollowed`].
+    pub fn set_unfollowed(&self, spaces: Vec<SpaceId>) {
+        self.0.lock().unfollowed = spaces;
     }
 
     /// Lets go of abandoned exports. It counts periods, so one leap of time ends none that is in use.
@@ -125,8 +148,7 @@ struct Channel {
 }
 
 impl Source {
-    fn new(parts: &Parts, space: SpaceId) -> Option<Source> {
-        let view = parts.ledger.view();
+    fn new(view: View, space: SpaceId) -> Option<Source> {
         let summary = view.catalog.summaries.get(&space)?.clone();
         let entries = view.index.range(keys::replicated(space));
         Some(Source { space, summary, index: view.index, entries, channel: None })

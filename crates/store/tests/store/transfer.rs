@@ -111,6 +111,28 @@ fn the_sender_goes_on_living_and_leaves_out_only_what_it_no_longer_holds() {
 }
 
 #[test]
+fn the_entries_after_a_transfer_outlast_their_history_until_it_is_forgotten() {
+    let mut rig = source(0);
+    rig.checkpoint().unwrap();
+    assert!(export(&rig.store, 1, 0).is_some());
+    rig.chatter(1).unwrap();
+    let first = rig.last_entry;
+    let is_there_later = |rig: &mut Rig, wait| {
+        for _ in 0..3 {
+            rig.chatter(60).unwrap();
+            rig.wait(wait);
+            rig.checkpoint().unwrap();
+            tidy(&rig.store).unwrap();
+        }
+        matches!(run(&rig.store, Job::Entries(JobId(0), vec![first])).unwrap(), Done::Entries(_, Ok(_)))
+    };
+    for _ in 0..3 {
+        assert!(is_there_later(&mut rig, HISTORY) && export(&rig.store, 1, 0).is_some());
+    }
+    assert!(!is_there_later(&mut rig, 60_000));
+}
+
+#[test]
 fn a_chunk_can_be_had_again_until_the_next_is_or_the_transfer_is_abandoned() {
     let mut rig = source(0);
     assert_eq!(export(&rig.store, 1, 1), None);
