@@ -50,7 +50,7 @@ impl Chain {
 pub struct Board<'a> {
     pub nodes: &'a Nodes,
     pub sets: Vec<Set>,
-    /// For each node, its sets that have only open nodes. Others are moved only out of need.
+    /// For each node, its sets that are complete and have only open nodes. Others are moved only out of need.
     pub sets_of: Vec<Vec<usize>>,
     pub peers: Peers,
     pub load: Vec<usize>,

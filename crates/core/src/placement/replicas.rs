@@ -59,7 +59,7 @@ fn board<'a>(nodes: &'a Nodes, shards: &[Placed], rows: &[Row], limits: Limits) 
     for alike in alike() {
         let row = alike[0].0.clone();
         row.iter().for_each(|&node| board.load[node] += alike.len());
-        if row.iter().all(|&node| nodes.is_open(node)) {
+        if row.len() >= nodes.replicas() && row.iter().all(|&node| nodes.is_open(node)) {
             row.iter().for_each(|&node| board.sets_of[node].push(board.sets.len()));
         }
         let idle = alike.iter().map(|&(_, shard)| shard).filter(|&shard| shards[shard].moving.is_none());

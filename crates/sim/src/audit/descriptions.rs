@@ -51,6 +51,8 @@ impl Descriptions {
         for shard in &now.shards {
             let all = [&shard.nodes[..], &shard.leaving].concat();
             assert!(all_differ(&all) && are_members(&all), "a shard is misplaced: {shard:?}");
+            let is_enough = shard.leaving.is_empty() || shard.nodes.len() >= REPLICAS;
+            assert!(is_enough, "a shard that is short of replicas gives one up: {shard:?}");
         }
         for (at, member) in now.members.iter().enumerate() {
             let id = NodeId(member.id);
