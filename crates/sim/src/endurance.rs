@@ -68,7 +68,12 @@ impl World {
     /// Has a node replaced, and returns at some moment of that.
     fn begin_a_move(&mut self, client: ClientId, chance: &mut Chance) {
         let placed = chance.pick(&self.cluster().shards).nodes;
-        let member = self.cluster().member(NodeId(chance.pick(&placed))).expect("it has a replica").clone();
+        let mut members: Vec<_> = placed.iter().filter_map(|&id| self.cluster().member(NodeId(id))).collect();
+        // Beside nodes that have zones, a second without one would add a zone, which no drain may then take away.
+        if self.cluster().members.iter().any(|member| !member.zone.is_empty()) {
+            members.retain(|member| !member.zone.is_empty());
+        }
+        let Some(member) = chance.pick_any(&members).cloned() else { return };
         let address = self.new_address();
         self.join(&address, &member.zone);
         self.run_until("a machine has joined", PATIENCE, |world| world.node_at(&address).is_some());

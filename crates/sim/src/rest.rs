@@ -39,11 +39,12 @@ impl World {
 
     /// A node with two witnesses can't start unaided once one of them has been destroyed.
     fn vouch_where_witnesses_are_lost(&mut self) {
-        let cluster = self.cluster();
-        let is_lost = |&id: &u32| cluster.member(NodeId(id)).is_some_and(|member| self.is_lost(member));
-        let is_stranded =
-            |member: &&Member| witness_lists(member).any(|list| list.len() <= 2 && list.iter().any(is_lost));
-        let stranded: Vec<_> = cluster.members.iter().filter(is_stranded).map(|it| NodeId(it.id)).collect();
+        let is_lost = |&id: &u32| self.is_lost(NodeId(id));
+        let is_stranded = |&node: &NodeId| {
+            let mut lists = self.own_entry(node).into_iter().flat_map(witness_lists);
+            lists.any(|list| list.len() <= 2 && list.iter().any(is_lost))
+        };
+        let stranded: Vec<NodeId> = self.member_ids().into_iter().filter(is_stranded).collect();
         stranded.into_iter().for_each(|node| self.vouch(node));
     }
 
@@ -54,7 +55,7 @@ impl World {
         let (mut changed_at, mut unrest_at, mut throttled) = (began, began, self.throttled_for());
         while self.now() < unrest_at + QUIET {
             self.vouch_where_witnesses_are_lost();
-            let stays = |member: &&Member| !member.draining && !self.is_lost(member);
+            let stays = |member: &&Member| !member.draining && !self.is_lost(NodeId(member.id));
             let staying = self.cluster().members.iter().filter(stays).count();
             let is_stuck =
                 |it: &Member| it.draining && self.cluster().shards_on(NodeId(it.id)).next().is_some();

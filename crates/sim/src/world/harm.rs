@@ -50,7 +50,9 @@ impl World {
     pub fn copy_disk(&mut self, id: NodeId) {
         if self.process(id).is_some_and(|process| process.broker.is_whole()) && !self.is_bad(id) {
             let node = self.node(id);
-            node.copy = Some((node.drive.clone(), node.disk, node.given.clone()));
+            let drive = node.drive.clone();
+            drive.set_capacity(u64::MAX);
+            node.copy = Some((drive, node.disk, node.given.clone()));
         }
     }
 

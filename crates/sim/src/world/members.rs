@@ -57,11 +57,17 @@ impl World {
     }
 
     /// Whether a member has no machine, and is not going to get one.
-    pub(crate) fn is_lost(&self, member: &Member) -> bool {
-        match self.nodes[member.id as usize - 1].presence {
-            Presence::Awaited => !self.joiners.iter().any(|joiner| joiner.address == member.address),
-            presence => presence == Presence::Gone,
+    pub(crate) fn is_lost(&self, id: NodeId) -> bool {
+        let is_coming = |member: &Member| self.joiners.iter().any(|joiner| joiner.address == member.address);
+        match self.nodes[id.0 as usize - 1].presence {
+            Presence::Awaited => self.cluster.member(id).is_some_and(|member| !is_coming(member)),
+            presence => presence == Presence::Gone && !self.cluster.has_removed(id),
         }
+    }
+
+    /// What a running node's own description says of it.
+    pub(crate) fn own_entry(&self, id: NodeId) -> Option<&Member> {
+        self.process(id)?.broker.cluster().member(id)
     }
 
     /// The nodes that the description has in a zone, and whose machines are there.
