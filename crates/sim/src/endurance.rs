@@ -29,7 +29,7 @@ impl World {
         others.retain(|&other| other != node);
         let (other, kind) = (chance.pick(&others), chance.within(0..9));
         match kind {
-            _ if !in_a_move && self.can_lose_a_zone() && chance.one_in(2) => {
+            _ if !in_a_move && self.can_lose_a_zone() && !chance.one_in(5) => {
                 self.coverage.reach("zone_losses_endured");
                 let zone = &self.cluster().member(node).expect("it was picked as one").zone;
                 self.nodes_in(zone).into_iter().for_each(|node| self.cut_power(node));

@@ -61,6 +61,8 @@ pub enum Errand {
     Remove(NodeId),
     Undrain(NodeId),
     BringBack(NodeId),
+    /// Brings a node back soon after it has been taken for dead.
+    Mourn(NodeId),
     Mend(NodeId),
 }
 
@@ -77,7 +79,7 @@ pub struct Operator {
 impl Operator {
     pub fn draw(mut chance: Chance, world: &mut World) -> Operator {
         let mut changes = chance.swarm(&CHANGES);
-        changes.extend([Change::Join, Change::Replace]);
+        changes.extend([Change::Join, Change::Replace, Change::Outage, Change::Outage]);
         let mut agenda = Agenda::new();
         agenda.add(world.now() + chance.span(millis(1)..millis(1_000)), Errand::Change);
         let (client, longest_gap) = (world.add_operator(), chance.span(millis(1_000)..millis(12_000)));
@@ -108,6 +110,10 @@ impl Operator {
             }
             Errand::Undrain(node) => _ = world.administer(self.client, Operation::UndrainNode(node)),
             Errand::BringBack(node) => self.bring_back(node, world),
+            Errand::Mourn(node) if world.cluster().member(node).is_some_and(|member| !member.dead) => {
+                self.later(millis(200), Errand::Mourn(node), world)
+            }
+            Errand::Mourn(node) => self.later(millis(2_000), Errand::BringBack(node), world),
             Errand::Mend(node) => world.rejoin(node),
         }
     }
@@ -164,7 +170,17 @@ impl Operator {
                 founders.collect::<Vec<_>>().into_iter().for_each(|node| self.replace(node, world));
             }
             Change::Rezone => machine.into_iter().for_each(|node| world.set_zone(node, &zone)),
-            Change::Outage => machine.into_iter().for_each(|node| self.take_away(node, world)),
+            Change::Outage if self.chance.one_in(3) => {
+                machine.into_iter().for_each(|node| self.take_away(node, world))
+            }
+            Change::Outage => {
+                // Several at once would mostly stop the control group, which then gives up on nobody.
+                let Some(node) = machine.filter(|_| world.nodes_that_are(Presence::Away).is_empty()) else {
+                    return;
+                };
+                world.take_away(node);
+                self.carry_out(Errand::Mourn(node), world);
+            }
             Change::CutOff => {
                 let Some(node) = machine else { return };
                 world.isolate(node);

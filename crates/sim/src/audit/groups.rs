@@ -157,7 +157,8 @@ impl Groups {
     pub fn described(&mut self, before: &Cluster, now: &Cluster, coverage: &mut Coverage) {
         for (was, is) in before.shards.iter().zip(&now.shards) {
             let (group, has_ended) = (self.of(is.id), was.is_moving() && !is.is_moving());
-            if was.is_moving() && is.is_moving() && was.moved_version != is.moved_version {
+            let has_kept_all = was.all_node_ids().all(|node| is.is_on(node));
+            if !was.leaving.is_empty() && has_kept_all && was.moved_version != is.moved_version {
                 coverage.reach("moves_overtaken");
             }
             if has_ended || was.all_node_ids().any(|node| !is.is_on(node)) {

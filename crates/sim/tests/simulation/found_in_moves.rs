@@ -99,3 +99,21 @@ fn a_client_that_has_no_description_of_a_move_follows_a_failover_to_the_new_node
         assert_eq!(world.leader(SHARD), Some(D));
     });
 }
+
+#[test]
+fn a_shard_that_returns_at_once_does_not_take_back_the_replica_that_was_deleted() {
+    play(3, |world, client| {
+        world.joined("");
+        assert_eq!(world.ask(client, Operation::DrainNode(C)), Ok(()));
+        world.run_until("C has deleted it", seconds(10), |world| world.voters(C).is_empty());
+        world.run_for(Duration::from_millis(10));
+        world.cut_power(C);
+
+        // The leader still has C's last report of that replica.
+        world.administer(client, Operation::UndrainNode(C));
+        world.run_for(Duration::from_millis(20));
+        world.administer(client, Operation::DrainNode(D));
+        world.run_until("the shard is to return", seconds(1), |world| world.cluster().shards[1].is_on(C));
+        world.run_for(seconds(1));
+    });
+}

@@ -303,3 +303,33 @@ fn shards_that_have_lost_their_majority_do_not_hold_up_the_healing_of_the_others
         },
     );
 }
+
+#[test]
+fn a_planned_move_is_throttled_and_the_rebuilding_of_a_dead_node_is_not() {
+    let setup = |seed| {
+        let mut setup = Setup::plain(4, seed);
+        (setup.config.move_bytes_per_second, setup.config.checkpoint_age) = (50_000, seconds(1));
+        setup.options.chunk_bytes = 20_000;
+        setup
+    };
+    for is_planned in [true, false] {
+        play_on(setup, |world, client| {
+            world.set_least_heal_after();
+            (0..40).for_each(|_| _ = world.send(client, &chat(), 10_000));
+            world.run_for(seconds(3));
+            if is_planned {
+                assert_eq!(world.ask(client, Operation::DrainNode(C)), Ok(()));
+            } else {
+                world.take_away(C);
+            }
+            world.run_until("the move begins", seconds(10), |world| world.cluster().shards[1].is_moving());
+            let began = world.now();
+            world.run_until("it ends", seconds(15), |world| !world.cluster().shards[1].is_moving());
+            assert!(if is_planned {
+                world.now() > began + seconds(7)
+            } else {
+                world.now() < began + seconds(2)
+            });
+        });
+    }
+}
