@@ -148,6 +148,20 @@ impl Ledger {
         (Hold::new(position, self.next_send()), verdict)
     }
 
+    /// A loan was told `position`. No loan with a higher token has been seen, so every commit that is known
+    /// to have been ok came before it.
+    pub fn lent(&mut self, position: Position) -> (Hold, Verdict) {
+        let before = Before {
+            at: Moment(0),
+            last: Position::START,
+            committed: self.committed,
+            alive_until: Moment(0),
+            overdue: false,
+        };
+        let verdict = self.learn_committed(position, self.committed, &before);
+        (Hold::new(position, self.next_send()), verdict)
+    }
+
     /// Checks a delivery. `successor` is a newer hold whose attach has been answered.
     pub fn check_delivery(
         &mut self,

@@ -130,6 +130,7 @@ impl Worker {
                 self.channels[channel].fail_next = true;
                 self.send(channel, at);
             }
+            Action::Leave { away } => self.leave_pool(source.class, away, at),
             Action::Read {} => self.read(channel),
             Action::Inspect {} => self.inspect(channel),
             Action::Converse(conversation) => {

@@ -78,6 +78,14 @@ impl Agents {
         matches!(self[agent].condition, Condition::Running)
     }
 
+    pub fn is_killed(&self, agent: AgentId) -> bool {
+        matches!(self[agent].condition, Condition::Killed { .. })
+    }
+
+    pub fn ids(&self) -> impl DoubleEndedIterator<Item = AgentId> + use<> {
+        (0..self.all.len() as u16).map(AgentId)
+    }
+
     /// A running agent other than `except`, if there is one, or else any.
     pub fn draw(&self, except: Option<AgentId>, random: &mut impl Rng) -> AgentId {
         let first = random.random_range(0..self.seats.len());

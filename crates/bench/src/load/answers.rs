@@ -131,6 +131,10 @@ impl Worker {
             (Code::Overloaded | Code::DiskFull | Code::Unavailable | Code::Deadline, _) => true,
             (Code::SessionForgotten | Code::HoldLost, _) => true,
             (Code::Closed, _) => !self.agents.is_running(asked.agent),
+            // Its successor may not have been taken yet. The history says whether a loan ended rightly.
+            (Code::Displaced | Code::LoanEnded | Code::LoanOverrun, _) if self.is_pooled(asked.channel) => {
+                true
+            }
             (Code::Displaced, question) => {
                 question.hold().is_some_and(|hold| self.may_be_displaced(asked.channel, hold))
             }

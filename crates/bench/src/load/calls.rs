@@ -158,7 +158,8 @@ impl Worker {
 
     /// A message is timed if nothing but the broker stands between it and a reader.
     fn timing(&self, channel: ChannelId, sender: AgentId, scheduled: Moment) -> Option<Timing> {
-        let attended = self.hold(channel).is_some_and(|hold| self.agents.is_running(hold.agent));
+        let attended =
+            self.hold(channel).map_or(self.is_pooled(channel), |hold| self.agents.is_running(hold.agent));
         let timed = attended && self.agents.is_running(sender) && !self.channels[channel].paused;
         let bystander = !self.disturbance.since(self.channels[channel].shard, scheduled);
         timed.then_some(Timing { scheduled, bystander })

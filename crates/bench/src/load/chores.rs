@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use rand::RngExt;
 use runnel_check::Promise;
 use runnel_check::history::SuspendEnd;
+use runnel_client::Code;
 
 use super::state::{ChannelId, Chore};
 use super::worker::Worker;
@@ -95,7 +96,7 @@ impl Worker {
         let needs_reading =
             (attached || spec.preload == Preload::Read) && (needs_message || state.ledger.has_unread());
         let (held, paused) = (state.hold.is_some(), state.paused);
-        if !held && (attached || needs_reading) {
+        if !held && (attached || needs_reading) && spec.pool.is_none() {
             self.attach(channel, None, now);
         }
         if needs_message {
@@ -104,7 +105,7 @@ impl Worker {
         if needs_reading || self.channels[channel].ledger.has_calls() {
             return;
         }
-        if held && !attached {
+        if held && !attached && !self.is_pooled(channel) {
             self.detach(channel);
         } else if suspended && !paused {
             self.suspend(channel, false, STANDING_SUSPENSION, 0, false);
@@ -120,7 +121,11 @@ impl Worker {
         if state.paused && self.pauses[&channel].ends > too_far {
             self.resume(channel);
         } else if state.ledger.has_unread() {
-            if state.hold.is_none() {
+            if self.is_pooled(channel) {
+                // The last commit may have ended as unknown, and its loan with it.
+                self.channels[channel].chore = Chore::Inspect;
+                self.retry_later(channel, Code::Unread, self.now());
+            } else if state.hold.is_none() {
                 self.attach(channel, None, self.now());
             }
         } else if self.random.random_bool(self.stage.scenario.read_back.replayed) {

@@ -12,17 +12,18 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use futures_util::StreamExt;
 use runnel_check::Promise;
+use runnel_check::history::HoldEndReason;
 use runnel_client::Event;
 use tokio::time::{Instant, Sleep};
 
 use super::activities::Source;
-use super::agents::Condition;
+use super::agents::{AgentId, Condition};
 use super::share::Share;
 use super::state::{ChannelId, Ending, HoldSlot, Step};
 use super::worker::Worker;
 use crate::audit::Violation;
 use crate::faults::{Disturbance, Plan};
-use crate::measure::Tally;
+use crate::measure::{ClassId, Tally};
 use crate::scenario::{Action, FaultKind};
 use crate::stage::Stage;
 use crate::time::Moment;
@@ -39,6 +40,7 @@ pub fn work(stage: Arc<Stage>, plan: &Plan, disturbance: Arc<Disturbance>, share
     // The loop yields by itself. Tokio's budget would always run out at the same agent, starving the rest.
     let life = tokio::task::coop::unconstrained(async {
         let mut worker = Worker::new(stage, plan, disturbance, share)?;
+        worker.join_pools(worker.agents.ids());
         let (sources, timer) = (worker.populate(), Box::pin(tokio::time::sleep(MAX_SLEEP)));
         Driver { worker, plan, sources, timer, has_events: false }.run().await
     });
@@ -177,7 +179,8 @@ impl Driver<'_> {
                     Event::Message(message) => worker.on_message(slot, &message),
                     Event::HandedBack(held) => worker.on_handed_back(slot, &held),
                     Event::Lost(error) => worker.on_lost(slot, &error),
-                    Event::Lent(_) | Event::LoanEnded => unreachable!("no agent joins a pool"),
+                    Event::Lent(loan) => worker.on_lent(AgentId(agent as u16), ClassId(tag as u16), loan),
+                    Event::LoanEnded => worker.end_loan(slot, HoldEndReason::LoanEnded),
                 }
             }
         }
@@ -189,6 +192,7 @@ impl Driver<'_> {
         let load = worker.stage.schedule.get().copied().filter(|schedule| at < schedule.end);
         match (step, load) {
             (Step::Retry(channel), _) => worker.retry(channel),
+            (Step::Join { agent, class }, _) => worker.join_pool(agent, class),
             (Step::Thaw { agent, since }, _) => worker.thaw(agent, since),
             // The read-back may have resumed the channel already.
             (Step::Resume(channel), _) if worker.channels[channel].paused => worker.resume(channel),
@@ -226,6 +230,7 @@ impl Driver<'_> {
                 let Some(agent) = worker.agents.kill(number, fault.lasts, &worker.stage) else { continue };
                 worker.record_gone(&worker.agents[agent].name);
                 worker.excuse_agent(agent);
+                worker.join_pools(worker.agents.ids().next_back());
             } else if let Some(agent) = worker.agents.freeze(number) {
                 worker.plan((at + fault.lasts).min(end_of_load), Step::Thaw { agent, since: at });
                 worker.excuse_agent(agent);

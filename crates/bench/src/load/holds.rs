@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use runnel_check::Promise;
+use runnel_check::history::HoldEndReason;
 use runnel_client::{Code, Error, Held, Holder, Message, Outcome, Position};
 
 use super::agents::{AgentId, Condition};
@@ -78,7 +79,16 @@ impl Worker {
     pub fn on_lost(&mut self, slot: HoldSlot, error: &Error) {
         let Hold { channel, agent, id, .. } = self.holds[slot];
         let now = self.now();
-        self.record_hold_end(slot, error.code(), now);
+        let reason = match error.code() {
+            Code::Displaced => HoldEndReason::Displaced,
+            Code::LoanOverrun => HoldEndReason::Overrun,
+            _ => HoldEndReason::Lost,
+        };
+        if self.is_pooled(channel) {
+            self.count_end("loan", End::Lost(error.code()));
+            return self.end_loan(slot, reason);
+        }
+        self.record_end((agent, channel, id), reason, now);
         if error.code() == Code::Displaced && !self.may_be_displaced(channel, id) {
             let what = "the newest holder was told that it is displaced".to_owned();
             self.judge(channel, Err(Violation { promise: Promise::NewestAttachWins, what }));
@@ -126,14 +136,15 @@ impl Worker {
         now: Moment,
     ) -> Verdict {
         let Hold { channel, id, .. } = self.holds[slot];
-        let successor = self.successor(channel, id);
+        let (successor, is_loan) = (self.successor(channel, id), self.is_pooled(channel));
         let HoldState::Held { audit, .. } = &mut self.holds[slot].state else {
             panic!("the client library delivered before it answered the attach");
         };
         let state = &mut self.channels[channel];
         state.ledger.check_delivery(audit, successor.as_ref(), number, position)?;
         let Some(pause) = state.paused.then(|| &self.pauses[&channel]) else { return Ok(()) };
-        let bound = pause.asked_by == Some(id) || id >= pause.first_later_hold;
+        // A loan gets its number when it is taken, and may have begun before that.
+        let bound = pause.asked_by == Some(id) || id >= pause.first_later_hold && !is_loan;
         pause.audit.map_or(Ok(()), |suspension| suspension.check(number, bound, now))
     }
 

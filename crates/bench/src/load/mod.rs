@@ -6,7 +6,7 @@
 //!
 //! - `state` and `worker` are what a worker keeps, and `drive` is its loop.
 //! - `activities` and `conversations` decide what to do when. `chores` preloads and reads back.
-//! - `calls` makes the calls. `answers` and `holds` take what comes back to the audit and the tally.
+//! - `calls` makes the calls. `answers`, `holds` and `loans` take what comes back to the audit and the tally.
 
 mod activities;
 mod agents;
@@ -16,6 +16,7 @@ mod chores;
 mod conversations;
 mod drive;
 mod holds;
+mod loans;
 mod pick;
 mod recorder;
 mod share;

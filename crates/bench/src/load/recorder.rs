@@ -1,12 +1,14 @@
 //! Writes what a worker's clients saw to the history, if there is one.
 
 use runnel_check::history::{self, Actor, Body, Event, HoldEndReason, HoldId, Name, Operation, ReadStart};
-use runnel_client::{Code, Failure, Held, Message, Outcome, Reply};
+use runnel_client::{Failure, Held, Lent, Message, Outcome, Reply};
 
 use super::agents::AgentId;
 use super::state::{Asked, ChannelId, HoldSlot, Question};
 use super::worker::Worker;
 use crate::audit::body;
+use crate::measure::ClassId;
+use crate::scenario::PoolTerms;
 use crate::time::Moment;
 
 impl Worker {
@@ -50,12 +52,61 @@ impl Worker {
         });
     }
 
-    pub fn record_hold_end(&self, slot: HoldSlot, cause: Code, now: Moment) {
+    pub fn record_end(
+        &self,
+        (agent, channel, hold): (AgentId, ChannelId, HoldId),
+        reason: HoldEndReason,
+        now: Moment,
+    ) {
         self.stage.record(|| {
-            let (client, topic, channel, hold) = self.hold_names(slot);
-            let reason =
-                if cause == Code::Displaced { HoldEndReason::Displaced } else { HoldEndReason::Lost };
+            let (client, (topic, channel)) = (self.agents[agent].name.clone(), self.channel_names(channel));
             Event::HoldEnd(history::HoldEnd { client, topic, channel, hold, at: now.into(), reason })
+        });
+    }
+
+    pub fn record_join(&self, agent: AgentId, class: ClassId, member: u64, terms: PoolTerms) {
+        self.stage.record(|| {
+            let (class, PoolTerms { room, deadline, turn }) = (&self.classes[usize::from(class.0)], terms);
+            Event::Join(history::Join {
+                client: self.agents[agent].name.clone(),
+                member,
+                topic: name(&class.topic),
+                group: runnel_proto::name::DEFAULT.into(),
+                prefix: name(&class.prefix),
+                room,
+                deadline_ms: deadline.as_millis() as u64,
+                turn,
+                at: self.now().into(),
+            })
+        });
+    }
+
+    pub fn record_leave(&self, agent: AgentId, member: u64) {
+        self.stage.record(|| Event::Leave {
+            client: self.agents[agent].name.clone(),
+            member,
+            at: self.now().into(),
+        });
+    }
+
+    pub fn record_loan(
+        &self,
+        (agent, channel, hold): (AgentId, ChannelId, HoldId),
+        member: u64,
+        lent: &Lent,
+        now: Moment,
+    ) {
+        self.stage.record(|| {
+            let Held { committed, token, .. } = lent.held;
+            let outcome = history::Outcome::Ok(history::Attached {
+                committed,
+                token: Some(token.0),
+                member: Some(member),
+            });
+            let operation = Operation::Attach { group: runnel_proto::name::DEFAULT.into(), hold, outcome };
+            let (client, (topic, channel)) = (self.agents[agent].name.clone(), self.channel_names(channel));
+            let (start, end) = ((now - lent.asked.elapsed()).into(), now.into());
+            Event::Call(history::Call { client, topic, channel, start, end, number: None, operation })
         });
     }
 
@@ -134,9 +185,12 @@ impl Worker {
     }
 
     fn channel_names(&self, channel: ChannelId) -> (Name, Name) {
-        let name = |bytes: &[u8]| Name::from(String::from_utf8_lossy(bytes));
         (name(&self.class(channel).topic), name(&self.name(channel)))
     }
+}
+
+fn name(bytes: &[u8]) -> Name {
+    Name::from(String::from_utf8_lossy(bytes))
 }
 
 fn convert<A, B>(outcome: Result<A, &Failure>, ok: impl FnOnce(A) -> Option<B>) -> history::Outcome<B> {

@@ -225,6 +225,10 @@ pub enum Step {
     Resume(ChannelId),
     Unpause(ChannelId),
     Retry(ChannelId),
+    Join {
+        agent: AgentId,
+        class: ClassId,
+    },
     /// Of the plan's faults of agents, the one with this index.
     Fault(usize),
     Thaw {

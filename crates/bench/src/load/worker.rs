@@ -17,6 +17,7 @@ use runnel_client::{Code, Holder};
 use slab::Slab;
 
 use super::agents::Agents;
+use super::loans::Loans;
 use super::share::Share;
 use super::state::{Asked, Backlog, Channel, ChannelId, Chore, Hold, HoldState, Pause, Step};
 use crate::audit::{self, Ledger, Rules, Verdict, body};
@@ -26,17 +27,22 @@ use crate::scenario::Class;
 use crate::stage::Stage;
 use crate::time::Moment;
 
+pub const PREFIX_BYTES: usize = 8;
+
 /// A class of the scenario, ready for use.
 #[derive(Debug)]
 pub struct ClassState {
     pub spec: Class,
     pub topic: Bytes,
+    /// How its channels' names begin.
+    pub prefix: [u8; PREFIX_BYTES],
     pub rules: Rules,
     pub sizes: LogNormal<f64>,
 }
 
 impl ClassState {
-    fn new(class: &Class, stage: &Stage) -> Result<ClassState> {
+    /// `owner` is different for each class of each worker.
+    fn new(class: &Class, owner: u64, stage: &Stage) -> Result<ClassState> {
         let name = class.topic.as_deref().unwrap_or_default();
         let topic =
             stage.description.topic(name.as_bytes()).with_context(|| format!("there is no topic {name}"))?;
@@ -45,7 +51,9 @@ impl ClassState {
         let rules = Rules { idle: Duration::from_millis(topic.idle), tolerance, all_held_until };
         let sigma = class.size.sigma;
         let sizes = LogNormal::new(f64::from(class.size.mean).ln() - sigma * sigma / 2.0, sigma)?;
-        Ok(ClassState { spec: class.clone(), topic: topic.name.clone().into(), rules, sizes })
+        let own = format!("{:07x}-", (body::scramble(stage.name_seed).wrapping_add(owner)) & 0xFFF_FFFF);
+        let prefix = if class.pool.is_some() { own.as_bytes().try_into()? } else { *b"session-" };
+        Ok(ClassState { spec: class.clone(), topic: topic.name.clone().into(), prefix, rules, sizes })
     }
 }
 
@@ -72,6 +80,7 @@ pub struct Worker {
     pub classes: Vec<ClassState>,
     pub channels: Vec<Channel>,
     pub holds: Slab<Hold>,
+    pub loans: Loans,
     /// By tag. Attaches are kept in their holds.
     pub calls: Slab<Asked>,
     pub calls_made: u64,
@@ -93,7 +102,9 @@ impl Worker {
         disturbance: Arc<Disturbance>,
         share: Share,
     ) -> Result<Worker> {
-        let classes = stage.scenario.classes.values().map(|class| ClassState::new(class, &stage));
+        let classes = (share.index << 8..)
+            .zip(stage.scenario.classes.values())
+            .map(|(owner, class)| ClassState::new(class, owner, &stage));
         Ok(Worker {
             classes: classes.collect::<Result<_>>()?,
             agents: Agents::start(&stage, plan, share)?,
@@ -103,6 +114,7 @@ impl Worker {
             share,
             channels: vec![],
             holds: Slab::new(),
+            loans: Loans::default(),
             calls: Slab::new(),
             calls_made: 0,
             pauses: HashMap::default(),
@@ -130,8 +142,11 @@ impl Worker {
 
     pub fn add_channel(&mut self, class: ClassId) -> ChannelId {
         let id = ChannelId(self.channels.len() as u32);
-        let shard =
-            self.stage.description.shard_of(&self.classes[usize::from(class.0)].topic, &self.name(id));
+        let state = &self.classes[usize::from(class.0)];
+        let shard = self.stage.description.shard_of(&state.topic, &self.name_in(state, id));
+        if state.spec.pool.is_some() {
+            self.loans.add_channel(self.key(id), id);
+        }
         self.channels.push(Channel {
             ledger: Ledger::default(),
             class,
@@ -151,6 +166,10 @@ impl Worker {
         &self.classes[usize::from(self.channels[channel].class.0)]
     }
 
+    pub fn is_pooled(&self, channel: ChannelId) -> bool {
+        self.class(channel).spec.pool.is_some()
+    }
+
     /// No other channel of the run has the same.
     pub fn key(&self, channel: ChannelId) -> body::Key {
         let number = self.share.index << 32 | u64::from(channel.0);
@@ -159,9 +178,14 @@ impl Worker {
 
     /// Looks as random as a UUID, so that the broker gains nothing from shared prefixes.
     pub fn name(&self, channel: ChannelId) -> [u8; 40] {
+        self.name_in(self.class(channel), channel)
+    }
+
+    fn name_in(&self, class: &ClassState, channel: ChannelId) -> [u8; 40] {
         let key = self.key(channel).0;
         let bits = u128::from(key) << 64 | u128::from(body::scramble(key));
-        let mut name = *b"session-00000000000000000000000000000000";
+        let mut name = [0; 40];
+        name[..PREFIX_BYTES].copy_from_slice(&class.prefix);
         for (place, digit) in name.iter_mut().rev().take(32).enumerate() {
             *digit = b"0123456789abcdef"[(bits >> (4 * place)) as usize & 15];
         }
@@ -204,8 +228,13 @@ impl Worker {
         let (topic, name) = (&self.class(channel).topic, self.name(channel));
         let (topic, name) = (String::from_utf8_lossy(topic), String::from_utf8_lossy(&name));
         let (shard, at) = (self.channels[channel].shard, self.now().0);
-        self.tally
-            .violation(format!("{promise}: {what} (topic {topic}, channel {name}, shard {shard}, at {at})"));
+        self.count_violation(format!(
+            "{promise}: {what} (topic {topic}, channel {name}, shard {shard}, at {at})"
+        ));
+    }
+
+    pub fn count_violation(&mut self, description: String) {
+        self.tally.violation(description);
         self.stage.progress.violations.fetch_add(1, Relaxed);
     }
 

@@ -20,9 +20,21 @@ pub struct Class {
     pub attached: bool,
     /// Each is suspended from before the load until the read-back.
     pub suspended: bool,
+    /// No agent attaches by name. Every one is a member of a pool instead.
+    pub pool: Option<PoolTerms>,
     pub size: Size,
     /// By a name of your choice, so that `--set` and `extends` can reach them.
     pub activities: BTreeMap<String, Activity>,
+}
+
+/// What each member of a pool asks for.
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PoolTerms {
+    pub room: u32,
+    #[serde(with = "humantime_serde")]
+    pub deadline: Duration,
+    pub turn: u32,
 }
 
 /// Whether a channel starts with a small message.
@@ -124,6 +136,10 @@ pub enum Action {
     },
     /// Sends a message, and the holder answers its next delivery with `fail`.
     Fail {},
+    /// A member leaves the class's pool, and joins again after `away`.
+    Leave {
+        away: Span,
+    },
     Read {},
     Inspect {},
     /// A new channel is born.

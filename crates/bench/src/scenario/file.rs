@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use runnel_client::limits::MAX_MESSAGE_BYTES;
 use toml::{Table, Value};
 
-use super::{Action, Activity, Class, Fault, FaultKind, Pick, Scenario, Target};
+use super::{Action, Activity, Class, Fault, FaultKind, Pick, PoolTerms, Preload, Scenario, Target};
 use crate::audit::body;
 
 /// Stops files that extend each other.
@@ -59,6 +59,12 @@ impl Scenario {
             let sizes = body::MIN_BYTES..=MAX_MESSAGE_BYTES;
             let sound = sizes.contains(&(class.size.mean as usize)) && class.size.sigma >= 0.0;
             ensure!(sound, "class {name} needs a mean size in {sizes:?}, and a sigma of at least 0");
+            let is_sound = |terms: PoolTerms| terms.room > 0 && terms.turn > 0 && !terms.deadline.is_zero();
+            let is_lendable = !class.attached && class.preload != Preload::Unread;
+            ensure!(
+                class.pool.is_none_or(|terms| is_sound(terms) && is_lendable),
+                "class {name}'s pool needs terms above 0, and channels that are neither attached nor left unread"
+            );
             for (activity_name, activity) in &class.activities {
                 validate(class, activity).with_context(|| format!("in classes.{name}.{activity_name}"))?;
             }
@@ -92,6 +98,11 @@ fn validate(class: &Class, activity: &Activity) -> Result<()> {
     ensure!(activity.per_s >= 0.0, "`per_s` must be at least 0");
     ensure!(!matches!(activity.pick, Pick::Between(a, b) if a <= 0.0 || b <= 0.0), "weights must be above 0");
     match activity.action {
+        Action::Converse(_) | Action::Wake { .. } if class.pool.is_some() => {
+            bail!("this can't be done in a `pool`")
+        }
+        Action::Leave { .. } if class.pool.is_none() => bail!("this needs a class with a `pool`"),
+        Action::Fail {} if class.pool.is_some() => {}
         Action::Converse(talk) => {
             ensure!(
                 0 < talk.turns.0 && talk.turns.0 <= talk.turns.1,

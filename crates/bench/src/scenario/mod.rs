@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use serde::Deserialize;
 
-pub use class::{Action, Activity, Arrivals, Class, Conversation, Pick, Preload, Suspender};
+pub use class::{Action, Activity, Arrivals, Class, Conversation, Pick, PoolTerms, Preload, Span, Suspender};
 pub use fault::{Draw, Fault, FaultKind, OutsideFault, Target};
 
 #[derive(Clone, Debug, Deserialize)]
