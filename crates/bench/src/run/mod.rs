@@ -61,7 +61,10 @@ pub fn measure(scenario: Scenario, options: Options) -> Result<Measurements> {
     let agents = options.part.items(scenario.agents as u64).count();
     ensure!(agents >= 2, "each part needs at least 2 agents");
     let open_files = machine::raise_open_file_limit();
-    machine::pin_thread(&cores.generator)?;
+    // Several parts on one machine would all choose the same cores.
+    if local {
+        machine::pin_thread(&cores.generator)?;
+    }
 
     let mut display = Display::new();
     display.show("starting", 0, 1, scenario.name.clone());
@@ -106,7 +109,9 @@ pub fn measure(scenario: Scenario, options: Options) -> Result<Measurements> {
         display.show("judging", 0, 1, path.display().to_string());
         writer.record(&Event::End { at: stage.clock.now().into() });
         writer.flush().with_context(|| format!("writing {}", path.display()))?;
-        machine::pin_thread(&[cores.brokers, cores.generator].concat())?;
+        if local {
+            machine::pin_thread(&[cores.brokers, cores.generator].concat())?;
+        }
         measurements.judgments.push(runnel_check::check_files(&[path])?);
     }
     Ok(measurements)
