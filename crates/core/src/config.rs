@@ -32,7 +32,7 @@ pub const CLIENT_SILENCE: Duration = millis(60_000);
 /// Sizes and patience.
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// The channel tables evict above this, and channels that nobody holds above a sixteenth of it. A
+    /// The channel tables evict above this, and channels that nobody holds above a 32nd of it. A
     /// leader's holds and unsaved changes stay regardless.
     pub cache_bytes: u64,
     /// They also evict what has not been used for this long.

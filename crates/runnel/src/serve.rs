@@ -91,11 +91,19 @@ pub fn run(args: Args) -> Result<()> {
     let config = configure(args)?;
     log_to_stderr()?;
     raise_open_file_limit();
+    give_memory_back_soon();
     let stop = Arc::new(AtomicBool::new(false));
     for signal in [SIGINT, SIGTERM] {
         signal_hook::flag::register(signal, Arc::clone(&stop))?;
     }
     Ok(runnel_node::run(config, stop)?)
+}
+
+/// The allocator would keep what is freed for 4 s, which is longer than from one checkpoint to the next.
+fn give_memory_back_soon() {
+    const DELAY_MS: std::ffi::c_long = 250;
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, DELAY_MS);
+    mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_mult, 1);
 }
 
 fn configure(Args { mut settings, config }: Args) -> Result<runnel_node::Config> {

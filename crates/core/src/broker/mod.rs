@@ -258,7 +258,7 @@ impl Broker {
             over_budget: replicas().map(|replica| replica.state.table.bytes()).sum::<u64>()
                 > config.cache_bytes,
             unheld_over_budget: replicas().map(|replica| replica.state.table.unheld_bytes()).sum::<u64>()
-                > config.cache_bytes / 16,
+                > config.cache_bytes / 32,
         };
         let retained = (config.retained_entries / replicas().count().max(1)) as u64;
         self.host.leaders = replicas().filter(|replica| replica.leader().is_some()).count();
