@@ -38,6 +38,18 @@ counters! {
     failures,
     /// Holds ended by a newer attach.
     displacements,
+    /// Channels offered to members of pools.
+    offers,
+    /// Offers that a member had no room for, or that were taken back from one that was silent.
+    offers_withdrawn,
+    /// Channels lent, on the leader.
+    loans,
+    /// Loans recalled at their deadlines.
+    overruns,
+    /// Sweeps of the index that a pool has begun, for channels that were not in memory.
+    sweeps,
+    /// Sweeps of a whole topic that have ended, for a group that was added to it.
+    late_group_sweeps,
     /// Retries that were recognised and answered with their first outcome.
     repeats,
     /// Calls refused for overload or a full disk.

@@ -47,6 +47,12 @@ const OWN: &[&str] = &[
     "rests_checked",
     "zone_losses_endured",
     "faults_endured_in_a_move",
+    "members_ended",
+    "offers_over_absent_holders",
+    "unread_keys_audited",
+    "late_unread_keys_audited",
+    "pools_drained",
+    "fairness_checked",
 ];
 
 /// Counts by their source and name. One that is known and has never moved is 0.

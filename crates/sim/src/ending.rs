@@ -68,9 +68,6 @@ impl World {
         report
             .verdicts
             .iter()
-            .filter(|verdict| {
-                !matches!(verdict.promise, runnel_check::Promise::Loans | runnel_check::Promise::Lending)
-            })
             .for_each(|verdict| self.coverage.add("judge", verdict.promise, verdict.exercised));
     }
 
@@ -93,7 +90,7 @@ impl World {
         }
     }
 
-    fn look_at(&mut self, reader: ClientId, subject: &Subject) -> ChannelInfo {
+    pub(crate) fn look_at(&mut self, reader: ClientId, subject: &Subject) -> ChannelInfo {
         match self.insist(|world| world.call(reader, subject, None, Operation::Inspect)) {
             Ok(Reply::Channel(info)) => *info,
             other => panic!("a channel can't be inspected: {subject:?} gives {other:?}"),

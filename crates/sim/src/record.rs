@@ -88,21 +88,21 @@ pub fn asked(operation: &Operation, group: Option<&Name>) -> Option<Line> {
     })
 }
 
-pub fn asked_for_hold(operation: HoldOperation, hold: history::HoldId) -> Line {
+pub fn asked_for_hold(operation: HoldOperation, hold: history::HoldId) -> Vec<Line> {
     use history::Outcome::Unknown;
-    match operation {
-        HoldOperation::Commit(position) => Line::Commit { hold, position, outcome: Unknown },
-        HoldOperation::Extend(deadline) => Line::Extend {
-            hold,
-            deadline_ms: deadline.as_nanos().div_ceil(1_000_000) as u64,
-            outcome: Unknown,
-        },
-        HoldOperation::Suspend(suspension) | HoldOperation::CommitAndSuspend(_, suspension) => {
-            suspend(Actor::Hold(hold), suspension)
+    let commit = |position| Line::Commit { hold, position, outcome: Unknown };
+    vec![match operation {
+        HoldOperation::Commit(position) => commit(position),
+        HoldOperation::Suspend(suspension) => suspend(Actor::Hold(hold), suspension),
+        HoldOperation::CommitAndSuspend(position, suspension) => {
+            return vec![commit(position), suspend(Actor::Hold(hold), suspension)];
+        }
+        HoldOperation::Extend(span) => {
+            Line::Extend { hold, deadline_ms: span.as_nanos().div_ceil(1_000_000) as u64, outcome: Unknown }
         }
         HoldOperation::Resume => Line::Resume { by: Actor::Hold(hold), outcome: Unknown },
         HoldOperation::Fail => Line::Fail { hold, outcome: Unknown },
-    }
+    }]
 }
 
 /// Fills in how a call ended. `held` is the answer to an attach.
@@ -129,8 +129,8 @@ pub fn ended(line: &mut Line, ending: &Outcome<Reply>, held: Option<Held>) {
             };
             *slot = outcome(ending, |_| held.map(attached));
         }
-        Line::Commit { outcome: slot, .. }
-        | Line::Resume { outcome: slot, .. }
+        Line::Commit { outcome: slot, .. } => fill!(slot, Reply::Done | Reply::Paused(_) => ()),
+        Line::Resume { outcome: slot, .. }
         | Line::Detach { outcome: slot, .. }
         | Line::Extend { outcome: slot, .. }
         | Line::Delete { outcome: slot, .. } => fill!(slot, Reply::Done => ()),

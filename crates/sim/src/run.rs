@@ -19,6 +19,8 @@ use crate::world::{News, World};
 
 /// In the seeds from this one on, the cluster's members change. In those before it, they don't.
 pub const CHANGING: u64 = 1_000_000;
+/// The seeds from this one on have worker pools. The cluster's members change in every fourth.
+pub const POOLED: u64 = 2_000_000;
 
 /// All that a seed did.
 #[derive(Debug, PartialEq)]
@@ -52,9 +54,14 @@ pub struct Campaign {
 /// Runs a seed, and panics if anything is wrong.
 pub fn simulate(seed: u64) -> Transcript {
     let mut chance = Chance::new(seed);
-    let is_changing = seed >= CHANGING;
+    let has_pools = seed >= POOLED;
+    let is_changing = if has_pools { seed.is_multiple_of(4) } else { seed >= CHANGING };
     let setup = if is_changing { Setup::draw_changing(&mut chance) } else { Setup::draw(&mut chance) };
+    let setup = if has_pools { setup.for_pools(&mut chance) } else { setup };
     let mut workload = Workload::draw(chance.fork());
+    if has_pools {
+        workload.add_pools(chance.fork());
+    }
     tracing::info!("{setup:?} {:?}", workload.topics);
     let mut world = if chance.one_in(8) {
         // Faults begin while the cluster is being founded.
@@ -95,6 +102,12 @@ pub fn simulate(seed: u64) -> Transcript {
     }
     world.await_whole();
     create_topics(&workload, &mut world);
+    if has_pools {
+        world.assert_nothing_is_forgotten(&workload.subjects, &mut chance);
+        if chance.one_in(4) {
+            workload.subjects.extend(world.assert_none_is_starved(&mut chance));
+        }
+    }
     if chance.one_in(if is_changing { 2 } else { 4 }) && world.can_endure_a_fault() {
         let in_a_move = is_changing && chance.one_in(2);
         workload.subjects.extend(world.assert_endures_a_fault(&mut chance, in_a_move));

@@ -125,6 +125,13 @@ impl Setup {
         }
     }
 
+    /// For a cluster with pools: so few channels fit in one that most wait in the index.
+    pub(crate) fn for_pools(self, chance: &mut Chance) -> Setup {
+        let (pool_channels, absence) =
+            (chance.scaled(4..64) as usize, chance.span(millis(300)..millis(3_000)));
+        Setup { config: Config { pool_channels, absence, ..self.config }, ..self }
+    }
+
     /// The zone of the founder with this number, counting from 0.
     pub fn zone(&self, number: u64) -> String {
         number.checked_rem(self.zones.into()).map_or(String::new(), |zone| format!("zone-{zone}"))

@@ -13,6 +13,7 @@ use runnel_proto::name::DEFAULT;
 
 use crate::agenda::{Agenda, Moment, micros, millis};
 use crate::chance::Chance;
+use crate::pools::Pools;
 use crate::record::{EPOCH, PASSING_GROUP, Subject, UNRECORDED_TOPIC};
 use crate::world::{ClientId, HoldId, World};
 
@@ -38,6 +39,7 @@ enum Action {
     FreezeClient,
     KillClient,
     CloseClient,
+    ComeOrGo,
 }
 
 const ACTIONS: [(Action, u64); 20] = [
@@ -89,6 +91,7 @@ pub struct Workload {
     reactions: Vec<Reaction>,
     longest_gap: Duration,
     longest_body: u64,
+    pools: Option<Pools>,
 }
 
 fn draw_topic(name: &str, chance: &mut Chance) -> TopicChange {
@@ -131,7 +134,22 @@ impl Workload {
             reactions,
             longest_gap,
             longest_body,
+            pools: None,
         }
+    }
+
+    /// Adds members of pools, more channels for them, and more changes of groups.
+    pub fn add_pools(&mut self, mut chance: Chance) {
+        for at in self.subjects.len()..chance.scaled(1..120) as usize {
+            self.subjects.push(Subject::new(&chance.pick(&self.topics).name, &format!("c{at}")));
+        }
+        self.actions.extend(vec![Action::ComeOrGo; chance.scaled(2..24) as usize]);
+        self.actions.extend(vec![Action::ChangeTopic; chance.pick(&[0, 2, 8])]);
+        if chance.one_in(2) {
+            // Holders keep what they have, and would leave the pools little.
+            self.actions.retain(|action| !matches!(action, Action::Attach) || chance.one_in(8));
+        }
+        self.pools = Some(Pools::draw(chance));
     }
 
     /// Makes its calls so many times rarer.
@@ -182,6 +200,9 @@ impl Workload {
                 (0..self.chance.scaled(2..24)).for_each(|_| self.send(client, &subject, world))
             }
             (Action::Attach, _) => _ = world.attach(client, &subject, &group),
+            (Action::ComeOrGo, _) => {
+                self.pools.as_mut().expect("they were added").come_or_go(client, &subject, &group, world)
+            }
             (Action::Detach, Some(hold)) => _ = world.detach(hold),
             (Action::Release, Some(hold)) => world.let_go(hold, HoldEndReason::Released),
             (Action::Suspend, _) => {
@@ -243,6 +264,10 @@ impl Workload {
 
     /// A holder has taken a message.
     pub fn took(&mut self, hold: HoldId, position: Position, world: &mut World) {
+        if world.hold(hold).is_loan {
+            let suspension = self.suspension(world.now());
+            return self.pools.as_mut().expect("only they borrow").took(hold, position, suspension, world);
+        }
         let operation = match self.chance.pick(&self.reactions) {
             Reaction::Nothing => return,
             Reaction::Commit => HoldOperation::Commit(position),

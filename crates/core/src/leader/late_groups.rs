@@ -44,6 +44,7 @@ impl Leading<'_> {
             let (late, is_over) = (*late, sweep.is_over());
             self.rewrite(late, page);
             if is_over {
+                self.host.counters.late_group_sweeps += 1;
                 self.leader.batches.push(Command::Swept(TopicId(late.topic), late.version), self.host.now);
             }
         }

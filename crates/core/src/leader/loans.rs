@@ -75,6 +75,7 @@ impl Leading<'_> {
             let hold = &self.leader.holds[id];
             let recall = Command::Recall(self.state.table.get(hold.slot).0, hold.group, hold.token);
             self.leader.batches.push(recall, self.host.now);
+            self.host.counters.overruns += 1;
         }
     }
 

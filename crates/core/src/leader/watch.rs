@@ -103,6 +103,7 @@ impl Leading<'_> {
                 counters.commits += u64::from(commits);
                 counters.suspensions +=
                     u64::from(commits || matches!(change, Change::SuspendFor(_) | Change::SuspendUntil(_)));
+                counters.loans += u64::from(matches!(change, Change::Borrow { .. }));
                 counters.failures += u64::from(change == Change::Fail);
                 self.changed(subject, (change != Change::Detach).then_some(Code::LoanEnded));
             }

@@ -81,7 +81,11 @@ impl Copies {
                 Action::Change(
                     key,
                     ..,
-                    Change::SuspendFor(_) | Change::SuspendUntil(_) | Change::Resume | Change::Delete { .. },
+                    Change::CommitAndSuspend { .. }
+                    | Change::SuspendFor(_)
+                    | Change::SuspendUntil(_)
+                    | Change::Resume
+                    | Change::Delete { .. },
                 ) => {
                     let last = self.last_pause.entry(key.name.to_vec()).or_insert((place, call));
                     if place >= last.0 {

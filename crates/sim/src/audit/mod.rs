@@ -7,7 +7,8 @@
 //! - `fences`: no delivery leaves a broker once a newer attach or a suspend has been answered.
 //! - `groups`: a shard has one leader in a term, and loses no replica that it needs in order to elect.
 //! - `notes`: a vote is durable before it is sent, and never forgotten.
-//! - `states`: replicas that have applied the same entries have the same state.
+//! - `offers`: no channel is offered to a pool while its holder is there.
+//! - `states`: replicas that have applied the same entries have the same state, and list what is unread.
 //! - `windows`: what is in flight to a hold is bounded.
 //! - `witnesses`: a node's witnesses change so that no older disk can slip through.
 
@@ -16,6 +17,7 @@ mod descriptions;
 mod fences;
 mod groups;
 mod notes;
+mod offers;
 mod spaces;
 mod states;
 mod windows;
@@ -39,6 +41,7 @@ use crate::coverage::Coverage;
 use crate::setup::{PROMPT, Setup};
 use copies::CallKey;
 use fences::Fences;
+use offers::Offers;
 use windows::Windows;
 use witnesses::Witnesses;
 
@@ -47,6 +50,7 @@ pub struct Audit {
     pub descriptions: Descriptions,
     pub groups: Groups,
     pub notes: Notes,
+    pub offers: Offers,
     pub states: States,
     fences: Fences,
     pub windows: Windows,
@@ -61,7 +65,20 @@ impl Audit {
         let (copies, notes, states, fences, witnesses, calls, sessions) = Default::default();
         let windows = Windows::new(2 * setup.latency.end + PROMPT.end);
         let (descriptions, groups) = (Descriptions::new(founded), Groups::new(founded));
-        Audit { copies, descriptions, groups, notes, states, fences, windows, witnesses, calls, sessions }
+        let offers = Offers::new(setup.config.absence);
+        Audit {
+            copies,
+            descriptions,
+            groups,
+            notes,
+            offers,
+            states,
+            fences,
+            windows,
+            witnesses,
+            calls,
+            sessions,
+        }
     }
 
     /// Takes what a node's recovery has read, some of which is old.
@@ -152,7 +169,8 @@ impl Audit {
         let is_logged =
             matches!(answer, answer::Kind::Sent(_) | answer::Kind::Done(_) | answer::Kind::Paused(_))
                 || matches!((&call.kind, &answer), (Some(call::Kind::Attach(_)), answer::Kind::Held(_)));
-        is_logged.then(|| {
+        let writes_nothing = matches!(call.kind, Some(call::Kind::Join(_) | call::Kind::Extend(_)));
+        (is_logged && !writes_nothing).then(|| {
             self.copies.assert_call(key);
             coverage.reach("acknowledgments_audited");
             (key, call, answer)

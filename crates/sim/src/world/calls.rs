@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use runnel_check::history::{self, Name, Operation as Line};
 use runnel_client::protocol::{CallId, HoldOperation, Operation};
-use runnel_client::{Channel, ChannelInfo, Header, Outcome, Position, Reply};
+use runnel_client::{Channel, ChannelInfo, Header, Outcome, Reply};
 
 use super::ClientId;
 use super::World;
@@ -56,17 +56,7 @@ impl World {
         let (id, group) = (HoldId(self.holds.len() as u32), Name::from(group));
         let attach = Operation::Attach(subject.to_channel(Some(&group)));
         let call = self.client(client).machine.call(now, now + deadline, attach);
-        self.holds.push(Hold {
-            client,
-            subject: subject.clone(),
-            group: group.clone(),
-            live: None,
-            stalled_since: None,
-            reached: Position::START,
-            held: None,
-            taken: Vec::new(),
-            lost: None,
-        });
+        self.holds.push(Hold::new(client, subject.clone(), group.clone()));
         let line =
             Line::Attach { group, hold: history::HoldId(id.0.into()), outcome: history::Outcome::Unknown };
         (self.made(Ticket(client, call), Some((subject, line)), Some(id)), id)
@@ -78,8 +68,8 @@ impl World {
         let (now, deadline) = (self.instant(), self.client(client).deadline);
         let live = self.hold(id).live.expect("the application has the hold");
         let call = self.client(client).machine.call_hold(now, now + deadline, live, operation);
-        let line = record::asked_for_hold(operation, history::HoldId(id.0.into()));
-        self.made(Ticket(client, call), Some((&subject, line)), None)
+        let lines = record::asked_for_hold(operation, history::HoldId(id.0.into()));
+        self.made(Ticket(client, call), lines.into_iter().map(|line| (&subject, line)), None)
     }
 
     /// Detaches a hold that the application has.
@@ -91,19 +81,27 @@ impl World {
         self.made(Ticket(client, call), Some((&subject, line)), None)
     }
 
-    fn made(&mut self, ticket: Ticket, line: Option<(&Subject, Line)>, attach: Option<HoldId>) -> Ticket {
+    fn made<'a>(
+        &mut self,
+        ticket: Ticket,
+        lines: impl IntoIterator<Item = (&'a Subject, Line)>,
+        attach: Option<HoldId>,
+    ) -> Ticket {
         let (Ticket(client, call), start) = (ticket, record::time(self.now));
-        let line =
-            line.filter(|(subject, _)| subject.is_recorded()).map(|(subject, operation)| history::Call {
+        let lines = lines.into_iter().filter(|(subject, _)| subject.is_recorded()).zip(0..).map(
+            |((subject, operation), part)| history::Call {
                 client: self.client_name(client).clone(),
                 topic: subject.topic.clone(),
                 channel: subject.channel.clone(),
                 start,
                 end: start,
-                number: Some(call.0),
+                // A commit that rides with a suspension has a line of its own.
+                number: Some(2 * call.0 + part),
                 operation,
-            });
-        self.client(client).pending.insert(call, (line, attach));
+            },
+        );
+        let lines = lines.collect();
+        self.client(client).pending.insert(call, (lines, attach));
         self.settle(client);
         ticket
     }
@@ -111,6 +109,10 @@ impl World {
     /// Whether a call has ended.
     pub fn has_ended(&self, Ticket(client, call): Ticket) -> bool {
         !self.clients[client.0 as usize].pending.contains_key(&call)
+    }
+
+    pub(crate) fn has_failed(&self, Ticket(client, call): Ticket) -> bool {
+        self.clients[client.0 as usize].ended.get(&call).is_some_and(Result::is_err)
     }
 
     pub(crate) fn have_all_calls_ended(&self) -> bool {

@@ -27,12 +27,12 @@ pub struct Client {
     pub deadline: Duration,
     pub is_gone: bool,
     pub frozen_since: Option<Moment>,
-    /// Each with its line of the history if it has one, and its hold if it is an attach.
-    pub pending: BTreeMap<CallId, (Option<history::Call>, Option<HoldId>)>,
+    /// Each with its lines of the history, and its hold if it is an attach.
+    pub pending: BTreeMap<CallId, (Vec<history::Call>, Option<HoldId>)>,
     pub ended: BTreeMap<CallId, Outcome<Reply>>,
     wake_at: Option<Moment>,
     connections: BTreeMap<protocol::ConnectionId, ConnectionId>,
-    holds: BTreeMap<protocol::HoldId, HoldId>,
+    pub holds: BTreeMap<protocol::HoldId, HoldId>,
 }
 
 /// A hold, as its application knows it.
@@ -41,6 +41,7 @@ pub struct Hold {
     pub(crate) client: ClientId,
     pub(crate) subject: Subject,
     pub(crate) group: Name,
+    pub(crate) is_loan: bool,
     /// What the library calls it, while the application has it.
     pub(super) live: Option<protocol::HoldId>,
     pub(super) stalled_since: Option<Moment>,
@@ -52,6 +53,14 @@ pub struct Hold {
     pub taken: Vec<Position>,
     /// Why it was lost, if it was.
     pub lost: Option<Code>,
+}
+
+impl Hold {
+    pub(super) fn new(client: ClientId, subject: Subject, group: Name) -> Hold {
+        let (live, stalled_since, held, taken, lost) = Default::default();
+        let (is_loan, reached) = (false, Position::START);
+        Hold { client, subject, group, is_loan, live, stalled_since, reached, held, taken, lost }
+    }
 }
 
 impl Client {
@@ -174,7 +183,8 @@ impl World {
                         self.take_soon(hold);
                     }
                 }
-                Output::Lent(_) | Output::Closed => {}
+                Output::Lent(member) => self.borrow_soon(id, Some(member)),
+                Output::Closed => {}
             }
         }
         let (origin, client) = (self.origin, self.client(id));
@@ -187,12 +197,12 @@ impl World {
     }
 
     fn call_ended(&mut self, id: ClientId, call: CallId, ending: Ending) {
-        let (line, hold) = self.client(id).pending.remove(&call).expect("a call ends once");
+        let (lines, hold) = self.client(id).pending.remove(&call).expect("a call ends once");
         let (outcome, attached) = match ending {
             Ending::Done(outcome) => (outcome, None),
             Ending::Attached(outcome) => (outcome.clone().map(|_| Reply::Done), outcome.ok()),
         };
-        if let Some(mut line) = line {
+        for mut line in lines {
             record::ended(&mut line.operation, &outcome, attached.map(|(_, held)| held));
             self.note(history::Event::Call(history::Call { end: record::time(self.now), ..line }));
         }
@@ -245,15 +255,27 @@ impl World {
                     at,
                 }))
             }
-            Some(HoldEvent::LoanEnded) => return self.let_go(id, HoldEndReason::LoanEnded),
+            Some(HoldEvent::LoanEnded) => {
+                hold.lost = Some(Code::LoanEnded);
+                return self.let_go(id, HoldEndReason::LoanEnded);
+            }
             Some(HoldEvent::Lost(why)) => {
                 hold.lost = Some(why.code());
-                let is_displaced = why.code() == Code::Displaced;
-                return self
-                    .let_go(id, if is_displaced { HoldEndReason::Displaced } else { HoldEndReason::Lost });
+                let reason = match why.code() {
+                    Code::Displaced => HoldEndReason::Displaced,
+                    Code::LoanOverrun => HoldEndReason::Overrun,
+                    _ => HoldEndReason::Lost,
+                };
+                return self.let_go(id, reason);
             }
         };
+        let to_commit = Some(hold.reached).filter(|_| {
+            hold.is_loan && self.commits_loans && matches!(event, Some(history::Event::Delivery(_)))
+        });
         event.filter(|_| is_recorded).into_iter().for_each(|event| self.note(event));
+        if let Some(position) = to_commit {
+            self.call_hold(id, protocol::HoldOperation::Commit(position));
+        }
         self.settle(owner);
     }
 

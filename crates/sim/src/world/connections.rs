@@ -169,6 +169,7 @@ impl World {
             let broker = &mut self.process_mut(node).expect("it is running").broker;
             if is_last { broker.handle_disconnected(id) } else { broker.handle_backlog(id, backlog) }
         }
+        self.audit.offers.sent(node, sent.iter().map(|(_, event)| event), self.now, &mut self.coverage);
         self.audit.sent(sent, self.now, &mut self.coverage);
     }
 

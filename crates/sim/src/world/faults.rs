@@ -177,6 +177,7 @@ impl World {
         self.note(history::Event::Stall(history::Stall { client, channel: None, start, end }));
         self.unblock(id);
         self.holds_of(id).into_iter().for_each(|hold| self.take_soon(hold));
+        self.borrow_soon(id, None);
         self.settle(id);
     }
 

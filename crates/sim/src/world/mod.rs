@@ -2,7 +2,7 @@
 //!
 //! The methods of [`World`] are grouped by what they concern: `nodes` drives brokers as the engine
 //! does and `disks` their stores, `links` carries packets between nodes and `connections` bytes to and
-//! from clients, `clients` drives the library and `calls` is what an application does with it, and
+//! from clients, `clients` drives the library and `calls` and `workers` are what an application does with it, and
 //! `faults` and `harm` are what can go wrong. `members` come and go. A node's `past` says how much harm the contract allows.
 
 mod calls;
@@ -16,6 +16,7 @@ mod members;
 mod nodes;
 mod past;
 mod storage;
+mod workers;
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -35,6 +36,7 @@ pub use links::Weather;
 pub use members::Presence;
 pub use nodes::REBUILD;
 pub use storage::{Trap, Work};
+pub use workers::{Terms, Worker, WorkerId};
 
 use crate::agenda::{Agenda, Moment, millis};
 use crate::audit::Audit;
@@ -70,6 +72,7 @@ enum Event {
     Carry(ConnectionId, Direction),
     Wake(ClientId),
     Take(HoldId),
+    Borrow(WorkerId),
 }
 
 /// What has just happened that a workload or a nemesis may want to act on.
@@ -101,6 +104,9 @@ pub struct World {
     connections: Connections,
     clients: Vec<Client>,
     holds: Vec<Hold>,
+    workers: Vec<Worker>,
+    /// Whether members commit each message as they take it.
+    pub commits_loans: bool,
     bad_disk: Option<BadDisk>,
     bodies: u64,
     audit: Audit,
@@ -144,6 +150,8 @@ impl World {
             connections: Connections::default(),
             clients: Vec::new(),
             holds: Vec::new(),
+            workers: Vec::new(),
+            commits_loans: false,
             bad_disk: None,
             bodies: 0,
             news: VecDeque::new(),
@@ -193,6 +201,7 @@ impl World {
             Event::Carry(connection, direction) => self.carry(connection, direction),
             Event::Wake(client) => self.wake_client(client),
             Event::Take(hold) => self.take(hold),
+            Event::Borrow(worker) => self.take_loan(worker),
         }
         true
     }

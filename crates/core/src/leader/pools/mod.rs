@@ -143,7 +143,7 @@ impl Leading<'_> {
     pub fn pass(&mut self, connection: ConnectionId, pass: &Pass) {
         let id = (connection, pass.member);
         let Some(pool) = self.leader.pools.of(id) else { return };
-        pool.waiting.withdraw(&pass.channel, pass.offer);
+        self.host.counters.offers_withdrawn += u64::from(pool.waiting.withdraw(&pass.channel, pass.offer));
         pool.members.answered(id, true);
         if pass.leave {
             self.dismiss_member(id);
@@ -217,6 +217,7 @@ impl Leading<'_> {
                 && let Some((channel, Token(token))) = pool.waiting.offer(*offers + 1)
             {
                 *offers += 1;
+                self.host.counters.offers += 1;
                 pool.members.offered(id);
                 pool.offers.push_back((*offers, self.host.now, channel.clone()));
                 let offer =
@@ -232,7 +233,7 @@ impl Leading<'_> {
             while let Some((offer, _, name)) =
                 pool.offers.pop_front_if(|(_, at, _)| now >= *at + OFFER_PATIENCE)
             {
-                pool.waiting.withdraw(&name, offer);
+                self.host.counters.offers_withdrawn += u64::from(pool.waiting.withdraw(&name, offer));
             }
             // After a pause, absent holders may only be waiting to be heard.
             if now >= self.host.dazed_until {
@@ -250,6 +251,7 @@ impl Leading<'_> {
         if pool.sweep.is_none() && pool.waiting.sweep_at.take_if(|at| *at <= time).is_some() {
             let (sweep, unsaved) = Sweep::begin(topic, prefix.clone(), Some(group), self.state);
             pool.sweep = Some(sweep);
+            self.host.counters.sweeps += 1;
             self.swept(at, &unsaved);
         }
         if let Some(sweep) = &mut self.leader.pools.all[at].sweep {

@@ -128,15 +128,17 @@ impl Waiting {
         Some((name, candidate.token))
     }
 
-    /// Puts a channel back where it was, unless something has happened to it since that offer.
-    pub fn withdraw(&mut self, name: &[u8], withdrawn: u64) {
+    /// Puts a channel back where it was, unless something has happened to it since that offer. Says whether it did.
+    pub fn withdraw(&mut self, name: &[u8], withdrawn: u64) -> bool {
         if let Some((name, (_, stage))) = self.all.get_key_value_mut(name)
             && let Stage::Offered { place, offer } = *stage
             && offer == withdrawn
         {
             *stage = Stage::Ready(place);
             self.ready.insert(place, name.clone());
+            return true;
         }
+        false
     }
 
     /// Keeps a channel from being offered until it is removed.
