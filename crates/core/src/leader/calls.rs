@@ -58,7 +58,7 @@ impl Leading<'_> {
         if let Some(call::Kind::Attach(Attach { loan: Some(loan), .. })) =
             call.kind.as_ref().filter(|_| !is_retry)
         {
-            self.leader.pools.borrowed((connection, loan.member), &call.channel, result.is_ok());
+            self.leader.pools.answered((connection, loan.member));
         }
         if let Err(error) = result {
             self.refuse(connection, call.number, error);
@@ -113,10 +113,14 @@ impl Leading<'_> {
             _ => return self.ask(asker, call, kind),
         };
         let target = self.target(call, kind)?;
-        if matches!(change, Change::Borrow { .. }) && self.has_holder(target) {
+        let is_loan = matches!(change, Change::Borrow { .. });
+        if is_loan && self.has_holder(target) {
             return Err(Code::NotAvailable.into());
         }
         self.log(asker, call, Action::Change(target.key, target.group, token, change))?;
+        if is_loan {
+            self.leader.pools.take(target.key, target.group);
+        }
         if change.stops_deliveries() {
             let wanted = matches!(kind, call::Kind::Attach(_)).then(|| self.want(target, kind));
             self.await_outcome(asker, Condition::Fence, wanted);
@@ -217,9 +221,9 @@ impl Leading<'_> {
 
     fn want(&mut self, target: Target, kind: &call::Kind) -> Wanted {
         let (window, deadline) = match kind {
-            call::Kind::Attach(attach) => (attach.window, attach.loan.map_or(0, |loan| loan.deadline)),
-            call::Kind::Reattach(reattach) => (reattach.window, reattach.deadline),
-            call::Kind::Extend(deadline) => (0, *deadline),
+            call::Kind::Attach(attach) => (attach.window, attach.loan.map(|loan| loan.deadline)),
+            call::Kind::Reattach(reattach) => (reattach.window, Some(reattach.deadline)),
+            call::Kind::Extend(deadline) => (0, Some(*deadline)),
             _ => unreachable!("the call is about a hold"),
         };
         let window = if window == 0 { limits::DEFAULT_WINDOW } else { window.min(limits::MAX_WINDOW) };

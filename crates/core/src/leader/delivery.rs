@@ -49,7 +49,7 @@ impl Leading<'_> {
         hold.delivered = taken.min(record.position(record.last));
         holds.set_wait(id, Wait::Nothing);
         if cursor.lent_until != 0 {
-            holds.loans.renew(id, Some(deadline), self.host.now);
+            holds.loans.renew(id, deadline, self.host.now);
         }
         self.leader.pools.forget(self.state.table.get(slot).0, group);
 

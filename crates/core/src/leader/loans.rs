@@ -89,8 +89,7 @@ impl Leading<'_> {
             self.state.record(slot).held(group, token, asker.session).map(|cursor| cursor.lent_until != 0);
         // Without a hold, the client is about to present its token, and names the deadline again then.
         let hold = self.leader.holds.find(&self.state.table, slot, group).filter(|_| is_loan == Ok(true));
-        let is_in_time =
-            hold.is_none_or(|id| self.leader.holds.loans.renew(id, Some(deadline), self.host.now));
+        let is_in_time = hold.is_none_or(|id| self.leader.holds.loans.renew(id, deadline, self.host.now));
         match is_loan {
             Ok(_) if is_in_time => self.answer(asker.connection, asker.number, answer::Kind::Done(Empty {})),
             Ok(_) => self.refuse(asker.connection, asker.number, Code::LoanOverrun),

@@ -24,8 +24,8 @@ pub struct Wanted {
     pub slot: SlotId,
     pub group: GroupId,
     pub window: u32,
-    /// If it is a loan.
-    pub deadline: u32,
+    /// `None` for a named attach. A `reattach` does not say whether it is for a loan.
+    pub deadline: Option<u32>,
 }
 
 /// What must be so before an outcome is told.
@@ -173,6 +173,8 @@ impl Leading<'_> {
             let mut record = self.state.record(wanted.slot);
             match record.held(wanted.group, token, session) {
                 Ok(_) => return self.grant(asker, wanted, &record, Position::START),
+                // An operator has paused or deleted the channel, which is no failure of a loan.
+                Err(Code::HoldLost) if wanted.deadline.is_some() => why_lost = Code::LoanEnded,
                 Err(code) => why_lost = code,
             }
             // The attach took effect, and has been overtaken already.

@@ -48,13 +48,20 @@ impl Scope {
     }
 }
 
+struct Offered {
+    number: u64,
+    to: MemberId,
+    channel: Bytes,
+    at: Instant,
+}
+
 /// It lasts for as long as it has members.
 pub struct Pool {
     scope: Scope,
     members: Members,
     waiting: Waiting,
-    /// The offers of the last [`OFFER_PATIENCE`], each with its number and when it was made.
-    offers: VecDeque<(u64, Instant, Bytes)>,
+    /// The offers of the last [`OFFER_PATIENCE`].
+    offers: VecDeque<Offered>,
     sweep: Option<Sweep>,
 }
 
@@ -78,24 +85,37 @@ impl Pools {
         self.all.iter_mut().find(|pool| pool.members.contains(member))
     }
 
-    /// A member has answered an offer with an attach. `is_logged` says whether that will be applied.
-    pub fn borrowed(&mut self, member: MemberId, name: &[u8], is_logged: bool) {
-        if let Some(pool) = self.of(member) {
-            pool.members.answered(member, false);
-            is_logged.then(|| pool.waiting.take(name));
-        }
+    /// A member has answered an offer with an attach, which may yet be refused.
+    pub fn answered(&mut self, member: MemberId) {
+        self.of(member).into_iter().for_each(|pool| pool.members.answered(member, false));
+    }
+
+    /// Keeps a channel from being offered while a member's attach is on its way through the log.
+    pub fn take(&mut self, key: Key, group: GroupId) {
+        self.covering(key, group).for_each(|waiting| waiting.take(key.name));
     }
 
     /// Drops whatever is known of a channel, since its attach has been applied or its hold has begun.
     #[inline]
     pub fn forget(&mut self, key: Key, group: GroupId) {
-        let pools = self.all.iter_mut().filter(|pool| pool.scope.group == group && pool.scope.covers(key));
-        pools.for_each(|pool| pool.waiting.remove(key.name));
+        self.covering(key, group).for_each(|waiting| waiting.remove(key.name));
     }
 
+    #[inline]
+    fn covering(&mut self, key: Key, group: GroupId) -> impl Iterator<Item = &mut Waiting> {
+        let pools =
+            self.all.iter_mut().filter(move |pool| pool.scope.group == group && pool.scope.covers(key));
+        pools.map(|pool| &mut pool.waiting)
+    }
+
+    /// What they were offered goes to others at once.
     pub fn remove_members(&mut self, ids: impl IntoIterator<Item = MemberId>) {
         for id in ids {
-            self.all.iter_mut().for_each(|pool| pool.members.remove(id));
+            let Some(pool) = self.of(id) else { continue };
+            pool.members.remove(id);
+            for offer in pool.offers.iter().filter(|offer| offer.to == id) {
+                pool.waiting.withdraw(&offer.channel, offer.number);
+            }
         }
         self.all.retain(|pool| !pool.members.is_empty());
     }
@@ -219,7 +239,12 @@ impl Leading<'_> {
                 *offers += 1;
                 self.host.counters.offers += 1;
                 pool.members.offered(id);
-                pool.offers.push_back((*offers, self.host.now, channel.clone()));
+                pool.offers.push_back(Offered {
+                    number: *offers,
+                    to: id,
+                    channel: channel.clone(),
+                    at: self.host.now,
+                });
                 let offer =
                     Offer { shard: self.leader.shard.0, member: id.1, channel, token, offer: *offers };
                 self.host.clients.send(id.0, event::Kind::Offer(offer));
@@ -230,10 +255,9 @@ impl Leading<'_> {
     pub(super) fn tick_pools(&mut self) {
         let (time, now) = (self.time(), self.host.now);
         for pool in &mut self.leader.pools.all {
-            while let Some((offer, _, name)) =
-                pool.offers.pop_front_if(|(_, at, _)| now >= *at + OFFER_PATIENCE)
-            {
-                self.host.counters.offers_withdrawn += u64::from(pool.waiting.withdraw(&name, offer));
+            while let Some(offer) = pool.offers.pop_front_if(|offer| now >= offer.at + OFFER_PATIENCE) {
+                self.host.counters.offers_withdrawn +=
+                    u64::from(pool.waiting.withdraw(&offer.channel, offer.number));
             }
             // After a pause, absent holders may only be waiting to be heard.
             if now >= self.host.dazed_until {

@@ -29,7 +29,8 @@ impl Candidate {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Stage {
-    Later,
+    /// With the length of queue that it may still join when its time has come.
+    Later(usize),
     /// With its place in the queue, which it keeps if the offer comes to nothing.
     Ready(u64),
     Offered {
@@ -71,12 +72,12 @@ impl Waiting {
         if let Some((known, stage)) = self.all.get_mut(name) {
             if known.token == candidate.token {
                 candidate.absent_until = candidate.absent_until.min(known.absent_until);
-                if *stage != Stage::Later && candidate.due() <= now || *known == candidate {
+                if !matches!(stage, Stage::Later(_)) && candidate.due() <= now || *known == candidate {
                     return;
                 }
             }
+            room = room.max(if let Stage::Later(room) = *stage { room } else { self.limit });
             self.remove(name);
-            room = room.max(self.limit);
         }
         self.insert(Bytes::copy_from_slice(name), candidate, now, room);
     }
@@ -84,7 +85,7 @@ impl Waiting {
     fn insert(&mut self, name: Bytes, candidate: Candidate, now: LogTime, room: usize) {
         if candidate.due() > now {
             self.later.insert((candidate.due(), name.clone()));
-            self.all.insert(name, (candidate, Stage::Later));
+            self.all.insert(name, (candidate, Stage::Later(room)));
             if self.later.len() > self.limit {
                 let (due, name) = self.later.pop_last().expect("it is too full");
                 self.all.remove(&name);
@@ -105,18 +106,21 @@ impl Waiting {
 
     pub fn remove(&mut self, name: &[u8]) {
         match self.all.remove_entry(name) {
-            Some((name, (candidate, Stage::Later))) => drop(self.later.remove(&(candidate.due(), name))),
+            Some((name, (candidate, Stage::Later(_)))) => drop(self.later.remove(&(candidate.due(), name))),
             Some((_, (_, Stage::Ready(place)))) => drop(self.ready.remove(&place)),
             _ => {}
         }
     }
 
-    /// Queues those whose time has come.
+    /// Queues those whose time has come. News gets no further for having waited, or channels that are
+    /// suspended after each message would keep the queue too full for a sweep, for good.
     pub fn wake(&mut self, now: LogTime) {
         while self.later.first().is_some_and(|(due, _)| *due <= now) {
             let (_, name) = self.later.pop_first().expect("it has just been seen");
-            let (candidate, _) = self.all.remove(&name).expect("it is listed");
-            self.insert(name, candidate, now, self.limit);
+            let Some((candidate, Stage::Later(room))) = self.all.remove(&name) else {
+                unreachable!("it is listed as later")
+            };
+            self.insert(name, candidate, now, room);
         }
     }
 
@@ -182,6 +186,15 @@ mod tests {
         }
         waiting.wake(100);
         assert_eq!(drain(&mut waiting), [1]);
+    }
+
+    #[test]
+    fn channels_that_wake_leave_room_for_a_sweep() {
+        let mut waiting = Waiting::new(8);
+        (1..=8).for_each(|name| waiting.set(&[name], Some(Candidate { open_at: 5, ..FREE }), 0, false));
+        waiting.wake(5);
+        waiting.offer(1);
+        assert!(waiting.room_for_sweep(true).is_some());
     }
 
     #[test]
