@@ -1,0 +1,148 @@
+/** The calls that go to the control group: topics, members and the cluster's description. */
+
+import { Call, type CallOptions } from "./calls.js";
+import type { Engine } from "./engine.js";
+import { Refused, attempt, handled, ignore } from "./errors.js";
+import { MAX_MESSAGE_BYTES, MAX_UINT32, NO_SUBJECT, integer, label, millisOrNever } from "./limits.js";
+import { millisFrom } from "./values.js";
+import * as wire from "./wire/cluster.js";
+
+/** Durations are milliseconds. */
+export interface TopicSettings {
+  /** A channel with nothing unread goes after this long without a send, commit or attach, or `Infinity`. */
+  idle: number;
+  /** A message that has been read stays replayable for this long after it was sent, or `Infinity`. */
+  history: number;
+  /** A channel is parked after this many `fail`s in a row. 0 means no limit. */
+  maxAttempts: number;
+  /** The back-off after the first `fail`. It doubles with each further one, up to `maxBackoff`. */
+  backoff: number;
+  maxBackoff: number;
+  maxMessageBytes: number;
+  /** Sends to a channel are refused while it has this many unread messages. 0 means no limit. */
+  maxUnreadMessages: number;
+}
+
+export interface Topic extends TopicSettings {
+  name: string;
+  groups: string[];
+}
+
+export interface NewTopic extends Partial<TopicSettings> {
+  /** Without any it gets the group `default`. */
+  groups?: readonly string[];
+}
+
+export interface TopicChange extends Partial<TopicSettings> {
+  addGroups?: readonly string[];
+  removeGroups?: readonly string[];
+}
+
+/** An operator's calls, as `client.admin`. */
+export class Admin {
+  readonly #engine: Engine;
+
+  /** @internal */
+  constructor(engine: Engine) {
+    this.#engine = engine;
+  }
+
+  /** The settings that are absent take their defaults. */
+  createTopic(name: string, topic: NewTopic = {}, options: CallOptions = {}): Promise<void> {
+    const change = { ...topic, addGroups: topic.groups };
+    return this.#ask(() => ({ $case: "createTopic", value: changeTo(name, change) }), options);
+  }
+
+  /** The settings that are absent stay as they are. */
+  setTopic(name: string, change: TopicChange, options: CallOptions = {}): Promise<void> {
+    return this.#ask(() => ({ $case: "setTopic", value: changeTo(name, change) }), options);
+  }
+
+  /** Removes a topic and all of its channels, read or not. */
+  deleteTopic(name: string, options: CallOptions = {}): Promise<void> {
+    return this.#ask(() => ({ $case: "deleteTopic", value: label("topic", name) }), options);
+  }
+
+  /** The cluster's members, shards and topics as they are now, in the words of `cluster.proto`. */
+  describe(options: CallOptions = {}): Promise<wire.Cluster> {
+    const learn = (cluster: wire.Cluster) => {
+      this.#engine.learnCluster(cluster);
+      return structuredClone(cluster);
+    };
+    return attempt(() =>
+      this.#engine.ask(new Call(NO_SUBJECT, { $case: "describe", value: {} }), learn, options),
+    );
+  }
+
+  /** The topics as they are now. */
+  topics(options: CallOptions = {}): Promise<Topic[]> {
+    return handled(this.describe(options).then((cluster) => cluster.topics.map(topicFrom)));
+  }
+
+  /** Has a node's replicas moved to other nodes, and answers as soon as that is decided. */
+  drainNode(node: number, options: CallOptions = {}): Promise<void> {
+    return this.#ask(() => ({ $case: "drainNode", value: uint32("a node's id", node) }), options);
+  }
+
+  /** Calls off a drain, or ends it, so that the node gets its share of replicas again. */
+  undrainNode(node: number, options: CallOptions = {}): Promise<void> {
+    return this.#ask(() => ({ $case: "undrainNode", value: uint32("a node's id", node) }), options);
+  }
+
+  /** Forgets a node for good. Refused with `UNSAFE` until it has been drained. */
+  removeNode(node: number, options: CallOptions = {}): Promise<void> {
+    return this.#ask(() => ({ $case: "removeNode", value: uint32("a node's id", node) }), options);
+  }
+
+  /** Sets how many milliseconds a node may be away before its replicas are rebuilt. At least 5,000. */
+  setHealAfter(millis: number, options: CallOptions = {}): Promise<void> {
+    return this.#ask(() => ({ $case: "healAfter", value: millisOrNever("healAfter", millis) }), options);
+  }
+
+  #ask(kind: () => wire.Admin["kind"], options: CallOptions): Promise<void> {
+    return attempt(() => {
+      const call = new Call(NO_SUBJECT, { $case: "admin", value: { kind: kind() } });
+      call.size = wire.Admin.encode(call.kind.value).finish().length;
+      if (call.size > MAX_MESSAGE_BYTES)
+        throw new Refused("LIMIT_REACHED", "the change names too many groups");
+      return this.#engine.ask(call, ignore, options);
+    });
+  }
+}
+
+function uint32(what: string, value: number): number {
+  return integer(what, value, 0, MAX_UINT32);
+}
+
+function changeTo(name: string, change: TopicChange): wire.TopicChange {
+  const setting = <T>(key: keyof TopicSettings, convert: (what: string, value: number) => T) => {
+    const value = change[key];
+    return value === undefined ? undefined : convert(key, value);
+  };
+  return {
+    name: label("topic", name),
+    addGroups: (change.addGroups ?? []).map((group) => label("group", group)),
+    removeGroups: (change.removeGroups ?? []).map((group) => label("group", group)),
+    idle: setting("idle", millisOrNever),
+    history: setting("history", millisOrNever),
+    maxAttempts: setting("maxAttempts", uint32),
+    backoff: setting("backoff", millisOrNever),
+    maxBackoff: setting("maxBackoff", millisOrNever),
+    maxMessageBytes: setting("maxMessageBytes", uint32),
+    maxUnreadMessages: setting("maxUnreadMessages", (what, value) => BigInt(integer(what, value))),
+  };
+}
+
+function topicFrom(topic: wire.Topic): Topic {
+  return {
+    name: topic.name,
+    groups: topic.groups.map((group) => group.name),
+    idle: millisFrom(topic.idle),
+    history: millisFrom(topic.history),
+    maxAttempts: topic.maxAttempts,
+    backoff: millisFrom(topic.backoff),
+    maxBackoff: millisFrom(topic.maxBackoff),
+    maxMessageBytes: topic.maxMessageBytes,
+    maxUnreadMessages: Number(topic.maxUnreadMessages),
+  };
+}

@@ -1,0 +1,124 @@
+/**
+ * A call's life, from the moment it is made to its one ending.
+ *
+ * A call is refused only if the shard says so, or if it changes nothing or has never been written to a
+ * socket. Once it has ended it is never sent again, but for a detach, which is never reported refused while
+ * it may be.
+ */
+
+import { Refused, type RunnelError, Unknown } from "./errors.js";
+import type { CallKind, Subject } from "./limits.js";
+import type { Queued, Session } from "./session.js";
+import type * as wire from "./wire/runnel.js";
+
+/** How long to wait before repeating a call of the library's own that an overloaded node refused. */
+const OVERLOAD_PAUSE_MS = 100;
+
+export type AnswerKind = Exclude<NonNullable<wire.Answer["kind"]>, { $case: "refused" }>;
+export type Ending = AnswerKind | RunnelError;
+export type AnswerOf<K extends AnswerKind["$case"]> = Extract<AnswerKind, { $case: K }>["value"];
+
+/** The answer that each kind of call expects. */
+const ANSWERS = {
+  send: "sent",
+  commit: "done",
+  attach: "held",
+  reattach: "held",
+  detach: "done",
+  suspend: "paused",
+  resume: "done",
+  fail: "paused",
+  read: "page",
+  inspect: "channel",
+  delete: "done",
+  list: "listing",
+  join: "done",
+  extend: "done",
+  admin: "done",
+  describe: "cluster",
+} as const satisfies Record<CallKind["$case"], AnswerKind["$case"]>;
+const ONLY_LOOK = new Set<CallKind["$case"]>(["read", "inspect", "list", "describe", "reattach", "join"]);
+
+export type AnswerTo<K extends CallKind> = AnswerOf<(typeof ANSWERS)[K["$case"]]>;
+
+export interface CallOptions {
+  /** Milliseconds. The default is the client's. */
+  timeout?: number | undefined;
+  /** Ends the call as its timeout would: as `Refused` or `Unknown`, whose `cause` is the signal's reason. */
+  signal?: AbortSignal | undefined;
+}
+
+/** The timer keeps no process alive, and a closed client's sessions send nothing. */
+export function afterOverload(repeat: () => void): void {
+  setTimeout(repeat, OVERLOAD_PAUSE_MS).unref();
+}
+
+/** Until it has an `onEnd` it tells nobody, and until it has been through `Engine.ask` it has no deadline. */
+export class Call<K extends CallKind = CallKind> implements Queued {
+  readonly wire: wire.Call;
+  size = 0;
+  number = 0;
+  isSent = false;
+  canLinger = false;
+  /** Absent until the cluster's description has come. */
+  session: Session | undefined;
+  onEnd: ((ending: Ending) => void) | undefined;
+
+  constructor(
+    { topic, channel, group, token }: Subject,
+    readonly kind: K,
+  ) {
+    this.wire = { shard: 0, number: 0n, awaited: 0, topic, channel, group, token, kind };
+  }
+
+  enqueue(session: Session): void {
+    this.session = session;
+    session.push(this, this.canLinger);
+  }
+
+  mayHaveTakenEffect(): boolean {
+    return this.isSent && !ONLY_LOOK.has(this.kind.$case);
+  }
+
+  handleAnswer({ kind }: wire.Answer): void {
+    if (kind?.$case === "refused") this.end(new Refused(kind.value.code, kind.value.message));
+    else this.end(kind?.$case === ANSWERS[this.kind.$case] ? kind : new Unknown("BAD_FRAME"));
+  }
+
+  /** Its caller waits no longer. Which of the two errors it ends with depends on how far it has got. */
+  expire(refused: Refused, unknown: Unknown): void {
+    this.session?.withdraw(this.number);
+    this.end(this.mayHaveTakenEffect() ? unknown : refused);
+  }
+
+  /** Ends a call that will never be sent again. */
+  giveUp(code: wire.Code): void {
+    this.end(this.mayHaveTakenEffect() ? new Unknown(code) : new Refused(code));
+  }
+
+  end(ending: Ending): void {
+    const onEnd = this.onEnd;
+    this.onEnd = undefined;
+    onEnd?.(ending);
+  }
+}
+
+/** The shard keeps a token until it is detached, so this goes on trying when its caller has gone. */
+export class Detach extends Call<{ $case: "detach"; value: wire.Empty }> {
+  constructor(hold: Subject) {
+    super(hold, { $case: "detach", value: {} });
+  }
+
+  override expire(_: Refused, unknown: Unknown): void {
+    this.end(unknown);
+  }
+
+  override end(ending: Ending): void {
+    const session = this.session;
+    if (session && ending instanceof Refused && ending.code === "OVERLOADED") {
+      afterOverload(() => new Detach(this.wire).enqueue(session));
+      ending = new Unknown(ending.code, ending.message);
+    }
+    super.end(ending);
+  }
+}

@@ -1,0 +1,286 @@
+/** The client, and how one is set up. */
+
+import { Admin } from "./admin.js";
+import { type AnswerTo, Call, type CallOptions } from "./calls.js";
+import { Dialer, splitAddress } from "./dialer.js";
+import { Engine } from "./engine.js";
+import { Refused, attempt, handled, ignore } from "./errors.js";
+import type { History } from "./history.js";
+import { Hold } from "./hold.js";
+import { Attach } from "./holding.js";
+import * as limits from "./limits.js";
+import { Member } from "./member.js";
+import { Pool } from "./pool.js";
+import { Recorder } from "./recorder.js";
+import type { ChannelInfo, Location, Message, Page, Paused, Position } from "./values.js";
+import { channelFrom, pageFrom, pausedFrom, positionFrom } from "./values.js";
+import type { Cluster } from "./wire/cluster.js";
+import type * as wire from "./wire/runnel.js";
+
+const DEFAULT_SERVERS = "127.0.0.1:7400";
+
+/** `host:port` of one or more nodes, as a list or with commas. The client learns the rest. */
+export type Servers = string | readonly string[];
+
+export interface ClientOptions {
+  /** What `inspect` shows for the channels that this client holds. */
+  name?: string;
+  /** How many milliseconds a call may take, unless it is given its own. Default 10,000. */
+  timeout?: number;
+  /** How many bytes may be on their way to each hold, or buffered for it. Default 256 KiB. */
+  window?: number;
+  /** With this many calls unanswered, new ones are refused with `OVERLOADED`. Default 262,144. */
+  maxQueuedCalls?: number;
+  /** With this many bytes in unanswered sends, so are new sends. Default 128 MiB. */
+  maxQueuedBytes?: number;
+  /** Where to record calls and deliveries for `runnel check`. */
+  history?: History;
+}
+
+export interface ChannelOptions extends CallOptions {
+  topic?: string | undefined;
+}
+
+export interface GroupOptions extends ChannelOptions {
+  group?: string | undefined;
+}
+
+export interface SendOptions extends ChannelOptions {
+  headers?: limits.Headers | undefined;
+}
+
+/** With neither `start` nor `last`, it starts at the oldest message that is held. */
+export interface ReadOptions extends ChannelOptions {
+  /** The first message at or after this position or time. Refused with `NOT_HELD` if that has gone. */
+  start?: Position | Date | undefined;
+  /** The last so many messages. */
+  last?: number | undefined;
+  /** Of messages in a page, which never has more than 1,000, or much more than 1 MiB. */
+  limit?: number | undefined;
+}
+
+export interface JoinOptions {
+  topic?: string;
+  group?: string;
+  /** Only channels whose names start so. */
+  prefix?: string;
+  /** How many loans this member may have at once. Default 16. */
+  concurrency?: number;
+  /** A loan is recalled after this many milliseconds without a commit or an `extend`. Default 30,000. */
+  deadline?: number;
+  /** A loan ends after this many messages, so that other channels get their turn. Default 64. */
+  turn?: number;
+}
+
+/** Makes a client, and waits until a node has welcomed it. */
+export async function connect(servers?: Servers, options: ClientOptions & CallOptions = {}): Promise<Client> {
+  const client = new Client(servers, options);
+  try {
+    await client.ready(options);
+  } catch (error) {
+    client.abort();
+    throw error;
+  }
+  return client;
+}
+
+/**
+ * A connection to a cluster. It keeps the process alive until it is closed.
+ *
+ * A call takes its place in the order when it is made. Its promise gives the answer, or is rejected with
+ * `Refused` or `Unknown`. If nobody awaits it, that goes unnoticed and is no unhandled rejection.
+ */
+export class Client implements AsyncDisposable {
+  readonly admin: Admin;
+  readonly #engine: Engine;
+
+  /**
+   * Starts connecting. Calls wait for the cluster, up to their timeouts. The default servers are
+   * `$RUNNEL_SERVERS`, or else 127.0.0.1:7400.
+   */
+  constructor(servers: Servers = process.env.RUNNEL_SERVERS || DEFAULT_SERVERS, options: ClientOptions = {}) {
+    const { name = "", history } = options;
+    const addresses = (typeof servers === "string" ? servers.split(",") : servers).map((each) => each.trim());
+    if (!addresses.length) throw new Refused("BAD_REQUEST", "name at least one server, as host:port");
+    addresses.forEach(splitAddress);
+    limits.name("a client's name", name, 0);
+    const dialer = new Dialer(name);
+    this.#engine = new Engine({
+      servers: addresses,
+      dialer,
+      timeout: limits.timeout(options.timeout ?? limits.DEFAULT_TIMEOUT_MS),
+      window: limits.integer("window", options.window ?? limits.DEFAULT_WINDOW, 1, limits.MAX_WINDOW),
+      maxQueuedCalls: limits.integer("maxQueuedCalls", options.maxQueuedCalls ?? 1 << 18, 1),
+      maxQueuedBytes: limits.integer("maxQueuedBytes", options.maxQueuedBytes ?? 128 << 20, 1),
+      recorder:
+        history && new Recorder(history, `${name || "client"}-${dialer.client.toString("hex", 0, 6)}`),
+    });
+    this.admin = new Admin(this.#engine);
+  }
+
+  /**
+   * Appends a message to a channel, which appears on its first send. Answers with the message's position
+   * once it is synced on 2 of 3 replicas.
+   */
+  send(channel: string, body: limits.Bytes, options: SendOptions = {}): Promise<Position> {
+    return attempt(() => {
+      const [value, size] = limits.message(body, options.headers);
+      const call = new Call(limits.onChannel(channel, options.topic), { $case: "send", value });
+      call.size = size;
+      return this.#engine.ask(call, positionFrom, options);
+    });
+  }
+
+  /**
+   * Makes this client the channel's holder, in place of any other. It works before the first send. The
+   * timeout and the signal are for the attach alone, and the hold lasts until it is let go of.
+   */
+  attach(channel: string, options: GroupOptions = {}): Promise<Hold> {
+    return attempt(() => {
+      const call = new Attach(this.#engine, limits.onChannel(channel, options.topic, options.group));
+      return call.ask((holding) => new Hold(holding), options);
+    });
+  }
+
+  /** Joins the pool that is lent the channels which have unread messages and no holder. */
+  join({
+    topic,
+    group,
+    prefix = "",
+    concurrency = 16,
+    deadline = 30_000,
+    turn = 64,
+  }: JoinOptions = {}): Pool {
+    const terms = {
+      member: ++this.#engine.lastMember,
+      subject: limits.inTopic(topic, group),
+      prefix: limits.name("a prefix", prefix, 0),
+      room: limits.integer("concurrency", concurrency, 1, limits.MAX_UINT32),
+      deadline: limits.loanDeadline(deadline),
+      turn: limits.integer("turn", turn, 1, limits.MAX_UINT32),
+    };
+    return new Pool(new Member(this.#engine, terms));
+  }
+
+  /**
+   * As an operator, stops delivery to one group or all, for so many milliseconds or until a time.
+   * `Infinity` means until a resume. The holder stops when the broker tells it to, even if it is this
+   * client: one that needs to stop at once uses its own `suspend`.
+   */
+  suspend(channel: string, end: number | Date, options: GroupOptions = {}): Promise<Paused> {
+    return attempt(() => this.#ask(channel, limits.suspension(end), pausedFrom, options, options.group));
+  }
+
+  /** As an operator, ends a suspension, a back-off or parking, for one group or all. */
+  resume(channel: string, options: GroupOptions = {}): Promise<void> {
+    return attempt(() => this.#ask(channel, { $case: "resume", value: {} }, ignore, options, options.group));
+  }
+
+  /** Replays one page, and moves nothing. */
+  read(channel: string, options: ReadOptions = {}): Promise<Page> {
+    return attempt(() => {
+      const limit = limits.integer("a limit", options.limit ?? 0, 0, limits.MAX_UINT32);
+      return this.#ask(
+        channel,
+        { $case: "read", value: { start: startOf(options), limit } },
+        pageFrom,
+        options,
+      );
+    });
+  }
+
+  /** Like `read`, but goes on page by page until it has reached the channel's end. */
+  async *replay(channel: string, options: ReadOptions = {}): AsyncGenerator<Message, void> {
+    for (;;) {
+      const page = await this.read(channel, options);
+      yield* page.messages;
+      if (!page.nextStart) return;
+      options = { ...options, start: page.nextStart, last: undefined };
+    }
+  }
+
+  /** Describes a channel as it is now, whether it exists or not. This does not count as activity. */
+  inspect(channel: string, options: ChannelOptions = {}): Promise<ChannelInfo> {
+    return attempt(() => this.#ask(channel, { $case: "inspect", value: {} }, channelFrom, options));
+  }
+
+  /** Removes a channel with whatever it holds. Refused while anything is unread, unless forced. */
+  delete(channel: string, options: ChannelOptions & { force?: boolean } = {}): Promise<void> {
+    return attempt(() =>
+      this.#ask(channel, { $case: "delete", value: { force: !!options.force } }, ignore, options),
+    );
+  }
+
+  /** Lists a topic's channels, shard by shard and by name within each. It is not a snapshot. */
+  async *channels(prefix = "", options: ChannelOptions = {}): AsyncGenerator<ChannelInfo, void> {
+    const subject = limits.inTopic(options.topic);
+    const list = { prefix: limits.name("a prefix", prefix, 0), limit: 0 };
+    for (const shard of (await this.#engine.ready(options)).dataShards) {
+      let after: Uint8Array = limits.NOTHING;
+      do {
+        const call = new Call(subject, { $case: "list", value: { ...list, after } });
+        call.wire.shard = shard;
+        const listing: wire.Listing = await this.#engine.ask(call, (answer) => answer, options);
+        yield* listing.channels.map(channelFrom);
+        after = listing.next;
+      } while (after.length);
+    }
+  }
+
+  /** Where a channel lives, as far as the client knows. Nothing until it is `ready`. */
+  locate(channel: string, { topic }: { topic?: string } = {}): Location | undefined {
+    const subject = limits.onChannel(channel, topic);
+    const { description, leaders } = this.#engine.nodes;
+    const id = description?.shardOf(subject.topic, subject.channel);
+    const shard = description?.cluster.shards.find((shard) => shard.id === id);
+    if (!description || !shard) return undefined;
+    const node = leaders.get(shard.id)?.node;
+    return {
+      shard: shard.id,
+      leader: node && !description.hasRemoved(node) ? node : undefined,
+      nodes: [...shard.nodes],
+    };
+  }
+
+  /** The client's own copy of the cluster's description, as soon as any node has welcomed it. */
+  ready(options: CallOptions = {}): Promise<Cluster> {
+    return handled(this.#engine.ready(options).then(({ cluster }) => structuredClone(cluster)));
+  }
+
+  /** Refuses new calls, detaches every hold, waits up to the timeout for calls, and disconnects. */
+  close(): Promise<void> {
+    return this.#engine.close();
+  }
+
+  /** Disconnects at once, as a crash would. Nothing is detached, and calls end with `CLOSED`. */
+  abort(): void {
+    this.#engine.abort();
+  }
+
+  [Symbol.asyncDispose](): Promise<void> {
+    return this.close();
+  }
+
+  #ask<const K extends limits.CallKind, T>(
+    channel: string,
+    kind: K,
+    convert: (answer: AnswerTo<K>) => T,
+    options: ChannelOptions,
+    group?: string,
+  ): Promise<T> {
+    return this.#engine.ask(
+      new Call(limits.onChannel(channel, options.topic, group), kind),
+      convert,
+      options,
+    );
+  }
+}
+
+function startOf({ start, last }: ReadOptions): wire.Read["start"] {
+  if (start && last !== undefined)
+    throw new Refused("BAD_REQUEST", "a read takes `start` or `last`, not both");
+  if (start instanceof Date)
+    return { $case: "since", value: limits.millisOrNever("a start", start.getTime()) };
+  if (start) return { $case: "from", value: limits.position(start) };
+  return last === undefined ? undefined : { $case: "last", value: BigInt(limits.integer("last", last)) };
+}

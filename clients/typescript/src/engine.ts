@@ -1,0 +1,300 @@
+/**
+ * What a client's calls, holds and pools share: it routes calls to sessions, and events back to them.
+ *
+ * Nothing here runs the application's code or waits in the middle of a change, so an abort or a slow
+ * handler can't leave it half way. Once it is closed it has no socket, and no timer that keeps a process.
+ */
+
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { Waiters, onAbort } from "./aborts.js";
+import { type AnswerTo, type Call, type CallOptions, Detach } from "./calls.js";
+import { type Connection, type EventKind, type Owner, SWEEP_MS } from "./connection.js";
+import type { Description } from "./description.js";
+import type { Dialer } from "./dialer.js";
+import { HoldLost, Refused, RunnelError, Unknown, handled } from "./errors.js";
+import * as limits from "./limits.js";
+import { Nodes } from "./nodes.js";
+import type { Recorder, Tape } from "./recorder.js";
+import { Session } from "./session.js";
+import type { Cluster } from "./wire/cluster.js";
+import type * as wire from "./wire/runnel.js";
+
+/** 2 s, which is longer than a failover. The nodes that are connected may be as out of date as the client. */
+const STUCK_SWEEPS = 8;
+/** How often a client that is closing looks whether its calls have ended. */
+const CLOSING_POLL_MS = 5;
+
+export interface Settings {
+  readonly servers: readonly string[];
+  readonly dialer: Dialer;
+  readonly timeout: number;
+  readonly window: number;
+  readonly maxQueuedCalls: number;
+  readonly maxQueuedBytes: number;
+  readonly recorder: Recorder | undefined;
+}
+
+export function abortedUnsent(signal: AbortSignal): Refused {
+  return new Refused("UNAVAILABLE", "the call was aborted, and had no effect", { cause: signal.reason });
+}
+
+export class Engine implements Owner {
+  readonly nodes: Nodes;
+  readonly pools = new Set<{ learn(description: Description): void; leave(): void }>();
+  isRunning = true;
+  lastMember = 0n;
+  readonly #sessions = new Map<number, Session>();
+  /** Calls that wait for the description. */
+  readonly #unrouted = new Set<Call>();
+  readonly #started = new Waiters();
+  readonly #sweeper = setInterval(() => this.#sweep(), SWEEP_MS);
+  #isClosed = false;
+  #queuedCalls = 0;
+  #queuedBytes = 0;
+  #stuckSweeps = 0;
+  /** A node has been asked for a newer description since the last sweep. */
+  #hasAsked = false;
+
+  constructor(readonly settings: Settings) {
+    this.nodes = new Nodes(this, settings.dialer, settings.servers);
+    this.nodes.explore();
+  }
+
+  session(shard: number): Session {
+    let session = this.#sessions.get(shard);
+    if (!session) this.#sessions.set(shard, (session = new Session(shard, this.nodes)));
+    return session;
+  }
+
+  /**
+   * Makes a call, which takes its place in the order now and ends within the timeout. Throws if it is
+   * refused on the spot. `convert` runs before the event that follows the answer is handled.
+   */
+  ask<K extends limits.CallKind, T>(
+    call: Call<K>,
+    convert: (answer: AnswerTo<K>) => T,
+    { timeout = this.settings.timeout, signal }: CallOptions,
+    tape?: Tape,
+  ): Promise<T> {
+    const delay = limits.timeout(timeout);
+    if (!this.isRunning) throw new Refused("CLOSED");
+    if (signal?.aborted) throw abortedUnsent(signal);
+    this.#checkRoom(call);
+    const record = this.settings.recorder?.begin(call, tape);
+    const unwatch = signal && onAbort(signal, () => this.#expire(call, signal));
+    const timer = setTimeout(() => this.#expire(call), delay);
+    this.#queuedCalls++;
+    this.#queuedBytes += call.size;
+    const promise = new Promise<T>((resolve, reject) => {
+      call.onEnd = (ending) => {
+        clearTimeout(timer);
+        unwatch?.();
+        this.#queuedCalls--;
+        this.#queuedBytes -= call.size;
+        record?.(ending);
+        if (ending instanceof RunnelError) reject(ending);
+        else resolve(convert(ending.value as AnswerTo<K>));
+      };
+    });
+    this.#route(call);
+    return handled(promise);
+  }
+
+  async ready({ timeout = this.settings.timeout, signal }: CallOptions): Promise<Description> {
+    if (this.isRunning && !this.nodes.description && !signal?.aborted) {
+      let isLate = false;
+      const timer = setTimeout(() => {
+        isLate = true;
+        this.#started.wake();
+      }, limits.timeout(timeout));
+      while (!(this.#isClosed || this.nodes.description || signal?.aborted || isLate)) {
+        await this.#started.wait(signal);
+      }
+      clearTimeout(timer);
+    }
+    if (signal?.aborted) throw abortedUnsent(signal);
+    if (!this.isRunning) throw new Refused("CLOSED");
+    if (!this.nodes.description) throw this.nodes.unavailable();
+    return this.nodes.description;
+  }
+
+  async close(): Promise<void> {
+    const deadline = performance.now() + this.settings.timeout;
+    this.#stop();
+    for (const session of this.#sessions.values()) {
+      for (const hold of session.holds.values()) hold.giveUp(new HoldLost("CLOSED"));
+    }
+    while (!this.#isSettled() && performance.now() < deadline) await sleep(CLOSING_POLL_MS);
+    this.abort();
+  }
+
+  abort(): void {
+    if (this.#isClosed) return;
+    this.#isClosed = true;
+    this.#stop();
+    clearInterval(this.#sweeper);
+    this.nodes.close();
+    for (const call of this.#unrouted) call.giveUp("CLOSED");
+    this.#unrouted.clear();
+    for (const session of this.#sessions.values()) session.abort();
+    this.#started.wake();
+  }
+
+  learnCluster(cluster: Cluster): void {
+    const description = this.nodes.learn(cluster);
+    if (!description) return;
+    for (const session of this.#sessions.values()) {
+      for (const node of description.nodes.get(session.shard) ?? []) this.nodes.want(node);
+      // A shard none of whose nodes could be reached may have moved to some that are connected.
+      session.seekIfIdle();
+    }
+    for (const pool of this.pools) pool.learn(description);
+  }
+
+  handleConnected(connection: Connection): void {
+    connection.send({ $case: "hello", value: this.settings.dialer.hello(this.nodes.description?.cluster) });
+  }
+
+  handleDisconnected(connection: Connection, cause: Refused): void {
+    if (this.#isClosed) return;
+    this.nodes.forget(connection, cause);
+    for (const session of this.#sessions.values()) if (session.connection === connection) session.seek();
+  }
+
+  handleEvent(connection: Connection, { $case, value }: EventKind): void {
+    if (!connection.isWelcomed) {
+      if ($case === "welcome") this.#handleWelcome(connection, value);
+      return;
+    }
+    switch ($case) {
+      case "answer":
+        return this.#openOn(connection, value.shard)?.handleAnswer(value);
+      case "delivery":
+        return (
+          value.message &&
+          this.#openOn(connection, value.shard)?.holds.get(value.token)?.deliver(value.message)
+        );
+      case "interrupt": {
+        const hold = this.#openOn(connection, value.shard)?.holds.get(value.token);
+        return value.lost ? hold?.lose(new HoldLost(value.lost.code, value.lost.message)) : hold?.restart();
+      }
+      case "offer": {
+        const session = this.#openOn(connection, value.shard);
+        const member = session?.members.get(value.member);
+        if (session && member) return member.handleOffer(session, value);
+        return session?.tell({ $case: "pass", value: { ...value, leave: true } });
+      }
+      case "rejoin": {
+        const session = this.#openOn(connection, value.shard);
+        return session?.members.get(value.member)?.join(session);
+      }
+      case "opened":
+        return this.#sessions.get(value.shard)?.handleOpened(connection, value);
+      case "closed":
+        this.#sessions.get(value.shard)?.handleClosed(connection, value);
+        return this.#learnRoute(value);
+      case "route":
+        return this.#handleRoute(value);
+      case "placed":
+        return value.nodes.forEach((node) => this.nodes.want(node));
+      case "cluster":
+        return this.learnCluster(value);
+      case "newest":
+        connection.newest = value;
+        // Every node tells of the same, so one is asked, and another only after a sweep.
+        this.#hasAsked ||= this.nodes.askForNewest();
+    }
+  }
+
+  /** Whatever another connection says about a shard is from before the session moved. */
+  #openOn(connection: Connection, shard: number): Session | undefined {
+    const session = this.#sessions.get(shard);
+    return session?.isOpen && session.connection === connection ? session : undefined;
+  }
+
+  #handleWelcome(connection: Connection, welcome: wire.Welcome): void {
+    if (!this.nodes.welcome(connection, welcome)) return;
+    if (welcome.cluster) this.learnCluster(welcome.cluster);
+    for (const route of welcome.routes) this.#learnRoute(route);
+    for (const session of this.#sessions.values()) {
+      if (session.isOpen) continue;
+      if (this.nodes.leaders.get(session.shard)?.node === welcome.node) session.follow(welcome.node);
+      else session.seekIfIdle();
+    }
+    for (const call of this.#unrouted) this.#route(call);
+    this.#unrouted.clear();
+    this.#started.wake();
+  }
+
+  /** A node says that it leads. That is news even in a known term: it may have called off a handover. */
+  #handleRoute(route: wire.Route): void {
+    const [session, known] = [this.#sessions.get(route.shard), this.nodes.leaders.get(route.shard)];
+    const isKnown = known?.term === route.term && known.node === route.leader;
+    if (session && !session.isOpen && isKnown) session.follow(route.leader);
+    else this.#learnRoute(route);
+  }
+
+  #learnRoute({ shard, term, leader }: wire.Route): void {
+    if (leader && term > (this.nodes.leaders.get(shard)?.term ?? -1n)) {
+      this.nodes.leaders.set(shard, { term, node: leader });
+      this.#sessions.get(shard)?.follow(leader, true);
+    }
+  }
+
+  #checkRoom(call: Call): void {
+    // Refusing a detach would free nothing, and no offer may go unanswered. Holds and room bound both.
+    if (call instanceof Detach || (call.kind.$case === "attach" && call.kind.value.loan)) return;
+    const { maxQueuedCalls, maxQueuedBytes } = this.settings;
+    if (this.#queuedCalls >= maxQueuedCalls || (call.size && this.#queuedBytes >= maxQueuedBytes)) {
+      throw new Refused(
+        "OVERLOADED",
+        "the client has too many unanswered calls; wait for some, or raise its bounds",
+      );
+    }
+  }
+
+  #route(call: Call): void {
+    const description = this.nodes.description;
+    if (call.session) return call.enqueue(call.session);
+    if (!description) return void this.#unrouted.add(call);
+    const { topic, channel } = call.wire;
+    const shard = channel.length ? description.shardOf(topic, channel) : call.wire.shard;
+    if (shard !== undefined && description.nodes.has(shard)) call.enqueue(this.session(shard));
+    else call.end(new Refused("WRONG_SHARD", "the cluster has no such shard"));
+  }
+
+  #expire(call: Call, signal?: AbortSignal): void {
+    this.#unrouted.delete(call);
+    if (!signal) return call.expire(this.nodes.unavailable(), new Unknown("DEADLINE"));
+    const message = "the call was aborted, and may or may not have taken effect";
+    call.expire(abortedUnsent(signal), new Unknown("DEADLINE", message, { cause: signal.reason }));
+  }
+
+  #sweep(): void {
+    let isStuck = false;
+    for (const session of this.#sessions.values()) {
+      if (session.connection && (session.calls.size || !session.isOpen)) session.connection.isAwaited = true;
+      isStuck ||= !session.isOpen && session.isNeeded();
+    }
+    for (const connection of [...this.nodes.connections]) connection.sweep();
+    this.#stuckSweeps = isStuck ? this.#stuckSweeps + 1 : 0;
+    if (!this.nodes.isConnected() || this.#stuckSweeps >= STUCK_SWEEPS) {
+      this.#stuckSweeps = 0;
+      this.nodes.explore();
+    }
+    this.#hasAsked = this.nodes.askForNewest();
+  }
+
+  #stop(): void {
+    if (this.isRunning) this.settings.recorder?.gone();
+    this.isRunning = false;
+    for (const pool of this.pools) pool.leave();
+  }
+
+  /** Detaches for a shard that can't be reached are not waited for: it will forget the session. */
+  #isSettled(): boolean {
+    const isBusy = (session: Session) => session.isOpen && session.calls.size > 0;
+    return this.#queuedCalls === 0 && ![...this.#sessions.values()].some(isBusy);
+  }
+}

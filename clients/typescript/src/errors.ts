@@ -1,0 +1,57 @@
+/** How a call ends when it is not ok, and how a hold does. */
+
+import type { Code } from "./wire/runnel.js";
+
+/** The causes that the library finds by itself. A node's errors bring their own words. */
+const EXPLANATIONS: Partial<Record<Code, string>> = {
+  UNAVAILABLE: "no leader was reached by the deadline; check `runnel cluster status`",
+  DEADLINE: "no answer came by the deadline; the call may or may not have taken effect",
+  SESSION_FORGOTTEN: "the client was away too long to learn what became of the call",
+  CLOSED: "the client has been closed",
+  HOLD_LOST: "the hold has ended; attach again if the channel is still yours",
+  LOAN_ENDED: "the loan is over: the channel is caught up or paused, or has had its turn",
+  BAD_FRAME: "the node's answer does not fit the call",
+};
+
+/** Has a stable `code` for programs, and a `message` for people. */
+export abstract class RunnelError extends Error {
+  constructor(
+    readonly code: Code,
+    message?: string,
+    options?: ErrorOptions,
+  ) {
+    super(message || EXPLANATIONS[code] || code, options);
+  }
+}
+
+/** The call certainly had no effect, and never will. */
+export class Refused extends RunnelError {
+  override readonly name = "Refused";
+}
+
+/** The call may have taken effect, or may yet, though not after a later call on the same channel. */
+export class Unknown extends RunnelError {
+  override readonly name = "Unknown";
+}
+
+/** The hold is over, most often because a newer attach has taken the channel: `DISPLACED`. */
+export class HoldLost extends RunnelError {
+  override readonly name = "HoldLost";
+}
+
+export function ignore(): void {}
+
+/** A call need not be awaited at once, or at all, so its failure must not end the process. */
+export function handled<T>(promise: Promise<T>): Promise<T> {
+  promise.catch(ignore);
+  return promise;
+}
+
+/** Makes a call now. Bad input rejects its promise, so that callers have one place to look. */
+export function attempt<T>(call: () => Promise<T>): Promise<T> {
+  try {
+    return call();
+  } catch (error) {
+    return handled(Promise.reject(error));
+  }
+}

@@ -1,0 +1,172 @@
+/** The application's side of a hold. Whichever way it is let go of, the channel is detached. */
+
+import { setImmediate as nextTurn } from "node:timers/promises";
+
+import type { CallOptions } from "./calls.js";
+import { type HoldLost, attempt, ignore } from "./errors.js";
+import type { Holding } from "./holding.js";
+import * as limits from "./limits.js";
+import { type Held, Message, type Paused, type Position, pausedFrom, textFrom } from "./values.js";
+
+/** A handler that works through a backlog without ever waiting lets the others run after this long. */
+const TIME_SLICE_MS = 1;
+
+export interface WaitOptions {
+  /** Ends the wait by throwing the signal's reason. That loses nothing. */
+  signal?: AbortSignal | undefined;
+}
+
+export interface SuspendOptions extends CallOptions {
+  /** Takes effect together with the suspension, or not at all. */
+  commit?: Message | Position | undefined;
+}
+
+/**
+ * A channel that this client holds: iterate over it for the messages after the committed position.
+ *
+ * It lasts through failovers and reconnects unnoticed. Messages come again only after a suspension or a
+ * `fail`, and then with a higher `round`. An application that stops taking messages pauses this channel and
+ * no other. Once another attach has taken the channel, iterating throws `HoldLost`, and calls are refused
+ * and change nothing.
+ */
+export class Hold implements AsyncIterable<Message>, AsyncDisposable {
+  /** @internal */
+  protected readonly holding: Holding;
+  #sliceEnd = 0;
+
+  /** @internal */
+  constructor(holding: Holding) {
+    this.holding = holding;
+  }
+
+  get channel(): string {
+    return textFrom(this.holding.subject.channel);
+  }
+
+  get topic(): string {
+    return textFrom(this.holding.subject.topic) || limits.DEFAULT;
+  }
+
+  /** The answer to the attach. */
+  get held(): Held {
+    return this.holding.held;
+  }
+
+  /** Higher for each attach of the channel, so it can fence writes to other systems. */
+  get token(): number {
+    return this.holding.held.token;
+  }
+
+  /** The committed position at the time of the attach. */
+  get committed(): Position {
+    return this.holding.held.committed;
+  }
+
+  /** Why the hold is over, if the client has heard that it is. */
+  get lost(): HoldLost | undefined {
+    return this.holding.lost;
+  }
+
+  /** Aborted when the hold is over. Give it to work that is only worth doing for the holder. */
+  get signal(): AbortSignal {
+    return this.holding.signal;
+  }
+
+  /**
+   * The next message. Throws `HoldLost` if there will be none. To stop waiting use `signal`: the loser of
+   * a `Promise.race` would still take a message.
+   */
+  async next(options: WaitOptions = {}): Promise<Message> {
+    for (;;) {
+      const event = await this.nextEvent(options);
+      if (event instanceof Message) return event;
+    }
+  }
+
+  /** Like `next`, but also gives a `Held` when what was uncommitted has been handed back. */
+  async nextEvent({ signal }: WaitOptions = {}): Promise<Message | Held> {
+    const holding = this.holding;
+    if (holding.isReadable() && performance.now() >= this.#sliceEnd) {
+      await nextTurn();
+      this.#sliceEnd = performance.now() + TIME_SLICE_MS;
+    }
+    for (;;) {
+      signal?.throwIfAborted();
+      const event = holding.take();
+      if (event) return event;
+      if (holding.lost) throw holding.lost;
+      await holding.changed.wait(signal);
+      this.#sliceEnd = performance.now() + TIME_SLICE_MS;
+    }
+  }
+
+  /** The messages, until the hold is let go of. Leaving the loop keeps the hold. */
+  async *messages(options: WaitOptions = {}): AsyncGenerator<Message, void> {
+    try {
+      for (;;) yield await this.next(options);
+    } catch (error) {
+      const { lost, isLetGo } = this.holding;
+      if (!lost || error !== lost || !(isLetGo || lost.code === "LOAN_ENDED")) throw error;
+    }
+  }
+
+  /**
+   * Records that everything up to here has been dealt with, so that the next holder starts after it. A
+   * lower position than before changes nothing. There is no need to await it before the next message.
+   */
+  commit(through: Message | Position, options: CallOptions = {}): Promise<void> {
+    return attempt(() =>
+      this.holding.ask({ $case: "commit", value: limits.position(through) }, ignore, options),
+    );
+  }
+
+  /**
+   * Stops delivery on any server, for so many milliseconds or until a time, and hands back what is
+   * uncommitted. No message is taken from the hold from this moment until then. `Infinity` means until a
+   * resume.
+   */
+  suspend(end: number | Date, options: SuspendOptions = {}): Promise<Paused> {
+    const { commit } = options;
+    return attempt(() => this.#pause(limits.suspension(end, commit && limits.position(commit)), options));
+  }
+
+  /** Ends a suspension, a back-off or parking, and forgets earlier failures. */
+  resume(options: CallOptions = {}): Promise<void> {
+    return attempt(() => this.holding.ask({ $case: "resume", value: {} }, ignore, options));
+  }
+
+  /**
+   * Says that the first uncommitted message could not be handled. It comes again after a back-off, with
+   * all that follow it. After the topic's `maxAttempts` the channel is parked until a resume.
+   */
+  fail(options: CallOptions = {}): Promise<Paused> {
+    return attempt(() => this.#pause({ $case: "fail", value: {} }, options));
+  }
+
+  /** Ends the hold, after the calls made before. If that is unknown, the client goes on trying. */
+  detach(options: CallOptions = {}): Promise<void> {
+    const answer = attempt(() => this.holding.detach(options));
+    // One that is refused on the spot has ended nothing, but a loan that is over still has its room.
+    if (this.lost) this.release();
+    return answer;
+  }
+
+  /** Like `detach`, but it neither waits nor fails. The end of an `await using` does this. */
+  release(): void {
+    this.holding.release();
+  }
+
+  [Symbol.asyncIterator](): AsyncGenerator<Message, void> {
+    return this.messages();
+  }
+
+  async [Symbol.asyncDispose](): Promise<void> {
+    this.release();
+  }
+
+  #pause(kind: limits.CallOf<"suspend" | "fail">, options: CallOptions): Promise<Paused> {
+    const answer = this.holding.ask(kind, pausedFrom, options);
+    this.holding.restart();
+    return answer;
+  }
+}

@@ -1,0 +1,27 @@
+/// <reference lib="esnext.disposable" preserve="true" />
+/// <reference types="node" preserve="true" />
+
+/** The client of Runnel. Start with `connect`. */
+
+export { Admin, type NewTopic, type Topic, type TopicChange, type TopicSettings } from "./admin.js";
+export type { CallOptions } from "./calls.js";
+export { Client, connect } from "./client.js";
+export type {
+  ChannelOptions,
+  ClientOptions,
+  GroupOptions,
+  JoinOptions,
+  ReadOptions,
+  SendOptions,
+  Servers,
+} from "./client.js";
+export { HoldLost, Refused, RunnelError, Unknown } from "./errors.js";
+export { History, type HistoryOptions, now } from "./history.js";
+export { Hold, type SuspendOptions, type WaitOptions } from "./hold.js";
+export type { Bytes, Headers } from "./limits.js";
+export { nodeStatus, salvage, vouch } from "./node.js";
+export { Loan, Pool, type RunOptions } from "./pool.js";
+export { Message, Position } from "./values.js";
+export type { ChannelInfo, GroupInfo, Held, Location, Page, Paused } from "./values.js";
+export type { Cluster, Salvage } from "./wire/cluster.js";
+export { Code, type NodeStatus } from "./wire/runnel.js";

@@ -1,0 +1,142 @@
+/**
+ * The limits that both ends of a connection know, and the way from an application's values to the wire's.
+ *
+ * Whatever passes the checks here can be encoded and fits in a frame, so one bad call can't cost a client
+ * its connection.
+ */
+
+import { Refused } from "./errors.js";
+import type { Message, Position } from "./values.js";
+import type * as wire from "./wire/runnel.js";
+
+export const MAX_FRAME_BYTES = 4 << 20;
+export const MAX_MESSAGE_BYTES = 1 << 20;
+export const MAX_HEADERS = 64;
+export const MAX_NAME_BYTES = 255;
+export const MAX_AWAITED = 65_535;
+export const DEFAULT_WINDOW = 256 << 10;
+export const MAX_WINDOW = 16 << 20;
+export const DEFAULT_TIMEOUT_MS = 10_000;
+/** What a message costs its hold's window beside its bytes. */
+export const MESSAGE_OVERHEAD = 64;
+export const MAX_UINT32 = 2 ** 32 - 1;
+/** About 25 days. Node fires a longer timer at once. */
+const MAX_TIMER = 2 ** 31 - 1;
+const NEVER = 2n ** 64n - 1n;
+
+export const DEFAULT = "default";
+export const NOTHING = new Uint8Array();
+const LABEL = new RegExp(`^[A-Za-z0-9._-]{1,${MAX_NAME_BYTES}}$`);
+
+/** Text is sent as UTF-8. */
+export type Bytes = Uint8Array | string;
+export type Headers = Readonly<Record<string, Bytes>> | Iterable<readonly [string, Bytes]>;
+export type CallKind = NonNullable<wire.Call["kind"]>;
+export type CallOf<K extends CallKind["$case"]> = Extract<CallKind, { $case: K }>;
+/** What a call is about. */
+export type Subject = Pick<wire.Call, "topic" | "channel" | "group" | "token">;
+
+export const NO_SUBJECT: Subject = { topic: NOTHING, channel: NOTHING, group: NOTHING, token: 0n };
+
+export function integer(what: string, value: number, least = 0, most = Number.MAX_SAFE_INTEGER): number {
+  if (!Number.isInteger(value) || value < least || value > most) {
+    throw new Refused("BAD_REQUEST", `${what} must be a whole number from ${least} to ${most}, not ${value}`);
+  }
+  return value;
+}
+
+/** Rounded up, so that a wait never ends earlier than was asked. What lies in the past is 0. */
+export function span(what: string, millis: number, most: number): number {
+  if (typeof millis !== "number" || Number.isNaN(millis)) {
+    throw new Refused("BAD_REQUEST", `${what} must be a number of milliseconds, not ${millis}`);
+  }
+  return Math.min(Math.max(Math.ceil(millis), 0), most);
+}
+
+export function timeout(millis: number): number {
+  return span("a timeout", millis, MAX_TIMER);
+}
+
+export function loanDeadline(millis: number): number {
+  return span("a deadline", millis, MAX_UINT32) || 1;
+}
+
+export function millisOrNever(what: string, millis: number): bigint {
+  const whole = span(what, millis, Infinity);
+  return Number.isSafeInteger(whole) ? BigInt(whole) : NEVER;
+}
+
+export function suspension(end: number | Date, commit?: wire.Position): CallOf<"suspend"> {
+  const $case = end instanceof Date ? "until" : "duration";
+  const value = millisOrNever("a suspension's end", end instanceof Date ? end.getTime() : end);
+  return { $case: "suspend", value: { end: { $case, value }, commit } };
+}
+
+export function position(of: Message | Position): wire.Position {
+  const { life, seq } = "position" in of ? of.position : of;
+  return { life: BigInt(integer("a life", life)), seq: BigInt(integer("a seq", seq)) };
+}
+
+/** The name of a topic or a group. */
+export function label(kind: string, name: string): string {
+  if (typeof name !== "string" || !LABEL.test(name)) {
+    const message = `a ${kind}'s name must be 1 to ${MAX_NAME_BYTES} letters, digits, '.', '_' or '-'`;
+    throw new Refused("BAD_NAME", message);
+  }
+  return name;
+}
+
+export function name(what: string, text: string, shortest: number): Uint8Array {
+  // Half of a surrogate pair would be replaced, and two names might become one.
+  if (typeof text !== "string" || !text.isWellFormed())
+    throw new Refused("BAD_NAME", `${what} must be Unicode text`);
+  const bytes = Buffer.from(text);
+  if (bytes.length < shortest || bytes.length > MAX_NAME_BYTES) {
+    const message = `${what} must have ${shortest} to ${MAX_NAME_BYTES} bytes, and this one has ${bytes.length}`;
+    throw new Refused("BAD_NAME", message);
+  }
+  return bytes;
+}
+
+export function inTopic(topic = DEFAULT, group?: string): Subject {
+  return {
+    topic: topic === DEFAULT ? NOTHING : Buffer.from(label("topic", topic)),
+    channel: NOTHING,
+    group: group === undefined ? NOTHING : Buffer.from(label("group", group)),
+    token: 0n,
+  };
+}
+
+export function onChannel(channel: string, topic?: string, group?: string): Subject {
+  const subject = inTopic(topic, group);
+  subject.channel = name("a channel's name", channel, 1);
+  return subject;
+}
+
+/** A copy, since a retry must send the same bytes whatever the application has done to its own. */
+function copy(bytes: Bytes): Uint8Array {
+  if (typeof bytes === "string") return Buffer.from(bytes);
+  if (bytes instanceof Uint8Array) return Buffer.from(bytes);
+  throw new Refused("BAD_REQUEST", "a body or a header's value must be a string or a Uint8Array");
+}
+
+export function sizeOf(body: Uint8Array, headers: Iterable<readonly [string, Uint8Array]>): number {
+  let size = body.length;
+  for (const [name, value] of headers) size += Buffer.byteLength(name) + value.length;
+  return size;
+}
+
+/** A message and its size. A topic's own limit is the node's to enforce. */
+export function message(bytes: Bytes, headers: Headers = []): [wire.Send, number] {
+  const body = copy(bytes);
+  const pairs = Symbol.iterator in headers ? headers : Object.entries(headers);
+  const copies = Array.from(pairs, ([name, value]) => [String(name), copy(value)] as const);
+  const size = sizeOf(body, copies);
+  if (copies.length > MAX_HEADERS)
+    throw new Refused("MESSAGE_TOO_LARGE", `a message may have ${MAX_HEADERS} headers`);
+  if (size > MAX_MESSAGE_BYTES) {
+    const why = `a message may have ${MAX_MESSAGE_BYTES} bytes with its headers, and this one has ${size}`;
+    throw new Refused("MESSAGE_TOO_LARGE", why);
+  }
+  return [{ body, headers: copies.map(([name, value]) => ({ name, value })) }, size];
+}

@@ -1,0 +1,74 @@
+/**
+ * Questions for one node about itself.
+ *
+ * Each takes a connection of its own and needs no leader, for they matter most when the cluster is unwell.
+ */
+
+import { onAbort } from "./aborts.js";
+import type { CallOptions } from "./calls.js";
+import { Connection, type Owner, type RequestKind } from "./connection.js";
+import { Dialer, splitAddress } from "./dialer.js";
+import { abortedUnsent } from "./engine.js";
+import { Refused, Unknown } from "./errors.js";
+import * as limits from "./limits.js";
+import { Salvage } from "./wire/cluster.js";
+import type { NodeStatus } from "./wire/runnel.js";
+
+/** Asks the node at `address` for its state, its replicas and its counters. */
+export function nodeStatus(address: string, options: CallOptions = {}): Promise<NodeStatus> {
+  return ask(address, { $case: "status", value: {} }, options);
+}
+
+/**
+ * Gives a waiting node an operator's word that its disk is current, and returns its status. Vouching for a
+ * disk that was rolled back can lose acknowledged messages.
+ */
+export function vouch(address: string, options: CallOptions = {}): Promise<NodeStatus> {
+  return ask(address, { $case: "vouch", value: {} }, options);
+}
+
+/**
+ * Orders a node to have its cluster go on without majorities that are lost, and returns its status. This
+ * can lose acknowledged messages. `runnel cluster salvage` works out such an order.
+ */
+export async function salvage(
+  address: string,
+  order: Salvage,
+  options: CallOptions = {},
+): Promise<NodeStatus> {
+  // An order that can't be encoded must fail here, and not when the socket is ready.
+  return ask(address, { $case: "salvage", value: Salvage.decode(Salvage.encode(order).finish()) }, options);
+}
+
+function ask(address: string, question: RequestKind, options: CallOptions): Promise<NodeStatus> {
+  return new Promise((resolve, reject) => {
+    const { timeout = limits.DEFAULT_TIMEOUT_MS, signal } = options;
+    const delay = limits.timeout(timeout);
+    splitAddress(address);
+    if (signal?.aborted) throw abortedUnsent(signal);
+    const dialer = new Dialer();
+    let isSent = false;
+    const owner: Owner = {
+      handleConnected() {
+        isSent = true;
+        connection.send({ $case: "hello", value: dialer.hello(undefined) });
+        connection.send(question);
+      },
+      handleEvent(_, event) {
+        if (event.$case !== "status") return;
+        resolve(event.value);
+        connection.close("the question has been answered");
+      },
+      handleDisconnected(_, { code, message }) {
+        clearTimeout(timer);
+        unwatch?.();
+        const hasNoAnswer = code === "UNAVAILABLE" || code === "BAD_FRAME";
+        const Failure = hasNoAnswer && isSent && question.$case !== "status" ? Unknown : Refused;
+        reject(new Failure(code, `${address}: ${message}`, signal?.aborted ? { cause: signal.reason } : {}));
+      },
+    };
+    const connection = new Connection(owner, dialer, address);
+    const timer = setTimeout(() => connection.close("no answer came by the deadline"), delay);
+    const unwatch = signal && onAbort(signal, () => connection.close("the call was aborted"));
+  });
+}

@@ -1,0 +1,116 @@
+/** The application's side of a pool: loans, one after another or each with a handler of its own. */
+
+import { onAbort } from "./aborts.js";
+import type { CallOptions } from "./calls.js";
+import { RunnelError, attempt, ignore } from "./errors.js";
+import { Hold, type WaitOptions } from "./hold.js";
+import { ENDINGS } from "./holding.js";
+import { loanDeadline } from "./limits.js";
+import type { Member } from "./member.js";
+
+/**
+ * A hold that a pool has lent. Its room is free again once it is let go of, as by `await using`.
+ *
+ * Iterating ends by itself when a commit has caught up with the channel or used up its turn, or when the
+ * channel is suspended or failed. It throws `HoldLost` if the deadline was overrun or the channel taken. To
+ * commit and then suspend, use `suspend(end, { commit })`, for a commit of its own may end the loan.
+ */
+export class Loan extends Hold {
+  /** Starts the deadline afresh, as a commit does. If one is given, that is the deadline from now on. */
+  extend(deadline = this.holding.deadline, options: CallOptions = {}): Promise<void> {
+    return attempt(() => {
+      const value = loanDeadline(deadline);
+      const answer = this.holding.ask({ $case: "extend", value }, ignore, options);
+      this.holding.deadline = value;
+      return answer;
+    });
+  }
+}
+
+export interface RunOptions {
+  /** Closes the pool. */
+  signal?: AbortSignal | undefined;
+  /** Hears what a handler threw. The default writes it to the console. If this throws, so does `run`. */
+  onError?: ((error: unknown, loan: Loan) => unknown) | undefined;
+}
+
+function report(error: unknown, loan: Loan): void {
+  console.error("runnel: the handler of %j failed:", loan.channel, error);
+}
+
+/** A membership of a pool. Iterate over it for loans, or `run` a handler. `await using` closes it. */
+export class Pool implements AsyncIterable<Loan>, AsyncDisposable {
+  readonly #member: Member;
+
+  /** @internal */
+  constructor(member: Member) {
+    this.#member = member;
+  }
+
+  /** The loans, until the pool is closed. Throws `Refused` if the broker will not have the member. */
+  async *loans({ signal }: WaitOptions = {}): AsyncGenerator<Loan, void> {
+    const member = this.#member;
+    while (!member.hasLeft) {
+      signal?.throwIfAborted();
+      const holding = member.take();
+      if (holding) yield new Loan(holding);
+      else await member.changed.wait(signal);
+    }
+    if (member.failure) throw member.failure;
+  }
+
+  /**
+   * Calls the handler with each loan, up to the pool's `concurrency` at once, and lets go of the loan when
+   * it returns. If it throws, the loan is failed, so its first uncommitted message comes again after a
+   * back-off. Once the pool is closed this waits for the handlers and returns.
+   */
+  async run(handler: (loan: Loan) => unknown, { signal, onError = report }: RunOptions = {}): Promise<void> {
+    const running = new Set<Promise<unknown>>();
+    const escaped: unknown[] = [];
+    const handle = async (loan: Loan) => {
+      try {
+        await handler(loan);
+      } catch (error) {
+        // A call that came after the loan's ordinary end is no failure.
+        if (loan.lost?.code === "LOAN_ENDED" && error instanceof RunnelError && ENDINGS.has(error.code))
+          return;
+        // Whatever becomes of this, the uncommitted messages come again.
+        await loan.fail().catch(ignore);
+        await onError(error, loan);
+      } finally {
+        loan.release();
+      }
+    };
+    const stop = (error: unknown) => {
+      escaped.push(error);
+      this.close();
+    };
+    if (signal?.aborted) this.close();
+    const unwatch = signal && onAbort(signal, () => this.close());
+    try {
+      for await (const loan of this) {
+        const task: Promise<unknown> = handle(loan)
+          .catch(stop)
+          .then(() => running.delete(task));
+        running.add(task);
+      }
+    } finally {
+      unwatch?.();
+      await Promise.all(running);
+    }
+    if (escaped.length) throw escaped[0];
+  }
+
+  /** Takes no more loans. Those that the application has stay its own. */
+  close(): void {
+    this.#member.leave();
+  }
+
+  [Symbol.asyncIterator](): AsyncGenerator<Loan, void> {
+    return this.loans();
+  }
+
+  async [Symbol.asyncDispose](): Promise<void> {
+    this.close();
+  }
+}

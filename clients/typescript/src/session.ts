@@ -1,0 +1,262 @@
+/**
+ * The client's side of its session in one shard: its calls in order, and the search for its leader.
+ *
+ * Calls leave in the order of their numbers, from the lowest unanswered one each time the shard is opened,
+ * and never further than `MAX_AWAITED` above that one. Failover is driven by news: the client is connected
+ * to all of the shard's nodes, and follows the winner's `route` at once. Asking them in turn is the fallback.
+ */
+
+import type { Connection, RequestKind, Source } from "./connection.js";
+import { HoldLost } from "./errors.js";
+import { MAX_AWAITED } from "./limits.js";
+import type { Nodes } from "./nodes.js";
+import type * as wire from "./wire/runnel.js";
+
+/** The pause after a node refuses to open a shard. It doubles with each refusal, up to the longest. */
+const FIRST_PAUSE_MS = 10;
+const LONGEST_PAUSE_MS = 250;
+/** A node that answers pings but not an `Open` is given up after this long. */
+const OPEN_PATIENCE_MS = 3000;
+/** More than a request takes in a frame beside its message. */
+const REQUEST_BYTES = 1 << 10;
+
+/** A call, as its session sees it. */
+export interface Queued {
+  readonly wire: wire.Call;
+  readonly size: number;
+  number: number;
+  isSent: boolean;
+  mayHaveTakenEffect(): boolean;
+  handleAnswer(answer: wire.Answer): void;
+  giveUp(code: wire.Code): void;
+}
+
+/** A hold, as its session sees it. */
+export interface SessionHold {
+  deliver(message: wire.Message): void;
+  restart(): void;
+  lose(reason: HoldLost): void;
+  giveUp(reason: HoldLost): void;
+  takeCredit(): wire.Credit | undefined;
+}
+
+/** A member of a pool, as each of its sessions sees it. */
+export interface SessionMember {
+  join(session: Session): void;
+  handleOffer(session: Session, offer: wire.Offer): void;
+  askForMore(): void;
+}
+
+export class Session implements Source {
+  /** Where the shard is open or opening. */
+  connection: Connection | undefined;
+  isOpen = false;
+  readonly calls = new Map<number, Queued>();
+  /** By token, the holds that are not lost. */
+  readonly holds = new Map<bigint, SessionHold>();
+  readonly members = new Map<bigint, SessionMember>();
+  readonly #credits = new Set<SessionHold>();
+  /** Attaches that nobody awaits any more but that may yet be answered, with a token to give back. */
+  readonly #abandoned = new Map<number, Queued>();
+  /** No call is below this. Asking a `Map` for its first key would walk over all that were deleted. */
+  #lowest = 1;
+  /** Calls from this number on have not been sent since the shard was opened. */
+  #unsent = 1;
+  #lastNumber = 0;
+  #isBlocked = false;
+  #id: bigint | undefined;
+  #term = 0n;
+  #attempt = 0n;
+  /** Whether the last node that was asked gave reason to doubt the known leader. */
+  #doubt = false;
+  #pause = FIRST_PAUSE_MS;
+  #turn = 0;
+  #timer: NodeJS.Timeout | undefined;
+
+  constructor(
+    readonly shard: number,
+    private readonly nodes: Nodes,
+  ) {}
+
+  isNeeded(): boolean {
+    return this.calls.size + this.holds.size + this.members.size > 0;
+  }
+
+  /** Gives a call its number. */
+  push(call: Queued, canLinger = false): void {
+    call.number = ++this.#lastNumber;
+    call.wire.number = BigInt(call.number);
+    call.wire.shard = this.shard;
+    this.calls.set(call.number, call);
+    if (this.isOpen) this.connection?.enlist(this, canLinger);
+    else this.seekIfIdle();
+  }
+
+  /** Stops awaiting a call, which may make room for later ones. */
+  withdraw(number: number): void {
+    if (this.calls.delete(number) && this.#isBlocked) {
+      this.#isBlocked = false;
+      this.connection?.enlist(this);
+    }
+  }
+
+  /** Passes on the answer to a call that has been withdrawn, if that comes after all. */
+  watchForAnswer(call: Queued): void {
+    if (this.isOpen && this.#abandoned.size < MAX_AWAITED) this.#abandoned.set(call.number, call);
+  }
+
+  credit(hold: SessionHold, canLinger: boolean): void {
+    if (!this.isOpen) return;
+    this.#credits.add(hold);
+    this.connection?.enlist(this, canLinger);
+  }
+
+  /** Sends what means something only while the shard is open. */
+  tell(request: RequestKind): void {
+    if (this.isOpen) this.connection?.send(request);
+  }
+
+  fill(connection: Connection, requests: wire.Request[], room: number): number {
+    if (!this.isOpen || connection !== this.connection) return room;
+    for (const hold of this.#credits) {
+      if (room <= 0) return room;
+      this.#credits.delete(hold);
+      const credit = hold.takeCredit();
+      if (credit) requests.push({ kind: { $case: "credit", value: credit } });
+      room -= REQUEST_BYTES;
+    }
+    while (this.#lowest <= this.#lastNumber && !this.calls.has(this.#lowest)) this.#lowest++;
+    this.#unsent = Math.max(this.#unsent, this.#lowest);
+    for (; this.#unsent <= this.#lastNumber && room > 0; this.#unsent++) {
+      const call = this.calls.get(this.#unsent);
+      if (!call) continue;
+      this.#isBlocked = call.number - this.#lowest > MAX_AWAITED;
+      if (this.#isBlocked) break;
+      call.isSent = true;
+      call.wire.awaited = call.number - this.#lowest;
+      requests.push({ kind: { $case: "call", value: call.wire } });
+      room -= REQUEST_BYTES + call.size;
+    }
+    return room;
+  }
+
+  handleAnswer(answer: wire.Answer): void {
+    const number = Number(answer.number);
+    const call = this.calls.get(number) ?? this.#abandoned.get(number);
+    this.withdraw(number);
+    this.#abandoned.delete(number);
+    call?.handleAnswer(answer);
+  }
+
+  handleOpened(connection: Connection, opened: wire.Opened): void {
+    if (this.isOpen || connection !== this.connection || opened.attempt !== this.#attempt) return;
+    // It has been replaced, and does not know yet.
+    if (this.#knownTerm() > opened.term) return this.#seekLater(false);
+    this.nodes.leaders.set(this.shard, { term: opened.term, node: connection.node! });
+    this.#setTimer(undefined);
+    this.#doubt = false;
+    this.#pause = FIRST_PAUSE_MS;
+    this.#unsent = 0;
+    this.#term = opened.term;
+    this.isOpen = true;
+    if (this.#id !== undefined && this.#id !== opened.session) this.#forget();
+    this.#id = opened.session;
+    for (const hold of this.holds.values()) hold.restart();
+    for (const member of this.members.values()) member.join(this);
+    connection.enlist(this);
+  }
+
+  handleClosed(connection: Connection, route: wire.Route): void {
+    if (connection === this.connection) this.#seekLater(route.leader === 0 || route.term < this.#knownTerm());
+  }
+
+  /** Goes to the known leader, unless an `Open` is already on its way there. */
+  follow(leader: number, isNews = false): void {
+    this.#doubt = false;
+    if (isNews) {
+      this.#pause = FIRST_PAUSE_MS;
+      this.nodes.connectNow(leader);
+    }
+    if (this.isOpen || !this.connection || this.connection !== this.nodes.welcomed(leader)) this.seek();
+  }
+
+  /** Starts the search for the leader, unless it is under way or over. */
+  seekIfIdle(): void {
+    if (!this.connection && !this.#timer) this.seek();
+  }
+
+  /** Opens the shard at the likeliest node that is connected. With none, a `Welcome` comes back here. */
+  seek(): void {
+    this.#close();
+    this.connection = this.isNeeded() ? this.#likeliest() : undefined;
+    if (!this.connection) return;
+    const open = { shard: this.shard, term: this.#term, attempt: ++this.#attempt };
+    this.connection.send({ $case: "open", value: open });
+    this.#setTimer(OPEN_PATIENCE_MS);
+  }
+
+  /** The client has closed. */
+  abort(): void {
+    this.#close();
+    for (const hold of this.holds.values()) hold.lose(new HoldLost("CLOSED"));
+    this.#giveUp("CLOSED", [...this.calls.values()]);
+  }
+
+  #forget(): void {
+    const uncertain = [...this.calls.values()].filter((call) => call.mayHaveTakenEffect());
+    this.#giveUp("SESSION_FORGOTTEN", uncertain);
+    const reason = "the client was away for so long that the hold has ended; attach again";
+    for (const hold of this.holds.values()) hold.lose(new HoldLost("SESSION_FORGOTTEN", reason));
+  }
+
+  #giveUp(code: wire.Code, calls: Queued[]): void {
+    for (const call of calls) {
+      this.withdraw(call.number);
+      call.giveUp(code);
+    }
+  }
+
+  #knownTerm(): bigint {
+    return this.nodes.leaders.get(this.shard)?.term ?? 0n;
+  }
+
+  /** The known leader's connection, or else that of the shard's next node in turn. */
+  #likeliest(): Connection | undefined {
+    const nodes = this.nodes.description?.nodes.get(this.shard) ?? [];
+    const leader = this.nodes.leaders.get(this.shard)?.node ?? 0;
+    for (const node of [leader, ...nodes]) this.nodes.want(node);
+    let connection = this.#doubt ? undefined : this.nodes.welcomed(leader);
+    for (let left = nodes.length; left > 0 && !connection; left--) {
+      connection = this.nodes.welcomed(nodes[this.#turn++ % nodes.length]!);
+    }
+    return connection;
+  }
+
+  #close(): void {
+    const wasOpen = this.isOpen;
+    this.connection = undefined;
+    this.isOpen = this.#isBlocked = false;
+    this.#credits.clear();
+    this.#abandoned.clear();
+    this.#setTimer(undefined);
+    // A member that was waiting for this shard's answer can ask another.
+    if (wasOpen) for (const member of this.members.values()) member.askForMore();
+  }
+
+  #seekLater(doubt: boolean): void {
+    this.#close();
+    this.#setTimer(this.#pause);
+    this.#doubt = doubt;
+    this.#pause = Math.min(2 * this.#pause, LONGEST_PAUSE_MS);
+  }
+
+  #setTimer(delay: number | undefined): void {
+    clearTimeout(this.#timer);
+    this.#timer = delay === undefined ? undefined : setTimeout(this.#seekAgain, delay);
+  }
+
+  readonly #seekAgain = (): void => {
+    this.#doubt ||= this.connection !== undefined;
+    this.seek();
+  };
+}

@@ -1,0 +1,186 @@
+/**
+ * What calls answer with. Each value has a copy of its bytes, so keeping one never keeps its frame.
+ *
+ * Fields that end in `Ms` are milliseconds since the Unix epoch on the cluster's clock.
+ */
+
+import type * as wire from "./wire/runnel.js";
+
+/** A message's place in its channel. Positions compare as they should, and so do their texts. */
+export class Position {
+  /** Before any message. */
+  static readonly START = new Position(0, 0);
+
+  constructor(
+    readonly life: number,
+    readonly seq: number,
+  ) {}
+
+  /** Reads `LIFE-SEQ`, such as `7-42`. */
+  static parse(text: string): Position {
+    const [life, seq] = /^\d+-\d+$/.test(text) ? text.split("-").map(Number) : [];
+    if (!Number.isSafeInteger(life) || !Number.isSafeInteger(seq)) {
+      throw new SyntaxError(`a position is LIFE-SEQ, such as 7-42, and ${JSON.stringify(text)} is not`);
+    }
+    return new Position(life!, seq!);
+  }
+
+  /** Negative if this one comes first, and 0 if they are the same. */
+  compare(other: Position): number {
+    return this.life - other.life || this.seq - other.seq;
+  }
+
+  /** The position that follows this one in the same life. */
+  next(): Position {
+    return new Position(this.life, this.seq + 1);
+  }
+
+  toString(): string {
+    return `${String(this.life).padStart(16, "0")}-${String(this.seq).padStart(16, "0")}`;
+  }
+
+  toJSON(): string {
+    return this.toString();
+  }
+}
+
+/** One message of a channel. */
+export class Message {
+  readonly position: Position;
+  readonly body: Buffer;
+  /** Names may repeat. `new Map(message.headers)` keeps the last of each. */
+  readonly headers: readonly (readonly [name: string, value: Buffer])[];
+  /** When the broker took it. */
+  readonly timeMs: number;
+  /** The hold's round in which it was delivered. 0 if it was read. */
+  readonly round: number;
+
+  /** @internal */
+  constructor(message: wire.Message, round: number) {
+    this.position = positionFrom(message.position);
+    this.body = Buffer.from(message.body);
+    this.headers = message.headers.map(({ name, value }) => [name, Buffer.from(value)]);
+    this.timeMs = Number(message.time);
+    this.round = round;
+  }
+
+  /** The body, as UTF-8. */
+  get text(): string {
+    return this.body.toString();
+  }
+}
+
+/** Why a group gets no deliveries from a channel. All zero if it does. */
+export interface Paused {
+  /** `Infinity` if only a resume ends it. */
+  readonly suspendedUntilMs: number;
+  /** The end of the back-off after a `fail`. */
+  readonly retryAtMs: number;
+  /** Failures since the position last advanced. */
+  readonly attempts: number;
+  /** The attempts are used up, and only `resume` helps. */
+  readonly parked: boolean;
+}
+
+/** A hold as the broker described it, at the attach or when messages were handed back. */
+export interface Held {
+  /** Unique in the shard and higher for each attach, so it can fence writes to other systems. */
+  readonly token: number;
+  /** Delivery starts after this position. */
+  readonly committed: Position;
+  /** Rises whenever what is uncommitted is handed back. Within a round no message comes twice. */
+  readonly round: number;
+  readonly paused: Paused;
+}
+
+/** A run of a channel's messages. */
+export interface Page {
+  readonly messages: Message[];
+  /** The channel's last position when it was read. */
+  readonly end: Position;
+  /** Where the next page starts, unless this one reaches the end. */
+  readonly nextStart: Position | undefined;
+}
+
+/** Where one group stands in a channel. */
+export interface GroupInfo {
+  readonly committed: Position;
+  readonly unread: number;
+  /** The name of the holder's client. */
+  readonly holder: string | undefined;
+  readonly paused: Paused;
+}
+
+/** Where a channel lives. */
+export interface Location {
+  readonly shard: number;
+  readonly leader: number | undefined;
+  readonly nodes: readonly number[];
+}
+
+/** A channel as it is now. */
+export interface ChannelInfo {
+  readonly name: string;
+  readonly exists: boolean;
+  /** The oldest message that is held. */
+  readonly first: Position | undefined;
+  /** The newest message that was sent. */
+  readonly last: Position | undefined;
+  /** The latest send, commit or attach. */
+  readonly activeAtMs: number;
+  readonly groups: ReadonlyMap<string, GroupInfo>;
+  readonly location: Location;
+}
+
+/** The wire's one number beyond 2^53 means never. */
+export function millisFrom(millis = 0n): number {
+  return millis > Number.MAX_SAFE_INTEGER ? Infinity : Number(millis);
+}
+
+export function textFrom(bytes: Uint8Array): string {
+  return Buffer.from(bytes.buffer, bytes.byteOffset, bytes.length).toString();
+}
+
+export function positionFrom(position: wire.Position | undefined): Position {
+  return position ? new Position(Number(position.life), Number(position.seq)) : Position.START;
+}
+
+export function pausedFrom(paused: wire.Paused | undefined): Paused {
+  return {
+    suspendedUntilMs: millisFrom(paused?.suspendedUntil),
+    retryAtMs: millisFrom(paused?.retryAt),
+    attempts: paused?.attempts ?? 0,
+    parked: paused?.parked ?? false,
+  };
+}
+
+export function heldFrom(held: wire.Held): Held {
+  return {
+    token: Number(held.token),
+    committed: positionFrom(held.committed),
+    round: Number(held.round),
+    paused: pausedFrom(held.paused),
+  };
+}
+
+export function pageFrom(page: wire.Page): Page {
+  const messages = page.messages.map((message) => new Message(message, 0));
+  const [last, end] = [messages.at(-1)?.position, positionFrom(page.end)];
+  return { messages, end, nextStart: last && last.compare(end) < 0 ? last.next() : undefined };
+}
+
+export function channelFrom(info: wire.ChannelInfo): ChannelInfo {
+  const groups = info.groups.map(({ name, committed, unread, holder, paused }): [string, GroupInfo] => [
+    name,
+    { committed: positionFrom(committed), unread: Number(unread), holder, paused: pausedFrom(paused) },
+  ]);
+  return {
+    name: textFrom(info.name),
+    exists: info.exists,
+    first: info.first && positionFrom(info.first),
+    last: info.last && positionFrom(info.last),
+    activeAtMs: Number(info.activeAt),
+    groups: new Map(groups),
+    location: { shard: info.shard, leader: info.leader || undefined, nodes: info.nodes },
+  };
+}

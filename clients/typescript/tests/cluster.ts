@@ -1,0 +1,100 @@
+/** A real cluster of processes on this machine, for the tests and the benchmark. */
+
+import { ok } from "node:assert/strict";
+import { type ChildProcess, execFile, spawn } from "node:child_process";
+import { randomInt } from "node:crypto";
+import { once } from "node:events";
+import { mkdtempSync, rmSync } from "node:fs";
+import { createServer } from "node:net";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
+import { promisify } from "node:util";
+
+import { Client, type ClientOptions } from "../dist/index.js";
+
+export const ROOT = fileURLToPath(new URL("../../..", import.meta.url));
+export const PROGRAM = process.env.RUNNEL || join(ROOT, "target/debug/runnel");
+/** How long a test waits for something that should happen at once. */
+export const PATIENCE_MS = 60_000;
+export const run = promisify(execFile);
+
+export async function until(condition: () => unknown): Promise<void> {
+  const deadline = performance.now() + PATIENCE_MS;
+  while (!(await condition())) {
+    ok(performance.now() < deadline, `this never held: ${condition}`);
+    await sleep(2);
+  }
+}
+
+/** Below the ports that the system hands to outgoing connections, so that a node can restart on its own. */
+async function freeAddress(): Promise<string> {
+  for (;;) {
+    const port = randomInt(10_000, 30_000);
+    const server = createServer().listen(port, "127.0.0.1");
+    if (await once(server, "listening").catch(() => false)) {
+      await once(server.close(), "close");
+      return `127.0.0.1:${port}`;
+    }
+  }
+}
+
+export class Cluster implements AsyncDisposable {
+  readonly folder = mkdtempSync(join(tmpdir(), "runnel-"));
+  readonly servers: string[] = [];
+  readonly #processes = new Map<number, ChildProcess>();
+
+  private constructor(private readonly flags: string[]) {
+    process.on("exit", () => this.#processes.forEach((node) => node.kill("SIGKILL")));
+  }
+
+  static async start(flags = ["--shards", "6"]): Promise<Cluster> {
+    const cluster = new Cluster(flags);
+    const addresses = new Set<string>();
+    while (addresses.size < 3) addresses.add(await freeAddress());
+    cluster.servers.push(...[...addresses].sort());
+    for (const node of [1, 2, 3]) cluster.start(node);
+    try {
+      await cluster.wait();
+    } catch (error) {
+      await cluster[Symbol.asyncDispose]();
+      throw error;
+    }
+    return cluster;
+  }
+
+  get env(): NodeJS.ProcessEnv {
+    return { ...process.env, RUNNEL_SERVERS: this.servers.join() };
+  }
+
+  start(node: number): void {
+    const place = ["--listen", this.servers[node - 1]!, "--data", join(this.folder, `node-${node}`)];
+    const command = ["serve", ...place, "--peers", this.servers.join(), ...this.flags];
+    this.#processes.set(node, spawn(PROGRAM, command, { stdio: "ignore" }));
+  }
+
+  signal(node: number, signal: NodeJS.Signals): void {
+    this.#processes.get(node)!.kill(signal);
+  }
+
+  async kill(node: number): Promise<void> {
+    const child = this.#processes.get(node)!;
+    this.#processes.delete(node);
+    if (child.kill("SIGKILL")) await once(child, "exit");
+  }
+
+  /** Until every node serves and has caught up. */
+  async wait(): Promise<void> {
+    await run(PROGRAM, ["cluster", "wait", "--timeout", "60s"], { env: this.env });
+  }
+
+  client(options: ClientOptions = {}): Client {
+    return new Client(this.servers, { timeout: PATIENCE_MS, ...options });
+  }
+
+  async [Symbol.asyncDispose](): Promise<void> {
+    await Promise.all([...this.#processes.keys()].map((node) => this.kill(node)));
+    rmSync(this.folder, { recursive: true });
+  }
+}
