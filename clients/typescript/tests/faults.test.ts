@@ -15,6 +15,8 @@ const LENT = Array.from({ length: 24 }, (_, index) => `lent-${index}`);
 const CHANNELS = [...HELD, ...LENT];
 /** How much is done, of each thing that is counted, before a fault and during it. */
 const PROGRESS = 5;
+/** The checker can't judge a suspension that is shorter than twice its tolerance for the cluster's clock. */
+const LONG_SUSPENSION_MS = 2000;
 const COUNTED = ["sends", "commits", "takeovers", "suspends", "fails", "loans", "extends"] as const;
 
 /** The history has the outcome. Anything else that is thrown is a bug. */
@@ -131,6 +133,7 @@ test("the promises hold through leader kills, a frozen leader, takeovers and sus
     work.repeat(15, () => work.send()),
     work.repeat(60, () => work.takeOver(work.pick(HELD), work.draw(5) ? undefined : 2)),
     work.repeat(150, () => work.operate()),
+    work.repeat(500, () => work.pick(work.clients).suspend(work.pick(CHANNELS), LONG_SUSPENSION_MS)),
   ];
   try {
     for (const [round, fault] of ["crash", "pause", "crash", "crash"].entries()) {
@@ -172,6 +175,6 @@ test("the promises hold through leader kills, a frozen leader, takeovers and sus
   });
   console.log(work.counts, stdout);
   for (const promise of [1, 2, 3, 4, 5, 6, 7]) match(stdout, new RegExp(`^ +${promise}\\. .* held`, "m"));
-  for (const rule of ["A refused call", "inspect", "read", "fail"])
+  for (const rule of ["A refused call", "inspect", "read", "fail", "A loan", "A pool"])
     match(stdout, new RegExp(`^ +${rule} .* held`, "m"));
 });
