@@ -1,0 +1,180 @@
+/** The corners of holds and pools, against scripted nodes. */
+
+import { deepEqual, equal, ok, rejects } from "node:assert/strict";
+import { once } from "node:events";
+import { test } from "node:test";
+
+import type { EventKind } from "../dist/connection.js";
+import type { Held, Loan } from "../dist/index.js";
+import { until } from "./cluster.js";
+import { type Node, TOKEN, answer, at, delivery, held, interrupt, refused, route, stage } from "./stage.js";
+
+test("after a failover a hold goes on behind what was taken, not what was buffered", async () => {
+  using s = await stage();
+  const hold = await s.hold(3);
+  equal((await hold.next()).text, "1");
+  s.one.send(route(2n, 1));
+  await s.one.open({ term: 2n });
+  const reattach = await s.one.call("reattach");
+  deepEqual([reattach.token, reattach.kind.value.round, reattach.kind.value.taken], [TOKEN, 1n, at(1)]);
+  s.one.send(delivery(4), held(reattach), delivery(2));
+  equal((await hold.next()).text, "2");
+});
+
+test("a suspension holds back what is buffered, and only the latest reattach counts", async () => {
+  using s = await stage();
+  const hold = await s.hold(3);
+  hold.suspend(Infinity, { commit: await hold.next() });
+  const next = hold.nextEvent();
+  deepEqual((await s.one.call("suspend")).kind.value, {
+    end: { $case: "duration", value: 2n ** 64n - 1n },
+    commit: at(1),
+  });
+  const first = await s.one.call("reattach");
+  s.one.send(interrupt());
+  s.one.send(held(first, 2n), delivery(9), held(await s.one.call("reattach"), 3n), delivery(2));
+  equal(((await next) as Held).round, 3);
+  const message = await hold.next();
+  deepEqual([message.text, message.round], ["2", 3]);
+});
+
+test("credit follows what is taken, and what a commit covers is not passed on", async () => {
+  using s = await stage({ window: 4 * 65 });
+  const hold = await s.hold(4);
+  await hold.next();
+  const second = await hold.next();
+  equal((await s.one.expect("credit")).cost, 2 * 65);
+  const commit = hold.commit(second.position.next());
+  s.one.send(answer(await s.one.call("commit")));
+  await commit;
+  equal((await hold.next()).text, "4");
+  equal((await s.one.expect("credit")).cost, 2 * 65);
+});
+
+test("an aborted wait loses nothing", async () => {
+  using s = await stage();
+  const hold = await s.hold();
+  await rejects(hold.messages({ signal: AbortSignal.timeout(1) }).next(), { name: "TimeoutError" });
+  s.one.send(delivery(1));
+  equal((await hold.next()).text, "1");
+});
+
+test("a displaced hold gives nothing more, says so, and sends nothing", async () => {
+  using s = await stage();
+  const hold = await s.hold(2);
+  const message = await hold.next();
+  s.one.send(interrupt("DISPLACED"));
+  await once(hold.signal, "abort");
+  await rejects(hold.messages().next(), { name: "HoldLost", code: "DISPLACED" });
+  await rejects(hold.commit(message), { name: "Refused", code: "DISPLACED" });
+  hold.release();
+  s.client.inspect("chat");
+  await s.one.call("inspect");
+});
+
+test("an attach that is granted after its abort is given back, through overload too", async () => {
+  using s = await stage();
+  const aborter = new AbortController();
+  const hold = s.client.attach("chat", { signal: aborter.signal });
+  await s.one.open();
+  const attach = await s.one.call("attach");
+  aborter.abort();
+  await rejects(hold, { name: "Unknown" });
+  s.one.send(held(attach));
+  s.one.send(refused(await s.one.call("detach"), "OVERLOADED"));
+  equal((await s.one.call("detach")).token, TOKEN);
+});
+
+test("a reattach that meets overload is repeated", async () => {
+  using s = await stage();
+  const hold = await s.hold();
+  s.one.send(interrupt());
+  s.one.send(refused(await s.one.call("reattach"), "OVERLOADED"));
+  s.one.send(held(await s.one.call("reattach")), delivery(1));
+  equal((await hold.next()).text, "1");
+});
+
+test("a handler that never waits lets the event loop turn during a backlog", async () => {
+  using s = await stage();
+  const hold = await s.hold(10);
+  await hold.next();
+  let hasTurned = false;
+  setImmediate(() => (hasTurned = true));
+  for (let count = 0; count < 3; count++) {
+    Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 2);
+    await hold.next();
+  }
+  ok(hasTurned);
+});
+
+function offer(name: string): EventKind {
+  return {
+    $case: "offer",
+    value: { shard: 1, member: 1n, channel: Buffer.from(name), token: 3n, offer: 5n },
+  };
+}
+
+async function lend(node: Node): Promise<void> {
+  await node.open();
+  node.send(offer("a"), answer(await node.call("join")));
+  node.send(held(await node.call("attach")), delivery(1));
+}
+
+test("a member without room passes, joins again when it has some, and says when it leaves", async () => {
+  using s = await stage();
+  const pool = s.client.join({ concurrency: 1 });
+  await lend(s.one);
+  const loan = (await pool.loans().next()).value!;
+  s.one.send(offer("b"), interrupt("LOAN_ENDED"));
+  equal((await s.one.expect("pass")).leave, false);
+  ok((await loan.messages().next()).done);
+  loan.release();
+  equal((await s.one.call("join")).kind.value.room, 1);
+  pool.close();
+  ok((await s.one.expect("pass")).leave);
+  s.one.send(offer("c"));
+  ok((await s.one.expect("pass")).leave);
+});
+
+test("a stuck borrow gives up its room, and its loan is given back if there is none by then", async () => {
+  using s = await stage();
+  s.client.join({ concurrency: 1 });
+  await s.one.open();
+  s.one.send(offer("a"), offer("b"), answer(await s.one.call("join")));
+  await s.one.expect("pass");
+  const stuck = await s.one.call("attach");
+  s.one.send(offer("b"), answer(await s.one.call("join")));
+  s.one.send(held(await s.one.call("attach"), 1n, 8n), held(stuck));
+  equal((await s.one.call("detach")).token, TOKEN);
+});
+
+test("a loan's reattach has its latest deadline, and its refusal is the ordinary end", async () => {
+  using s = await stage();
+  const pool = s.client.join();
+  await lend(s.one);
+  const loan = (await pool.loans().next()).value!;
+  loan.extend(1234);
+  s.one.send(answer(await s.one.call("extend")), route(2n, 1));
+  await s.one.open({ term: 2n });
+  const reattach = await s.one.call("reattach");
+  equal(reattach.kind.value.deadline, 1234);
+  s.one.send(refused(reattach, "HOLD_LOST"));
+  await s.one.call("join");
+  ok((await loan.messages().next()).done);
+});
+
+test("a handler that throws fails its loan, and `run` waits for it", async () => {
+  using s = await stage();
+  const [aborter, errors] = [new AbortController(), [] as unknown[]];
+  const handler = async (loan: Loan) => Promise.reject((await loan.next()).text);
+  const running = s.client
+    .join()
+    .run(handler, { signal: aborter.signal, onError: (error) => errors.push(error) });
+  await lend(s.one);
+  const fail = await s.one.call("fail");
+  aborter.abort();
+  await until(() => s.one.requests.some(({ $case }) => $case === "pass"));
+  s.one.send(refused(fail, "NOTHING_UNREAD"));
+  await running;
+  deepEqual(errors, ["1"]);
+});
