@@ -76,9 +76,9 @@ class Call(Generic[T]):
         budget.calls += 1
         budget.bytes += self.size
 
-    def enqueue(self, session: Session, can_linger: bool = False) -> None:
+    def enqueue(self, session: Session) -> None:
         self.session = session
-        session.push(self, can_linger)
+        session.push(self)
 
     def may_have_taken_effect(self) -> bool:
         return self.is_sent and self.wire.WhichOneof("kind") not in _ONLY_LOOK

@@ -23,8 +23,6 @@ from .wire.codes import Code
 PREAMBLE = b"RUNNELC\x01"
 # One frame takes no further requests past this size.
 FULL_FRAME_BYTES = 256 << 10
-# How long a commit or a credit waits for an urgent request to ride with.
-LINGER = 0.005
 # Silence is counted in sweeps and not in time, so that a client that was itself paused, or whose loop was
 # blocked, does not blame its nodes.
 SWEEP = 0.25
@@ -97,7 +95,6 @@ class Connection(asyncio.Protocol):
         self._sources: OrderedDict[Source, None] = OrderedDict()
         self._is_flush_due = False
         self._is_full = False
-        self._linger: asyncio.TimerHandle | None = None
         self._silent_sweeps = 0
         self._unused_sweeps = 0
         self._is_pinged = False
@@ -107,13 +104,10 @@ class Connection(asyncio.Protocol):
         self._frame.requests.append(request)
         self._flush_soon()
 
-    def enlist(self, source: Source, can_linger: bool = False) -> None:
+    def enlist(self, source: Source) -> None:
         """Notes that a session has something to send."""
         self._sources[source] = None
-        if not can_linger:
-            self._flush_soon()
-        elif self._linger is None and not self._is_flush_due:
-            self._linger = self._loop.call_later(LINGER, self._flush)
+        self._flush_soon()
 
     def close(self, cause: Refused | str) -> None:
         if self.is_closed:
@@ -205,9 +199,6 @@ class Connection(asyncio.Protocol):
 
     def _flush(self) -> None:
         self._is_flush_due = False
-        if self._linger is not None:
-            self._linger.cancel()
-            self._linger = None
         transport = self._transport
         while transport is not None and not self._is_full and not transport.is_closing():
             frame, room = self._frame, FULL_FRAME_BYTES

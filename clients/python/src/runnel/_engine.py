@@ -66,13 +66,7 @@ class Engine:
         return session
 
     def ask(
-        self,
-        call: Call[T],
-        timeout: float | None,
-        *,
-        tape: Tape | None = None,
-        is_bounded: bool = True,
-        can_linger: bool = False,
+        self, call: Call[T], timeout: float | None, *, tape: Tape | None = None, is_bounded: bool = True
     ) -> asyncio.Future[T]:
         """Makes a call, which takes its place in the order now and ends within the timeout."""
         try:
@@ -89,7 +83,7 @@ class Engine:
         call.set_caller(future, timer, self.settings.budget)
         if self.settings.recorder is not None:
             call.record = self.settings.recorder.begin(call.wire, tape)
-        self._route(call, can_linger)
+        self._route(call)
         return future
 
     def refuse(self, error: Error) -> asyncio.Future[T]:
@@ -214,7 +208,7 @@ class Engine:
                 session.seek_if_idle()
         unrouted, self._unrouted = self._unrouted, {}
         for call in unrouted:
-            self._route(call, False)
+            self._route(call)
         self.has_started.set()
 
     def _handle_interrupt(self, connection: Connection, interrupt: pb.Interrupt) -> None:
@@ -251,10 +245,10 @@ class Engine:
             if session := self._sessions.get(route.shard):
                 session.follow(route.leader, is_news=True)
 
-    def _route(self, call: AnyCall, can_linger: bool) -> None:
+    def _route(self, call: AnyCall) -> None:
         description, wire = self.nodes.description, call.wire
         if call.session is not None:
-            call.enqueue(call.session, can_linger)
+            call.enqueue(call.session)
         elif description is None:
             self._unrouted[call] = None
         else:
@@ -263,7 +257,7 @@ class Engine:
             if shard is None or shard not in description.nodes:
                 call.fail(Refused(Code.WRONG_SHARD, "the cluster has no such shard"))
             else:
-                call.enqueue(self.session(shard), can_linger)
+                call.enqueue(self.session(shard))
 
     def _expire(self, call: AnyCall) -> None:
         self._unrouted.pop(call, None)

@@ -95,7 +95,7 @@ class Hold:
         """
         wire = self._holding.wire()
         _put(wire.commit, through)
-        return self._holding.ask(wire, DONE, timeout, can_linger=True)
+        return self._holding.ask(wire, DONE, timeout)
 
     def suspend(
         self,

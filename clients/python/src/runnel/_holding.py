@@ -62,14 +62,12 @@ class Holding:
         """A call on the hold's behalf, which has no kind yet."""
         return pb.Call(topic=self.topic, channel=self.channel, group=self.group, token=self.held.token)
 
-    def ask(
-        self, wire: pb.Call, reply: Reply[T], timeout: float | None, can_linger: bool = False
-    ) -> asyncio.Future[T]:
+    def ask(self, wire: pb.Call, reply: Reply[T], timeout: float | None) -> asyncio.Future[T]:
         if self.lost is not None:
             return self.engine.refuse(self.lost)
         call = _HoldCall(wire, reply)
         call.session, call.hold = self.session, self
-        return self.engine.ask(call, timeout, tape=self.tape, can_linger=can_linger)
+        return self.engine.ask(call, timeout, tape=self.tape)
 
     def detach(self, timeout: float | None) -> asyncio.Future[None]:
         if self.lost is not None:
@@ -197,9 +195,8 @@ class Holding:
         self._uncredited += MESSAGE_OVERHEAD + len(message.body)
         for name, value in message.headers:
             self._uncredited += len(name.encode()) + len(value)
-        window = self.engine.settings.window
-        if 2 * self._uncredited >= window:
-            self.session.credit(self, self._uncredited < window)
+        if 2 * self._uncredited >= self.engine.settings.window:
+            self.session.credit(self)
         return message
 
     def _end(self, reason: Error) -> None:

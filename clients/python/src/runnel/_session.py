@@ -88,7 +88,7 @@ class Session:
     def is_needed(self) -> bool:
         return bool(self.calls or self.holds or self.members)
 
-    def push(self, call: Queued, can_linger: bool = False) -> None:
+    def push(self, call: Queued) -> None:
         """Gives a call its number."""
         self._last_number = number = self._last_number + 1
         call.number = call.wire.number = number
@@ -96,7 +96,7 @@ class Session:
         self.calls[number] = call
         if self.is_open and self.connection:
             self._unsent[number] = call
-            self.connection.enlist(self, can_linger)
+            self.connection.enlist(self)
         else:
             self.seek_if_idle()
 
@@ -115,10 +115,10 @@ class Session:
             if len(self._abandoned) > MAX_AWAITED:
                 self._abandoned.popitem(last=False)
 
-    def credit(self, hold: Holding, can_linger: bool) -> None:
+    def credit(self, hold: Holding) -> None:
         if self.is_open and self.connection:
             self._credits[hold] = None
-            self.connection.enlist(self, can_linger)
+            self.connection.enlist(self)
 
     def tell(self, request: pb.Request) -> None:
         """Sends what means something only while the shard is open."""
