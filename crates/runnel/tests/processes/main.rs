@@ -13,6 +13,8 @@ mod commands;
 mod dev;
 mod disasters;
 mod disks;
+#[cfg(target_os = "linux")]
+mod documents;
 mod draining;
 mod expiry;
 mod failover;

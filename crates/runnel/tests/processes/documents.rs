@@ -1,0 +1,137 @@
+//! The shell and Rust code in the documents. Each client's own tests run the code in its language.
+//!
+//! Commands that need no more than a cluster are run against `runnel dev`. Those that name other machines
+//! or run for minutes must parse, and the files that they name must exist.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use runnel_client::{Code, Failure};
+
+use crate::harness::isolation::isolated;
+use crate::harness::program::{Running, run, runnel};
+
+const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
+/// The commands that are run, by how they begin.
+const RUN: [&str; 7] = ["send", "tail", "read", "channel", "topic", "cluster status", "cluster set"];
+/// The folders of the repository that commands name.
+const FOLDERS: [&str; 6] = ["clients/", "compare/", "deploy/", "examples/", "scenarios/", "scripts/"];
+
+fn files_in(folder: &str) -> impl Iterator<Item = PathBuf> {
+    let paths = fs::read_dir(Path::new(ROOT).join(folder)).unwrap().map(|entry| entry.unwrap().path());
+    paths.filter(|path| path.is_file()).collect::<std::collections::BTreeSet<_>>().into_iter()
+}
+
+fn blocks(language: &str) -> Vec<String> {
+    let mut blocks = vec![];
+    for page in files_in("").chain(files_in("docs")).filter(|path| path.extension() == Some("md".as_ref())) {
+        let text = fs::read_to_string(page).unwrap();
+        let fence = format!("```{language}\n");
+        blocks.extend(text.split(&fence).skip(1).map(|rest| rest.split("```").next().unwrap().to_owned()));
+    }
+    assert!(!blocks.is_empty());
+    blocks
+}
+
+/// The words of each line of shell.
+fn lines() -> Vec<Vec<String>> {
+    let text = blocks("sh").concat().replace("\\\n", " ");
+    text.lines().map(|line| shlex::split(line).unwrap_or_else(|| panic!("bad quoting in {line}"))).collect()
+}
+
+/// What each line gives to `runnel`, up to a pipe or a redirection.
+fn commands() -> Vec<String> {
+    let arguments = |words: Vec<String>| {
+        let start = match words.iter().map(String::as_str).collect::<Vec<_>>()[..] {
+            ["cargo", "run", "--release", "--", ..] => 4,
+            ["runnel", ..] => 1,
+            ref other => other.windows(2).position(|pair| pair == ["|", "runnel"])? + 2,
+        };
+        let own =
+            words[start..].iter().map(String::as_str).take_while(|word| !["|", "<", ">", "&"].contains(word));
+        Some(shlex::try_join(own).unwrap())
+    };
+    lines().into_iter().filter_map(arguments).collect()
+}
+
+fn dev(folder: &Path) -> Running {
+    let mut dev = Running::start(runnel("dev").env("TMPDIR", folder));
+    dev.read_until("Ctrl-C");
+    dev
+}
+
+#[tokio::test]
+async fn every_command_parses_and_names_files_that_exist() {
+    for command in commands() {
+        // The words before `--help` are looked at first.
+        let ended = run(&mut runnel(&format!("{command} --help"))).await;
+        assert_eq!(ended.status, Some(0), "runnel {command}\n{}", ended.stderr);
+    }
+    for word in lines().concat() {
+        let path = word.trim_start_matches("./");
+        if FOLDERS.iter().any(|folder| path.starts_with(folder)) {
+            assert!(Path::new(ROOT).join(path).exists(), "there is no {path}");
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_commands_for_a_cluster_on_this_machine_succeed() {
+    isolated(async |_| {
+        let folder = tempfile::tempdir().unwrap();
+        let _dev = dev(folder.path());
+        run(&mut runnel("topic set default --add-group audit")).await.ok();
+        for command in
+            commands().into_iter().filter(|command| RUN.iter().any(|start| command.starts_with(start)))
+        {
+            // The documents' own position would be in a life that this channel never had.
+            let position = run(&mut runnel("send chat-1 waiting")).await.ok();
+            let mut command = command.replace("7-42", position.trim());
+            if command.starts_with("tail") && !command.contains(" -n ") {
+                command += " -n 1";
+            } else if command.starts_with("channel delete") {
+                command += " --force";
+            }
+            let ended = run(&mut runnel(&command)).await;
+            assert_eq!(ended.status, Some(0), "runnel {command}\n{}", ended.stderr);
+        }
+    })
+    .await;
+}
+
+async fn the_rust_of_the_readme_and_of_errors() -> Result<(), Box<dyn std::error::Error>> {
+    let client = runnel_client::Client::connect(["127.0.0.1:7400"]).await?;
+    client.send("chat-1", "hello").await?;
+    let mut hold = client.attach("chat-1").await?;
+    let message = hold.next().await?;
+    hold.commit(message.position).await?;
+
+    match client.send("chat-1", "hello").await {
+        Ok(position) => println!("stored at {position}"),
+        Err(Failure::Refused(error)) if error.code() == Code::Overloaded => println!("safe to send again"),
+        Err(Failure::Refused(error)) => println!("not stored: {error}"),
+        Err(Failure::Unknown(error)) => println!("read the channel to find out: {error}"),
+    }
+    assert_eq!(hold.next().await?.position, message.position.next());
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_rust_runs() {
+    isolated(async |_| {
+        let folder = tempfile::tempdir().unwrap();
+        let _dev = dev(folder.path());
+        the_rust_of_the_readme_and_of_errors().await.unwrap();
+    })
+    .await;
+}
+
+#[test]
+fn every_block_of_rust_is_part_of_a_test() {
+    let squeezed = |text: &str| text.split_whitespace().collect::<String>();
+    let tests = files_in("crates/runnel/tests/processes").chain(files_in("crates/sim/tests/simulation"));
+    let tests = squeezed(&tests.map(|path| fs::read_to_string(path).unwrap()).collect::<String>());
+    for block in blocks("rust") {
+        assert!(tests.contains(&squeezed(&block)), "no test has this code:\n{block}");
+    }
+}
