@@ -9,6 +9,7 @@ from typing import Any
 
 import pytest
 from cluster import Cluster
+from stage import Stage
 
 import runnel
 
@@ -35,3 +36,9 @@ async def clean_loop() -> AsyncIterator[None]:
 async def client(cluster: Cluster, clean_loop: None) -> AsyncIterator[runnel.Client]:
     async with cluster.client("first") as client:
         yield client
+
+
+@pytest.fixture
+async def stage(clean_loop: None) -> AsyncIterator[Stage]:
+    async with Stage() as stage:
+        yield stage

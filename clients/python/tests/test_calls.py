@@ -94,17 +94,17 @@ async def test_a_backlog_passes_through_a_small_window(cluster: Cluster, client:
 
 async def test_topics_and_nodes(cluster: Cluster, client: Client) -> None:
     admin = client.admin
-    await admin.create_topic("support", groups=["agents"], idle=math.inf, history=timedelta(minutes=2))
-    await admin.set_topic("support", add_groups=["audit"], backoff=1.1)
-    topic = next(topic for topic in await admin.topics() if topic.name == "support")
+    await admin.create_topic("desk", groups=["agents"], idle=math.inf, history=timedelta(minutes=2))
+    await admin.set_topic("desk", add_groups=["audit"], backoff=1.1)
+    topic = next(topic for topic in await admin.topics() if topic.name == "desk")
     assert [group.name for group in topic.groups] == ["agents", "audit"]
     assert (topic.idle, topic.history, topic.backoff) == (2**64 - 1, 120_000, 1_100)
-    await client.send("a", "hello", topic="support")
-    async with client.attach("a", topic="support", group="audit") as hold:
-        assert (hold.topic, hold.channel, (await hold.next()).text) == ("support", "a", "hello")
-    assert await refusal(client.attach("a", topic="support")) == Code.UNKNOWN_GROUP
-    await admin.delete_topic("support")
-    assert "support" not in [topic.name for topic in await admin.topics()]
+    await client.send("a", "hello", topic="desk")
+    async with client.attach("a", topic="desk", group="audit") as hold:
+        assert (hold.topic, hold.channel, (await hold.next()).text) == ("desk", "a", "hello")
+    assert await refusal(client.attach("a", topic="desk")) == Code.UNKNOWN_GROUP
+    await admin.delete_topic("desk")
+    assert "desk" not in [topic.name for topic in await admin.topics()]
 
     await admin.set_heal_after(600)
     assert (await admin.describe()).heal_after == 600_000

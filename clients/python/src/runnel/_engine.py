@@ -182,6 +182,10 @@ class Engine:
             self._learn_route(event.closed)
         elif kind == "route":
             self._handle_route(event.route)
+        elif kind == "placed":
+            # A node that the description lacks comes with the newer one.
+            for node in event.placed.nodes:
+                self.nodes.want(node)
         elif kind == "cluster":
             self.learn_cluster(event.cluster)
         elif kind == "newest":

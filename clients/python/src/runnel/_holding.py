@@ -173,15 +173,20 @@ class Holding:
                 self._wake()
             return
         error = refusal(answer.refused) if kind == "refused" else Error(Code.BAD_FRAME)
-        if self.deadline and error.code in (Code.HOLD_LOST, Code.DISPLACED):
-            # A failover has swallowed the news that the loan ended.
-            self.lose(Error(Code.LOAN_ENDED))
-        elif error.code in _ENDINGS:
-            self.lose(error)
+        if error.code in _ENDINGS:
+            self.handle_disowned(error)
         elif error.code == Code.OVERLOADED:
             self.engine.loop.call_later(OVERLOAD_PAUSE, self._repeat_reattach, self._reattach)
         else:
             self.give_up(error)
+
+    def handle_disowned(self, error: Error) -> None:
+        """One of its calls has been refused because the hold is over."""
+        if self.deadline and error.code in (Code.HOLD_LOST, Code.DISPLACED):
+            # A failover has swallowed the news that the loan ended.
+            self.lose(Error(Code.LOAN_ENDED))
+        else:
+            self.lose(Error(error.code, error.message))
 
     def _repeat_reattach(self, refused: int) -> None:
         if self._reattach == refused:
@@ -223,7 +228,7 @@ class _HoldCall(Call[T]):
     def fail(self, error: Error) -> None:
         super().fail(error)
         if isinstance(error, Refused) and error.code in _ENDINGS:
-            self.hold.lose(Error(error.code, error.message))
+            self.hold.handle_disowned(error)
 
 
 class _Reattach(Call[None]):
