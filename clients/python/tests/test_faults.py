@@ -162,7 +162,8 @@ def check(path: Path) -> subprocess.CompletedProcess[str]:
 
 async def test_every_promise_holds_through_faults(tmp_path: Path, clean_loop: None) -> None:
     path = tmp_path / "run.history"
-    with Cluster(tmp_path) as cluster, History(path) as history:
+    # All clients read one clock. With any tolerance, the commit right after a gap could explain it.
+    with Cluster(tmp_path) as cluster, History(path, clock_tolerance=0) as history:
         run = Run(cluster, history)
         try:
             await run.play()
@@ -172,17 +173,29 @@ async def test_every_promise_holds_through_faults(tmp_path: Path, clean_loop: No
     verdict = check(path)
     print(run.counts, verdict.stdout, sep="\n")
     assert verdict.returncode == 0, verdict.stderr
-    for promise in (r"1\.", r"2\.", r"3\.", r"4\.", r"5\.", r"6\.", r"7\.", "inspect", "read", "fail"):
+    for promise in [*(rf"{n}\." for n in range(1, 8)), "inspect", "read", "fail", "A loan", "A pool"]:
         assert re.search(rf"^ +{promise} .* held \(\d+\)$", verdict.stdout, re.MULTILINE), promise
     assert run.counts["Unknown"] and run.counts["Refused"]
 
-    # The record is one that can fail: without the second of three messages in a row, a hold has a gap.
-    lines = path.read_text().splitlines()
-    holds: dict[object, list[tuple[int, str]]] = {}
-    for index, line in enumerate(lines):
-        if delivery := json.loads(line).get("delivery"):
-            holds.setdefault((delivery["client"], delivery["hold"]), []).append((index, delivery["position"]))
-    once = next(taken for taken in holds.values() if len({p for _, p in taken}) == len(taken) >= 3)
-    del lines[once[1][0]]
-    path.write_text("\n".join(lines) + "\n")
-    assert re.search(r"2\. Ordered.*VIOLATED", check(path).stdout)
+    gaps = plant_gaps(path)
+    found = re.search(r"a hold skipped a message \((\d+)\)", check(path).stdout)
+    # A few have another explanation, such as an earlier holder's commit that ended as unknown.
+    assert found and int(found[1]) > 0.9 * gaps
+
+
+def plant_gaps(path: Path) -> int:
+    """Shows that the record can fail: holds lose their second message, as if the library had dropped it."""
+    events = [json.loads(line) for line in path.read_text().splitlines()]
+    holds: dict[tuple[str, int], list[str]] = {}
+    for event in events:
+        if delivery := event.get("delivery"):
+            holds.setdefault((delivery["client"], delivery["hold"]), []).append(delivery["position"])
+    dropped = {(*hold, taken[1]) for hold, taken in holds.items() if len(set(taken)) == len(taken) >= 3}
+
+    def is_dropped(event: dict[str, Any]) -> bool:
+        (line,) = event.values()
+        about = line.get("operation", {}).get("commit", line)
+        return (line.get("client"), about.get("hold"), about.get("position")) in dropped
+
+    path.write_text("".join(json.dumps(event) + "\n" for event in events if not is_dropped(event)))
+    return len(dropped)

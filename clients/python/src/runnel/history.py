@@ -44,7 +44,8 @@ def now() -> int:
 class History:
     """A file of events. Give it to any number of clients as `history=`, and each process its own.
 
-    The arguments are the header's tolerances and patience, in seconds.
+    The arguments are the header's tolerances and patience, in seconds. If one process has all the clients,
+    make `clock_tolerance` 0: a gap that is followed by a commit within the tolerance goes unseen.
     """
 
     def __init__(
