@@ -1,0 +1,121 @@
+"""The examples, as a person would run them. The chat is driven in headless Chromium."""
+
+from __future__ import annotations
+
+import contextlib
+import itertools
+import os
+import re
+import runpy
+import shutil
+import signal
+import socket
+import subprocess
+import sys
+from collections.abc import AsyncIterator, Iterator
+
+import pytest
+from cluster import PATIENCE, PROGRAM, ROOT, Cluster, free_ports
+from playwright.async_api import Page, async_playwright, expect
+
+CHAT = ROOT / "examples/chat"
+ANSWERS = runpy.run_path(str(CHAT / "model.py"))["ANSWERS"]
+QUIET = ["--disable-gpu", "--disable-quic", "--disable-background-networking", "--disable-component-update"]
+
+expect.set_options(timeout=1_000 * PATIENCE)
+
+
+@contextlib.contextmanager
+def running_chat() -> Iterator[str]:
+    ports = free_ports(6)
+    command, environment = [str(CHAT / "run"), "--port", str(ports[0])], {**os.environ, "RUNNEL": PROGRAM}
+    with subprocess.Popen(command, env=environment, stdout=subprocess.PIPE, text=True) as chat:
+        try:
+            assert chat.stdout is not None
+            yield chat.stdout.readline().split()[-1]
+        finally:
+            chat.send_signal(signal.SIGINT)
+    assert chat.returncode == 0
+    for port in ports:
+        with pytest.raises(ConnectionRefusedError), socket.socket() as probe:
+            probe.connect(("127.0.0.1", port))
+
+
+@pytest.fixture
+async def page() -> AsyncIterator[Page]:
+    chromium = os.environ.get("CHROMIUM") or shutil.which("chromium")
+    assert chromium, "install Chromium, or name it in CHROMIUM"
+    with running_chat() as address:
+        async with async_playwright() as playwright:
+            browser = await playwright.chromium.launch(executable_path=chromium, args=QUIET)
+            page = await browser.new_page()
+            errors: list[Exception] = []
+            page.on("pageerror", lambda error: errors.append(error))
+            await page.goto(address)
+            yield page
+            await browser.close()
+            assert not errors
+
+
+async def test_the_chat_goes_on_with_nothing_missing_or_doubled(page: Page) -> None:
+    await expect(page.get_by_text("Stand-in model: it recites")).to_be_visible()
+    harms = {
+        "Reload the page": None,
+        "Kill the agent server": "#agents .active [value=kill]",
+        "Freeze the agent server": "#agents .active [value=freeze]",
+        "Kill the leading broker": "#brokers .active [value=kill]",
+    }
+    expected = [ANSWERS[turn % len(ANSWERS)] for turn in range(len(harms))]
+    for turn, (question, button) in enumerate(harms.items()):
+        await expect(page.locator("li[data-state=up]")).to_have_count(5)
+        await expect(page.locator("li.active")).to_have_count(2)
+        await page.get_by_label("Your message").fill(question)
+        await page.get_by_role("button", name="Send").click()
+        answer = page.locator(".answer").nth(turn)
+        await expect(answer).to_have_text(re.compile(r"(\S+ ){3}"))
+        if button is None:
+            await page.reload()
+        else:
+            async with page.expect_response(re.compile("/(kill|freeze)/")):
+                await page.click(button)
+        assert await answer.text_content() != expected[turn], "the harm came too late to prove anything"
+
+        await expect(answer).to_have_class("answer done")
+        assert await answer.text_content() == expected[turn]
+        if "broker" not in question:
+            assert await answer.locator("span").count() >= 2, "no other hold took over"
+
+    # Once as it was streamed, and once as the channel has it, with whatever the frozen server added.
+    for _ in range(2):
+        await expect(page.locator(".answer.done")).to_have_count(len(harms))
+        assert await page.locator(".answer").all_text_contents() == expected
+        assert await page.locator(".question").all_text_contents() == list(harms)
+        await page.reload()
+
+
+def test_a_displaced_agent_adds_nothing_to_the_transcript() -> None:
+    transcript = runpy.run_path(str(CHAT / "transcript.py"))["Transcript"]()
+    question = {"kind": "question", "id": "q", "text": "?"}
+    events = [
+        {"kind": "takeover", "token": 1},
+        question,
+        {"kind": "word", "id": "q", "token": 1, "text": "one"},
+        {"kind": "takeover", "token": 3},
+        {"kind": "word", "id": "q", "token": 1, "text": "late"},
+        {"kind": "takeover", "token": 2},
+        {"kind": "end", "id": "q", "token": 2},
+        question,
+        {"kind": "word", "id": "q", "token": 3, "text": "two"},
+    ]
+    assert [transcript.add(event) for event in events] == [True] * 4 + [False] * 4 + [True]
+    assert [turn.words for turn in transcript.unanswered()] == [["one", "two"]]
+
+
+def test_the_pool_keeps_each_user_to_the_rate_limit(cluster: Cluster) -> None:
+    command = [sys.executable, str(ROOT / "examples/pool.py")]
+    printed = subprocess.check_output(command, env=cluster.environment(), text=True, timeout=PATIENCE)
+    for user, count in {"ada": 6, "bo": 2, "cy": 3}.items():
+        jobs = re.findall(rf"(\S+) s  user/{user}  job (\d)", printed)
+        assert [int(number) for _, number in jobs] == list(range(1, count + 1))
+        # The times are printed to a hundredth.
+        assert all(float(b) - float(a) >= 0.48 for (a, _), (b, _) in itertools.pairwise(jobs)), printed

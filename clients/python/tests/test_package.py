@@ -1,0 +1,85 @@
+"""The package as a user gets it, and the Python code in the documents."""
+
+from __future__ import annotations
+
+import ast
+import asyncio
+import os
+import re
+import subprocess
+import sys
+from pathlib import Path
+from typing import Any
+
+import pytest
+from cluster import PROGRAM, ROOT, Cluster, until
+
+import runnel
+
+PAGES = [ROOT / "README.md", *ROOT.glob("docs/*.md"), *ROOT.glob("clients/python/*.md")]
+PAGES += ROOT.glob("examples/*/*.md")
+BLOCKS = [
+    pytest.param(block, id=f"{page.relative_to(ROOT)}-{number}")
+    for page in PAGES
+    for number, block in enumerate(re.findall(r"^```python\n(.*?)^```", page.read_text(), re.M | re.S), 1)
+]
+assert BLOCKS
+
+SCRIPT = """
+import asyncio, pathlib, runnel
+
+async def main():
+    async with runnel.Client(timeout=60) as client, client.attach("installed") as hold:
+        await client.send("installed", "hello")
+        print((await hold.next()).text)
+
+asyncio.run(main())
+print(pathlib.Path(runnel.__file__).with_name("py.typed").resolve(strict=True))
+"""
+
+
+def test_it_installs_into_a_fresh_environment_without_rust(cluster: Cluster, tmp_path: Path) -> None:
+    """This gets the newest protobuf, and the other tests run on the oldest that is allowed."""
+    subprocess.run([sys.executable, "-m", "venv", tmp_path], check=True)
+    folders = os.environ["PATH"].split(os.pathsep)
+    path = os.pathsep.join(folder for folder in folders if not Path(folder, "cargo").exists())
+    environment = {**cluster.environment(), "PATH": path}
+    install = [str(tmp_path / "bin/pip"), "install", "--quiet", "./clients/python"]
+    subprocess.run(install, cwd=ROOT, env=environment, check=True)
+    python = [str(tmp_path / "bin/python"), "-W", "error", "-c", SCRIPT]
+    text, marker = subprocess.check_output(python, cwd=tmp_path, env=environment, text=True).splitlines()
+    assert text == "hello" and Path(marker).is_relative_to(tmp_path.resolve())
+
+
+@pytest.mark.parametrize("block", BLOCKS)
+async def test_the_code_in_the_documents_runs(
+    block: str,
+    cluster: Cluster,
+    client: runnel.Client,
+    tmp_path: Path,
+    monkeypatch: pytest.MonkeyPatch,
+    capsys: pytest.CaptureFixture[str],
+) -> None:
+    """A block may use `client`. One that takes messages runs for ever, and must commit what awaits it."""
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setenv("RUNNEL_SERVERS", ",".join(cluster.servers))
+    channel = "user/docs" if ".join(" in block else "chat-1"
+    position = await client.send(channel, "waiting")
+
+    source = block.replace("127.0.0.1:7400", cluster.servers[0])
+    code = compile(source, "<block>", "exec", flags=ast.PyCF_ALLOW_TOP_LEVEL_AWAIT, dont_inherit=True)
+    names: dict[str, Any] = {"asyncio": asyncio, "runnel": runnel, "client": client}
+    task = asyncio.create_task(eval(code, names))
+    if ".join(" in block or ".attach(" in block:
+
+        async def is_committed() -> bool:
+            return task.done() or (await client.inspect(channel)).groups["default"].committed >= position
+
+        await until(is_committed)
+        assert task.cancel(), task.result()
+        await asyncio.wait([task])
+    else:
+        await task
+    assert not re.search("not stored|find out", capsys.readouterr().out)
+    if ".history" in block:
+        subprocess.run([PROGRAM, "check", "run.history"], check=True)
