@@ -72,12 +72,12 @@ export class Connection {
   ) {
     this.#owner = owner;
     try {
-      const socket = dialer.dial(address, () => {
-        socket.write(PREAMBLE);
+      const greet = () => {
+        this.#socket?.write(PREAMBLE);
         owner.handleConnected(this);
-      });
-      this.#socket = socket
-        .on("data", (bytes: Buffer) => this.#receive(bytes))
+      };
+      this.#socket = dialer
+        .dial(address, greet, (bytes) => this.#receive(bytes))
         .on("drain", () => this.#flushSoon())
         // The error that stands for several addresses has only a code.
         .on("error", (error: NodeJS.ErrnoException) => this.close(error.message || String(error.code)))

@@ -7,6 +7,9 @@ import { Refused } from "./errors.js";
 import type { Cluster } from "./wire/cluster.js";
 import type { Hello } from "./wire/runnel.js";
 
+/** Every socket reads into this. As a stream it would allocate as much for each read, however short. */
+const SCRATCH = Buffer.alloc(64 << 10);
+
 export function splitAddress(address: string): { host: string; port: number } {
   const [, host, port] = /^\[?(.+?)\]?:(\d+)$/.exec(address) ?? [];
   if (!host || Number(port) > 0xffff) {
@@ -22,8 +25,15 @@ export class Dialer {
   constructor(readonly name = "") {}
 
   /** Looks the name up each time. */
-  dial(address: string, onReady: () => void): Socket {
-    return connect({ ...splitAddress(address), noDelay: true }, onReady);
+  dial(address: string, onReady: () => void, onBytes: (bytes: Buffer) => void): Socket {
+    const callback = (length: number) => {
+      onBytes(Buffer.from(SCRATCH.subarray(0, length)));
+      return true;
+    };
+    return connect(
+      { ...splitAddress(address), noDelay: true, onread: { buffer: SCRATCH, callback } },
+      onReady,
+    );
   }
 
   hello(cluster: Cluster | undefined): Hello {

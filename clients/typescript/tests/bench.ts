@@ -42,6 +42,7 @@ const conversations = holds.map(async (hold) => {
 
 async function measure(title: string, load: () => Promise<unknown>): Promise<void> {
   const [start, usage, before] = [performance.now(), process.cpuUsage(), committed];
+  const sleeps = process.resourceUsage().voluntaryContextSwitches;
   waits = [];
   await load();
   const { user, system } = process.cpuUsage(usage);
@@ -51,6 +52,8 @@ async function measure(title: string, load: () => Promise<unknown>): Promise<voi
     `${(count / seconds).toFixed(0)} msg/s`,
     `${((user + system) / seconds / 1e4).toFixed(1)}% of a core`,
     `${((user + system) / count).toFixed(0)} µs a message`,
+    `${((100 * system) / (user + system)).toFixed(0)}% of it in the kernel`,
+    `${((process.resourceUsage().voluntaryContextSwitches - sleeps) / count).toFixed(2)} wake-ups a message`,
     `p99 ${p99.toFixed(1)} ms`,
     `${(process.memoryUsage.rss() / 2 ** 20).toFixed(0)} MiB resident`,
   ];

@@ -163,6 +163,17 @@ test("a loan's reattach has its latest deadline, and its refusal is the ordinary
   ok((await loan.messages().next()).done);
 });
 
+test("a call's refusal can be the first news of an overrun", async () => {
+  using s = await stage();
+  const pool = s.client.join();
+  await lend(s.one);
+  const loan = (await pool.loans().next()).value!;
+  const extend = loan.extend();
+  s.one.send(refused(await s.one.call("extend"), "LOAN_OVERRUN"));
+  await rejects(extend, { name: "Refused", code: "LOAN_OVERRUN" });
+  await rejects(loan.messages().next(), { name: "HoldLost", code: "LOAN_OVERRUN" });
+});
+
 test("a handler that throws fails its loan, and `run` waits for it", async () => {
   using s = await stage();
   const [aborter, errors] = [new AbortController(), [] as unknown[]];
