@@ -23,6 +23,8 @@ from .wire.codes import Code
 PREAMBLE = b"RUNNELC\x01"
 # One frame takes no further requests past this size.
 FULL_FRAME_BYTES = 256 << 10
+# The most that one read takes. Left to itself, asyncio has the system map and unmap 256 KiB for each.
+READ_BYTES = 64 << 10
 # Silence is counted in sweeps and not in time, so that a client that was itself paused, or whose loop was
 # blocked, does not blame its nodes.
 SWEEP = 0.25
@@ -49,7 +51,7 @@ class Dialer:
     # Shards recognise retries by this.
     client: bytes = field(default_factory=lambda: os.urandom(16))
 
-    async def dial(self, address: str, protocol: asyncio.Protocol) -> None:
+    async def dial(self, address: str, protocol: asyncio.BaseProtocol) -> None:
         # asyncio looks the name up each time, and sets TCP_NODELAY.
         await asyncio.get_running_loop().create_connection(lambda: protocol, *split_address(address))
 
@@ -75,7 +77,7 @@ class Source(Protocol):
         """Adds requests until about `room` bytes are used, and returns the room that is left."""
 
 
-class Connection(asyncio.Protocol):
+class Connection(asyncio.BufferedProtocol):
     def __init__(self, owner: Owner, dialer: Dialer, address: str, node: int | None) -> None:
         self.address = address
         # Whom it is meant to reach, if anyone in particular. Once it is welcomed, whom it has reached.
@@ -89,6 +91,8 @@ class Connection(asyncio.Protocol):
         self._owner = owner
         self._loop = asyncio.get_running_loop()
         self._transport: asyncio.Transport | None = None
+        self._buffer = memoryview(bytearray(READ_BYTES))
+        # The start of a frame whose end has not arrived.
         self._received = bytearray()
         # What belongs to no session. It goes first.
         self._frame = pb.ClientFrame()
@@ -157,10 +161,13 @@ class Connection(asyncio.Protocol):
         self._is_full = False
         self._flush_soon()
 
-    def data_received(self, data: bytes) -> None:
+    def get_buffer(self, sizehint: int) -> memoryview:
+        return self._buffer
+
+    def buffer_updated(self, nbytes: int) -> None:
         self._silent_sweeps, self._is_pinged = 0, False
         received = self._received
-        received += data
+        received += self._buffer[:nbytes]
         while len(received) >= 4 and not self.is_closed:
             end = 4 + int.from_bytes(received[:4], "big")
             if end > 4 + MAX_FRAME_BYTES:
