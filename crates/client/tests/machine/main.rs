@@ -4,5 +4,6 @@ mod calls;
 mod connections;
 mod holds;
 mod members;
+mod pools;
 mod routing;
 mod stage;

@@ -305,6 +305,8 @@ fn describe(request: request::Kind) -> String {
     let call = match request {
         request::Kind::Call(call) => call,
         request::Kind::Open(_) => return "open".into(),
+        request::Kind::Pass(pass) if pass.leave => return "leave".into(),
+        request::Kind::Pass(pass) => return format!("pass {}", String::from_utf8_lossy(&pass.channel)),
         request::Kind::Cluster(_) => return "cluster".into(),
         request::Kind::Credit(credit) => return format!("credit {}", credit.cost),
         other => panic!("unexpected {other:?}"),
@@ -319,6 +321,7 @@ fn describe(request: request::Kind) -> String {
         }
         call::Kind::Detach(_) => format!("detach {} from {}", call.token, text(&call.channel)),
         call::Kind::Suspend(_) => "suspend".into(),
+        call::Kind::Join(_) => "join".into(),
         call::Kind::Fail(_) => "fail".into(),
         call::Kind::Inspect(_) => "inspect".into(),
         other => panic!("unexpected {other:?}"),

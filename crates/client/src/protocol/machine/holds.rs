@@ -146,6 +146,10 @@ impl Machine {
             (_, Err(Failure::Refused(error))) if matches!(error.code(), Code::Displaced | Code::HoldLost) => {
                 self.fenced(id, error.clone());
             }
+            // The recall is on its way through the log, but a failover could still undo it.
+            (_, Err(Failure::Refused(error))) if error.code() == Code::LoanOverrun => {
+                self.give_up_hold(now, id, error.clone())
+            }
             _ => {}
         }
     }

@@ -1,0 +1,130 @@
+//! What a member sends for each offer, and what reaches the application of its loans.
+
+use std::time::Duration;
+
+use runnel_client::protocol::{HoldId, HoldOperation, MemberId};
+use runnel_client::{Code, Pool};
+use runnel_proto::wire::{self, call, event};
+
+use crate::stage::{NOTHING, SESSION, Stage, at, config, done, held, refused};
+
+/// A member with room for one, whose join in the one shard has been answered.
+fn joined() -> (Stage, MemberId) {
+    let mut stage = Stage::new(config());
+    let member = stage.machine.join(stage.now, Pool::new().room(1)).unwrap();
+    stage.settle();
+    stage.opened(1, 1, SESSION);
+    assert_eq!(stage.requests(), ["node 1: open", "node 1: #2 join"]);
+    stage.answer(1, 2, done());
+    (stage, member)
+}
+
+/// Call 3 has borrowed `chat` with token 5, and the application has the loan.
+fn lent() -> (Stage, MemberId, HoldId) {
+    let (mut stage, member) = joined();
+    offer(&mut stage, "chat");
+    assert_eq!(stage.requests(), ["node 1: #3 attach chat"]);
+    stage.answer(1, 3, held(5, 0));
+    assert_eq!(stage.lent, [member]);
+    let (hold, lent) = stage.machine.take_loan(stage.now, member).unwrap().unwrap();
+    assert_eq!(lent.channel.name(), "chat");
+    (stage, member, hold)
+}
+
+fn offer(stage: &mut Stage, channel: &'static str) {
+    let offer = wire::Offer { shard: 1, member: 1, channel: channel.into(), ..wire::Offer::default() };
+    stage.tell(1, event::Kind::Offer(offer));
+}
+
+#[test]
+fn a_full_member_passes_and_joins_again_once_the_application_lets_go() {
+    let (mut stage, _, hold) = lent();
+    offer(&mut stage, "other");
+    stage.call_hold(hold, HoldOperation::Commit(at(1)));
+    assert_eq!(stage.requests(), ["node 1: pass other", "node 1: #4 commit 1"]);
+    stage.answer(1, 4, done());
+    stage.interrupt(1, Some(Code::LoanEnded));
+    assert_eq!(stage.take_all(hold), ["loan ended"]);
+    assert_eq!(stage.requests(), NOTHING);
+
+    stage.machine.release(stage.now, hold);
+    stage.settle();
+    assert_eq!(stage.requests(), ["node 1: #5 join"]);
+}
+
+#[test]
+fn the_application_hears_nothing_of_a_borrow_that_is_refused_or_over_already() {
+    let (mut stage, member) = joined();
+    offer(&mut stage, "gone");
+    stage.answer(1, 3, refused(Code::NotAvailable));
+    offer(&mut stage, "chat");
+    stage.answer(1, 4, held(5, 0));
+    stage.interrupt(1, Some(Code::Displaced));
+    assert_eq!(stage.machine.take_loan(stage.now, member), Ok(None));
+    offer(&mut stage, "next");
+    assert_eq!(
+        stage.requests(),
+        ["node 1: #3 attach gone", "node 1: #4 attach chat", "node 1: #5 attach next"]
+    );
+}
+
+#[test]
+fn a_late_answer_frees_the_room_and_its_loan_is_given_back_if_that_is_taken() {
+    let (mut stage, member) = joined();
+    offer(&mut stage, "slow");
+    stage.wait(750);
+    offer(&mut stage, "chat");
+    stage.answer(1, 3, held(4, 0));
+    stage.wait(10);
+    let expected = ["node 1: #3 attach slow", "node 1: #4 attach chat", "node 1: #5 detach 4 from slow"];
+    assert_eq!(stage.requests(), expected);
+    assert_eq!(stage.machine.take_loan(stage.now, member), Ok(None));
+}
+
+#[test]
+fn a_failover_brings_the_latest_deadline_along_and_a_swallowed_end_is_ordinary() {
+    for refusal in [Code::HoldLost, Code::Displaced] {
+        let (mut stage, _, hold) = lent();
+        stage.call_hold(hold, HoldOperation::Extend(Duration::from_secs(7)));
+        stage.answer(1, 4, done());
+        stage.calls();
+        stage.elect(2, 2);
+        let kinds: Vec<_> = stage.calls().into_iter().filter_map(|call| call.kind).collect();
+        let [call::Kind::Reattach(wire::Reattach { deadline: 7_000, .. }), call::Kind::Join(_)] = kinds[..]
+        else {
+            panic!("{kinds:?}")
+        };
+        stage.answer(2, 5, refused(refusal));
+        assert_eq!(stage.take_all(hold), ["loan ended"]);
+    }
+}
+
+#[test]
+fn an_extend_that_is_too_late_ends_the_loan() {
+    let (mut stage, _, hold) = lent();
+    stage.call_hold(hold, HoldOperation::Extend(Duration::from_secs(7)));
+    stage.answer(1, 4, refused(Code::LoanOverrun));
+    assert_eq!(stage.take_all(hold), ["lost LOAN_OVERRUN"]);
+}
+
+#[test]
+fn overload_puts_a_join_off_and_any_other_refusal_ends_the_member() {
+    let (mut stage, member) = joined();
+    stage.tell(1, event::Kind::Rejoin(wire::Rejoin { shard: 1, member: 1 }));
+    stage.answer(1, 3, refused(Code::Overloaded));
+    assert_eq!(stage.requests(), ["node 1: #3 join"]);
+    stage.wait(250);
+    stage.answer(1, 4, refused(Code::UnknownGroup));
+    assert_eq!(stage.requests(), ["node 1: #4 join", "node 1: leave"]);
+    assert_eq!(stage.machine.take_loan(stage.now, member).unwrap_err().code(), Code::UnknownGroup);
+}
+
+#[test]
+fn a_member_that_has_left_keeps_its_loan_and_takes_no_other() {
+    let (mut stage, member, hold) = lent();
+    stage.machine.leave(stage.now, member);
+    offer(&mut stage, "other");
+    assert_eq!(stage.requests(), ["node 1: leave", "node 1: leave"]);
+    stage.deliver(1, [1]);
+    assert_eq!(stage.take_all(hold), ["1 in round 0"]);
+}
