@@ -191,7 +191,7 @@ pub async fn read(args: Read, connection: &Connection) -> Result<()> {
     connection.with_client(calls).await
 }
 
-fn render(message: &Message, raw: bool, connection: &Connection) -> Vec<u8> {
+pub fn render(message: &Message, raw: bool, connection: &Connection) -> Vec<u8> {
     if raw {
         return [&message.body[..], b"\n"].concat();
     }

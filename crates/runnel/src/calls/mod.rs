@@ -10,6 +10,7 @@ mod salvage;
 mod status;
 mod topic;
 mod wait;
+mod work;
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
@@ -24,6 +25,8 @@ pub enum Command {
     Send(Connected<messages::Send>),
     /// Become a channel's holder, then print and commit its unread and new messages
     Tail(Connected<messages::Tail>),
+    /// Join a pool, then print and commit the unread messages of any channel that has no holder
+    Work(Connected<work::Work>),
     /// Replay a channel's messages, and move nothing
     Read(Connected<messages::Read>),
     /// Inspect, list, suspend, resume or delete channels
@@ -58,6 +61,7 @@ pub fn run(command: Command) -> Result<()> {
     match command {
         Command::Send(call) => call.run(messages::send),
         Command::Tail(call) => call.run(messages::tail),
+        Command::Work(call) => call.run(work::work),
         Command::Read(call) => call.run(messages::read),
         Command::Channel(call) => call.run(async |args, to| channel::run(args.command, to).await),
         Command::Topic(call) => call.run(async |args, to| topic::run(args.command, to).await),

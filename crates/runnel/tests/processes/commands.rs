@@ -111,10 +111,24 @@ async fn tail_commits_what_it_printed_and_the_next_one_resumes_there() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn work_commits_what_it_printed_of_any_channel_in_its_pool() {
+    let shell = Shell::start();
+    shell.feed("1\n2\n3\n", "send eu-1 --lines").await.ok();
+    shell.run("send us-1 hello").await.ok();
+    assert_eq!(shell.run("work --prefix eu- -n 2 --raw").await.ok(), "1\n2\n");
+    let last = shell.run("work --prefix eu- -n 1 --json").await.json();
+    assert_eq!((&last["channel"], &last["body"]), (&json!("eu-1"), &json!("3")));
+    assert_says(&shell.run("work -n 1").await.ok(), &["us-1", "hello"]);
+    assert_eq!((shell.unread("eu-1").await, shell.unread("us-1").await), (0, 0));
+    shell.run("work --group nobody").await.failed(REFUSED, "UNKNOWN_GROUP");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_closed_pipe_ends_a_command_quietly_and_tail_commits_nothing_unseen() {
     let shell = Shell::start();
     shell.run("send chat hello").await.ok();
-    for words in ["tail chat", "read chat", "channel list", "topic list", "cluster status", "completion bash"]
+    for words in
+        ["tail chat", "work", "read chat", "channel list", "topic list", "cluster status", "completion bash"]
     {
         // Closing a reader would not do: another test's fork could hold a copy of it for a moment.
         let (_reader, writer) = UnixStream::pair().unwrap();

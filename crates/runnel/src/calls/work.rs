@@ -1,0 +1,98 @@
+//! `work`: a member of a pool that prints what it is lent. It commits a message only after it has written it out.
+
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+use runnel_client::{Channel, Client, Event, Failure, Holder, Message, Pool};
+use runnel_proto::name::DEFAULT;
+use tokio::signal::unix::{SignalKind, signal};
+
+use super::connection::Connection;
+use super::{json, messages};
+use crate::output::{self, note, printable};
+
+/// The member's own. Its loans have the tags above it.
+const MEMBER: u64 = 0;
+
+#[derive(Debug, clap::Args)]
+pub struct Work {
+    /// The topic whose channels to borrow
+    #[arg(long, short, env = "RUNNEL_TOPIC", default_value = DEFAULT)]
+    topic: String,
+    /// The group to read for
+    #[arg(long, short, default_value = DEFAULT)]
+    group: String,
+    /// Only channels whose names start with this
+    #[arg(long, default_value = "", hide_default_value = true)]
+    prefix: String,
+    /// Stop after this many messages
+    #[arg(long, short = 'n', value_name = "N")]
+    limit: Option<u64>,
+    /// Print only each body, byte for byte, and a newline
+    #[arg(long, conflicts_with = "json")]
+    raw: bool,
+}
+
+pub async fn work(args: Work, connection: &Connection) -> Result<()> {
+    let calls = async |client: &Client| {
+        let (mut interrupt, mut terminate) =
+            (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+        // Closing the client waits for the commits that are under way.
+        tokio::select! {
+            worked = follow(client, &args, connection) => worked,
+            _ = interrupt.recv() => Ok(()),
+            _ = terminate.recv() => Ok(()),
+        }
+    };
+    connection.with_client(calls).await
+}
+
+async fn follow(client: &Client, args: &Work, connection: &Connection) -> Result<()> {
+    // A member would wait for a cluster that is not there for ever, and a typo in its address look like quiet.
+    client.ready().await?;
+    let pool = Pool::new().in_topic(args.topic.clone()).for_group(args.group.clone());
+    let worker = client.join(pool.with_prefix(args.prefix.clone())).map_err(Failure::Refused)?;
+    worker.tag(MEMBER);
+    let (inbox, mut last_tag, mut printed) = (client.inbox(), MEMBER, 0);
+    let mut loans: BTreeMap<u64, (Channel, Holder)> = BTreeMap::new();
+    while args.limit.is_none_or(|limit| printed < limit)
+        && let Some((tag, event)) = inbox.next().await
+    {
+        match event {
+            Event::Lent(loan) => {
+                let loan = loan.map_err(Failure::Refused)?;
+                last_tag += 1;
+                loans.insert(last_tag, (loan.channel().clone(), loan.tag(last_tag)));
+            }
+            Event::Message(message) => {
+                let (channel, holder) = &loans[&tag];
+                let line = render(channel, &message, args.raw, connection);
+                // On a thread of its own, so that Ctrl-C works while the reader is stuck.
+                tokio::task::spawn_blocking(move || output::write(&line)).await??;
+                printed += 1;
+                let commit = holder.commit(message.position);
+                if args.limit == Some(printed) {
+                    commit.await?;
+                }
+            }
+            Event::LoanEnded => drop(loans.remove(&tag)),
+            Event::Lost(why) => {
+                if let Some((channel, _)) = loans.remove(&tag) {
+                    note!("Lost {}: {why}", printable(channel.name().as_bytes()));
+                }
+            }
+            Event::Attached(_) | Event::HandedBack(_) | Event::Done(_) => {}
+        }
+    }
+    Ok(())
+}
+
+fn render(channel: &Channel, message: &Message, raw: bool, connection: &Connection) -> Vec<u8> {
+    if connection.json {
+        let mut object = json::message(message);
+        object["channel"] = channel.name().into();
+        return format!("{object}\n").into_bytes();
+    }
+    let name = if raw { String::new() } else { format!("{}  ", printable(channel.name().as_bytes())) };
+    [name.into_bytes(), messages::render(message, raw, connection)].concat()
+}
