@@ -3,8 +3,9 @@
 use proptest::collection::vec;
 use proptest::prelude::*;
 use runnel_core::ids::ConnectionId;
+use runnel_proto::Code;
 use runnel_proto::limits::MAX_FRAME_BYTES;
-use runnel_proto::wire::{self, Call, Empty, TopicChange, admin, answer, call, request};
+use runnel_proto::wire::{self, Call, Empty, TopicChange, admin, answer, call, event, request};
 
 use crate::node::{Node, SHARD};
 use crate::strategies::{self, NEWEST_TOKEN};
@@ -90,6 +91,39 @@ proptest! {
         let memory = allocation_counter::measure(|| play(steps));
         prop_assert!(memory.bytes_max < MAX_MEMORY, "{memory:?}");
     }
+}
+
+fn join(member: u64, prefix: &str) -> call::Kind {
+    call::Kind::Join(wire::Join { member, prefix: prefix.to_owned().into(), room: u32::MAX })
+}
+
+#[test]
+fn pools_and_members_are_limited_and_go_with_their_connection() {
+    let (mut node, greedy) = (Node::new(), ConnectionId(1));
+    let is_limited =
+        |answer| matches!(answer, answer::Kind::Refused(error) if error.code() == Code::LimitReached);
+    node.connect(greedy, 1);
+    node.connect(BYSTANDER, 2);
+    let first_refused =
+        (0..).find(|&member| is_limited(node.call(greedy, "", "", join(member, &member.to_string()))));
+    assert_eq!(first_refused, Some(256));
+    assert!(is_limited(node.call(greedy, "", "", join(256, "0"))));
+    assert!(is_limited(node.call(BYSTANDER, "", "", join(1, "new"))));
+    node.broker.handle_disconnected(greedy);
+    assert_eq!(node.call(BYSTANDER, "", "", join(1, "new")), answer::Kind::Done(Empty {}));
+}
+
+#[test]
+fn a_borrow_outside_its_member_s_pool_keeps_nothing_from_that_pool() {
+    let (mut node, odd) = (Node::new(), ConnectionId(1));
+    node.connect(odd, 1);
+    node.connect(BYSTANDER, 2);
+    create_topic(&mut node, "other", Vec::new());
+    node.call(odd, "", "chat", call::Kind::Send(wire::Send::default()));
+    node.call(odd, "", "", join(1, ""));
+    let loan = Some(wire::Loan { member: 1, ..wire::Loan::default() });
+    node.call(odd, "other", "chat", call::Kind::Attach(wire::Attach { window: 0, loan }));
+    assert!(node.run(100).iter().any(|event| matches!(event, event::Kind::Offer(_))));
 }
 
 #[test]

@@ -82,18 +82,29 @@ fn call_kind() -> impl Strategy<Value = call::Kind> {
         2 => member_change(),
     ];
     let plain = [Kind::Detach, Kind::Resume, Kind::Fail, Kind::Fail, Kind::Inspect, Kind::Describe];
-    let prefix = prop_oneof![Just(Bytes::new()), channel()];
+    let prefix = || prop_oneof![Just(Bytes::new()), channel()];
+    let loan = (number(), small_number(), small_number()).prop_map(|(member, deadline, turn)| wire::Loan {
+        member,
+        deadline,
+        turn,
+    });
     prop_oneof![
         8 => send().prop_map(Kind::Send),
         4 => position().prop_map(Kind::Commit),
         2 => small_number().prop_map(|window| Kind::Attach(wire::Attach { window, loan: None })),
-        3 => (small_number(), number(), option::of(position()))
-            .prop_map(|(window, round, taken)| Kind::Reattach(wire::Reattach { window, round, taken, deadline: 0 })),
-        2 => option::weighted(0.9, end).prop_map(|end| Kind::Suspend(wire::Suspend { end, commit: None })),
+        3 => (small_number(), loan).prop_map(|(window, loan)| Kind::Attach(wire::Attach { window, loan: Some(loan) })),
+        3 => (number(), prefix(), small_number())
+            .prop_map(|(member, prefix, room)| Kind::Join(wire::Join { member, prefix, room })),
+        2 => small_number().prop_map(Kind::Extend),
+        3 => (small_number(), number(), option::of(position()), small_number()).prop_map(|(window, round, taken, deadline)| {
+            Kind::Reattach(wire::Reattach { window, round, taken, deadline })
+        }),
+        3 => (option::weighted(0.9, end), option::weighted(0.3, position()))
+            .prop_map(|(end, commit)| Kind::Suspend(wire::Suspend { end, commit })),
         4 => (option::weighted(0.9, start), small_number())
             .prop_map(|(start, limit)| Kind::Read(wire::Read { start, limit })),
         1 => any::<bool>().prop_map(|force| Kind::Delete(wire::Delete { force })),
-        1 => (prefix, channel(), small_number())
+        1 => (prefix(), channel(), small_number())
             .prop_map(|(prefix, after, limit)| Kind::List(wire::List { prefix, after, limit })),
         3 => option::weighted(0.9, admin).prop_map(|kind| Kind::Admin(wire::Admin { kind })),
         6 => select(plain.map(|kind| kind(Empty {})).to_vec()),
@@ -123,10 +134,15 @@ pub fn request() -> impl Strategy<Value = request::Kind> {
     });
     let open = (small_number(), prop_oneof![Just(0), number()], number())
         .prop_map(|(shard, term, attempt)| Kind::Open(wire::Open { shard, term, attempt }));
+    let pass = (option::weighted(0.1, small_number()), number(), channel(), number(), any::<bool>())
+        .prop_map(|(shard, member, channel, offer, leave)| {
+            Kind::Pass(wire::Pass { shard: shard.unwrap_or(SHARD), member, channel, offer, leave })
+        });
     let plain = [Kind::Ping, Kind::Status, Kind::Vouch, Kind::Cluster].map(|kind| kind(Empty {}));
     prop_oneof![
         180 => call().prop_map(Kind::Call).boxed(),
         15 => credit,
+        8 => pass.boxed(),
         6 => open,
         3 => select(plain.to_vec()),
         1 => Just(Kind::Hello(wire::Hello::default())),

@@ -6,6 +6,7 @@ mod found_in_moves;
 mod known_elsewhere;
 mod members;
 mod old_news;
+mod pools;
 mod seeds;
 
 #[global_allocator]

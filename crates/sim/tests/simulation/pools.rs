@@ -1,0 +1,122 @@
+//! Pools at the moments that drawn seeds seldom hit, or can't judge while faults excuse everything.
+
+use std::time::Duration;
+
+use runnel_client::Code;
+use runnel_client::protocol::HoldOperation;
+use runnel_sim::{ClientId, HoldId, Terms, WorkerId, World};
+
+use crate::cast::*;
+
+fn join(world: &mut World, deadline: Duration) -> (ClientId, WorkerId) {
+    let client = world.add_client();
+    (client, world.join_pool(client, Terms { deadline, ..Terms::new("default", GROUP) }))
+}
+
+fn borrowed(world: &mut World, worker: WorkerId, within: Duration) -> HoldId {
+    world.run_until("a member has a loan", within, |world| !world.worker(worker).loans.is_empty());
+    world.worker(worker).loans[0]
+}
+
+#[test]
+fn a_holder_keeps_its_channel_through_a_failover_and_a_broken_connection() {
+    play(3, |world, client| {
+        let (hold, position) = (world.attached(client), world.sent(client));
+        let (_, worker) = join(world, seconds(30));
+        world.run_for(seconds(5));
+        world.stall_requests(client, B);
+        world.stall_requests(client, C);
+        world.cut_power(A);
+        world.run_for(seconds(2));
+        world.heal();
+        world.run_for(seconds(5));
+        world.break_connection(client, world.leader(SHARD).unwrap());
+        world.run_for(seconds(5));
+        assert_eq!(world.worker(worker).loans, []);
+        world.committed(hold, position);
+    });
+}
+
+#[test]
+fn a_holder_that_is_back_before_an_offer_is_taken_keeps_its_channel() {
+    play(3, |world, client| {
+        let (hold, position) = (world.attached(client), world.sent(client));
+        let (member, worker) = join(world, seconds(30));
+        world.run_for(seconds(1));
+        world.freeze(member);
+        world.freeze(client);
+        world.break_connection(client, A);
+        world.run_for(seconds(4));
+        world.thaw(client);
+        world.run_for(seconds(1));
+        world.thaw(member);
+        world.run_for(seconds(1));
+        assert_eq!(world.worker(worker).loans, []);
+        world.committed(hold, position);
+    });
+}
+
+#[test]
+fn a_loan_and_its_extended_deadline_outlast_a_failover() {
+    play(3, |world, client| {
+        let (position, (_, worker)) = (world.sent(client), join(world, seconds(1)));
+        let loan = borrowed(world, worker, seconds(1));
+        let extend = world.call_hold(loan, HoldOperation::Extend(seconds(8)));
+        world.outcome(extend).unwrap();
+        world.kill(A);
+        // If C wins it hands over to B, and each new leader starts the deadline afresh.
+        world.run_until("B leads", seconds(5), |world| world.leader(SHARD) == Some(B));
+        world.run_for(Duration::from_millis(7_900));
+        assert_eq!((world.hold(loan).lost, &world.hold(loan).taken[..]), (None, &[position][..]));
+        world.run_until("it is recalled", Duration::from_millis(300), |world| {
+            world.hold(loan).lost == Some(Code::LoanOverrun)
+        });
+        world.leave_pool(worker);
+    });
+}
+
+#[test]
+fn a_loan_whose_end_a_failover_swallows_ends_in_the_ordinary_way() {
+    play(3, |world, client| {
+        let (position, (member, worker)) = (world.sent(client), join(world, seconds(30)));
+        let loan = borrowed(world, worker, seconds(1));
+        world.await_message(loan, position);
+        world.stall_answers(member, A);
+        let commit = world.call_hold(loan, HoldOperation::Commit(position));
+        world.run_for(Duration::from_millis(100));
+        world.cut_power(A);
+        world.outcome(commit).unwrap();
+        world.run_until("it ends", seconds(1), |world| world.hold(loan).lost == Some(Code::LoanEnded));
+    });
+}
+
+#[test]
+fn an_offer_to_a_frozen_member_soon_goes_to_another() {
+    play(3, |world, client| {
+        let (frozen, first) = join(world, seconds(30));
+        world.run_for(seconds(1));
+        let (_, second) = join(world, seconds(30));
+        world.run_for(seconds(1));
+        world.freeze(frozen);
+        let position = world.sent(client);
+        let loan = borrowed(world, second, Duration::from_millis(300));
+        world.thaw(frozen);
+        world.committed(loan, position);
+        assert_eq!(world.worker(first).loans, []);
+    });
+}
+
+#[test]
+fn an_offer_to_a_member_that_dies_goes_to_another_at_once() {
+    play(3, |world, client| {
+        let (dying, _) = join(world, seconds(30));
+        world.run_for(seconds(1));
+        let (_, second) = join(world, seconds(30));
+        world.run_for(seconds(1));
+        world.stall_answers(dying, A);
+        let position = world.sent(client);
+        world.kill_client(dying);
+        let loan = borrowed(world, second, Duration::from_millis(60));
+        world.committed(loan, position);
+    });
+}
