@@ -8,9 +8,6 @@ import type { Holding } from "./holding.js";
 import * as limits from "./limits.js";
 import { type Held, Message, type Paused, type Position, pausedFrom, textFrom } from "./values.js";
 
-/** A handler that works through a backlog without ever waiting lets the others run after this long. */
-const TIME_SLICE_MS = 1;
-
 export interface WaitOptions {
   /** Ends the wait by throwing the signal's reason. That loses nothing. */
   signal?: AbortSignal | undefined;
@@ -32,7 +29,6 @@ export interface SuspendOptions extends CallOptions {
 export class Hold implements AsyncIterable<Message>, AsyncDisposable {
   /** @internal */
   protected readonly holding: Holding;
-  #sliceEnd = 0;
 
   /** @internal */
   constructor(holding: Holding) {
@@ -86,17 +82,15 @@ export class Hold implements AsyncIterable<Message>, AsyncDisposable {
   /** Like `next`, but also gives a `Held` when what was uncommitted has been handed back. */
   async nextEvent({ signal }: WaitOptions = {}): Promise<Message | Held> {
     const holding = this.holding;
-    if (holding.isReadable() && performance.now() >= this.#sliceEnd) {
-      await nextTurn();
-      this.#sliceEnd = performance.now() + TIME_SLICE_MS;
-    }
     for (;;) {
+      if (!holding.isReadable() && !signal?.aborted) await holding.changed.wait(signal);
+      // In a callback of its own, no other code can run, and suspend, while the message passes through
+      // promises to the application. It also gives every hold and socket its turn during a backlog.
+      await nextTurn();
       signal?.throwIfAborted();
       const event = holding.take();
       if (event) return event;
       if (holding.lost) throw holding.lost;
-      await holding.changed.wait(signal);
-      this.#sliceEnd = performance.now() + TIME_SLICE_MS;
     }
   }
 

@@ -113,8 +113,9 @@ export class Holding implements SessionHold {
     this.changed.wake();
   }
 
+  /** Whether there is something to take, or never will be. */
   isReadable(): boolean {
-    return this.#peek() !== undefined;
+    return (this.lost ?? this.#handedBack ?? this.#peek()) !== undefined;
   }
 
   /** Only now does a message count as received by the application. */

@@ -38,6 +38,27 @@ test("a suspension holds back what is buffered, and only the latest reattach cou
   deepEqual([message.text, message.round], ["2", 3]);
 });
 
+test("no message is still on its way to the loop when other code suspends the hold", async () => {
+  for (let steps = 0; steps < 12; steps++) {
+    using s = await stage();
+    const hold = await s.hold();
+    let hasAsked = false;
+    const late = hold
+      .messages()
+      .next()
+      .then(({ done }) => !done && hasAsked);
+    const resumed = hold.resume();
+    s.one.send(answer(await s.one.call("resume")), delivery(1));
+    await resumed;
+    for (let step = 0; step < steps; step++) await null;
+    hasAsked = true;
+    hold.suspend(1000);
+    await s.one.call("suspend");
+    hold.release();
+    equal(await late, false, `after ${steps} steps`);
+  }
+});
+
 test("credit follows what is taken, and what a commit covers is not passed on", async () => {
   using s = await stage({ window: 4 * 65 });
   const hold = await s.hold(4);
@@ -100,10 +121,7 @@ test("a handler that never waits lets the event loop turn during a backlog", asy
   await hold.next();
   let hasTurned = false;
   setImmediate(() => (hasTurned = true));
-  for (let count = 0; count < 3; count++) {
-    Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 2);
-    await hold.next();
-  }
+  await hold.next();
   ok(hasTurned);
 });
 
