@@ -53,7 +53,6 @@ test("the READMEs' code compiles strictly against a packed copy, and prints what
   await npm(project, "install", join(client, packed), "typescript@5", "@types/node@20");
   for (const [index, readme] of ["README.md", `${CLIENT}/README.md`].entries()) {
     const blocks = [...readFileSync(join(ROOT, readme), "utf8").matchAll(/^```ts\n(.*?)^```/gms)];
-    if (!blocks.length) continue;
     const code = blocks.map(([, block]) => block).join("\n");
     writeFileSync(join(project, `readme-${index}.ts`), code);
     await npm(
