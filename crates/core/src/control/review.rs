@@ -92,7 +92,10 @@ fn start_moves(cluster: &mut Cluster, news: &News) {
     }
     if may_balance || data.iter().any(is_urgent) {
         let placed = |shard: &Shard| {
-            let from = shard.leaving.first().copied().map(NodeId);
+            // A dead node sends nothing, so only the receivers limit how many of its replicas are rebuilt at once.
+            let from =
+                shard.leaving.first().copied().filter(|id| !(going.contains(id) && silent.contains(id)));
+            let from = from.map(NodeId);
             let to = NodeId(*shard.joining.first().unwrap_or(&shard.nodes[0]));
             Placed {
                 nodes: shard.node_ids().collect(),
