@@ -87,6 +87,10 @@ impl Pool {
         Ok(())
     }
 
+    pub(crate) fn is_in(&self, cluster: &wire::Cluster) -> bool {
+        cluster.topic(&self.scope.topic).is_some_and(|topic| topic.group(&self.scope.group).is_some())
+    }
+
     pub(crate) fn join(&self, member: u64, room: u32) -> wire::Call {
         let join = wire::Join { member, prefix: self.scope.name.clone(), room };
         self.channel(Bytes::new()).into_call(Kind::Join(join))

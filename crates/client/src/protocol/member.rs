@@ -32,7 +32,7 @@ pub(super) struct Member {
     pub joins: BTreeMap<ShardId, (CallNumber, Instant)>,
     /// The shards that were told that it is full, in the order in which they will hear otherwise.
     pub passed: VecDeque<ShardId>,
-    /// The shards that were too busy for a join.
+    /// The shards that could not take a join for now.
     pub postponed: Vec<ShardId>,
     borrows: Asked,
     late_borrows: Asked,

@@ -6,7 +6,7 @@ use runnel_client::protocol::{HoldId, HoldOperation, MemberId};
 use runnel_client::{Code, Pool};
 use runnel_proto::wire::{self, call, event};
 
-use crate::stage::{NOTHING, SESSION, Stage, at, config, done, held, refused};
+use crate::stage::{NOTHING, SESSION, Stage, at, cluster, config, done, held, refused};
 
 /// A member with room for one, whose join in the one shard has been answered.
 fn joined() -> (Stage, MemberId) {
@@ -117,6 +117,22 @@ fn overload_puts_a_join_off_and_any_other_refusal_ends_the_member() {
     stage.answer(1, 4, refused(Code::UnknownGroup));
     assert_eq!(stage.requests(), ["node 1: #4 join", "node 1: leave"]);
     assert_eq!(stage.machine.take_loan(stage.now, member).unwrap_err().code(), Code::UnknownGroup);
+}
+
+#[test]
+fn a_node_that_does_not_know_the_group_is_believed_only_if_the_description_agrees() {
+    let (mut stage, member) = joined();
+    let group = wire::Group { name: "default".into(), ..Default::default() };
+    let topic = wire::Topic { name: "default".into(), groups: vec![group], ..Default::default() };
+    stage.tell(2, event::Kind::Cluster(wire::Cluster { version: 2, topics: vec![topic], ..cluster() }));
+    stage.tell(1, event::Kind::Rejoin(wire::Rejoin { shard: 1, member: 1 }));
+    stage.answer(1, 3, refused(Code::UnknownTopic));
+    stage.wait(250);
+    assert_eq!(stage.machine.take_loan(stage.now, member), Ok(None));
+
+    stage.tell(2, event::Kind::Cluster(wire::Cluster { version: 3, ..cluster() }));
+    stage.answer(1, 4, refused(Code::UnknownTopic));
+    assert_eq!(stage.machine.take_loan(stage.now, member).unwrap_err().code(), Code::UnknownTopic);
 }
 
 #[test]

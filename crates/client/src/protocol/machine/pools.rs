@@ -118,11 +118,17 @@ impl Machine {
         shard: ShardId,
         answer: Option<answer::Kind>,
     ) {
+        let cluster = self.cluster.clone().expect("a shard is open");
         let Some(member) = self.live_member(id) else { return };
         member.joins.remove(&shard);
+        let may_pass = |code| match code {
+            // One node that has yet to hear of the group must not end a member that all the others serve.
+            Code::UnknownTopic | Code::UnknownGroup => member.pool.is_in(&cluster),
+            other => other == Code::Overloaded,
+        };
         match Reply::from_wire(answer) {
             Ok(_) => {}
-            Err(Failure::Refused(error)) if error.code() == Code::Overloaded => member.postponed.push(shard),
+            Err(Failure::Refused(error)) if may_pass(error.code()) => member.postponed.push(shard),
             Err(failure) => return self.dismiss(now, id, failure.error().clone()),
         }
         self.tell_of_room(now, id);
