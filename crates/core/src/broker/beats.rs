@@ -217,12 +217,12 @@ impl Broker {
         let is_listening = |peer: &Peer| peer.needed || peer.needs_beats && peer.heard_within(now, FORGOTTEN);
         let due = self.host.peers.all.iter().filter(|(_, peer)| peer.beat_due <= now && is_listening(peer));
         for node in due.map(|(node, _)| *node).collect::<Vec<_>>() {
-            let beat = self.beat_for(node);
+            let (beat, awaits_move) = (self.beat_for(node), self.awaits_move(node));
             let peer = self.host.peers.all.get_mut(&node).expect("it was due");
             let is_there = peer.heard_within(now, FORGOTTEN);
             // Beats fall on common moments, so that an idle node wakes once for all of its peers.
-            let pause =
-                if peer.close || peer.wants_beats && is_there { BEAT } else { SLOW_BEAT }.as_micros() as u64;
+            let is_often = peer.close || (peer.wants_beats || awaits_move) && is_there;
+            let pause = if is_often { BEAT } else { SLOW_BEAT }.as_micros() as u64;
             peer.beat_due = Instant::from_micros((now.as_micros() as u64 / pause + 1) * pause);
             let is_behind = is_there && peer.cluster_version < self.host.cluster.version;
             if is_behind && peer.cluster_sent_at.is_none_or(|at| now >= at + 3 * BEAT) {
@@ -231,6 +231,15 @@ impl Broker {
             }
             self.host.peers.send(node, Kind::Beat(beat));
         }
+    }
+
+    /// Whether a node has a seat in the control group, and the next move may be waiting for word from this one.
+    fn awaits_move(&self, node: NodeId) -> bool {
+        let placed = |shard| self.host.cluster.shard(shard);
+        let is_moving =
+            |it: &Replica| it.leader().is_some() && placed(it.shard).is_some_and(|it| it.is_moving());
+        placed(ShardId::CONTROL).is_some_and(|control| control.is_on(node))
+            && self.replicas.iter().any(is_moving)
     }
 
     fn beat_for(&self, node: NodeId) -> Beat {
