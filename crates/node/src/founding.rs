@@ -21,6 +21,8 @@ use crate::greeting::{Greeting, PATIENCE};
 use crate::{Config, Error, versions};
 
 const PAUSE: Duration = Duration::from_millis(20);
+/// Every founder asks the first, which is thus asked about once in this long however many they are.
+const ASKING: Duration = Duration::from_millis(5);
 const REMIND: Duration = Duration::from_secs(5);
 /// A node listens for this long before it founds anything. Those that share its shards call much sooner.
 const LISTEN_FIRST: Duration = Duration::from_millis(500);
@@ -103,7 +105,7 @@ impl Search<'_> {
                 reminded = Instant::now();
                 tracing::info!("{}", self.trouble);
             }
-            std::thread::sleep(3 * PAUSE);
+            std::thread::sleep((3 * PAUSE).max(ASKING * self.config.peers.len() as u32));
         }
         Ok(None)
     }
