@@ -51,6 +51,17 @@ def test_it_installs_into_a_fresh_environment_without_rust(cluster: Cluster, tmp
     assert text == "hello" and Path(marker).is_relative_to(tmp_path.resolve())
 
 
+def test_the_benchmark_runs(cluster: Cluster) -> None:
+    benchmark = [
+        sys.executable,
+        str(Path(__file__).with_name("benchmark.py")),
+        "--servers",
+        cluster.servers[0],
+    ]
+    printed = subprocess.check_output([*benchmark, "--conversations", "100", "--seconds", "1"], text=True)
+    assert printed.count("core_percent") == 3
+
+
 @pytest.mark.parametrize("block", BLOCKS)
 async def test_the_code_in_the_documents_runs(
     block: str,
