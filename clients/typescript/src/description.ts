@@ -43,6 +43,11 @@ export class Description {
     return this.dataShards[low - 2];
   }
 
+  hasGroup(topic: string, group: string): boolean {
+    const groups = this.cluster.topics.find(({ name }) => name === topic)?.groups ?? [];
+    return groups.some(({ name }) => name === group);
+  }
+
   hasRemoved(node: number): boolean {
     return node <= this.cluster.lastNode && !this.addresses.has(node);
   }

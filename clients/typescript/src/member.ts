@@ -12,8 +12,9 @@ import type { Engine } from "./engine.js";
 import { Refused, RunnelError } from "./errors.js";
 import { now } from "./history.js";
 import { Attach, type Holding } from "./holding.js";
-import { NOTHING, type Subject } from "./limits.js";
+import { DEFAULT, NOTHING, type Subject } from "./limits.js";
 import type { Session, SessionMember } from "./session.js";
+import { textFrom } from "./values.js";
 import type * as wire from "./wire/runnel.js";
 
 /**
@@ -161,10 +162,17 @@ export class Member implements SessionMember {
   #handleJoined(session: Session, ending: Ending): void {
     this.#forgetJoin(session);
     if (ending instanceof RunnelError) {
-      if (ending.code !== "OVERLOADED") return this.leave(new Refused(ending.code, ending.message));
+      if (!this.#mayPass(ending.code)) return this.leave(new Refused(ending.code, ending.message));
       afterOverload(() => this.join(session));
     }
     this.askForMore();
+  }
+
+  #mayPass(code: wire.Code): boolean {
+    if (code !== "UNKNOWN_TOPIC" && code !== "UNKNOWN_GROUP") return code === "OVERLOADED";
+    // One node that has yet to hear of the group must not end a member that all the others serve.
+    const { topic, group } = this.#terms.subject;
+    return !!this.#engine.nodes.description?.hasGroup(textFrom(topic) || DEFAULT, textFrom(group) || DEFAULT);
   }
 
   #takeRoom(): boolean {

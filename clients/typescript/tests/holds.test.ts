@@ -6,6 +6,7 @@ import { test } from "node:test";
 
 import type { EventKind } from "../dist/connection.js";
 import type { Held, Loan } from "../dist/index.js";
+import { Topic } from "../dist/wire/cluster.js";
 import { until } from "./cluster.js";
 import { type Node, TOKEN, answer, at, delivery, held, interrupt, refused, route, stage } from "./stage.js";
 
@@ -152,6 +153,18 @@ test("a member without room passes, joins again when it has some, and says when 
   ok((await s.one.expect("pass")).leave);
   s.one.send(offer("c"));
   ok((await s.one.expect("pass")).leave);
+});
+
+test("a node that does not know the group ends a member only if the client does not either", async () => {
+  using s = await stage();
+  const topic = { ...Topic.decode(new Uint8Array()), name: "default", groups: [{ id: 2, name: "default" }] };
+  s.one.send({ $case: "cluster", value: { ...s.cluster, version: 2n, topics: [topic] } });
+  const pool = s.client.join();
+  await s.one.open();
+  s.one.send(refused(await s.one.call("join"), "UNKNOWN_GROUP"));
+  const again = await s.one.call("join");
+  s.one.send({ $case: "cluster", value: { ...s.cluster, version: 3n } }, refused(again, "UNKNOWN_TOPIC"));
+  await rejects(pool.loans().next(), { name: "Refused", code: "UNKNOWN_TOPIC" });
 });
 
 test("a stuck borrow gives up its room, and its loan is given back if there is none by then", async () => {
