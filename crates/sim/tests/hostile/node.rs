@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use runnel_core::ids::ConnectionId;
+use runnel_core::storage::Done;
 use runnel_core::{Broker, Chore, Start, control};
 use runnel_proto::wire::{Answer, Call, Event, Hello, Open, Request, answer, call, event, request};
 use runnel_proto::{NodeId, frame};
@@ -22,6 +23,8 @@ pub struct Node {
     pub broker: Broker,
     /// The last that an answer has named.
     pub newest_token: u64,
+    /// While this is set, listings of the index that have been read wait in it.
+    pub late_listings: Option<Vec<Done>>,
     drive: Drive,
     disk: Opened,
     now: Duration,
@@ -58,7 +61,7 @@ impl Node {
         );
         let start = Start { config, cluster, node: NodeId(1), disk: 1, seed: now.as_millis() as u64, now };
         let broker = Broker::start(start, std::mem::take(&mut disk.recovered)).unwrap();
-        let mut node = Node { broker, newest_token: 0, drive, disk, now, calls: 0 };
+        let mut node = Node { broker, newest_token: 0, late_listings: None, drive, disk, now, calls: 0 };
         node.run(START_TURNS);
         node
     }
@@ -89,6 +92,9 @@ impl Node {
         broker.do_chores(|chores| chores.iter_mut().for_each(Chore::run));
         let mut done = Vec::from_iter(buffer.seal(broker.mark()).map(|batch| writer.write(batch).unwrap()));
         std::iter::from_fn(|| broker.poll_job()).for_each(|job| store.run(job, &mut done).unwrap());
+        if let Some(late) = &mut self.late_listings {
+            late.extend(done.extract_if(.., |done| matches!(done, Done::Listed(..))));
+        }
         done.into_iter().for_each(|done| broker.handle_done(done));
         assert_eq!((broker.distrust(), broker.counters().damaged_replicas), (None, 0));
 

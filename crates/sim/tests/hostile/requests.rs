@@ -127,6 +127,25 @@ fn a_borrow_outside_its_member_s_pool_keeps_nothing_from_that_pool() {
 }
 
 #[test]
+fn a_sweep_s_page_that_a_checkpoint_has_overtaken_hides_no_channel() {
+    let mut node = Node::new();
+    node.connect(BYSTANDER, 1);
+    let for_ever = wire::Suspend { end: Some(wire::suspend::End::Duration(u64::MAX)), commit: None };
+    node.call(BYSTANDER, "", "chat", call::Kind::Send(wire::Send::default()));
+    node.call(BYSTANDER, "", "chat", call::Kind::Suspend(for_ever));
+    node.run(100);
+    node.late_listings = Some(Vec::new());
+    node.call(BYSTANDER, "", "", join(1, ""));
+    node.call(BYSTANDER, "", "chat", call::Kind::Resume(Empty {}));
+    // The member answers no offer, and the record is stored and evicted.
+    node.run(500);
+    let [page] = node.late_listings.take().unwrap().try_into().ok().expect("one page was asked for");
+    node.broker.handle_done(page);
+    node.call(BYSTANDER, "", "", join(2, ""));
+    assert!(node.run(100).iter().any(|event| matches!(event, event::Kind::Offer(_))));
+}
+
+#[test]
 fn one_frame_of_small_questions_with_large_answers_ends_its_connection() {
     let (mut node, greedy) = (Node::new(), ConnectionId(1));
     node.connect(greedy, 1);

@@ -41,12 +41,13 @@ fn a_holder_keeps_its_channel_through_a_failover_and_a_broken_connection() {
 fn a_holder_that_is_back_before_an_offer_is_taken_keeps_its_channel() {
     play(3, |world, client| {
         let (hold, position) = (world.attached(client), world.sent(client));
-        let (member, worker) = join(world, seconds(30));
-        world.run_for(seconds(1));
-        world.freeze(member);
         world.freeze(client);
-        world.break_connection(client, A);
-        world.run_for(seconds(4));
+        world.kill(A);
+        world.run_until("B leads", seconds(5), |world| world.leader(SHARD) == Some(B));
+        let (member, worker) = join(world, seconds(30));
+        world.run_for(seconds(2));
+        world.freeze(member);
+        world.run_for(seconds(3));
         world.thaw(client);
         world.run_for(seconds(1));
         world.thaw(member);
@@ -118,5 +119,18 @@ fn an_offer_to_a_member_that_dies_goes_to_another_at_once() {
         world.kill_client(dying);
         let loan = borrowed(world, second, Duration::from_millis(60));
         world.committed(loan, position);
+    });
+}
+
+#[test]
+fn each_commit_starts_a_loan_s_deadline_afresh() {
+    play(3, |world, client| {
+        let (positions, (_, worker)) = ([(); 4].map(|()| world.sent(client)), join(world, seconds(1)));
+        let loan = borrowed(world, worker, seconds(1));
+        for position in positions {
+            world.run_for(Duration::from_millis(900));
+            assert_eq!(world.hold(loan).lost, None);
+            world.committed(loan, position);
+        }
     });
 }
