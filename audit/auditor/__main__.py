@@ -3,6 +3,7 @@
 import argparse
 import asyncio
 import collections
+import concurrent.futures
 import gc
 import random
 import shutil
@@ -11,14 +12,19 @@ import sys
 import tempfile
 from pathlib import Path
 
-from . import cases, judge, planted
+from . import cases, judge, operations, planted_more, workers
 from .channel import Tally
 from .cluster import Cluster, become_whole
 from .command_line import CommandLine
+from .disaster import Disaster
+from .members import Members
+from .pool import Pools
 from .record import Record, load
 from .workload import Workload
 
-RECORDERS = 2
+# Each act has a cluster of its own.
+ACTS = {"faults": Cluster, "members": Members, "salvage": Disaster}
+RECORDERS = {"r0": [], "r1": [], "p0": ["--pools"]}
 # How long recorders may take to start, and to settle and read back.
 RECORDER_TIMEOUT = 300
 
@@ -29,32 +35,44 @@ async def record(options):
     gc.disable()
     addresses, out = options.servers.split(","), Record(options.out)
     await become_whole(addresses)
-    workload = Workload(addresses, options.name, out, random.Random(f"{options.seed}{options.name}"))
+    workload = (Pools if options.pools else Workload)(
+        addresses, options.name, out, random.Random(f"{options.seed}{options.name}")
+    )
     await workload.prepare()
     stop = asyncio.get_running_loop().run_in_executor(None, sys.stdin.read)
-    commands = asyncio.create_task(CommandLine(options.runnel, addresses, options.name, out).run(stop))
+    if options.no_command_line:
+        commands = stop
+    elif options.pools:
+        commands = asyncio.create_task(workers.run(options.runnel, workload.steady, out, stop))
+    else:
+        commands = asyncio.create_task(
+            CommandLine(options.runnel, workload.steady.addresses, options.name, out).run(stop)
+        )
     loading = asyncio.create_task(workload.run(stop))
-    await asyncio.gather(cases.run(addresses, f"cases-{options.name}", out), workload.thawed.wait())
+    if not options.pools:
+        await asyncio.gather(cases.run(addresses, f"cases-{options.name}", out), workload.thawed.wait())
     print("ready", flush=True)
     await loading
     await workload.settle(commands)
     out.file.close()
 
 
-async def harm(options, folder):
+async def harm(options, act, folder):
     out = Record(folder / "faults.jsonl")
-    cluster = Cluster(options.runnel, folder, options.nodes, out, random.Random(options.seed))
+    cluster = ACTS[act](options, folder, out, random.Random(options.seed))
     for node in cluster.nodes:
         node.start()
     common = ["--runnel", options.runnel, "--servers", ",".join(cluster.addresses), "--seed", str(options.seed)]
+    # Its rules take for granted that no line is lost.
+    common += ["--no-command-line"] * (act == "salvage")
     recorders = [
         await asyncio.create_subprocess_exec(
             *(sys.executable, "-m", "auditor", "record", *common),
-            *("--name", f"r{number}", "--out", folder / f"record-{number}.jsonl"),
+            *("--name", name, "--out", folder / f"record-{name}.jsonl", *flags),
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
         )
-        for number in range(RECORDERS)
+        for name, flags in RECORDERS.items()
     ]
     try:
         await asyncio.wait_for(asyncio.gather(*(r.stdout.readline() for r in recorders)), RECORDER_TIMEOUT)
@@ -65,39 +83,56 @@ async def harm(options, folder):
     finally:
         for node in cluster.nodes:
             node.stop()
+        for recorder in recorders:
+            if recorder.returncode is None:
+                recorder.kill()
         out.file.close()
 
 
-def verdict(paths, verbose):
+def examine(path, harms):
+    """One recorder's tally and counts, and for each plant that suits its record, whether it was caught."""
     gc.disable()
-    tally, faults, counts, missed = Tally(), [], collections.Counter(), None
-    for path in sorted(paths):
-        events = load(path)
-        if path.name == "faults.jsonl":
-            faults = [event for event in events if event["kind"] == "fault"]
-            judge.expectations(events, tally.require)
-            continue
-        judge.judge(events, faults, tally)
-        for event in events:
-            if event.get("operation") == "send":
-                counts.update(["sends", event["outcome"]] + ["retried"] * (event["tries"] > 1))
-            counts["deliveries"] += event["kind"] == "delivery"
-        counts["events"] += len(events)
-        if missed is None and not tally.broken:
-            missed = planted.overlooked(events)
-    print(f"\n{len(faults)} faults, " + ", ".join(f"{count} {name}" for name, count in counts.items()) + "\n")
-    passed = judge.report(tally, verbose)
-    if missed is not None:
-        print(f"\nPlanted violations caught: {len(planted.PLANTS) - len(missed)} of {len(planted.PLANTS)}", *missed)
-    passed = passed and missed == []
-    print("PASSED" if passed else "FAILED")
+    events, tally, counts = load(path), Tally(), collections.Counter()
+    judge.judge(events, harms, tally)
+    for event in events:
+        if event.get("operation") == "send":
+            counts.update(["sends", event["outcome"]] + ["retried"] * (event["tries"] > 1))
+        counts["deliveries"] += event["kind"] == "delivery"
+        counts["loans"] += "loan" in event and event["outcome"] == "ok"
+    counts["events"] += len(events)
+    return tally, counts, {} if tally.broken else planted_more.caught(events, harms)
+
+
+def verdict(paths, verbose):
+    paths, tally, counts, caught = sorted(paths), Tally(), collections.Counter(), {}
+    harms = [event for path in paths if path.name == "faults.jsonl" for event in load(path)]
+    judge.expectations(harms, tally.require)
+    operations.judge(harms, tally.require)
+    records = [path for path in paths if path.name != "faults.jsonl"]
+    with concurrent.futures.ProcessPoolExecutor(len(records)) as pool:
+        for own, numbers, plants in pool.map(examine, records, [harms] * len(records)):
+            tally.add(own)
+            counts.update(numbers)
+            for name, found in plants.items():
+                caught.setdefault(name, []).append(found)
+    faults = [event for event in harms if event["kind"] == "fault"]
+    counts["faults within moves"] = sum(bool(fault.get("moving")) for fault in faults)
+    print(f"\n{len(faults)} faults, " + ", ".join(f"{count} {name}" for name, count in counts.items() if count) + "\n")
+    # An act that got nowhere has recorded what it gave up on.
+    passed = judge.report(tally, verbose, unaimed=["members", "salvage"] + ["pools"] * (not harms))
+    if passed:
+        # None says that a record had no place for the plant, which another record then must have.
+        missed = [name for name, found in caught.items() if False in found or True not in found]
+        print(f"\nPlanted violations caught: {len(caught) - len(missed)} of {len(caught)}", *missed)
+        passed = not missed
+    print("PASSED" if passed else "FAILED", flush=True)
     return passed
 
 
-def run(options):
+def run(options, act):
     folder = Path(tempfile.mkdtemp(prefix="runnel-audit-"))
-    print(f"{options.nodes} nodes, seed {options.seed}, in {folder}", flush=True)
-    asyncio.run(harm(options, folder))
+    print(f"\n{act}: {options.nodes} nodes, seed {options.seed}, in {folder}", flush=True)
+    asyncio.run(harm(options, act, folder))
     passed = verdict(folder.glob("*.jsonl"), options.verbose)
     if passed and not options.keep:
         shutil.rmtree(folder)
@@ -116,15 +151,23 @@ def main():
     for command in (running, judging):
         command.add_argument("--verbose", action="store_true", help="count the checks of each rule")
     running.add_argument("--nodes", type=int, default=5, choices=range(3, 10))
+    running.add_argument("--shards", help="fewer than the default make moves, and so a run, shorter")
+    running.add_argument("--act", choices=ACTS, action="append", help="only this act, and not all three")
+    running.add_argument("--no-zones", dest="zones", action="store_false", help="change members without zones")
     running.add_argument("--keep", action="store_true", help="keep the records of a run that passes too")
     recording.add_argument("--servers", required=True, help="every node's address, with commas between")
     recording.add_argument("--name", default="r0", help="different for each recorder that a cluster ever has")
+    recording.add_argument("--pools", action="store_true", help="the load of pools, and not of conversations")
+    recording.add_argument("--no-command-line", action="store_true", help="leave out the Rust client")
     recording.add_argument("--out", required=True)
     judging.add_argument("records", nargs="+", type=Path)
     options = parser.parse_args()
     if options.command == "record":
         return asyncio.run(record(options))
-    sys.exit(not (run(options) if options.command == "run" else verdict(options.records, options.verbose)))
+    if options.command == "judge":
+        sys.exit(not verdict(options.records, options.verbose))
+    sys.exit(not all([run(options, act) for act in options.act or ACTS]))
 
 
-main()
+if __name__ == "__main__":
+    main()

@@ -23,6 +23,11 @@ class Tally:
         if not holds:
             self.broken[promise, rule].append(evidence)
 
+    def add(self, other):
+        self.checked.update(other.checked)
+        for key, cases in other.broken.items():
+            self.broken[key] += cases
+
 
 class Highest:
     """Of (time, value, event) triples, the highest value before a time."""

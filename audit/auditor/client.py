@@ -7,6 +7,7 @@ import itertools
 import os
 
 from . import wire
+from .link import Link
 from .record import digest, now, summary
 
 DEADLINE = 90
@@ -15,78 +16,16 @@ PING_AFTER = 1
 GIVE_UP_AFTER = 4
 # The protocol does not say how long to wait for an answer to `Open` from a node that answers pings.
 OPEN_TIMEOUT = 2
-REQUESTS_PER_FRAME = 3  # of up to 1 MiB each, where a frame holds 4
-ENDS_A_HOLD = ("DISPLACED", "HOLD_LOST")
+ENDS_A_HOLD = ("DISPLACED", "HOLD_LOST", "LOAN_OVERRUN", "LOAN_ENDED")
 
 _call_ids = itertools.count(1)
-
-
-async def ask_node(address, request):
-    """Greets a node and returns its first `welcome` or `status`, or None if it gives none."""
-
-    async def converse():
-        reader, writer = await asyncio.open_connection(*address.rsplit(":", 1))
-        try:
-            writer.write(wire.MAGIC + wire.frame([{"hello": {"client": os.urandom(16)}}, {"status": {}}]))
-            while True:
-                size = int.from_bytes(await reader.readexactly(4), "big")
-                for event in wire.decode("ServerFrame", await reader.readexactly(size)).get("events", ()):
-                    if request in event:
-                        return event[request]
-        finally:
-            writer.close()
-
-    try:
-        return await asyncio.wait_for(converse(), 2)
-    except (OSError, EOFError, asyncio.TimeoutError):
-        return None
-
-
-class Link(asyncio.Protocol):
-    """One connection to one node."""
-
-    def __init__(self, client, node):
-        self.client, self.node = client, node
-        self.received, self.waiting = bytearray(), []
-        self.heard = self.pinged = now()
-        self.closed = asyncio.Event()
-
-    def connection_made(self, transport):
-        self.transport = transport
-        hello = {"client": self.client.id, "name": self.client.name}
-        transport.write(wire.MAGIC + wire.frame([{"hello": hello}]))
-
-    def send(self, request):
-        if not self.waiting:
-            asyncio.get_running_loop().call_soon(self.flush)
-        self.waiting.append(request)
-
-    def flush(self):
-        requests, self.waiting = self.waiting, []
-        if not self.transport.is_closing():
-            starts = range(0, len(requests), REQUESTS_PER_FRAME)
-            self.transport.write(b"".join(wire.frame(requests[at : at + REQUESTS_PER_FRAME]) for at in starts))
-
-    def data_received(self, data):
-        self.heard = now()
-        self.received += data
-        while len(self.received) >= (end := 4 + int.from_bytes(self.received[:4], "big")):
-            body = bytes(self.received[4:end])
-            del self.received[:end]
-            for event in wire.decode("ServerFrame", body).get("events", ()):
-                for kind, fields in event.items():
-                    self.client.handle(self, kind, fields)
-
-    def connection_lost(self, error):
-        self.closed.set()
 
 
 class Session:
     """A client's state in one shard. It is closed without a link, and opening until `is_open`."""
 
     def __init__(self, shard):
-        self.shard, self.nodes = shard.get("id", 0), shard["nodes"]
-        self.turns = itertools.cycle(self.nodes)
+        self.shard, self.nodes, self.turn = shard, [], 0
         self.link, self.is_open, self.since = None, False, 0
         self.id, self.term, self.opened_term, self.leader, self.attempt, self.number = None, 0, 0, 0, 0, 0
         self.calls, self.holds = {}, {}
@@ -109,14 +48,20 @@ class Hold:
     def __init__(self, client, session, place, window):
         self.client, self.session, self.place, self.window = client, session, place, window
         self.token = self.round = self.stream = self.restarting = None
-        self.taken, self.uncredited, self.ended = (0, 0), 0, False
+        self.taken, self.uncredited, self.ended, self.forgotten = (0, 0), 0, False, False
+        self.terms = {}
         self.buffer, self.changed = collections.deque(), asyncio.Event()
 
     def call(self, operation, argument=None, **notes):
         return self.client.call(operation, self.place, argument, hold=self, **notes)
 
+    def commit(self, position):
+        return self.call("commit", wire.from_position(position), position=position)
+
     def reattach(self):
         argument = {"window": self.window, "round": self.round, "taken": wire.from_position(self.taken)}
+        if self.terms:
+            argument["deadline"] = self.terms["deadline"]
         return self.call("reattach", argument, window=self.window, asked_round=self.round, taken=self.taken)
 
     def restart(self):
@@ -158,15 +103,55 @@ class Hold:
 
 
 class Client:
-    """A `stubborn` one ignores news of other leaders, as if it were late, and so keeps asking deposed ones."""
+    """A `stubborn` one ignores news of other leaders, as if it were late, and so keeps asking deposed ones.
+
+    Nor does it give up on a node that has been removed, or on a shard's former places.
+    """
 
     def __init__(self, name, cluster, record, stubborn=False):
         self.name, self.record, self.stubborn, self.id = name, record, stubborn, os.urandom(16)
-        self.sessions = {shard.get("id", 0): Session(shard) for shard in cluster["shards"]}
+        self.sessions = {shard.get("id", 0): Session(shard.get("id", 0)) for shard in cluster["shards"]}
         self.ranges = [(shard.get("first_hash", 0), shard["id"]) for shard in cluster["shards"][1:]]
-        self.links, self.frozen = {}, False
-        self.tasks = [asyncio.create_task(self.stay_connected(member)) for member in cluster["members"]]
-        self.tasks.append(asyncio.create_task(self.keep_time()))
+        self.links, self.connections, self.diallers, self.frozen, self.alive = {}, set(), {}, False, True
+        self.cluster = {}
+        self.on_cluster(cluster)
+        self.clock = asyncio.create_task(self.keep_time())
+
+    def addresses(self):
+        return [member["address"].decode() for member in self.cluster["members"]]
+
+    def on_cluster(self, cluster):
+        if cluster.get("version", 0) <= self.cluster.get("version", -1):
+            return
+        self.cluster = cluster
+        for shard in cluster["shards"]:
+            self.place(self.sessions[shard.get("id", 0)], shard["nodes"] + shard.get("leaving", []))
+        for address in self.addresses():
+            if address not in self.diallers:
+                self.diallers[address] = asyncio.create_task(self.stay_connected(address))
+        for link in self.connections:
+            if self.shuns(link.node):
+                link.transport.abort()
+
+    def place(self, session, nodes):
+        session.nodes = list(dict.fromkeys(nodes + session.nodes * self.stubborn))
+
+    def shuns(self, node):
+        member = any(member["id"] == node for member in self.cluster["members"])
+        return node and node <= self.cluster["last_node"] and not member and not self.stubborn
+
+    def die(self):
+        """Ends as a killed process does, without a word."""
+        self.alive = False
+        for task in (self.clock, *self.diallers.values()):
+            task.cancel()
+        self.drop_connections()
+        for session in self.sessions.values():
+            session.close()
+            for hold in list(session.holds.values()):
+                hold.end()
+            for number in list(session.calls):
+                self.finish(session, number, "unknown")
 
     def call(self, operation, place, argument=None, hold=None, deadline=DEADLINE, shard=None, **notes):
         """Returns a future of the call's entry in the record, and never raises."""
@@ -178,12 +163,14 @@ class Client:
         token = hold.token if hold and hold.token else 0
         names = {"topic": topic, "channel": channel, "group": group, "token": token}
         entry = {"id": next(_call_ids), "client": self.name, "operation": operation, **names, **notes}
-        entry.update(start=now(), tries=0)
+        entry.update(start=now(), tries=0, shard=shard)
         request = {"shard": shard, "number": session.number, **names, operation: argument or {}}
         call = Call(entry, request, now() + deadline, asyncio.get_running_loop().create_future(), hold)
         session.calls[session.number] = call
         if session.is_open:
             session.transmit(call)
+        elif not self.alive:
+            self.finish(session, session.number, "unknown")
         return call.future
 
     async def attach(self, place, window):
@@ -193,43 +180,50 @@ class Client:
 
     def finish(self, session, number, outcome, **result):
         if call := session.calls.pop(number, None):
-            call.entry.update(end=now(), outcome=outcome, **result)
+            call.entry.update(end=now(), outcome=outcome, opening=session.attempt, **result)
+            if call.hold and call.hold.forgotten:
+                call.entry["forgotten"] = True
             self.record.write("call", **call.entry)
             if not call.future.cancelled():
                 call.future.set_result(call.entry)
 
     def drop_connections(self):
-        for link in self.links.values():
+        for link in self.connections:
             link.transport.abort()
 
     def freeze(self, frozen):
         self.frozen = frozen
-        for link in self.links.values():
+        for link in self.connections:
             link.heard = now()
             (link.transport.pause_reading if frozen else link.transport.resume_reading)()
 
-    async def stay_connected(self, member):
-        node, (host, port) = member["id"], member["address"].decode().rsplit(":", 1)
-        while True:
+    async def stay_connected(self, address):
+        host, port = address.rsplit(":", 1)
+        while self.alive and (self.stubborn or address in self.addresses()):
             try:
-                connecting = asyncio.get_running_loop().create_connection(lambda: Link(self, node), host, port)
+                connecting = asyncio.get_running_loop().create_connection(lambda: Link(self), host, port)
                 _, link = await asyncio.wait_for(connecting, 1)
             except (OSError, asyncio.TimeoutError):
                 await asyncio.sleep(0.1)
                 continue
-            self.links[node] = link
+            self.connections.add(link)
+            if not self.alive:
+                return link.transport.abort()
             await link.closed.wait()
-            del self.links[node]
+            self.connections.remove(link)
+            if self.links.get(link.node) is link:
+                del self.links[link.node]
             for session in self.sessions.values():
                 if session.link is link:
                     session.close()
             await asyncio.sleep(TICK)
+        del self.diallers[address]
 
     async def keep_time(self):
         while True:
             await asyncio.sleep(TICK)
             time = now()
-            for link in () if self.frozen else self.links.values():
+            for link in () if self.frozen else self.connections:
                 if time - link.heard > GIVE_UP_AFTER:
                     link.transport.abort()
                 elif time - link.pinged > PING_AFTER:
@@ -240,11 +234,17 @@ class Client:
                     self.finish(session, number, "unknown")
                 if session.link and not session.is_open and time - session.since > OPEN_TIMEOUT:
                     session.close()
-                if not session.link and (session.calls or session.holds):
+                if not session.link and self.needs(session):
                     self.open(session)
 
+    def needs(self, session):
+        return session.calls or session.holds
+
     def open(self, session):
-        session.link = self.links.get(session.leader) or self.links.get(next(session.turns))
+        session.link = self.links.get(session.leader)
+        if not session.link:
+            session.link = self.links.get(session.nodes[session.turn % len(session.nodes)])
+            session.turn += 1
         session.leader, session.since = 0, now()
         if session.link:
             session.attempt += 1
@@ -252,12 +252,26 @@ class Client:
             session.link.send({"open": request})
 
     def handle(self, link, kind, event):
-        if kind == "welcome":
+        if not self.alive:
+            link.transport.abort()
+        elif kind == "welcome":
+            link.node = event["node"]
+            self.on_cluster(event.get("cluster", self.cluster))
+            if self.shuns(link.node):
+                return link.transport.abort()
+            self.links[link.node] = link
             for route in event.get("routes", ()):
                 self.handle(link, "route", route)
         elif kind == "fatal":
             self.record.expect("calls", "no node finds fault with a correct client", None, event)
-        elif kind not in ("pong", "cluster"):
+        elif kind == "cluster":
+            self.on_cluster(event)
+        elif kind == "newest":
+            link.send({"cluster": {}})
+        elif kind == "placed":
+            session = self.sessions[event.get("shard", 0)]
+            self.place(session, event["nodes"] + session.nodes)
+        elif kind != "pong":
             session = self.sessions[event.get("shard", 0)]
             if kind == "closed" and session.link is link:
                 session.close()
@@ -278,15 +292,24 @@ class Client:
         if opened["term"] < session.term:
             return session.close()
         if session.id not in (None, opened["session"]):
-            self.record.expect("3", "a session outlasts a short absence", session.id, opened["session"])
-            for number in [number for number, call in session.calls.items() if call.entry["tries"]]:
-                self.finish(session, number, "unknown")
+            self.forget(session)
         session.id, session.is_open = opened["session"], True
         session.term = session.opened_term = opened["term"]
         for call in session.calls.values():
             session.transmit(call)
         for hold in list(session.holds.values()):
             hold.restart()
+
+    def forget(self, session):
+        """Only a salvage is a cause for this. Each hold then presents its token once more, which must be refused."""
+        self.record.write("forgetting", client=self.name, shard=session.shard)
+        for number in [number for number, call in session.calls.items() if call.entry["tries"]]:
+            self.finish(session, number, "unknown")
+        for hold in list(session.holds.values()):
+            hold.note("forgotten")
+            hold.forgotten = True
+            hold.end()
+            hold.reattach()
 
     def on_answer(self, session, answer):
         number = answer.pop("number")

@@ -8,7 +8,7 @@ import shutil
 import signal
 import subprocess
 
-from .client import ask_node
+from .link import ask_node
 from .record import now
 
 PATIENCE = 60
@@ -26,6 +26,12 @@ async def describe(addresses):
         await asyncio.sleep(0.1)
 
 
+async def describe_newest(addresses):
+    welcomes = await asyncio.gather(*(ask_node(address, "welcome") for address in addresses))
+    known = [welcome["cluster"] for welcome in welcomes if welcome]
+    return max(known, key=lambda cluster: cluster["version"]) if known else await describe(addresses)
+
+
 async def become_whole(addresses):
     """Waits until every node serves, and every shard has a leader and three voters. Returns what is amiss."""
     deadline = now() + PATIENCE
@@ -41,16 +47,18 @@ async def become_whole(addresses):
 
 
 class Node:
-    def __init__(self, cluster, number):
+    def __init__(self, cluster, number, options):
+        self.number, self.options = number, options
         self.cluster, self.host = cluster, f"127.0.0.{10 + number}"
         self.address, self.data = self.host + ":7400", cluster.folder / f"data-{number}"
         self.log, self.process = cluster.folder / f"node-{number}.log", None
 
     def start(self):
-        peers = ",".join(self.cluster.addresses)
-        command = [self.cluster.runnel, "serve", "--listen", self.address, "--data", self.data, "--peers", peers]
+        command = [self.cluster.runnel, "serve", "--listen", self.address, "--data", self.data, *self.options]
         with open(self.log, "a") as log:
-            self.process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+            # In its own session, or a paused node gets SIGHUP when the shell that started the run ends.
+            streams = {"stdin": subprocess.DEVNULL, "stdout": log, "stderr": log}
+            self.process = subprocess.Popen(command, start_new_session=True, **streams)
 
     def stop(self, how=signal.SIGKILL):
         self.cluster.record.expect("nodes", f"{self.host} does not end by itself", None, self.process.poll())
@@ -62,11 +70,16 @@ class Node:
 
 
 class Cluster:
-    def __init__(self, runnel, folder, size, record, random):
-        self.runnel, self.folder, self.record, self.random = runnel, folder, record, random
-        self.nodes = [Node(self, number + 1) for number in range(size)]
-        self.addresses = [node.address for node in self.nodes]
+    def __init__(self, options, folder, record, random):
+        self.runnel, self.folder, self.record, self.random = options.runnel, folder, record, random
+        self.nodes = [Node(self, number + 1, []) for number in range(options.nodes)]
+        for node in self.nodes:
+            node.options += ["--peers", ",".join(self.addresses)] + ["--shards", options.shards] * bool(options.shards)
         self.damaged = random.choice(self.nodes)
+
+    @property
+    def addresses(self):
+        return [node.address for node in self.nodes]
 
     async def whole(self):
         amiss = await become_whole(self.addresses)

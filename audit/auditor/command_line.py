@@ -20,12 +20,13 @@ DISPLACED_STATUS = 3
 
 class CommandLine:
     def __init__(self, runnel, addresses, channel, record):
-        self.runnel, self.servers, self.channel, self.record = runnel, ",".join(addresses), channel, record
+        """Each command is given the `addresses()` of its start, so the sender has to follow the members itself."""
+        self.runnel, self.addresses, self.channel, self.record = runnel, addresses, channel, record
         self.lines = self.printed = 0
         self.followers = []
 
     async def start(self, *arguments):
-        options = ["--servers", self.servers, "--deadline", "90s", "--json"]
+        options = ["--servers", ",".join(self.addresses()), "--deadline", "90s", "--json"]
         pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": subprocess.DEVNULL}
         return await asyncio.create_subprocess_exec(self.runnel, *arguments, *options, **pipes)
 

@@ -18,7 +18,7 @@ def newest_wins(channel, require):
             token, earlier = newest.before(attach["start"])
             require("5", "a later attach gets a higher token", attach["token"] > token, earlier, attach)
 
-        calls = channel.all("commit", "suspend", "fail", "reattach", "detach", group=group)
+        calls = channel.all("commit", "suspend", "fail", "reattach", "extend", "detach", group=group)
         for call in calls:
             token, attach = newest.before(call["start"])
             if 0 < call["token"] < token and call["operation"] != "detach":
@@ -33,13 +33,15 @@ def newest_wins(channel, require):
         losses = [event for event in channel.all("interrupt", group=group) if event["lost"]]
         losses += [call for call in calls if call.get("code") in ("DISPLACED", "HOLD_LOST")]
         detaches = channel.all("detach", group=group)
-        for loss in losses:
+        # A loan has more ways to end, for which loans.py has the rules.
+        loans = {attach["token"] for attach in ok(attaches) if "loan" in attach}
+        for loss in (loss for loss in losses if loss["token"] not in loans):
             causes = [a for a in possible(attaches) if a["outcome"] == "unknown" or a["token"] > loss["token"]]
             causes += [detach for detach in detaches if detach["token"] == loss["token"]]
             caused = any(cause["start"] < loss["at"] for cause in causes)
             require("5", "a hold is lost only to a newer attach or its own detach", caused, loss)
 
-        told = {event["token"] for event in losses + detaches}
+        told = {event["token"] for event in losses + detaches + channel.all("forgotten", group=group)}
         settled = [look for look in channel.all("inspect", group=group) if "settled" in look]
         # The drain's own attaches come so close to the end that their victims may not have heard yet.
         if channel.finished and settled:

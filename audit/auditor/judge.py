@@ -3,8 +3,8 @@
 import collections
 import json
 
-from . import command_line, holds, messages
-from .channel import Channel, Tally, ok
+from . import command_line, holds, loans, messages, operations, salvage, workers
+from .channel import Channel, ok
 
 PROMISES = {
     "1": "Durable",
@@ -22,8 +22,12 @@ PROMISES = {
     "read": "read replays what is held",
     "fail": "fail backs off and parks",
     "nodes": "Nodes recover unaided",
+    "pools": "Pools lend as they say",
+    "members": "Members change; outages stop nothing",
+    "salvage": "A salvage loses only what it says",
 }
 DISK_FAULTS = ("wipe", "roll_back", "ambush_empty", "ambush_old", "truncate", "flip_bits")
+DISK_FAULTS += ("heal_rolled_back", "heal_empty", "heal_or_wipe", "move_and_wipe", "move_and_roll_back")
 EXAMPLES = 2
 
 
@@ -37,9 +41,12 @@ def by_channel(events):
     return [(own, topics[topic]) for (topic, _), own in channels.items()]
 
 
-def judge_channel(events, topic, finished, tally):
+def judge_channel(events, topic, finished, tally, salvaged=None):
+    if salvaged and any(event.get("shard") in salvaged["shards"] for event in events):
+        if not (events := salvage.remains(events, topic, salvaged, tally.require)):
+            return
     channel = Channel(events, topic, finished)
-    for rule in messages.RULES + holds.RULES:
+    for rule in messages.RULES + holds.RULES + loans.RULES:
         rule(channel, tally.require)
 
 
@@ -62,15 +69,30 @@ def expectations(events, require):
             require(event["promise"], event["what"], event["wanted"] == event["got"], event)
 
 
-def judge(events, faults, tally):
-    """Judges one recorder's events."""
+def sessions(events, salvaged, require):
+    for event in events:
+        if event["kind"] == "forgetting":
+            caused = salvaged and event["at"] > salvaged["start"] and event["shard"] in (0, *salvaged["shards"])
+            require("3", "a session outlasts a short absence", caused, event)
+
+
+def salvage_of(harms):
+    return next((event for event in harms if event["kind"] == "salvage"), None)
+
+
+def judge(events, harms, tally):
+    """Judges one recorder's events, given the record of what was done to the cluster."""
+    faults, windows = ([event for event in harms if event["kind"] == kind] for kind in ("fault", "window"))
     finished = any(event["kind"] == "end" for event in events)
     tally.require("nodes", "the recorder gets to the end", finished)
     expectations(events, tally.require)
     for own, topic in by_channel(events):
-        judge_channel(own, topic, finished, tally)
+        judge_channel(own, topic, finished, tally, salvage_of(harms))
+    sessions(events, salvage_of(harms), tally.require)
+    operations.outages(events, windows, tally.require)
     bystanders(events, tally.require)
     command_line.judge(events, tally.require)
+    workers.judge(events, tally.require)
 
     healed = next((event["at"] for event in events if event["kind"] == "healed"), float("inf"))
     sends = [event for event in events if event.get("operation") == "send" and event["topic"] == "kept"]
@@ -85,13 +107,15 @@ def judge(events, faults, tally):
                 tally.require("10", rule, send["digest"] in final, fault, send)
 
 
-def report(tally, verbose):
-    """Returns whether every promise was exercised and held."""
+def report(tally, verbose, unaimed=()):
+    """Returns whether every promise held, and was exercised unless the run did not aim at it."""
     passed = True
     for promise, title in PROMISES.items():
         rules = [key for key in tally.checked if key[0] == promise]
         checks = sum(tally.checked[key] for key in rules)
         broken = sum(len(tally.broken.get(key, ())) for key in rules)
+        if promise in unaimed and not checks:
+            continue
         verdict = f"VIOLATED ({broken} of {checks})" if broken else f"held ({checks})" if checks else "NOT EXERCISED"
         passed &= bool(checks) and not broken
         print(f"  {promise + '.' if promise.isdigit() else '':>3} {title:<42} {verdict}")

@@ -122,11 +122,14 @@ def looks(channel, require):
 
 def refusals(channel, require):
     """The load gives cause for only these, besides overload."""
-    stale = ("DISPLACED", "HOLD_LOST")
+    # Whether the loan had cause to end is a matter for loans.py.
+    stale = ("DISPLACED", "HOLD_LOST") + ("LOAN_OVERRUN", "LOAN_ENDED") * ("pooled" in channel.topic)
     causes = {
         "send": ("LIMIT_REACHED",) if "max_unread_messages" in channel.topic else (),
         "read": ("NO_SUCH_CHANNEL", "NOT_HELD"),
         "delete": ("NO_SUCH_CHANNEL", "UNREAD"),
+        "attach": ("NOT_AVAILABLE",) if "pooled" in channel.topic else (),
+        "join": ("UNKNOWN_TOPIC", "UNKNOWN_GROUP"),
         "fail": ("NOTHING_UNREAD", *stale),
     }
     for call in channel.calls.values():

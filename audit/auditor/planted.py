@@ -7,7 +7,7 @@ import copy
 
 from .channel import Channel, Tally, ok
 from .holds import suspended_until
-from .judge import by_channel, judge_channel
+from .judge import judge_channel
 
 MOST_EVENTS = 4000
 
@@ -185,17 +185,18 @@ PLANTS = [
 ]
 
 
-def overlooked(events):
-    """The names of the plants that their rule did not catch, or for which no channel could be found."""
-    channels = [pair for pair in by_channel(events) if len(pair[0]) < MOST_EVENTS]
-    missed = []
-    for plant, rule in PLANTS:
-        tally = Tally()
+def tried(plants, channels, salvage=None):
+    """For each plant, whether its rule caught it, or None if no channel could be found for it."""
+    # Short channels are quicker to judge, but in a long run a plant may suit none of them.
+    channels = sorted(channels, key=lambda pair: max(len(pair[0]), MOST_EVENTS))
+    results = {}
+    for plant, rule in plants:
+        tally, name = Tally(), f"{plant.__name__} ({rule})"
+        results[name] = None
         for own, topic in channels:
             own, topic = [copy.copy(event) for event in own], dict(topic)
             if plant(own, Channel(own, topic, finished=True)):
-                judge_channel(own, topic, True, tally)
+                judge_channel(own, topic, True, tally, salvage)
+                results[name] = any(broken == rule for _, broken in tally.broken)
                 break
-        if not any(broken == rule for _, broken in tally.broken):
-            missed.append(plant.__name__)
-    return missed
+    return results

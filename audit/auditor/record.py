@@ -7,6 +7,7 @@ read, so whatever the broker did for it happened between the two.
 import hashlib
 import json
 import time
+from sys import intern
 
 from .wire import position
 
@@ -64,8 +65,12 @@ class Record:
 
 
 def load(path):
-    def tuples(fields):
-        return {key: tuple(value) if isinstance(value, list) else value for key, value in fields.items()}
+    def compact(pairs):
+        # Millions of events repeat the same few strings.
+        return {
+            intern(key): intern(value) if type(value) is str else tuple(value) if type(value) is list else value
+            for key, value in pairs
+        }
 
     with open(path) as file:
-        return [json.loads(line, object_hook=tuples) for line in file]
+        return list(map(json.JSONDecoder(object_pairs_hook=compact).decode, file))

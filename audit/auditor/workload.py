@@ -39,12 +39,15 @@ DEAD_AFTER = 14.5
 
 
 class Workload:
+    topics, kinds, notes = TOPICS, CLASSES, {}
+
     def __init__(self, addresses, prefix, record, random):
         self.addresses, self.prefix, self.record, self.random = addresses, prefix, record, random
         self.running, self.tasks, self.serials = True, set(), itertools.count()
         self.holds, self.used, self.thawed = {}, set(), asyncio.Event()
         self.classes = {
-            name: [(topic, f"{prefix}/{name}-{number}") for number in range(count)] for name, topic, count, _ in CLASSES
+            name: [(topic, f"{prefix}/{name}-{number}") for number in range(count)]
+            for name, topic, count, _ in self.kinds
         }
 
     def spawn(self, coroutine):
@@ -52,24 +55,30 @@ class Workload:
         self.tasks.add(task)
         task.add_done_callback(self.tasks.discard)
 
-    async def prepare(self):
+    async def connect(self):
         cluster = await describe(self.addresses)
         self.agents = [Client(f"{self.prefix}-{n}", cluster, self.record, stubborn=n < 2) for n in range(5)]
         self.steady, self.freezer = (Client(f"{self.prefix}-{n}", cluster, self.record) for n in ("steady", "frozen"))
-        for name, settings in TOPICS.items():
+        for name, settings in self.topics.items():
             await self.steady.call("admin", ("", "", ""), {"create_topic": {"name": name, **settings}}, shard=0)
-            self.record.write("topic", name=name, **settings)
+            self.record.write("topic", name=name, **settings, **self.notes)
         # Settings may take a second to reach every shard.
         await asyncio.sleep(1.2)
+
+    async def prepare(self):
+        await self.connect()
         held = [place for name in self.classes if name != "abandoned" for place in self.places(name)]
         await asyncio.gather(*map(self.hold, held))
 
     def places(self, name):
-        return [(*channel, group) for channel in self.classes[name] for group in TOPICS[channel[0]]["add_groups"]]
+        return [(*channel, group) for channel in self.classes[name] for group in self.groups(channel)]
+
+    def groups(self, channel):
+        return self.topics[channel[0]]["add_groups"]
 
     def pick(self, *names):
         topic, channel = self.random.choice(self.classes[self.random.choice(names)])
-        return topic, channel, self.random.choice(TOPICS[topic]["add_groups"])
+        return topic, channel, self.random.choice(self.topics[topic]["add_groups"])
 
     def agent(self):
         return self.random.choice(self.agents)
@@ -166,6 +175,8 @@ class Workload:
                 await asyncio.sleep(self.random.uniform(0, 0.25))
         if self.running and self.holds[hold.place] is not hold:
             self.haunt(hold)
+        elif self.running and hold.forgotten:
+            self.spawn(self.hold(hold.place))
 
     async def move(self, place):
         if hold := self.holds.get(place):
@@ -224,24 +235,27 @@ class Workload:
     async def settle(self, companion):
         """Stops the load and lets the holds finish unprompted. Then attaches to the rest, and reads everything."""
         self.running = False
-        amiss = await become_whole(self.addresses)
+        amiss = await become_whole(self.steady.addresses())
         self.record.expect("nodes", "a healed cluster becomes whole unaided", "", amiss)
         self.record.write("healed")
         while self.tasks:
             await asyncio.wait(self.tasks)
         if amiss:
             return
-        # Only `resume` ends parking.
-        await asyncio.gather(*(self.ask("resume", place) for place in self.places("job")))
-        await asyncio.gather(*(self.await_read(place) for place, hold in self.holds.items() if not hold.ended))
-        places = [(*channel, group) for channel in sorted(self.used) for group in TOPICS[channel[0]]["add_groups"]]
+        await self.finish_unprompted()
+        places = [(*channel, group) for channel in sorted(self.used) for group in self.groups(channel)]
         await asyncio.gather(*(self.hold(place, self.steady) for place in places))
         await asyncio.gather(*map(self.await_read, places))
         for channel in sorted(self.used):
-            if TOPICS[channel[0]]["history"] == wire.NEVER:
+            if self.topics[channel[0]]["history"] == wire.NEVER:
                 await self.read_back((*channel, ""))
         await companion
         self.record.write("end")
+
+    async def finish_unprompted(self):
+        # Only `resume` ends parking.
+        await asyncio.gather(*(self.ask("resume", place) for place in self.places("job")))
+        await asyncio.gather(*(self.await_read(place) for place, hold in self.holds.items() if not hold.ended))
 
     async def await_read(self, place):
         """Asks through the holder's own client: `inspect` shows no holder until that has reconnected and reattached."""

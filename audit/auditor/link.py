@@ -1,0 +1,69 @@
+"""Connections to single nodes."""
+
+import asyncio
+import os
+
+from . import wire
+from .record import now
+
+REQUESTS_PER_FRAME = 3  # of up to 1 MiB each, where a frame holds 4
+
+
+async def ask_node(address, request):
+    """Greets a node and returns its first `welcome` or `status`, or None if it gives none."""
+
+    async def converse():
+        reader, writer = await asyncio.open_connection(*address.rsplit(":", 1))
+        try:
+            writer.write(wire.MAGIC + wire.frame([{"hello": {"client": os.urandom(16)}}, {"status": {}}]))
+            while True:
+                size = int.from_bytes(await reader.readexactly(4), "big")
+                for event in wire.decode("ServerFrame", await reader.readexactly(size)).get("events", ()):
+                    if request in event:
+                        return event[request]
+        finally:
+            writer.close()
+
+    try:
+        return await asyncio.wait_for(converse(), 2)
+    except (OSError, EOFError, asyncio.TimeoutError):
+        return None
+
+
+class Link(asyncio.Protocol):
+    """One connection to one address. Its node is whoever the `Welcome` says."""
+
+    def __init__(self, client):
+        self.client, self.node = client, None
+        self.received, self.waiting = bytearray(), []
+        self.heard = self.pinged = now()
+        self.closed = asyncio.Event()
+
+    def connection_made(self, transport):
+        self.transport = transport
+        hello = {"client": self.client.id, "name": self.client.name, "cluster_id": self.client.cluster["id"]}
+        transport.write(wire.MAGIC + wire.frame([{"hello": hello}]))
+
+    def send(self, request):
+        if not self.waiting:
+            asyncio.get_running_loop().call_soon(self.flush)
+        self.waiting.append(request)
+
+    def flush(self):
+        requests, self.waiting = self.waiting, []
+        if not self.transport.is_closing():
+            starts = range(0, len(requests), REQUESTS_PER_FRAME)
+            self.transport.write(b"".join(wire.frame(requests[at : at + REQUESTS_PER_FRAME]) for at in starts))
+
+    def data_received(self, data):
+        self.heard = now()
+        self.received += data
+        while len(self.received) >= (end := 4 + int.from_bytes(self.received[:4], "big")):
+            body = bytes(self.received[4:end])
+            del self.received[:end]
+            for event in wire.decode("ServerFrame", body).get("events", ()):
+                for kind, fields in event.items():
+                    self.client.handle(self, kind, fields)
+
+    def connection_lost(self, error):
+        self.closed.set()
