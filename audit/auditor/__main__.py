@@ -5,6 +5,7 @@ import asyncio
 import collections
 import concurrent.futures
 import gc
+import os
 import random
 import shutil
 import subprocess
@@ -55,6 +56,8 @@ async def record(options):
     await loading
     await workload.settle(commands)
     out.file.close()
+    # asyncio would wait for every task to heed its cancellation, and a `wait_for` that is just ending swallows that.
+    os._exit(0)
 
 
 async def harm(options, act, folder):
