@@ -56,6 +56,15 @@ deleted since, and with it the note that this replica kept up. It promoted it 25
 
 **Fix.** Such a note makes a checkpoint due when the last is old. There is no script; seeds that let everything expire require it.
 
+## An empty disk was set aside
+
+**Symptom.** Seed 1062575 at 7f327d0. It has no script.
+
+**Cause.** A wiped node began with the founding description, whose one witness had since been removed and had an empty disk too. So it began
+run 1, and the first member that spoke to it remembered a higher one.
+
+**Fix.** A disk that was blank, and has been given no entry since, begins another run above whatever it is told of.
+
 ## Two dead nodes kept each other from being healed
 
 No seed could show this, since each heals its faults before it requires rest. It came from reading the code, and its script in

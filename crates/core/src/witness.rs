@@ -136,6 +136,16 @@ impl Witnessing {
         self.blank &= self.has_begun();
     }
 
+    /// Begins another run, above a mark of a former disk that has come to light late. Says whether that was
+    /// needed. It is right only for a disk that was blank and has been given nothing since.
+    pub fn outrun(&mut self, heard: Mark) -> bool {
+        let is_needed = self.blank && self.has_begun() && heard > self.mark;
+        if is_needed {
+            self.mark = Mark { run: heard.run + 1, writes: 0 };
+        }
+        is_needed
+    }
+
     /// Whether this run has begun and been recorded.
     pub fn is_established(&self) -> bool {
         self.has_begun() && self.witnessed.run == self.mark.run

@@ -89,6 +89,10 @@ impl Broker {
         let now = self.host.now;
         let moment =
             (beat.echo.process == self.process).then(|| Instant::from_micros(beat.echo.micros).min(now));
+        // An old description may have named witnesses that knew nothing. No second rebuild need follow from that.
+        if beat.heard > self.witnessing.mark && self.replicas.iter().all(Replica::is_empty) {
+            self.must_note_start |= self.witnessing.outrun(beat.heard);
+        }
         // One that has a newer description may no longer be a witness.
         let is_answer = moment.is_some() && beat.cluster_version <= self.followed.version;
         if let Err(why) = self.witnessing.testimony(from, beat.heard, beat.recorded, is_answer) {

@@ -117,6 +117,11 @@ impl Replica {
         self.is_rebuilt
     }
 
+    /// Whether it has never had an entry or a transfer.
+    pub fn is_empty(&self) -> bool {
+        self.consensus.last_index() == 0
+    }
+
     pub fn was_rebuilt(&self) -> bool {
         self.was_rebuilt
     }
