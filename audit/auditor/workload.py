@@ -258,14 +258,18 @@ class Workload:
         await asyncio.gather(*(self.await_read(place) for place, hold in self.holds.items() if not hold.ended))
 
     async def await_read(self, place):
-        """Asks through the holder's own client: `inspect` shows no holder until that has reconnected and reattached."""
+        """Notes an `inspect` by the holder's own client, throughout which its hold was attached.
+
+        It shows no holder between a reconnect or a handover and the `reattach`.
+        """
         deadline, hold = now() + PATIENCE, self.holds[place]
-        while now() < deadline:
+        while True:
+            stream = hold.stream
             seen = await hold.client.call("inspect", place)
-            if seen["outcome"] == "ok" and not seen["groups"][place[2]]["unread"] and hold.stream:
-                break
+            read = seen["outcome"] == "ok" and not seen["groups"][place[2]]["unread"]
+            if read and stream and stream == hold.stream or now() > deadline:
+                return self.record.write("call", **seen, settled=hold.client.name)
             await asyncio.sleep(0.5)
-        await self.steady.call("inspect", place, settled=hold.client.name)
 
     async def read_back(self, place):
         page = await self.steady.call("read", place, final=True)
