@@ -32,8 +32,8 @@ pub const CLIENT_SILENCE: Duration = millis(60_000);
 /// Sizes and patience.
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// The channel tables evict above this, and channels that nobody holds above a 32nd of it. A
-    /// leader's holds and unsaved changes stay regardless.
+    /// The channel tables evict above this, and channels that nobody holds above a 32nd of it, or
+    /// a quarter while there are pools. A leader's holds and unsaved changes stay regardless.
     pub cache_bytes: u64,
     /// They also evict what has not been used for this long.
     pub cache_age: Duration,
@@ -57,6 +57,8 @@ pub struct Config {
     pub move_bytes_per_second: u64,
     /// About how many channels a pool keeps in memory in each shard. The rest wait in the index.
     pub pool_channels: usize,
+    /// How much of the newest messages that wait for pools a leader keeps in memory in each shard.
+    pub pool_bytes: usize,
     /// A holder that has lost its connection, or its leader, has this long before a pool may take its channels.
     pub absence: Duration,
     /// Replicas are evened out only when no node has come or gone for this long.
@@ -78,6 +80,7 @@ impl Default for Config {
             commit_delay: millis(5),
             move_bytes_per_second: 64 << 20,
             pool_channels: 4_096,
+            pool_bytes: 256 << 10,
             absence: Duration::from_secs(3),
             calm: Duration::from_secs(3),
         }

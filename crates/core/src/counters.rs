@@ -32,6 +32,8 @@ counters! {
     live_deliveries,
     /// Messages pushed after waiting on disk.
     backlog_deliveries,
+    /// Messages that were kept in memory for a loan, and pushed from there.
+    kept_deliveries,
     /// Suspensions, on the leader.
     suspensions,
     /// `fail` calls, on the leader.

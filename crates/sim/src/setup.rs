@@ -129,7 +129,10 @@ impl Setup {
     pub(crate) fn for_pools(self, chance: &mut Chance) -> Setup {
         let (pool_channels, absence) =
             (chance.scaled(4..64) as usize, chance.span(millis(300)..millis(3_000)));
-        Setup { config: Config { pool_channels, absence, ..self.config }, ..self }
+        Setup {
+            config: Config { pool_channels, pool_bytes: 128 * pool_channels, absence, ..self.config },
+            ..self
+        }
     }
 
     /// The zone of the founder with this number, counting from 0.

@@ -252,13 +252,16 @@ impl Broker {
         self.host.disk_load = Load::of(tally.unsynced_bytes(), config.backlog_bytes)
             .max(Load::of(unsaved, (8 * config.checkpoint_bytes).max(config.backlog_bytes)));
         self.host.load = self.host.disk_load.max(Load::of(unapplied, config.backlog_bytes));
+        // A pool's channels are in use though nobody holds them. Pools are in every shard, so those that
+        // this node leads speak for those that it follows.
+        let has_pools = replicas().filter_map(Replica::leader).any(|leader| leader.has_pools());
         let eviction = Eviction {
             second: now.as_secs() as u16,
             age: config.cache_age.as_secs().try_into().unwrap_or(u16::MAX),
             over_budget: replicas().map(|replica| replica.state.table.bytes()).sum::<u64>()
                 > config.cache_bytes,
             unheld_over_budget: replicas().map(|replica| replica.state.table.unheld_bytes()).sum::<u64>()
-                > config.cache_bytes / 32,
+                > config.cache_bytes / if has_pools { 4 } else { 32 },
         };
         let retained = (config.retained_entries / replicas().count().max(1)) as u64;
         self.host.leaders = replicas().filter(|replica| replica.leader().is_some()).count();

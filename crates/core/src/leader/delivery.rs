@@ -116,8 +116,9 @@ impl Leading<'_> {
 
     /// A channel has got a message, which is its last.
     #[inline]
-    pub(super) fn appended(&mut self, Subject { slot, record }: Subject, message: &[u8], entry: &Bytes) {
-        let mut next = Holds::first(&self.state.table, slot);
+    pub(super) fn appended(&mut self, subject: Subject, message: &[u8], entry: &Bytes) {
+        let Subject { slot, record } = subject;
+        let (mut next, mut is_taken) = (Holds::first(&self.state.table, slot), false);
         while let Some(id) = next {
             next = self.leader.holds.after(id);
             let hold = &self.leader.holds[id];
@@ -129,9 +130,13 @@ impl Leading<'_> {
                     .and_then(|stored| stored.to_wire(record.position(record.last), entry));
                 self.push(id, message.expect("a leader encoded it"));
                 self.host.counters.live_deliveries += 1;
+                is_taken = true;
             } else {
                 self.wake(id, record);
             }
+        }
+        if !is_taken {
+            self.keep_for_loan(subject, message);
         }
     }
 
@@ -229,6 +234,14 @@ impl Leading<'_> {
         match self.next_step(id, &record) {
             Err(wait) => self.leader.holds.set_wait(id, wait),
             Ok(_) if !self.has_lease() => self.await_lease(id),
+            Ok(first) if let Some(kept) = self.leader.pools.recent.get(record.position(first)) => {
+                let message =
+                    Stored::decode(&kept).and_then(|stored| stored.to_wire(record.position(first), &kept));
+                self.push(id, message.expect("a leader encoded it"));
+                self.host.counters.kept_deliveries += 1;
+                self.leader.holds.set_wait(id, Wait::Nothing);
+                self.wake(id, &record);
+            }
             Ok(first) => {
                 let mut read = self.plan_read(slot, &record, first, TURN_MESSAGES, 0);
                 read.budget = credit.min(TURN_BYTES) as u32;

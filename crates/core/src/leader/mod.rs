@@ -131,6 +131,10 @@ impl Leader {
         self.holds.len()
     }
 
+    pub fn has_pools(&self) -> bool {
+        !self.pools.is_empty()
+    }
+
     /// When commands that are waiting for company must be proposed without it.
     pub fn batch_due(&self) -> Option<Instant> {
         self.batches.due()

@@ -6,6 +6,7 @@
 //! will be met by a sweep of the index's unread channels.
 
 mod members;
+mod recent;
 mod waiting;
 
 use std::collections::VecDeque;
@@ -21,9 +22,10 @@ use super::sweep::Sweep;
 use crate::channel::{Key, Record};
 use crate::config::Instant;
 use crate::ids::{ConnectionId, GroupId, LogTime, TopicId};
-use crate::state::SlotId;
+use crate::state::{SlotId, Subject};
 use crate::storage::{JobId, Records};
 use members::{MemberId, Members};
+use recent::Recent;
 use waiting::{Candidate, Waiting};
 
 /// Each change of a channel is held against every pool of its shard.
@@ -69,6 +71,7 @@ pub struct Pool {
 pub struct Pools {
     all: Vec<Pool>,
     offers: u64,
+    pub recent: Recent,
 }
 
 impl Pools {
@@ -118,6 +121,9 @@ impl Pools {
             }
         }
         self.all.retain(|pool| !pool.members.is_empty());
+        if self.all.is_empty() {
+            self.recent = Recent::default();
+        }
     }
 }
 
@@ -187,20 +193,30 @@ impl Leading<'_> {
         }
     }
 
+    /// Call when a channel has got a message that no holder has taken.
+    #[inline]
+    pub(super) fn keep_for_loan(&mut self, Subject { slot, record }: Subject, message: &[u8]) {
+        let Pools { all, recent, .. } = &mut self.leader.pools;
+        if !all.is_empty() {
+            let key = self.state.table.get(slot).0;
+            if all.iter().any(|pool| pool.scope.covers(key)) {
+                recent.keep(record.position(record.last), message, self.host.config.pool_bytes);
+            }
+        }
+    }
+
     /// Call whenever a channel's record has changed, or a hold on it has ended.
     #[inline]
     pub(super) fn reconsider(&mut self, slot: SlotId, record: &Record) {
+        if self.leader.pools.is_empty() {
+            return;
+        }
+        let (time, key) = (self.time(), self.state.table.get(slot).0);
         for at in 0..self.leader.pools.all.len() {
             let scope = &self.leader.pools.all[at].scope;
-            if scope.covers(self.state.table.get(slot).0) {
-                let (group, time) = (scope.group, self.time());
-                let candidate = self.candidate(record, Some(slot), group, time);
-                self.leader.pools.all[at].waiting.set(
-                    self.state.table.get(slot).0.name,
-                    candidate,
-                    time,
-                    false,
-                );
+            if scope.covers(key) {
+                let candidate = self.candidate(record, Some(slot), scope.group, time);
+                self.leader.pools.all[at].waiting.set(key.name, candidate, time, false);
             }
         }
     }
@@ -231,7 +247,7 @@ impl Leading<'_> {
     pub(super) fn lend(&mut self) {
         for at in 0..self.leader.pools.all.len() {
             self.continue_sweep(at);
-            let Pools { all, offers } = &mut self.leader.pools;
+            let Pools { all, offers, .. } = &mut self.leader.pools;
             let pool = &mut all[at];
             while let Some(id) = pool.members.next()
                 && let Some((channel, Token(token))) = pool.waiting.offer(*offers + 1)
@@ -268,6 +284,10 @@ impl Leading<'_> {
     }
 
     fn continue_sweep(&mut self, at: usize) {
+        let Pool { sweep, waiting, .. } = &self.leader.pools.all[at];
+        if sweep.is_none() && waiting.sweep_at.is_none() {
+            return;
+        }
         let time = self.time();
         let pool = &mut self.leader.pools.all[at];
         let Some(room) = pool.waiting.room_for_sweep(pool.sweep.is_none()) else { return };
