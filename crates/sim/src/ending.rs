@@ -213,10 +213,15 @@ impl World {
         (1..=self.setup().shards).map(in_shard).collect()
     }
 
-    /// A node without channels may never fill the file that it is writing.
+    /// A node without channels may never fill the file that it is writing. That is excused only once the
+    /// members have changed.
     fn must_go(&self, node: NodeId) -> Vec<String> {
         let mut files = self.segments(node);
-        if self.cluster().shards_on(node).all(|shard| ShardId(shard.id) == ShardId::CONTROL) {
+        let cluster = self.cluster();
+        let is_as_founded = cluster.last_node == self.setup().nodes
+            && cluster.members.len() as u32 == cluster.last_node
+            && cluster.members.iter().all(|member| !member.draining && !member.dead);
+        if !is_as_founded && cluster.shards_on(node).all(|shard| ShardId(shard.id) == ShardId::CONTROL) {
             let last = files.iter().filter(|file| file.ends_with(".log")).max().cloned();
             files.retain(|file| Some(file) != last.as_ref());
         }

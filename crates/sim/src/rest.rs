@@ -57,7 +57,7 @@ impl World {
     /// Each step is given as long as a rebuild, and besides that what the throttle makes its transfers take.
     pub fn await_rest(&mut self) {
         let (began, mut version) = (self.now(), 0);
-        let (mut changed_at, mut unrest_at, mut throttled) = (began, began, self.throttled_for());
+        let (mut changed_at, mut unrest_at) = (began, began);
         while self.now() < unrest_at + QUIET {
             self.vouch_where_witnesses_are_lost();
             let stays = |member: &&Member| !member.draining && !self.is_lost(NodeId(member.id));
@@ -70,12 +70,13 @@ impl World {
                 self.join(&address, "");
             }
             if std::mem::replace(&mut version, self.cluster().version) != version {
-                (changed_at, unrest_at, throttled) = (self.now(), self.now(), self.throttled_for());
+                (changed_at, unrest_at) = (self.now(), self.now());
+                self.forget_throttling();
             }
             if let Some(why) = self.unrest() {
                 unrest_at = self.now();
                 assert!(
-                    self.now() < changed_at + REBUILD + (self.throttled_for() - throttled),
+                    self.now() < changed_at + REBUILD + self.throttled_for(),
                     "the cluster is stuck: {why}\n{}",
                     self.describe_nodes()
                 );

@@ -286,7 +286,9 @@ impl Director {
         if self.whole || !self.active.is_empty() || clock.now() < self.next_survey {
             return None;
         }
-        let unready = self.cluster.survey().short_of_copies();
+        // A run that never asks for rest would otherwise pass with a move that does not end.
+        let survey = self.cluster.survey();
+        let unready = survey.short_of_copies().or_else(|| survey.unready().filter(|_| !self.asks_for_rest));
         let now = clock.now();
         self.next_survey = now + SURVEY_GAP;
         if unready.is_none() && self.starting.is_empty() {

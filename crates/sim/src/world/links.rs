@@ -28,15 +28,20 @@ pub struct Links {
     pub cut: BTreeSet<(NodeId, NodeId)>,
     /// Every description that is sent to one of these is lost, and nothing else.
     pub uninformed: BTreeSet<NodeId>,
-    /// Of the chunks of all transfers so far.
-    pub transferred_bytes: u64,
+    /// Of the chunks that each node has been sent for shards that were moving to it. Only those may be throttled.
+    moved_bytes: BTreeMap<NodeId, u64>,
     last_arrival: BTreeMap<(NodeId, NodeId), Moment>,
 }
 
 impl World {
-    /// How long all transfers so far must take at the rate that is set for moves.
+    pub(crate) fn forget_throttling(&mut self) {
+        self.links.moved_bytes.clear();
+    }
+
+    /// The longest that the rate for moves has held up any one node since then. Each has that rate to itself.
     pub(crate) fn throttled_for(&self) -> Duration {
-        Duration::from_millis(self.links.transferred_bytes * 1_000 / self.setup.config.move_bytes_per_second)
+        let most = self.links.moved_bytes.values().copied().max().unwrap_or(0);
+        Duration::from_millis(most * 1_000 / self.setup.config.move_bytes_per_second)
     }
 
     pub(super) fn write_to_nodes(&mut self, from: NodeId) {
@@ -50,8 +55,10 @@ impl World {
                 tracing::trace!(%to, "sends {item:?}");
                 if let Some(Kind::Raft(message)) = &item.kind {
                     self.took_part(from, message);
-                } else if let Some(Kind::Chunk(chunk)) = &item.kind {
-                    self.links.transferred_bytes += chunk.data.len() as u64;
+                } else if let Some(Kind::Chunk(chunk)) = &item.kind
+                    && self.cluster.shards[chunk.shard as usize].joining.contains(&to.0)
+                {
+                    *self.links.moved_bytes.entry(to).or_default() += chunk.data.len() as u64;
                 }
             }
             // It can dial the members that it knows, and answer whoever has dialled it.
