@@ -21,12 +21,12 @@ use super::asker::Asker;
 use super::sweep::Sweep;
 use crate::channel::{Key, Record};
 use crate::config::Instant;
-use crate::ids::{ConnectionId, GroupId, LogTime, TopicId};
+use crate::ids::{ConnectionId, GroupId, TopicId};
 use crate::state::{SlotId, Subject};
 use crate::storage::{JobId, Records};
 use members::{MemberId, Members};
 use recent::Recent;
-use waiting::{Candidate, Waiting};
+use waiting::{Candidate, Now, Waiting};
 
 /// Each change of a channel is held against every pool of its shard.
 const MAX_POOLS: usize = 256;
@@ -211,23 +211,21 @@ impl Leading<'_> {
         if self.leader.pools.is_empty() {
             return;
         }
-        let (time, key) = (self.time(), self.state.table.get(slot).0);
+        let (now, key) = (self.now(), self.state.table.get(slot).0);
         for at in 0..self.leader.pools.all.len() {
             let scope = &self.leader.pools.all[at].scope;
             if scope.covers(key) {
-                let candidate = self.candidate(record, Some(slot), scope.group, time);
-                self.leader.pools.all[at].waiting.set(key.name, candidate, time, false);
+                let candidate = self.candidate(record, Some(slot), scope.group);
+                self.leader.pools.all[at].waiting.set(key.name, candidate, now, false);
             }
         }
     }
 
-    fn candidate(
-        &self,
-        record: &Record,
-        slot: Option<SlotId>,
-        group: GroupId,
-        time: LogTime,
-    ) -> Option<Candidate> {
+    fn now(&mut self) -> Now {
+        Now { time: self.time(), instant: self.host.now }
+    }
+
+    fn candidate(&self, record: &Record, slot: Option<SlotId>, group: GroupId) -> Option<Candidate> {
         let cursor =
             record.cursor(group).filter(|cursor| cursor.committed < record.last && !cursor.parked)?;
         if slot.is_some_and(|slot| self.leader.holds.find(&self.state.table, slot, group).is_some()) {
@@ -239,7 +237,7 @@ impl Leading<'_> {
             .config
             .absence
             .saturating_sub(self.leader.bindings.away_for(cursor.session, self.host.now));
-        let absent_until = if cursor.token == Token(0) { 0 } else { time + left.as_millis() as u64 };
+        let absent_until = if cursor.token == Token(0) { Instant::ZERO } else { self.host.now + left };
         Some(Candidate { token: cursor.token, absent_until, open_at: cursor.open_at() })
     }
 
@@ -269,7 +267,7 @@ impl Leading<'_> {
     }
 
     pub(super) fn tick_pools(&mut self) {
-        let (time, now) = (self.time(), self.host.now);
+        let (both, now) = (self.now(), self.host.now);
         for pool in &mut self.leader.pools.all {
             while let Some(offer) = pool.offers.pop_front_if(|offer| now >= offer.at + OFFER_PATIENCE) {
                 self.host.counters.offers_withdrawn +=
@@ -277,7 +275,7 @@ impl Leading<'_> {
             }
             // After a pause, absent holders may only be waiting to be heard.
             if now >= self.host.dazed_until {
-                pool.waiting.wake(time);
+                pool.waiting.wake(both);
             }
         }
         self.lend();
@@ -316,13 +314,13 @@ impl Leading<'_> {
     }
 
     fn swept(&mut self, at: usize, records: &Records) {
-        let (group, time) = (self.leader.pools.all[at].scope.group, self.time());
+        let (group, now) = (self.leader.pools.all[at].scope.group, self.now());
         for (key, stored) in records.iter() {
             let slot = self.state.table.peek(key);
             let bytes = slot.map_or(stored, |slot| self.state.table.get(slot).1);
             let record = self.state.summary.record(key.topic, bytes).ok();
-            let candidate = record.and_then(|record| self.candidate(&record, slot, group, time));
-            self.leader.pools.all[at].waiting.set(key.name, candidate, time, true);
+            let candidate = record.and_then(|record| self.candidate(&record, slot, group));
+            self.leader.pools.all[at].waiting.set(key.name, candidate, now, true);
         }
     }
 }

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use runnel_proto::Token;
 
+use crate::config::Instant;
 use crate::ids::{LogTime, Map};
 
 /// A channel that has unread messages and no holder.
@@ -15,22 +16,34 @@ use crate::ids::{LogTime, Map};
 pub struct Candidate {
     /// The token of a holder that is not here, or 0.
     pub token: Token,
-    /// Until then that holder may come back.
-    pub absent_until: LogTime,
+    /// Until then that holder may come back. The log's time would not do, since it can leap ahead.
+    pub absent_until: Instant,
     /// The end of its suspension or back-off.
     pub open_at: LogTime,
 }
 
+/// The present on both clocks.
+#[derive(Clone, Copy, Debug)]
+pub struct Now {
+    pub time: LogTime,
+    pub instant: Instant,
+}
+
 impl Candidate {
-    fn due(&self) -> LogTime {
-        self.absent_until.max(self.open_at)
+    /// When to look at it again, unless it can be lent now.
+    fn due(&self, now: Now) -> Option<LogTime> {
+        let absent = self.absent_until.saturating_sub(now.instant).as_nanos().div_ceil(1_000_000) as u64;
+        Some(self.open_at.max(now.time + absent)).filter(|&due| due > now.time)
     }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Stage {
     /// With the length of queue that it may still join when its time has come.
-    Later(usize),
+    Later {
+        due: LogTime,
+        room: usize,
+    },
     /// With its place in the queue, which it keeps if the offer comes to nothing.
     Ready(u64),
     Offered {
@@ -66,26 +79,28 @@ impl Waiting {
     }
 
     /// Takes the latest on a channel. One that a sweep has found is kept however long the queue is.
-    pub fn set(&mut self, name: &[u8], candidate: Option<Candidate>, now: LogTime, is_swept: bool) {
+    pub fn set(&mut self, name: &[u8], candidate: Option<Candidate>, now: Now, is_swept: bool) {
         let Some(mut candidate) = candidate else { return self.remove(name) };
         let mut room = if is_swept { usize::MAX } else { self.limit / 2 };
         if let Some((known, stage)) = self.all.get_mut(name) {
             if known.token == candidate.token {
                 candidate.absent_until = candidate.absent_until.min(known.absent_until);
-                if !matches!(stage, Stage::Later(_)) && candidate.due() <= now || *known == candidate {
+                if !matches!(stage, Stage::Later { .. }) && candidate.due(now).is_none()
+                    || *known == candidate
+                {
                     return;
                 }
             }
-            room = room.max(if let Stage::Later(room) = *stage { room } else { self.limit });
+            room = room.max(if let Stage::Later { room, .. } = *stage { room } else { self.limit });
             self.remove(name);
         }
         self.insert(Bytes::copy_from_slice(name), candidate, now, room);
     }
 
-    fn insert(&mut self, name: Bytes, candidate: Candidate, now: LogTime, room: usize) {
-        if candidate.due() > now {
-            self.later.insert((candidate.due(), name.clone()));
-            self.all.insert(name, (candidate, Stage::Later(room)));
+    fn insert(&mut self, name: Bytes, candidate: Candidate, now: Now, room: usize) {
+        if let Some(due) = candidate.due(now) {
+            self.later.insert((due, name.clone()));
+            self.all.insert(name, (candidate, Stage::Later { due, room }));
             if self.later.len() > self.limit {
                 let (due, name) = self.later.pop_last().expect("it is too full");
                 self.all.remove(&name);
@@ -96,7 +111,7 @@ impl Waiting {
             self.ready.insert(self.places, name.clone());
             self.all.insert(name, (candidate, Stage::Ready(self.places)));
         } else {
-            self.leave_to_sweep(now);
+            self.leave_to_sweep(now.time);
         }
     }
 
@@ -106,7 +121,7 @@ impl Waiting {
 
     pub fn remove(&mut self, name: &[u8]) {
         match self.all.remove_entry(name) {
-            Some((name, (candidate, Stage::Later(_)))) => drop(self.later.remove(&(candidate.due(), name))),
+            Some((name, (_, Stage::Later { due, .. }))) => drop(self.later.remove(&(due, name))),
             Some((_, (_, Stage::Ready(place)))) => drop(self.ready.remove(&place)),
             _ => {}
         }
@@ -114,10 +129,10 @@ impl Waiting {
 
     /// Queues those whose time has come. News gets no further for having waited, or channels that are
     /// suspended after each message would keep the queue too full for a sweep, for good.
-    pub fn wake(&mut self, now: LogTime) {
-        while self.later.first().is_some_and(|(due, _)| *due <= now) {
+    pub fn wake(&mut self, now: Now) {
+        while self.later.first().is_some_and(|(due, _)| *due <= now.time) {
             let (_, name) = self.later.pop_first().expect("it has just been seen");
-            let Some((candidate, Stage::Later(room))) = self.all.remove(&name) else {
+            let Some((candidate, Stage::Later { room, .. })) = self.all.remove(&name) else {
                 unreachable!("it is listed as later")
             };
             self.insert(name, candidate, now, room);
@@ -158,7 +173,11 @@ impl Waiting {
 mod tests {
     use super::*;
 
-    const FREE: Candidate = Candidate { token: Token(0), absent_until: 0, open_at: 0 };
+    const FREE: Candidate = Candidate { token: Token(0), absent_until: Instant::ZERO, open_at: 0 };
+
+    fn at(time: LogTime) -> Now {
+        Now { time, instant: Instant::from_millis(time) }
+    }
 
     fn drain(waiting: &mut Waiting) -> Vec<u8> {
         std::iter::from_fn(|| waiting.offer(0)).map(|(name, _)| name[0]).collect()
@@ -167,7 +186,7 @@ mod tests {
     #[test]
     fn a_channel_keeps_its_place_through_further_sends_and_a_declined_offer() {
         let mut waiting = Waiting::new(8);
-        [1, 2, 3, 1].into_iter().for_each(|name| waiting.set(&[name], Some(FREE), 0, false));
+        [1, 2, 3, 1].into_iter().for_each(|name| waiting.set(&[name], Some(FREE), at(0), false));
         waiting.offer(7);
         waiting.withdraw(&[1], 7);
         assert_eq!(drain(&mut waiting), [1, 2, 3]);
@@ -179,20 +198,31 @@ mod tests {
         for now in [0, 50] {
             waiting.set(
                 &[1],
-                Some(Candidate { token: Token(9), absent_until: now + 100, ..FREE }),
-                now,
+                Some(Candidate { token: Token(9), absent_until: at(now + 100).instant, ..FREE }),
+                at(now),
                 false,
             );
         }
-        waiting.wake(100);
+        waiting.wake(at(100));
+        assert_eq!(drain(&mut waiting), [1]);
+    }
+
+    #[test]
+    fn a_leap_of_the_log_s_time_does_not_shorten_it() {
+        let mut waiting = Waiting::new(8);
+        let absent = Candidate { token: Token(9), absent_until: at(100).instant, ..FREE };
+        waiting.set(&[1], Some(absent), at(0), false);
+        waiting.wake(Now { time: 300, ..at(99) });
+        assert_eq!(drain(&mut waiting), [0; 0]);
+        waiting.wake(Now { time: 301, ..at(100) });
         assert_eq!(drain(&mut waiting), [1]);
     }
 
     #[test]
     fn channels_that_wake_leave_room_for_a_sweep() {
         let mut waiting = Waiting::new(8);
-        (1..=8).for_each(|name| waiting.set(&[name], Some(Candidate { open_at: 5, ..FREE }), 0, false));
-        waiting.wake(5);
+        (1..=8).for_each(|name| waiting.set(&[name], Some(Candidate { open_at: 5, ..FREE }), at(0), false));
+        waiting.wake(at(5));
         waiting.offer(1);
         assert!(waiting.room_for_sweep(true).is_some());
     }
@@ -200,10 +230,11 @@ mod tests {
     #[test]
     fn what_does_not_fit_is_left_to_a_sweep_at_its_time() {
         let mut waiting = Waiting { sweep_at: None, ..Waiting::new(4) };
-        (1..=6)
-            .for_each(|name| waiting.set(&[name], Some(Candidate { open_at: name.into(), ..FREE }), 0, true));
+        (1..=6).for_each(|name| {
+            waiting.set(&[name], Some(Candidate { open_at: name.into(), ..FREE }), at(0), true)
+        });
         assert_eq!(waiting.sweep_at, Some(5));
-        (7..=9).for_each(|name| waiting.set(&[name], Some(FREE), 0, false));
+        (7..=9).for_each(|name| waiting.set(&[name], Some(FREE), at(0), false));
         assert_eq!((waiting.sweep_at, drain(&mut waiting)), (Some(0), vec![7, 8]));
     }
 }
