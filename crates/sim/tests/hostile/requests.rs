@@ -139,7 +139,7 @@ fn a_sweep_s_page_that_a_checkpoint_has_overtaken_hides_no_channel() {
     node.call(BYSTANDER, "", "chat", call::Kind::Resume(Empty {}));
     // The member answers no offer, and the record is stored and evicted.
     node.run(500);
-    let [page] = node.late_listings.take().unwrap().try_into().ok().expect("one page was asked for");
+    let [page] = node.late_listings.take().unwrap().try_into().expect("one page was asked for");
     node.broker.handle_done(page);
     node.call(BYSTANDER, "", "", join(2, ""));
     assert!(node.run(100).iter().any(|event| matches!(event, event::Kind::Offer(_))));
