@@ -152,6 +152,9 @@ pub struct Health {
     /// Its disk is nearly full.
     #[prost(bool, tag = "3")]
     pub nearly_full: bool,
+    /// How many clients it has heard from lately.
+    #[prost(uint32, tag = "4")]
+    pub clients: u32,
 }
 
 /// One replica, in a beat.

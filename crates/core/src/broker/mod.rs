@@ -45,6 +45,9 @@ const PAUSE: Duration = Duration::from_millis(400);
 /// How long it then listens before it judges its peers.
 const DAZE: Duration = Duration::from_millis(300);
 
+/// How often the connections are looked over.
+const CLIENT_CHECK: Duration = Duration::from_secs(1);
+
 /// With this many sends in a tick, a commit that waits a little is likely to find one to ride with.
 const BUSY_SENDS: u64 = 16;
 
@@ -218,8 +221,9 @@ impl Broker {
     fn tick(&mut self, tally: &Tally) {
         let now = self.host.now;
         self.tick_peers();
-        if now >= self.clients_checked_at + CLIENT_SILENCE / 8 && now >= self.host.dazed_until {
+        if now >= self.clients_checked_at + CLIENT_CHECK && now >= self.host.dazed_until {
             self.clients_checked_at = now;
+            self.host.health.clients = self.host.clients.heard_lately(now);
             let silent = self
                 .host
                 .clients

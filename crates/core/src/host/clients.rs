@@ -5,6 +5,7 @@
 //! room. So a frozen client costs its own queue and nothing else, and no channel is ever polled.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use runnel_proto::wire::{Event, event};
 use runnel_proto::{Code, Error, ShardId, frame};
@@ -21,6 +22,8 @@ const MAX_READS_FOR_PAGES: u32 = 4;
 /// A connection is closed when one turn has this much for it. Deliveries and pages stop long before, but one
 /// frame can ask a million small questions, and their answers would take gigabytes.
 const MAX_TURN_BYTES: usize = 64 << 20;
+/// An idle client pings every five seconds.
+const LATELY: Duration = Duration::from_secs(6);
 
 /// A place in a ready set. It may be out of date when its turn comes.
 #[derive(Clone, Copy, Debug)]
@@ -127,6 +130,11 @@ impl Clients {
                 self.to_serve.push_back(id);
             }
         }
+    }
+
+    /// How many are known to get through. A connection that was cut stays open for much longer.
+    pub fn heard_lately(&self, now: Instant) -> u32 {
+        self.all.values().filter(|connection| now < connection.heard_at + LATELY).count() as u32
     }
 
     pub fn may_have_turns(&self) -> bool {

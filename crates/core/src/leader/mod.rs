@@ -127,6 +127,11 @@ impl Leader {
         self.announced && self.fenced_until.is_none()
     }
 
+    /// How many clients have the shard open.
+    pub fn client_count(&self) -> usize {
+        self.bindings.bound()
+    }
+
     pub fn hold_count(&self) -> usize {
         self.holds.len()
     }

@@ -69,6 +69,10 @@ impl Bindings {
         }
     }
 
+    pub fn bound(&self) -> usize {
+        self.by_connection.len()
+    }
+
     pub fn connections(&self) -> Vec<ConnectionId> {
         self.by_connection.keys().copied().collect()
     }

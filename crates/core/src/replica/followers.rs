@@ -23,6 +23,8 @@ const HANDOVER_PATIENCE: Duration = Duration::from_millis(500);
 const HANDOVER_PAUSE: Duration = Duration::from_secs(2);
 /// A node gets its shards back once it has been fit for this long.
 const PROBATION: Duration = Duration::from_secs(3);
+/// Or for this long, if the shard's clients have not connected to it. Its peers may reach it while they can't.
+const LONELY_PROBATION: Duration = Duration::from_secs(300);
 /// Each handover has the shard's holders present their tokens again, and calls wait behind those. So
 /// handovers are this far apart, unless a disk is in trouble.
 const HANDOVER_GAP: Duration = Duration::from_millis(200);
@@ -229,7 +231,17 @@ impl Replica {
             return None;
         }
         // A node's shards come back from several others, which would otherwise all choose the same moment.
+        let clients = self.leader().map_or(0, |leader| leader.client_count() as u32).min(host.health.clients);
         let probation = |node: NodeId| {
+            // The counts are of different moments, and clients come and go.
+            if host
+                .peers
+                .all
+                .get(&node)
+                .is_some_and(|peer| peer.health.clients < clients.saturating_sub(1 + clients / 100))
+            {
+                return LONELY_PROBATION;
+            }
             let earlier = host.cluster.shards.iter().take_while(|shard| shard.id != self.shard.0);
             PROBATION
                 + HANDOVER_GAP * earlier.filter(|shard| shard.nodes.first() == Some(&node.0)).count() as u32

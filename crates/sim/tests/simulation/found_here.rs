@@ -210,3 +210,22 @@ fn a_followers_disk_hangs_while_it_is_nearly_full() {
         assert!((0..100).any(|_| !is_refused(world)), "sends are refused for good");
     });
 }
+
+#[test]
+fn a_node_returns_to_its_peers_while_clients_still_cannot_reach_it() {
+    play(3, |world, first| {
+        let clients = [first, world.add_client(), world.add_client(), world.add_client()];
+        world.cut_power(A);
+        for client in clients {
+            world.sent(client);
+            world.stall_requests(client, A);
+        }
+        world.start(A);
+        world.run_for(seconds(20));
+        assert_ne!(world.leader(SHARD), Some(A));
+        world.sent(first);
+
+        clients.into_iter().for_each(|client| world.unstall(client));
+        world.run_until("A leads again", seconds(10), |world| world.leader(SHARD) == Some(A));
+    });
+}
