@@ -21,6 +21,11 @@ export interface TopicSettings {
   maxMessageBytes: number;
   /** Sends to a channel are refused while it has this many unread messages. 0 means no limit. */
   maxUnreadMessages: number;
+  /** Or while its unread messages have this many bytes, with names and headers. 0 means no limit. */
+  maxUnreadBytes: number;
+  /** These two are for the whole topic, and may be passed by what is sent in about two seconds. 0 means no limit. */
+  maxChannels: number;
+  maxTopicUnreadBytes: number;
 }
 
 export interface Topic extends TopicSettings {
@@ -130,6 +135,9 @@ function changeTo(name: string, change: TopicChange): wire.TopicChange {
     maxBackoff: setting("maxBackoff", millisOrNever),
     maxMessageBytes: setting("maxMessageBytes", uint32),
     maxUnreadMessages: setting("maxUnreadMessages", (what, value) => BigInt(integer(what, value))),
+    maxUnreadBytes: setting("maxUnreadBytes", (what, value) => BigInt(integer(what, value))),
+    maxChannels: setting("maxChannels", (what, value) => BigInt(integer(what, value))),
+    maxTopicUnreadBytes: setting("maxTopicUnreadBytes", (what, value) => BigInt(integer(what, value))),
   };
 }
 
@@ -144,5 +152,8 @@ function topicFrom(topic: wire.Topic): Topic {
     maxBackoff: millisFrom(topic.maxBackoff),
     maxMessageBytes: topic.maxMessageBytes,
     maxUnreadMessages: Number(topic.maxUnreadMessages),
+    maxUnreadBytes: Number(topic.maxUnreadBytes),
+    maxChannels: Number(topic.maxChannels),
+    maxTopicUnreadBytes: Number(topic.maxTopicUnreadBytes),
   };
 }

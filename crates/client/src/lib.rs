@@ -49,7 +49,7 @@ pub use runnel_proto::wire::node_status::State as NodeState;
 pub use runnel_proto::wire::replica_status::Role as ReplicaRole;
 pub use runnel_proto::wire::{
     ChannelInfo, Cluster, Group, GroupInfo, Header, Member, NodeStatus, Paused, ReplicaStatus, Shard, Topic,
-    TopicChange,
+    TopicCensus, TopicChange,
 };
 pub use runnel_proto::{Code, Error, NEVER, NodeId, ParsePositionError, Position, ShardId, Token, limits};
 

@@ -10,6 +10,7 @@
 
 use runnel_proto::{Position, Token};
 
+use crate::census::Full;
 use crate::channel::Key;
 use crate::codec::{Malformed, Put, Reader};
 use crate::ids::{GroupId, LogTime, ReplicaId, SessionId, TopicId};
@@ -36,8 +37,10 @@ pub enum Command<'a> {
     Describe(&'a [u8]),
     /// Ends a loan, if the group still has it. The record is written in any case, which is all that token 0 does.
     Recall(Key<'a>, GroupId, Token),
-    /// A topic's records have been written for the groups that were added up to this version.
+    /// A topic's records have been written again for the settings of this version.
     Swept(TopicId, u64),
+    /// The limits that a topic has reached in the whole cluster.
+    Full(TopicId, Full),
     Call(Origin, Action<'a>),
 }
 
@@ -93,6 +96,7 @@ mod tag {
     pub const DESCRIBE: u8 = 7;
     pub const RECALL: u8 = 10;
     pub const SWEPT: u8 = 11;
+    pub const FULL: u8 = 12;
 }
 
 impl<'a> Command<'a> {
@@ -125,6 +129,11 @@ impl<'a> Command<'a> {
                 out.string(key.name);
                 out.number(group.0);
                 out.number(token.0);
+            }
+            Command::Full(topic, full) => {
+                out.push(tag::FULL);
+                out.number(topic.0);
+                out.extend([u8::from(full.of_channels), u8::from(full.of_bytes)]);
             }
             Command::Swept(topic, version) => {
                 out.push(tag::SWEPT);
@@ -164,6 +173,10 @@ impl<'a> Command<'a> {
             tag::RECALL => {
                 let key = Key { topic: TopicId(reader.number()?), name: reader.string()? };
                 return Ok(Command::Recall(key, GroupId(reader.number()?), Token(reader.number()?)));
+            }
+            tag::FULL => {
+                let (topic, [channels, bytes]) = (TopicId(reader.number()?), reader.array()?);
+                return Ok(Command::Full(topic, Full { of_channels: channels != 0, of_bytes: bytes != 0 }));
             }
             tag::SWEPT => return Ok(Command::Swept(TopicId(reader.number()?), reader.number()?)),
             _ => {}
@@ -309,6 +322,7 @@ mod tests {
                 Command::Describe(&bytes),
                 Command::Recall(key, GroupId(small), Token(a)),
                 Command::Swept(TopicId(small), b),
+                Command::Full(TopicId(small), Full { of_channels: a % 2 == 0, of_bytes: b % 2 == 0 }),
                 Command::Call(origin, Action::Send(&bytes)),
                 Command::Call(origin, Action::Admin(&bytes)),
                 Command::Call(origin, Action::Change(key, GroupId(small), Token(a), change)),

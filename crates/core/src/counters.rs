@@ -26,6 +26,8 @@ counters! {
     sends,
     /// Of those, the ones that began a life.
     births,
+    /// Channels that have expired or been deleted, on the leader. An expiry is counted a little late.
+    deaths,
     /// Commits acknowledged, on the leader.
     commits,
     /// Messages pushed straight from the entry that carried them.
@@ -50,8 +52,8 @@ counters! {
     overruns,
     /// Sweeps of the index that a pool has begun, for channels that were not in memory.
     sweeps,
-    /// Sweeps of a whole topic that have ended, for a group that was added to it.
-    late_group_sweeps,
+    /// Sweeps of a whole topic that have ended, after a change of its settings.
+    recounts,
     /// Retries that were recognised and answered with their first outcome.
     repeats,
     /// Calls refused for overload or a full disk.

@@ -13,6 +13,7 @@
 //! Apart from these, [`placement`] plans which nodes have which shards.
 
 mod broker;
+pub mod census;
 pub mod channel;
 pub mod codec;
 pub mod command;

@@ -105,6 +105,26 @@ pub struct Beat {
     /// For the control group: the moves that are over in the shards which the sender leads.
     #[prost(message, repeated, tag = "16")]
     pub moved: Vec<Moved>,
+    /// For the control group: what the shards that the sender leads hold of each topic that has a limit.
+    #[prost(message, repeated, tag = "20")]
+    pub usage: Vec<Usage>,
+    /// From the control group: the same for all nodes but the receiver.
+    #[prost(message, repeated, tag = "21")]
+    pub others_usage: Vec<Usage>,
+}
+
+/// What counts against a topic's limits.
+#[derive(Clone, Copy, PartialEq, Eq, prost::Message)]
+pub struct Usage {
+    /// The topic.
+    #[prost(uint32, tag = "1")]
+    pub topic: u32,
+    /// Its channels.
+    #[prost(uint64, tag = "2")]
+    pub channels: u64,
+    /// Their unread bytes.
+    #[prost(uint64, tag = "3")]
+    pub unread_bytes: u64,
 }
 
 /// A move that is over.

@@ -54,23 +54,6 @@ pub struct Summary {
     /// The version of the cluster's description in which the shard's last move began.
     #[prost(uint64, tag = "14")]
     pub moved_version: u64,
-    /// The topics in which the index may not list all that a group has to read.
-    #[prost(message, repeated, tag = "20")]
-    pub late_groups: Vec<LateGroup>,
-}
-
-/// A group that was added to a topic which may have had channels.
-#[derive(Clone, Copy, PartialEq, Eq, prost::Message)]
-pub struct LateGroup {
-    /// The topic.
-    #[prost(uint32, tag = "1")]
-    pub topic: u32,
-    /// The version of the description that added it. Only a topic's latest counts.
-    #[prost(uint64, tag = "2")]
-    pub version: u64,
-    /// The lowest id among the topic's groups that are late.
-    #[prost(uint32, tag = "3")]
-    pub group: u32,
 }
 
 /// What has become of some messages, as far as can be told without their channels' records.
@@ -89,6 +72,12 @@ impl Summary {
     pub fn eras(&self, topic: TopicId) -> Option<&Eras> {
         let at = self.topics.binary_search_by_key(&topic.0, |eras| eras.topic().id).ok()?;
         Some(&self.topics[at])
+    }
+
+    #[inline]
+    pub(crate) fn eras_mut(&mut self, topic: TopicId) -> Option<&mut Eras> {
+        let at = self.topics.binary_search_by_key(&topic.0, |eras| eras.topic().id).ok()?;
+        Some(&mut self.topics[at])
     }
 
     /// The groups of all topics.

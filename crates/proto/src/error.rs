@@ -60,6 +60,12 @@ impl Code {
             Code::LoanEnded => "the loan is over: the channel is caught up or paused, or has had its turn",
             Code::LoanOverrun => "the loan's deadline has passed; commit sooner, or extend it",
             Code::NotAvailable => "the channel has a holder by now, is paused, or has nothing unread",
+            Code::TooManyChannels => {
+                "the topic has all the channels that it may; let some expire, or raise max_channels"
+            }
+            Code::TopicFull => {
+                "the topic has too much unread; let readers catch up, or raise max_topic_unread_bytes"
+            }
         }
     }
 }

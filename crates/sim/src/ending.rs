@@ -123,7 +123,7 @@ impl World {
     fn is_listed(&mut self, reader: ClientId, Subject { topic, channel }: &Subject) -> bool {
         let shard = self.cluster().shard_of(topic.as_bytes(), channel.as_bytes()).expect("there are shards");
         let (topic, prefix) = (topic.to_string().into(), channel.to_string().into());
-        let list = Operation::List { shard, topic, prefix, after: Default::default() };
+        let list = Operation::List { shard, topic, prefix, after: Default::default(), unread_by: None };
         match self.insist(|world| world.administer(reader, list.clone())) {
             Ok(Reply::Listing { channels, .. }) => channels.iter().any(|info| info.name == **channel),
             other => panic!("a topic can't be listed: {other:?}"),

@@ -233,7 +233,7 @@ impl Workload {
                 let shard = ShardId(self.chance.within(1..u64::from(world.setup().shards) + 1) as u32);
                 let (topic, prefix, after) =
                     (subject.topic.to_string().into(), "c".into(), Default::default());
-                world.administer(client, Operation::List { shard, topic, prefix, after });
+                world.administer(client, Operation::List { shard, topic, prefix, after, unread_by: None });
             }
             (Action::Describe, _) => _ = world.administer(client, Operation::Describe),
             (Action::ChangeTopic, _) => {

@@ -34,6 +34,9 @@ class Admin:
         max_backoff: Duration | None = None,
         max_message_bytes: int | None = None,
         max_unread_messages: int | None = None,
+        max_unread_bytes: int | None = None,
+        max_channels: int | None = None,
+        max_topic_unread_bytes: int | None = None,
         timeout: float | None = None,
     ) -> asyncio.Future[None]:
         """The settings that are absent take their defaults. Without groups it gets the group `default`."""
@@ -47,6 +50,9 @@ class Admin:
             max_backoff=_millis(max_backoff),
             max_message_bytes=max_message_bytes,
             max_unread_messages=max_unread_messages,
+            max_unread_bytes=max_unread_bytes,
+            max_channels=max_channels,
+            max_topic_unread_bytes=max_topic_unread_bytes,
         )
         return self._ask(cluster_pb2.Admin(create_topic=change), timeout, change)
 
@@ -63,6 +69,9 @@ class Admin:
         max_backoff: Duration | None = None,
         max_message_bytes: int | None = None,
         max_unread_messages: int | None = None,
+        max_unread_bytes: int | None = None,
+        max_channels: int | None = None,
+        max_topic_unread_bytes: int | None = None,
         timeout: float | None = None,
     ) -> asyncio.Future[None]:
         """The settings that are absent stay as they are."""
@@ -77,6 +86,9 @@ class Admin:
             max_backoff=_millis(max_backoff),
             max_message_bytes=max_message_bytes,
             max_unread_messages=max_unread_messages,
+            max_unread_bytes=max_unread_bytes,
+            max_channels=max_channels,
+            max_topic_unread_bytes=max_topic_unread_bytes,
         )
         return self._ask(cluster_pb2.Admin(set_topic=change), timeout, change)
 

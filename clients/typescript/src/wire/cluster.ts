@@ -50,6 +50,9 @@ export interface Topic {
   maxBackoff: bigint;
   maxMessageBytes: number;
   maxUnreadMessages: bigint;
+  maxUnreadBytes: bigint;
+  maxChannels: bigint;
+  maxTopicUnreadBytes: bigint;
 }
 
 export interface Group {
@@ -80,6 +83,9 @@ export interface TopicChange {
   maxBackoff?: bigint | undefined;
   maxMessageBytes?: number | undefined;
   maxUnreadMessages?: bigint | undefined;
+  maxUnreadBytes?: bigint | undefined;
+  maxChannels?: bigint | undefined;
+  maxTopicUnreadBytes?: bigint | undefined;
 }
 
 export interface Salvage {
@@ -626,6 +632,9 @@ function createBaseTopic(): Topic {
     maxBackoff: 0n,
     maxMessageBytes: 0,
     maxUnreadMessages: 0n,
+    maxUnreadBytes: 0n,
+    maxChannels: 0n,
+    maxTopicUnreadBytes: 0n,
   };
 }
 
@@ -675,6 +684,24 @@ export const Topic: MessageFns<Topic> = {
         throw new globalThis.Error("value provided for field message.maxUnreadMessages of type uint64 too large");
       }
       writer.uint32(80).uint64(message.maxUnreadMessages);
+    }
+    if (message.maxUnreadBytes !== 0n) {
+      if (BigInt.asUintN(64, message.maxUnreadBytes) !== message.maxUnreadBytes) {
+        throw new globalThis.Error("value provided for field message.maxUnreadBytes of type uint64 too large");
+      }
+      writer.uint32(88).uint64(message.maxUnreadBytes);
+    }
+    if (message.maxChannels !== 0n) {
+      if (BigInt.asUintN(64, message.maxChannels) !== message.maxChannels) {
+        throw new globalThis.Error("value provided for field message.maxChannels of type uint64 too large");
+      }
+      writer.uint32(96).uint64(message.maxChannels);
+    }
+    if (message.maxTopicUnreadBytes !== 0n) {
+      if (BigInt.asUintN(64, message.maxTopicUnreadBytes) !== message.maxTopicUnreadBytes) {
+        throw new globalThis.Error("value provided for field message.maxTopicUnreadBytes of type uint64 too large");
+      }
+      writer.uint32(104).uint64(message.maxTopicUnreadBytes);
     }
     return writer;
   },
@@ -770,6 +797,30 @@ export const Topic: MessageFns<Topic> = {
             }
 
             message.maxUnreadMessages = reader.uint64() as bigint;
+            continue;
+          }
+          case 11: {
+            if (tag !== 88) {
+              break;
+            }
+
+            message.maxUnreadBytes = reader.uint64() as bigint;
+            continue;
+          }
+          case 12: {
+            if (tag !== 96) {
+              break;
+            }
+
+            message.maxChannels = reader.uint64() as bigint;
+            continue;
+          }
+          case 13: {
+            if (tag !== 104) {
+              break;
+            }
+
+            message.maxTopicUnreadBytes = reader.uint64() as bigint;
             continue;
           }
         }
@@ -971,6 +1022,9 @@ function createBaseTopicChange(): TopicChange {
     maxBackoff: undefined,
     maxMessageBytes: undefined,
     maxUnreadMessages: undefined,
+    maxUnreadBytes: undefined,
+    maxChannels: undefined,
+    maxTopicUnreadBytes: undefined,
   };
 }
 
@@ -1020,6 +1074,24 @@ export const TopicChange: MessageFns<TopicChange> = {
         throw new globalThis.Error("value provided for field message.maxUnreadMessages of type uint64 too large");
       }
       writer.uint32(80).uint64(message.maxUnreadMessages);
+    }
+    if (message.maxUnreadBytes !== undefined) {
+      if (BigInt.asUintN(64, message.maxUnreadBytes) !== message.maxUnreadBytes) {
+        throw new globalThis.Error("value provided for field message.maxUnreadBytes of type uint64 too large");
+      }
+      writer.uint32(88).uint64(message.maxUnreadBytes);
+    }
+    if (message.maxChannels !== undefined) {
+      if (BigInt.asUintN(64, message.maxChannels) !== message.maxChannels) {
+        throw new globalThis.Error("value provided for field message.maxChannels of type uint64 too large");
+      }
+      writer.uint32(96).uint64(message.maxChannels);
+    }
+    if (message.maxTopicUnreadBytes !== undefined) {
+      if (BigInt.asUintN(64, message.maxTopicUnreadBytes) !== message.maxTopicUnreadBytes) {
+        throw new globalThis.Error("value provided for field message.maxTopicUnreadBytes of type uint64 too large");
+      }
+      writer.uint32(104).uint64(message.maxTopicUnreadBytes);
     }
     return writer;
   },
@@ -1115,6 +1187,30 @@ export const TopicChange: MessageFns<TopicChange> = {
             }
 
             message.maxUnreadMessages = reader.uint64() as bigint;
+            continue;
+          }
+          case 11: {
+            if (tag !== 88) {
+              break;
+            }
+
+            message.maxUnreadBytes = reader.uint64() as bigint;
+            continue;
+          }
+          case 12: {
+            if (tag !== 96) {
+              break;
+            }
+
+            message.maxChannels = reader.uint64() as bigint;
+            continue;
+          }
+          case 13: {
+            if (tag !== 104) {
+              break;
+            }
+
+            message.maxTopicUnreadBytes = reader.uint64() as bigint;
             continue;
           }
         }

@@ -37,6 +37,8 @@ export const Code = {
   LOAN_ENDED: "LOAN_ENDED",
   LOAN_OVERRUN: "LOAN_OVERRUN",
   NOT_AVAILABLE: "NOT_AVAILABLE",
+  TOO_MANY_CHANNELS: "TOO_MANY_CHANNELS",
+  TOPIC_FULL: "TOPIC_FULL",
 } as const;
 
 export type Code = typeof Code[keyof typeof Code];
@@ -73,6 +75,8 @@ export namespace Code {
   export type LOAN_ENDED = typeof Code.LOAN_ENDED;
   export type LOAN_OVERRUN = typeof Code.LOAN_OVERRUN;
   export type NOT_AVAILABLE = typeof Code.NOT_AVAILABLE;
+  export type TOO_MANY_CHANNELS = typeof Code.TOO_MANY_CHANNELS;
+  export type TOPIC_FULL = typeof Code.TOPIC_FULL;
 }
 
 export function codeFromJSON(object: any): Code {
@@ -170,6 +174,12 @@ export function codeFromJSON(object: any): Code {
     case 30:
     case "NOT_AVAILABLE":
       return Code.NOT_AVAILABLE;
+    case 31:
+    case "TOO_MANY_CHANNELS":
+      return Code.TOO_MANY_CHANNELS;
+    case 32:
+    case "TOPIC_FULL":
+      return Code.TOPIC_FULL;
     default:
       return Code.UNSPECIFIED;
   }
@@ -239,6 +249,10 @@ export function codeToNumber(object: Code): number {
       return 29;
     case Code.NOT_AVAILABLE:
       return 30;
+    case Code.TOO_MANY_CHANNELS:
+      return 31;
+    case Code.TOPIC_FULL:
+      return 32;
     default:
       return 0;
   }
@@ -501,6 +515,8 @@ export interface ChannelInfo {
   shard: number;
   leader: number;
   nodes: number[];
+  unreadBytes: bigint;
+  unreadSince: bigint;
 }
 
 export interface GroupInfo {
@@ -519,6 +535,7 @@ export interface List {
   prefix: Uint8Array;
   after: Uint8Array;
   limit: number;
+  unread: boolean;
 }
 
 export interface Listing {
@@ -534,6 +551,7 @@ export interface NodeStatus {
   replicas: ReplicaStatus[];
   counters: { [key: string]: bigint };
   disk: bigint;
+  topics: TopicCensus[];
 }
 
 export const NodeStatus_State = { SERVING: "SERVING", WAITING: "WAITING", CATCHING_UP: "CATCHING_UP" } as const;
@@ -580,6 +598,17 @@ export interface NodeStatus_CountersEntry {
   value: bigint;
 }
 
+export interface TopicCensus {
+  topic: string;
+  channels: bigint;
+  unreadChannels: bigint;
+  unreadBytes: bigint;
+  suspendedChannels: bigint;
+  parkedChannels: bigint;
+  oldestUnreadAge: bigint;
+  isIncomplete: boolean;
+}
+
 export interface ReplicaStatus {
   shard: number;
   role: ReplicaStatus_Role;
@@ -589,6 +618,7 @@ export interface ReplicaStatus {
   appliedIndex: bigint;
   voters: number[];
   lastTerm: bigint;
+  unreadTopics: TopicCensus[];
 }
 
 export const ReplicaStatus_Role = {
@@ -3479,6 +3509,8 @@ function createBaseChannelInfo(): ChannelInfo {
     shard: 0,
     leader: 0,
     nodes: [],
+    unreadBytes: 0n,
+    unreadSince: 0n,
   };
 }
 
@@ -3517,6 +3549,18 @@ export const ChannelInfo: MessageFns<ChannelInfo> = {
         writer.uint32(v);
       }
       writer.join();
+    }
+    if (message.unreadBytes !== 0n) {
+      if (BigInt.asUintN(64, message.unreadBytes) !== message.unreadBytes) {
+        throw new globalThis.Error("value provided for field message.unreadBytes of type uint64 too large");
+      }
+      writer.uint32(80).uint64(message.unreadBytes);
+    }
+    if (message.unreadSince !== 0n) {
+      if (BigInt.asUintN(64, message.unreadSince) !== message.unreadSince) {
+        throw new globalThis.Error("value provided for field message.unreadSince of type uint64 too large");
+      }
+      writer.uint32(88).uint64(message.unreadSince);
     }
     return writer;
   },
@@ -3615,6 +3659,22 @@ export const ChannelInfo: MessageFns<ChannelInfo> = {
             }
 
             break;
+          }
+          case 10: {
+            if (tag !== 80) {
+              break;
+            }
+
+            message.unreadBytes = reader.uint64() as bigint;
+            continue;
+          }
+          case 11: {
+            if (tag !== 88) {
+              break;
+            }
+
+            message.unreadSince = reader.uint64() as bigint;
+            continue;
           }
         }
         if ((tag & 7) === 4 || tag === 0) {
@@ -3769,7 +3829,7 @@ export const Delete: MessageFns<Delete> = {
 };
 
 function createBaseList(): List {
-  return { prefix: new Uint8Array(0), after: new Uint8Array(0), limit: 0 };
+  return { prefix: new Uint8Array(0), after: new Uint8Array(0), limit: 0, unread: false };
 }
 
 export const List: MessageFns<List> = {
@@ -3782,6 +3842,9 @@ export const List: MessageFns<List> = {
     }
     if (message.limit !== 0) {
       writer.uint32(24).uint32(message.limit);
+    }
+    if (message.unread !== false) {
+      writer.uint32(32).bool(message.unread);
     }
     return writer;
   },
@@ -3821,6 +3884,14 @@ export const List: MessageFns<List> = {
             }
 
             message.limit = reader.uint32();
+            continue;
+          }
+          case 4: {
+            if (tag !== 32) {
+              break;
+            }
+
+            message.unread = reader.bool();
             continue;
           }
         }
@@ -3902,6 +3973,7 @@ function createBaseNodeStatus(): NodeStatus {
     replicas: [],
     counters: {},
     disk: 0n,
+    topics: [],
   };
 }
 
@@ -3933,6 +4005,9 @@ export const NodeStatus: MessageFns<NodeStatus> = {
         throw new globalThis.Error("value provided for field message.disk of type fixed64 too large");
       }
       writer.uint32(57).fixed64(message.disk);
+    }
+    for (const v of message.topics) {
+      TopicCensus.encode(v!, writer.uint32(66).fork()).join();
     }
     return writer;
   },
@@ -4009,6 +4084,14 @@ export const NodeStatus: MessageFns<NodeStatus> = {
             message.disk = reader.fixed64() as bigint;
             continue;
           }
+          case 8: {
+            if (tag !== 66) {
+              break;
+            }
+
+            message.topics.push(TopicCensus.decode(reader, reader.uint32()));
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -4082,6 +4165,156 @@ export const NodeStatus_CountersEntry: MessageFns<NodeStatus_CountersEntry> = {
   },
 };
 
+function createBaseTopicCensus(): TopicCensus {
+  return {
+    topic: "",
+    channels: 0n,
+    unreadChannels: 0n,
+    unreadBytes: 0n,
+    suspendedChannels: 0n,
+    parkedChannels: 0n,
+    oldestUnreadAge: 0n,
+    isIncomplete: false,
+  };
+}
+
+export const TopicCensus: MessageFns<TopicCensus> = {
+  encode(message: TopicCensus, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.topic !== "") {
+      writer.uint32(10).string(message.topic);
+    }
+    if (message.channels !== 0n) {
+      if (BigInt.asUintN(64, message.channels) !== message.channels) {
+        throw new globalThis.Error("value provided for field message.channels of type uint64 too large");
+      }
+      writer.uint32(16).uint64(message.channels);
+    }
+    if (message.unreadChannels !== 0n) {
+      if (BigInt.asUintN(64, message.unreadChannels) !== message.unreadChannels) {
+        throw new globalThis.Error("value provided for field message.unreadChannels of type uint64 too large");
+      }
+      writer.uint32(24).uint64(message.unreadChannels);
+    }
+    if (message.unreadBytes !== 0n) {
+      if (BigInt.asUintN(64, message.unreadBytes) !== message.unreadBytes) {
+        throw new globalThis.Error("value provided for field message.unreadBytes of type uint64 too large");
+      }
+      writer.uint32(32).uint64(message.unreadBytes);
+    }
+    if (message.suspendedChannels !== 0n) {
+      if (BigInt.asUintN(64, message.suspendedChannels) !== message.suspendedChannels) {
+        throw new globalThis.Error("value provided for field message.suspendedChannels of type uint64 too large");
+      }
+      writer.uint32(40).uint64(message.suspendedChannels);
+    }
+    if (message.parkedChannels !== 0n) {
+      if (BigInt.asUintN(64, message.parkedChannels) !== message.parkedChannels) {
+        throw new globalThis.Error("value provided for field message.parkedChannels of type uint64 too large");
+      }
+      writer.uint32(48).uint64(message.parkedChannels);
+    }
+    if (message.oldestUnreadAge !== 0n) {
+      if (BigInt.asUintN(64, message.oldestUnreadAge) !== message.oldestUnreadAge) {
+        throw new globalThis.Error("value provided for field message.oldestUnreadAge of type uint64 too large");
+      }
+      writer.uint32(56).uint64(message.oldestUnreadAge);
+    }
+    if (message.isIncomplete !== false) {
+      writer.uint32(64).bool(message.isIncomplete);
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): TopicCensus {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseTopicCensus();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 10) {
+              break;
+            }
+
+            message.topic = reader.string();
+            continue;
+          }
+          case 2: {
+            if (tag !== 16) {
+              break;
+            }
+
+            message.channels = reader.uint64() as bigint;
+            continue;
+          }
+          case 3: {
+            if (tag !== 24) {
+              break;
+            }
+
+            message.unreadChannels = reader.uint64() as bigint;
+            continue;
+          }
+          case 4: {
+            if (tag !== 32) {
+              break;
+            }
+
+            message.unreadBytes = reader.uint64() as bigint;
+            continue;
+          }
+          case 5: {
+            if (tag !== 40) {
+              break;
+            }
+
+            message.suspendedChannels = reader.uint64() as bigint;
+            continue;
+          }
+          case 6: {
+            if (tag !== 48) {
+              break;
+            }
+
+            message.parkedChannels = reader.uint64() as bigint;
+            continue;
+          }
+          case 7: {
+            if (tag !== 56) {
+              break;
+            }
+
+            message.oldestUnreadAge = reader.uint64() as bigint;
+            continue;
+          }
+          case 8: {
+            if (tag !== 64) {
+              break;
+            }
+
+            message.isIncomplete = reader.bool();
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
 function createBaseReplicaStatus(): ReplicaStatus {
   return {
     shard: 0,
@@ -4092,6 +4325,7 @@ function createBaseReplicaStatus(): ReplicaStatus {
     appliedIndex: 0n,
     voters: [],
     lastTerm: 0n,
+    unreadTopics: [],
   };
 }
 
@@ -4136,6 +4370,9 @@ export const ReplicaStatus: MessageFns<ReplicaStatus> = {
         throw new globalThis.Error("value provided for field message.lastTerm of type uint64 too large");
       }
       writer.uint32(64).uint64(message.lastTerm);
+    }
+    for (const v of message.unreadTopics) {
+      TopicCensus.encode(v!, writer.uint32(74).fork()).join();
     }
     return writer;
   },
@@ -4225,6 +4462,14 @@ export const ReplicaStatus: MessageFns<ReplicaStatus> = {
             }
 
             message.lastTerm = reader.uint64() as bigint;
+            continue;
+          }
+          case 9: {
+            if (tag !== 74) {
+              break;
+            }
+
+            message.unreadTopics.push(TopicCensus.decode(reader, reader.uint32()));
             continue;
           }
         }

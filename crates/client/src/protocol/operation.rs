@@ -50,6 +50,8 @@ pub enum Operation {
         prefix: Bytes,
         /// Only names above this one.
         after: Bytes,
+        /// Only those in which this group has something unread.
+        unread_by: Option<Bytes>,
     },
     /// Creates a topic.
     CreateTopic(TopicChange),
@@ -147,7 +149,9 @@ impl Operation {
             Operation::Read(channel, start, limit) => (channel, read(start, limit)),
             Operation::Inspect(channel) => (channel, Kind::Inspect(Empty {})),
             Operation::Delete { channel, force } => (channel, Kind::Delete(wire::Delete { force })),
-            Operation::List { shard, topic, prefix, after } => return list(shard, topic, prefix, after),
+            Operation::List { shard, topic, prefix, after, unread_by } => {
+                return list(shard, topic, prefix, after, unread_by);
+            }
             Operation::CreateTopic(topic) => return administer(admin::Kind::CreateTopic(topic)),
             Operation::SetTopic(change) => return administer(admin::Kind::SetTopic(change)),
             Operation::DeleteTopic(name) => return administer(admin::Kind::DeleteTopic(name)),
@@ -186,12 +190,21 @@ fn read(start: Start, limit: u32) -> Kind {
     Kind::Read(wire::Read { start, limit })
 }
 
-fn list(shard: ShardId, topic: Bytes, prefix: Bytes, after: Bytes) -> Result<wire::Call, Error> {
+fn list(
+    shard: ShardId,
+    topic: Bytes,
+    prefix: Bytes,
+    after: Bytes,
+    unread_by: Option<Bytes>,
+) -> Result<wire::Call, Error> {
     name::check_label("topic", name::or_default(&topic))?;
     if prefix.len().max(after.len()) > MAX_NAME_BYTES {
         return Err(Error::new(Code::BadName, format!("no channel's name is over {MAX_NAME_BYTES} bytes")));
     }
-    Ok(wire::Call { topic, ..in_shard(shard, Kind::List(wire::List { prefix, after, limit: 0 })) })
+    let (list, group) =
+        (wire::List { prefix, after, limit: 0, unread: unread_by.is_some() }, unread_by.unwrap_or_default());
+    name::check_label("group", name::or_default(&group))?;
+    Ok(wire::Call { topic, group, ..in_shard(shard, Kind::List(list)) })
 }
 
 fn administer(kind: admin::Kind) -> Result<wire::Call, Error> {

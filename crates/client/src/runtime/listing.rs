@@ -23,6 +23,7 @@ pub struct Listing {
     patience: Patience,
     topic: Bytes,
     prefix: Bytes,
+    unread_by: Option<Bytes>,
     /// The shards still to list, the next one last. `None` before the first page.
     shards: Option<Vec<ShardId>>,
     after: Bytes,
@@ -31,7 +32,19 @@ pub struct Listing {
 impl Listing {
     pub(super) fn new(handle: Handle, patience: Patience, topic: &str, prefix: &str) -> Listing {
         let (topic, prefix) = (topic.to_owned().into(), prefix.to_owned().into());
-        Listing { handle, patience, topic, prefix, shards: None, after: Bytes::new() }
+        Listing { handle, patience, topic, prefix, unread_by: None, shards: None, after: Bytes::new() }
+    }
+
+    /// Only the channels in which a group has something unread. The others then cost the broker nothing.
+    #[must_use]
+    pub fn unread_by(self, group: &str) -> Listing {
+        Listing { unread_by: Some(group.to_owned().into()), ..self }
+    }
+
+    /// Only one shard's channels.
+    #[must_use]
+    pub fn in_shard(self, shard: ShardId) -> Listing {
+        Listing { shards: Some(vec![shard]), ..self }
     }
 
     /// The next page that has any channels, or `None` at the end. After a failure, calling it again goes
@@ -47,7 +60,7 @@ impl Listing {
         };
         while let Some(&shard) = shards.last() {
             let (topic, prefix, after) = (self.topic.clone(), self.prefix.clone(), self.after.clone());
-            let list = Operation::List { shard, topic, prefix, after };
+            let list = Operation::List { shard, topic, prefix, after, unread_by: self.unread_by.clone() };
             let (channels, next) = Pending::call(&self.handle, self.patience, PAGE, list).await?;
             if next.is_empty() {
                 shards.pop();

@@ -16,6 +16,7 @@ mod slowness;
 mod steward;
 mod stopping;
 mod tally;
+mod usage;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -30,6 +31,7 @@ use crate::counters::Counters;
 use crate::host::{Host, Load, Turn};
 use crate::ids::ConnectionId;
 use crate::message::Address;
+use crate::peer::Usage;
 use crate::replica::{Chore, Replica};
 use crate::state::Eviction;
 use crate::storage::{Job, Log, Mark};
@@ -103,6 +105,8 @@ pub struct Broker {
     replicas: Replicas,
     witnessing: Witnessing,
     steward: Steward,
+    /// What the shards that it leads hold of each topic that has a limit, as of the last tick.
+    usage: Vec<Usage>,
     tally: Tally,
     checkpoints: Checkpoints,
     /// Names this start, so that an echo of an earlier one is not taken for one of its own.
@@ -277,6 +281,7 @@ impl Broker {
             replica.tick(&mut self.host, retained);
         });
         self.tick_steward();
+        self.tick_usage();
     }
 
     /// When the next turn must begin, if nothing happens before.

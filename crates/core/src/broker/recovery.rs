@@ -92,6 +92,7 @@ impl Broker {
         let mut broker = Broker {
             witnessing: Witnessing::new(recovered.mark, is_blank, marks),
             steward: Default::default(),
+            usage: Vec::new(),
             replicas,
             tally: Default::default(),
             checkpoints: Default::default(),

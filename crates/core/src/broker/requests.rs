@@ -1,7 +1,9 @@
 //! The node's dealings with clients as connections: greetings, status, and finding each request's shard.
 
 use runnel_proto::limits::MAX_NAME_BYTES;
-use runnel_proto::wire::{Empty, Hello, NodeStatus, Request, Route, Welcome, event, node_status, request};
+use runnel_proto::wire::{
+    Empty, Hello, NodeStatus, ReplicaStatus, Request, Route, Welcome, event, node_status, request,
+};
 use runnel_proto::{Code, Error, ShardId};
 
 use super::Broker;
@@ -170,8 +172,18 @@ impl Broker {
             state: state.into(),
             detail,
             cluster_version: self.host.cluster.version,
-            replicas: self.replicas.iter().map(Replica::status).collect(),
+            replicas: self.replicas.iter().map(|replica| self.replica_status(replica)).collect(),
+            topics: self.host.cluster.topics.iter().map(|topic| self.census(topic, self.led())).collect(),
             counters: counters.map(|(name, count)| (name.to_owned(), count)).collect(),
+        }
+    }
+
+    fn replica_status(&self, replica: &Replica) -> ReplicaStatus {
+        let topics = self.host.cluster.topics.iter().filter(|_| replica.leader().is_some());
+        let topics = topics.map(|topic| self.census(topic, [replica].into_iter()));
+        ReplicaStatus {
+            unread_topics: topics.filter(|topic| topic.unread_channels > 0).collect(),
+            ..replica.status()
         }
     }
 

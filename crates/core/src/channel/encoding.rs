@@ -1,7 +1,8 @@
 //! A record's bytes, which are the same in the channel table and in the index.
 //!
 //! ```text
-//! record  era | life | last | active_at | aged | count, stamp* | count, cursor* | run
+//! record  2 * era + uncounted | life | last | active_at | aged | stamps + 16 * parts | stamp* | part* | count, cursor* | run
+//! part    messages | bytes | active_at - since
 //! stamp   last - seq | active_at - time
 //! cursor  group | last - committed | token | session | rare
 //! rare    0, or 1 + parked | round | suspended_until | retry_at | attempts,
@@ -52,12 +53,15 @@ fn read_run(bytes: &[u8], run: &mut Run) -> Result<(), Malformed> {
 impl Record {
     /// Appends the record's encoding.
     pub fn encode(&self, out: &mut Vec<u8>) {
-        for number in [self.era.into(), self.life, self.last, self.active_at] {
+        for number in
+            [2 * u64::from(self.era) + u64::from(self.is_uncounted), self.life, self.last, self.active_at]
+        {
             out.number(number);
         }
         self.encode_stamp(out, self.aged);
-        out.number(self.stamps.len() as u64);
+        out.number((self.stamps.len() + 16 * self.backlog.parts()) as u64);
         self.stamps.iter().for_each(|&stamp| self.encode_stamp(out, stamp));
+        self.backlog.encode(self.active_at, out);
         out.number(self.cursors.len() as u64);
         for cursor in &self.cursors {
             for number in
@@ -112,12 +116,15 @@ impl Record {
         self.tail.clear();
         let record = self;
         let reader = &mut Reader(bytes);
-        (record.era, record.life) = (reader.number()?, reader.number()?);
+        let era: u32 = reader.number()?;
+        (record.era, record.is_uncounted, record.life) = (era / 2, era % 2 == 1, reader.number()?);
         (record.last, record.active_at) = (reader.number()?, reader.number()?);
         record.aged = record.decode_stamp(reader)?;
-        for _ in 0..reader.number::<u8>()? {
+        let counts = reader.number::<u8>()?;
+        for _ in 0..counts % 16 {
             record.stamps.push(record.decode_stamp(reader)?);
         }
+        record.backlog.read(usize::from(counts / 16), record.active_at, reader)?;
         for _ in 0..reader.number::<u8>()? {
             let mut cursor = Cursor {
                 group: GroupId(reader.number()?),

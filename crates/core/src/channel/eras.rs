@@ -8,6 +8,7 @@
 
 use runnel_proto::wire::Topic;
 
+use crate::census::Census;
 use crate::ids::LogTime;
 
 /// Settings, and when they took effect.
@@ -29,12 +30,15 @@ pub struct Era {
 pub struct Eras {
     #[prost(message, repeated, tag = "1")]
     pub(super) all: Vec<Era>,
+    /// Its channels in this shard, counted under the present settings.
+    #[prost(message, required, tag = "2")]
+    pub census: Census,
 }
 
 impl Eras {
     /// The eras of a new topic.
     pub fn new(topic: Topic, now: LogTime) -> Eras {
-        Eras { all: vec![Era { from: now, topic, forgotten: 0 }] }
+        Eras { all: vec![Era { from: now, topic, forgotten: 0 }], census: Census::default() }
     }
 
     /// The era that is in force.
@@ -48,7 +52,7 @@ impl Eras {
     }
 
     /// The number of the era that is in force.
-    pub(super) fn number(&self) -> u32 {
+    pub fn number(&self) -> u32 {
         self.number_at(self.all.len() - 1)
     }
 

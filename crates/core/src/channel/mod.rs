@@ -3,6 +3,7 @@
 //! Everything here is a pure function of the record, the topic's settings and the log's time, so
 //! every replica comes to the same result. Holds, connections and storage are not known here.
 
+mod backlog;
 mod encoding;
 mod eras;
 mod rules;
@@ -12,6 +13,7 @@ mod tests;
 use runnel_proto::{Position, Token, wire};
 use smallvec::SmallVec;
 
+pub use backlog::Backlog;
 pub use encoding::{decode_run, encode_run};
 pub use eras::{Era, Eras};
 
@@ -36,6 +38,8 @@ pub struct Key<'a> {
 pub struct Record {
     /// The era of the topic's settings that the record has been brought up to.
     era: u32,
+    /// It has not been written since the topic's settings changed, so the census does not have it.
+    pub is_uncounted: bool,
     /// 0 while the channel does not exist.
     pub life: u64,
     /// The newest message.
@@ -44,6 +48,8 @@ pub struct Record {
     pub active_at: LogTime,
     /// One for each of the topic's groups.
     pub cursors: SmallVec<[Cursor; 1]>,
+    /// The size and age of what is unread.
+    pub backlog: Backlog,
     /// The newest message that has outlived the topic's `history`.
     aged: Stamp,
     /// When the later ones were sent, a quarter of `history` at a time. So the record alone says

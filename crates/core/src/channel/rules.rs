@@ -34,6 +34,7 @@ impl Record {
             self.regroup(eras.topic());
         } else if self.era != eras.number() {
             self.walk(eras.since(self.era));
+            self.is_uncounted = self.exists();
         }
         self.era = eras.number();
         self.age(eras.topic(), now);
@@ -49,6 +50,7 @@ impl Record {
     fn walk(&mut self, eras: &[Era]) {
         for (at, era) in eras.iter().enumerate() {
             self.regroup(&era.topic);
+            self.backlog.keep(self.last - self.read_by_all());
             if let Some(next) = eras.get(at + 1) {
                 self.age(&era.topic, next.from);
             }
@@ -109,6 +111,9 @@ impl Record {
         if topic.max_unread_messages != 0 && self.last - self.read_by_all() >= topic.max_unread_messages {
             return Err(Code::LimitReached);
         }
+        if topic.max_unread_bytes != 0 && self.backlog.bytes() >= topic.max_unread_bytes {
+            return Err(Code::LimitReached);
+        }
         if !self.exists() {
             *lives += 1;
             self.life = *lives;
@@ -124,6 +129,7 @@ impl Record {
         }
         self.stamps.push(Stamp { seq: self.last, time: now });
 
+        self.backlog.push(location.length, now);
         self.tail.push(location);
         Ok(self.last.is_multiple_of(RUN_LENGTH).then(|| std::mem::take(&mut self.tail)))
     }
@@ -209,6 +215,7 @@ impl Record {
                 cursor.release();
             }
             self.active_at = now;
+            self.backlog.keep(last - self.read_by_all());
         }
         Ok(())
     }

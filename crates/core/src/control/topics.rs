@@ -97,6 +97,9 @@ fn set(topic: &mut Topic, change: &TopicChange, last_id: &mut u32) -> Result<(),
     topic.max_backoff = change.max_backoff.unwrap_or(topic.max_backoff.max(topic.backoff));
     topic.max_message_bytes = change.max_message_bytes.unwrap_or(topic.max_message_bytes);
     topic.max_unread_messages = change.max_unread_messages.unwrap_or(topic.max_unread_messages);
+    topic.max_unread_bytes = change.max_unread_bytes.unwrap_or(topic.max_unread_bytes);
+    topic.max_channels = change.max_channels.unwrap_or(topic.max_channels);
+    topic.max_topic_unread_bytes = change.max_topic_unread_bytes.unwrap_or(topic.max_topic_unread_bytes);
     for name in &change.remove_groups {
         let at = topic.groups.iter().position(|group| group.name == *name).ok_or(Code::UnknownGroup)?;
         topic.groups.remove(at);

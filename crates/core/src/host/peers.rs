@@ -7,7 +7,7 @@ use runnel_proto::{NodeId, frame};
 
 use super::Reading;
 use crate::config::Instant;
-use crate::peer::{Health, Item, Kind, Moment, Moved};
+use crate::peer::{Health, Item, Kind, Moment, Moved, Usage};
 use crate::storage::Mark;
 
 #[derive(Default)]
@@ -24,6 +24,8 @@ pub struct Peer {
     pub cluster_version: u64,
     pub witnessed_version: u64,
     pub moved: Vec<Moved>,
+    pub usage: Vec<Usage>,
+    pub others_usage: Vec<Usage>,
     /// It asks for beats, and for frequent ones.
     pub needs_beats: bool,
     pub wants_beats: bool,

@@ -277,8 +277,11 @@ impl Leading<'_> {
             },
             call::Kind::Describe(_) => self.check_control().map(|()| Query::Describe(asker))?,
             call::Kind::List(list) => {
-                let topic = TopicId(self.topic(call)?.id);
-                Query::Page(PageCall { asker, kind: PageKind::list(topic, list)? })
+                let topic = self.topic(call)?;
+                let group =
+                    || topic.group(&call.group).map(|group| GroupId(group.id)).ok_or(Code::UnknownGroup);
+                let unread_by = list.unread.then(group).transpose()?;
+                Query::Page(PageCall { asker, kind: PageKind::list(TopicId(topic.id), unread_by, list)? })
             }
             call::Kind::Read(read) => {
                 let slot = self.state.table.pin(self.target(call, kind)?.key);

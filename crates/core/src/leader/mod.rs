@@ -13,11 +13,11 @@ mod batch;
 mod calls;
 mod delivery;
 mod holds;
-mod late_groups;
 mod loans;
 mod pages;
 mod pools;
 mod queries;
+mod recount;
 mod sessions;
 mod sweep;
 mod watch;
@@ -31,20 +31,20 @@ use runnel_proto::{Error, ShardId};
 
 pub use watch::Watch;
 
+use crate::census::Full;
 use crate::command::Command;
-use crate::config::{FENCE, Instant, LEASE};
+use crate::config::{FENCE, Instant, LEASE, SLOW_BEAT};
 use crate::consensus::Consensus;
 use crate::host::{Host, drift};
-use crate::ids::{ConnectionId, LogTime, Map};
+use crate::ids::{ConnectionId, LogTime, Map, TopicId};
 use crate::state::State;
 use crate::storage::JobId;
-use crate::summary::LateGroup;
 use batch::Batches;
 use holds::Holds;
 use pools::Pools;
 use queries::Query;
+use recount::Recount;
 use sessions::Bindings;
-use sweep::Sweep;
 
 /// A quiet shard appends the time now and then, since the disk is reclaimed by its log's time. The
 /// pauses double, so this costs next to nothing and reclaiming is never late by more than the quiet.
@@ -74,7 +74,11 @@ pub struct Leader {
     bindings: Bindings,
     holds: Holds,
     pools: Pools,
-    late_group: Option<(LateGroup, Sweep)>,
+    recount: Option<Recount>,
+    /// What it has last said of each topic's limits.
+    full: Map<TopicId, Full>,
+    /// The shard's deaths that it has counted, and when.
+    deaths: Option<(u64, Instant)>,
     /// Outcomes that may not be told yet, each with the moment at which it was first put off.
     held_back: Vec<(Instant, Query)>,
     reads: Map<JobId, pages::Reading>,
@@ -110,7 +114,9 @@ impl Leader {
             bindings: Bindings::new(now),
             holds: Holds::default(),
             pools: Pools::default(),
-            late_group: None,
+            recount: None,
+            full: Map::default(),
+            deaths: None,
             held_back: Vec::new(),
             reads: Map::default(),
             active_at: now,
@@ -227,7 +233,8 @@ impl Leading<'_> {
         self.wake_due();
         self.recall_overruns();
         self.tick_pools();
-        self.tick_late_groups();
+        self.tick_recount();
+        self.count_deaths();
         self.forget_absent_sessions();
         let Leader { active_at, proposed_at, .. } = *self.leader;
         let quiet =
@@ -235,6 +242,25 @@ impl Leading<'_> {
         let pause = quiet.clamp(QUIET_PAUSES.0, QUIET_PAUSES.1);
         if self.state.summary.lives != 0 && self.host.now >= proposed_at + pause {
             self.leader.batches.hurry(self.host.now);
+        }
+    }
+
+    fn count_deaths(&mut self) {
+        if self.leader.deaths.is_none_or(|(_, at)| self.host.now >= at + SLOW_BEAT) {
+            let time = self.time();
+            let deaths = self.state.summary.topics.iter().map(|eras| eras.census.deaths(time)).sum();
+            let before = self.leader.deaths.replace((deaths, self.host.now));
+            self.host.counters.deaths += before.map_or(0, |(before, _)| deaths.saturating_sub(before));
+        }
+    }
+
+    /// Says in the log which limits these topics have reached, where that is news.
+    pub fn set_full(&mut self, topics: &[(TopicId, Full)]) {
+        for &(topic, full) in topics.iter().filter(|_| self.leader.announced) {
+            let Some(eras) = self.state.summary.eras(topic) else { continue };
+            if self.leader.full.insert(topic, full).unwrap_or(eras.census.full) != full {
+                self.leader.batches.push(Command::Full(topic, full), self.host.now);
+            }
         }
     }
 

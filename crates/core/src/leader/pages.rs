@@ -12,7 +12,7 @@ use super::Leading;
 use super::asker::Asker;
 use crate::channel::{Key, Record};
 use crate::host::{Purpose, Turn};
-use crate::ids::{ConnectionId, LogTime, TopicId};
+use crate::ids::{ConnectionId, GroupId, LogTime, TopicId};
 use crate::state::{HoldId, SlotId};
 use crate::storage::{self, Job, JobId, Missing, Records};
 
@@ -30,16 +30,21 @@ pub struct PageCall {
 #[derive(Debug)]
 pub enum PageKind {
     Read(SlotId, wire::Read),
-    List(TopicId, wire::List),
+    /// With the group whose unread channels are wanted, if only those are.
+    List(TopicId, Option<GroupId>, wire::List),
 }
 
 impl PageKind {
-    pub fn list(topic: TopicId, list: &wire::List) -> Result<PageKind, Error> {
+    pub fn list(topic: TopicId, unread_by: Option<GroupId>, list: &wire::List) -> Result<PageKind, Error> {
         if list.prefix.len().max(list.after.len()) > MAX_NAME_BYTES {
             return Err(Code::BadName.into());
         }
         let (prefix, after) = (Bytes::copy_from_slice(&list.prefix), Bytes::copy_from_slice(&list.after));
-        Ok(PageKind::List(topic, wire::List { prefix, after, limit: page_limit(list.limit).min(MAX_LISTED) }))
+        Ok(PageKind::List(
+            topic,
+            unread_by,
+            wire::List { prefix, after, limit: page_limit(list.limit).min(MAX_LISTED), ..*list },
+        ))
     }
 }
 
@@ -63,7 +68,7 @@ pub enum Reading {
     /// A `read`, with the channel's name, the first message to consider and the channel's end.
     Messages { asker: Asker, topic: TopicId, name: Bytes, first: Position, end: Position, gone_since: bool },
     /// A `list`, with the records that the index did not have yet.
-    Names { asker: Asker, topic: TopicId, limit: usize, unsaved: Records },
+    Names { asker: Asker, topic: TopicId, unread_by: Option<GroupId>, limit: usize, unsaved: Records },
 }
 
 impl Leading<'_> {
@@ -87,7 +92,7 @@ impl Leading<'_> {
             return;
         };
         match page.kind {
-            PageKind::List(topic, list) => self.list(page.asker, topic, list),
+            PageKind::List(topic, unread_by, list) => self.list(page.asker, topic, unread_by, list),
             PageKind::Read(slot, read) => {
                 if let Err(error) = self.read(page.asker, slot, read) {
                     self.refuse(connection, page.asker.number, error);
@@ -221,24 +226,28 @@ impl Leading<'_> {
         }
     }
 
-    fn list(&mut self, asker: Asker, topic: TopicId, wire::List { prefix, after, limit }: wire::List) {
+    fn list(&mut self, asker: Asker, topic: TopicId, unread_by: Option<GroupId>, list: wire::List) {
+        let wire::List { prefix, after, limit, .. } = list;
         let mut unsaved = Records::default();
-        for (key, record) in self.state.table.unsaved() {
+        for (key, record) in self.state.table.unsaved(unread_by.is_some()) {
             if key.topic == topic && key.name > &after[..] && key.name.starts_with(&prefix) {
                 unsaved.push(key, record);
             }
         }
-        let id =
-            self.expect(asker.connection, Reading::Names { asker, topic, limit: limit as usize, unsaved });
+        let id = self.expect(
+            asker.connection,
+            Reading::Names { asker, topic, unread_by, limit: limit as usize, unsaved },
+        );
         self.host.jobs.push(Job::List(
             id,
-            storage::List { space: self.state.space, topic, prefix, after, limit, unread_by: None },
+            storage::List { space: self.state.space, topic, prefix, after, limit, unread_by },
         ));
     }
 
     pub fn list_done(&mut self, job: JobId, stored: &Records) {
-        let Some(Reading::Names { asker, topic, limit, unsaved }) = self.leader.reads.remove(&job) else {
-            self.late_group_page(job, stored);
+        let Some(Reading::Names { asker, topic, unread_by, limit, unsaved }) = self.leader.reads.remove(&job)
+        else {
+            self.recount_page(job, stored);
             return self.pool_page(job, stored);
         };
         let all: BTreeMap<&[u8], &[u8]> =
@@ -249,7 +258,10 @@ impl Leading<'_> {
             let (key, table) = (Key { topic, name }, &self.state.table);
             let slot = table.peek(key);
             let record = self.state.summary.record(topic, slot.map_or(record, |slot| table.get(slot).1));
-            let record = record.ok().filter(Record::exists);
+            let record = record.ok().filter(|record| {
+                record.exists()
+                    && unread_by.is_none_or(|wanted| record.unread_groups().any(|group| group == wanted))
+            });
             let channel = record.and_then(|record| self.describe_channel(key, &record, slot));
             bytes += channel.as_ref().map_or(0, Message::encoded_len);
             listing.channels.extend(channel);

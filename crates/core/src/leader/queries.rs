@@ -232,6 +232,8 @@ impl Leading<'_> {
             first: position(record.first()).filter(|first| first.seq <= record.last),
             last: position(record.last),
             active_at: record.active_at,
+            unread_bytes: record.backlog.bytes(),
+            unread_since: record.backlog.since().unwrap_or(0),
             groups: groups.collect(),
             shard: self.leader.shard.0,
             leader: self.host.node.0,

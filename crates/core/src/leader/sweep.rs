@@ -34,7 +34,7 @@ impl Sweep {
         state: &State,
     ) -> (Sweep, Records) {
         let mut unsaved = Records::default();
-        for (key, record) in state.table.unsaved_where(unread_by.is_some()) {
+        for (key, record) in state.table.unsaved(unread_by.is_some()) {
             if key.topic == topic && key.name.starts_with(&prefix) {
                 unsaved.push(key, record);
             }

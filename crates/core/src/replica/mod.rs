@@ -354,6 +354,7 @@ impl Replica {
             term: self.consensus.term(),
             leader: self.route().leader,
             last_index: self.consensus.last_index(),
+            unread_topics: Vec::new(),
             last_term: self.consensus.last_term(),
             applied_index: self.state.summary.index,
             voters: self.state.summary.voters.iter().map(|&id| ReplicaId(id).node().0).collect(),

@@ -7,6 +7,7 @@ use runnel_proto::{Code, Token};
 
 use super::table::WARM_AT_ONCE;
 use super::{Outcome, Pending, SlotId, State};
+use crate::census::Entry;
 use crate::channel::{Cursor, Eras, Record};
 use crate::command::{self, Action, Change, Command, EVERY_GROUP, Membership, Origin};
 use crate::control;
@@ -14,7 +15,6 @@ use crate::counters::Counters;
 use crate::ids::{GroupId, ReplicaId, SessionId, TopicId};
 use crate::message::{Address, Location};
 use crate::storage::{EntryHeader, Placed};
-use crate::summary::LateGroup;
 
 /// A call that has just been applied.
 pub struct Applied<'a> {
@@ -119,6 +119,9 @@ impl State {
 
     fn apply_commands(&mut self, entry: &Pending, observer: &mut impl Observer) {
         let (time, commands) = command::decode_entry(&entry.data);
+        if time / 1_000 > self.summary.time / 1_000 {
+            self.summary.topics.iter_mut().for_each(|eras| eras.census.pass(time));
+        }
         self.summary.time = self.summary.time.max(time);
         let (mut slots, mut record) = (entry.slots.iter().copied().enumerate(), Record::default());
         for command in commands {
@@ -149,12 +152,17 @@ impl State {
                 Command::Recall(_, group, token) => {
                     let (_, slot) = slots.next().expect(CHECKED);
                     let mut record = self.record(slot);
+                    let before = self.counted(slot, &record);
                     record.recall(group, token);
-                    self.table.put(slot, &record);
+                    self.put(slot, &mut record, before);
                     observer.recalled(self, Subject { slot, record: &record });
                 }
-                Command::Swept(TopicId(topic), version) => {
-                    self.summary.late_groups.retain(|late| (late.topic, late.version) != (topic, version))
+                Command::Swept(topic, version) => {
+                    let swept = self.summary.eras_mut(topic).filter(|eras| eras.census.recount == version);
+                    swept.into_iter().for_each(|eras| eras.census.recount = 0);
+                }
+                Command::Full(topic, full) => {
+                    self.summary.eras_mut(topic).into_iter().for_each(|eras| eras.census.full = full)
                 }
                 Command::Call(origin, action @ Action::Admin(bytes)) => {
                     let outcome = self.administer(bytes).map_or_else(Outcome::Refused, |()| Outcome::Done);
@@ -190,6 +198,7 @@ impl State {
         entry: &Pending,
         observer: &mut impl Observer,
     ) {
+        let before = self.counted(slot, record);
         let result = match action {
             Action::Send(message) => {
                 if !record.exists()
@@ -208,7 +217,7 @@ impl State {
             Action::Admin(_) => unreachable!("it names no channel"),
         };
         if result.is_ok() {
-            self.table.put(slot, record);
+            self.put(slot, record, before);
         }
         let outcome = result.unwrap_or_else(Outcome::Refused);
         self.sessions.record(origin, outcome);
@@ -216,10 +225,29 @@ impl State {
         observer.call_applied(self, Applied { origin, action, outcome, subject, entry: &entry.data });
     }
 
+    /// A settled record's topic, and what the census has of it.
+    #[inline]
+    fn counted(&self, slot: SlotId, record: &Record) -> (TopicId, Option<Entry>) {
+        let topic = self.table.get(slot).0.topic;
+        (topic, self.summary.eras(topic).and_then(|eras| Entry::of(record, eras.topic())))
+    }
+
+    #[inline]
+    fn put(&mut self, slot: SlotId, record: &mut Record, (topic, before): (TopicId, Option<Entry>)) {
+        let now = self.summary.time;
+        record.is_uncounted = false;
+        if let Some(eras) = self.summary.eras_mut(topic) {
+            let after = Entry::of(record, eras.topic());
+            eras.census.replace(before, after, now);
+        }
+        self.table.put(slot, record);
+    }
+
     fn send(&mut self, slot: SlotId, record: &mut Record, location: Location) -> Result<Outcome, Code> {
         let (topic, time, mut lives) = (self.table.get(slot).0.topic, self.summary.time, self.summary.lives);
-        let settings = self.summary.eras(topic).ok_or(Code::UnknownTopic)?.topic();
-        let run = record.send(settings, time, location, &mut lives)?;
+        let eras = self.summary.eras(topic).ok_or(Code::UnknownTopic)?;
+        eras.census.admit(eras.topic(), !record.exists(), time)?;
+        let run = record.send(eras.topic(), time, location, &mut lives)?;
         self.summary.lives = lives;
         let position = record.position(record.last);
         self.runs.extend(run.map(|run| (position, run)));
@@ -276,22 +304,16 @@ impl State {
         }
         let kept: Vec<u32> =
             cluster.topics.iter().flat_map(|topic| &topic.groups).map(|group| group.id).collect();
-        let before: Vec<GroupId> = self.summary.groups().collect();
-        let removed = before.iter().copied().filter(|group| !kept.contains(&group.0)).collect();
-        for topic in cluster.topics.iter().filter(|_| self.summary.lives != 0) {
-            let added = topic.groups.iter().map(|group| group.id).find(|&id| !before.contains(&GroupId(id)));
-            if let Some(added) = added.filter(|_| self.summary.eras(TopicId(topic.id)).is_some()) {
-                let late = &mut self.summary.late_groups;
-                let group =
-                    late.extract_if(.., |late| late.topic == topic.id).fold(added, |_, late| late.group);
-                late.push(LateGroup { topic: topic.id, version: cluster.version, group });
-            }
-        }
+        let removed = self.summary.groups().filter(|group| !kept.contains(&group.0)).collect();
         let now = self.summary.time;
         let topics =
             cluster.topics.into_iter().map(|topic| match self.summary.eras(TopicId(topic.id)).cloned() {
                 Some(mut eras) => {
+                    let era = eras.number();
                     eras.change(&topic, now);
+                    if eras.number() != era && self.summary.lives != 0 {
+                        eras.census.reset(cluster.version);
+                    }
                     eras
                 }
                 None => Eras::new(topic, now),

@@ -297,12 +297,8 @@ impl Table {
     }
 
     /// The records that the index does not have yet. A name may come twice.
-    pub fn unsaved(&self) -> impl Iterator<Item = (Key<'_>, &[u8])> {
-        self.unsaved_where(false)
-    }
-
     /// With `unread`, leaves out most of those that have nothing unread, without a look at their bytes.
-    pub fn unsaved_where(&self, unread: bool) -> impl Iterator<Item = (Key<'_>, &[u8])> {
+    pub fn unsaved(&self, unread: bool) -> impl Iterator<Item = (Key<'_>, &[u8])> {
         let is_wanted =
             move |id: &&SlotId| !unread || self.slots[id.0 as usize].flags & (UNREAD | LISTED) != 0;
         self.dirty.iter().chain(&self.saving).filter(is_wanted).map(|&id| self.get(id))

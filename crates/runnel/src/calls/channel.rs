@@ -46,6 +46,9 @@ pub struct List {
     /// Only names that start with this
     #[arg(long)]
     prefix: Option<String>,
+    /// Only those in which a group has something unread. The others cost nothing
+    #[arg(long, value_name = "GROUP", num_args = 0..=1, default_missing_value = DEFAULT)]
+    unread: Option<String>,
     /// Stop after this many channels
     #[arg(long, short = 'n', value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
     limit: Option<u64>,
@@ -119,6 +122,9 @@ async fn inspect(client: &Client, named: Named, connection: &Connection) -> Resu
 /// Prints each page as it comes, since a topic may have millions of channels.
 async fn list(client: &Client, args: List, connection: &Connection) -> Result<()> {
     let mut listing = client.list(&args.topic, &args.prefix.unwrap_or_default());
+    if let Some(group) = &args.unread {
+        listing = listing.unread_by(group);
+    }
     let mut listed = 0;
     while let Some(page) = listing.next_page().await? {
         for channel in &page {

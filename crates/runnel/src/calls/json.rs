@@ -37,6 +37,8 @@ pub fn channel(channel: &ChannelInfo) -> Value {
         "first": channel.first.map(|position| position.to_string()),
         "last": channel.last.map(|position| position.to_string()),
         "active_at": channel.exists.then_some(channel.active_at),
+        "unread_bytes": channel.unread_bytes,
+        "unread_since": unless_zero(channel.unread_since),
         "groups": channel.groups.iter().map(group).collect::<Value>(),
         "shard": channel.shard,
         "leader": channel.leader,
@@ -74,6 +76,9 @@ pub fn topic(topic: &Topic) -> Value {
         "max_backoff": millis(topic.max_backoff),
         "max_message_bytes": topic.max_message_bytes,
         "max_unread_messages": unless_zero(topic.max_unread_messages),
+        "max_unread_bytes": unless_zero(topic.max_unread_bytes),
+        "max_channels": unless_zero(topic.max_channels),
+        "max_topic_unread_bytes": unless_zero(topic.max_topic_unread_bytes),
     })
 }
 

@@ -69,6 +69,15 @@ pub struct Settings {
     /// Sends are refused while a channel has this many unread messages. 0 means no limit
     #[arg(long, value_name = "N")]
     max_unread_messages: Option<u64>,
+    /// Sends are refused while a channel has this much unread, such as 10MiB. 0 means no limit
+    #[arg(long, value_name = "SIZE")]
+    max_unread_bytes: Option<ByteSize>,
+    /// New channels are refused while the topic has about this many. 0 means no limit
+    #[arg(long, value_name = "N")]
+    max_channels: Option<u64>,
+    /// Sends are refused while the whole topic has about this much unread. 0 means no limit
+    #[arg(long, value_name = "SIZE")]
+    max_topic_unread_bytes: Option<ByteSize>,
 }
 
 impl Settings {
@@ -84,6 +93,9 @@ impl Settings {
             max_backoff: self.max_backoff,
             max_message_bytes: self.max_message_bytes,
             max_unread_messages: self.max_unread_messages,
+            max_unread_bytes: self.max_unread_bytes.map(|size| size.as_u64()),
+            max_channels: self.max_channels,
+            max_topic_unread_bytes: self.max_topic_unread_bytes.map(|size| size.as_u64()),
         }
     }
 }
@@ -123,6 +135,10 @@ fn list(topics: &[Topic], connection: &Connection) -> Result<()> {
         return topics.iter().try_for_each(|topic| say!("{}", json::topic(topic)));
     }
     let limit = |limit: u64| if limit == 0 { "-".into() } else { limit.to_string() };
+    let limits = |count, bytes| match bytes {
+        0 => limit(count),
+        _ => format!("{}, {}", limit(count), ByteSize(bytes)),
+    };
     let rows = topics.iter().map(|topic| {
         [
             topic.name.clone(),
@@ -131,11 +147,21 @@ fn list(topics: &[Topic], connection: &Connection) -> Result<()> {
             format!("{} to {}", units::duration(topic.backoff), units::duration(topic.max_backoff)),
             limit(topic.max_attempts.into()),
             ByteSize(topic.max_message_bytes.into()).to_string(),
-            limit(topic.max_unread_messages),
+            limits(topic.max_unread_messages, topic.max_unread_bytes),
+            limits(topic.max_channels, topic.max_topic_unread_bytes),
             topic.groups.iter().map(|group| group.name.as_str()).collect::<Vec<_>>().join(","),
         ]
     });
-    let heads =
-        ["TOPIC", "IDLE", "HISTORY", "BACK-OFF", "MAX ATTEMPTS", "MAX MESSAGE", "MAX UNREAD", "GROUPS"];
+    let heads = [
+        "TOPIC",
+        "IDLE",
+        "HISTORY",
+        "BACK-OFF",
+        "MAX ATTEMPTS",
+        "MAX MESSAGE",
+        "MAX UNREAD",
+        "MAX CHANNELS, UNREAD",
+        "GROUPS",
+    ];
     output::table(heads, rows)
 }

@@ -171,12 +171,13 @@ async fn an_operator_creates_lists_changes_and_deletes_topics() {
     let shell = Shell::start();
     shell.run("topic create jobs --idle never --history 10m --group agent,audit --max-attempts 5").await.ok();
     shell.run("topic create jobs").await.failed(REFUSED, "TOPIC_EXISTS");
-    let limits = "--backoff 2s --max-backoff 1m --max-message-bytes 64KiB --max-unread-messages 100";
+    let limits = "--backoff 2s --max-backoff 1m --max-message-bytes 64KiB --max-unread-messages 100 --max-unread-bytes 1MiB --max-channels 7";
     shell.run(&format!("topic set jobs --add-group billing --remove-group audit {limits}")).await.ok();
     let jobs = json!({
         "name": "jobs", "idle": "never", "history": 600_000, "groups": ["agent", "billing"],
         "max_attempts": 5, "backoff": 2_000, "max_backoff": 60_000,
         "max_message_bytes": 65_536, "max_unread_messages": 100,
+        "max_unread_bytes": 1_048_576, "max_channels": 7, "max_topic_unread_bytes": null,
     });
     assert!(shell.run("topic list --json").await.json_lines().contains(&jobs));
     assert_says(&shell.run("topic list").await.ok(), &["default", "jobs", "never", "10m", "agent,billing"]);

@@ -6,6 +6,7 @@ mod harness;
 
 mod bad_input;
 mod calls;
+mod census;
 #[cfg(target_os = "linux")]
 mod clocks;
 mod commands;

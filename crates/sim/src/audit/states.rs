@@ -3,10 +3,11 @@
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use runnel_core::channel::Record;
+use runnel_core::channel::{Cursor, Record};
 use runnel_core::ids::{GroupId, SpaceId, TopicId};
 use runnel_core::storage::{Done, Job, JobId, List, Records};
 use runnel_core::summary::Summary;
+use runnel_proto::wire::TopicCensus;
 use runnel_proto::{NodeId, ShardId};
 use runnel_store::{Error, Store};
 
@@ -54,19 +55,20 @@ fn assert_unread_listed(
     coverage: &mut Coverage,
 ) -> Result<(), Error> {
     for topic in summary.topics.iter().map(|eras| eras.topic()) {
-        let (id, late) = (TopicId(topic.id), summary.late_groups.iter().find(|late| late.topic == topic.id));
+        let id = TopicId(topic.id);
         let all = list(store, space, id, None)?;
-        let all: Vec<_> = all
-            .iter()
-            .map(|(key, bytes)| (key.name, summary.record(id, bytes).expect("a broker encoded it")))
-            .collect();
+        let read = |bytes| Record::decode(bytes).and_then(|stored| Ok((summary.record(id, bytes)?, stored)));
+        let all: Vec<_> =
+            all.iter().map(|(key, bytes)| (key.name, read(bytes).expect("a broker encoded it"))).collect();
+        assert_counted(summary, id, all.iter().map(|(_, (record, _))| record));
         for group in &topic.groups {
             let keys = list(store, space, id, Some(GroupId(group.id)))?;
             let listed: Vec<&[u8]> = keys.iter().map(|(key, _)| key.name).collect();
-            let unread = all.iter().filter(|(_, record)| record.unread_groups().any(|it| it.0 == group.id));
-            let may_lack = late.is_some_and(|late| group.id >= late.group);
-            let unread: Vec<&[u8]> =
-                unread.map(|(name, _)| *name).filter(|name| !may_lack || listed.contains(name)).collect();
+            let is_due = |(record, stored): &(Record, Record)| {
+                let is_late = record.is_uncounted && stored.cursor(GroupId(group.id)).is_none();
+                !is_late && record.unread_groups().any(|it| it.0 == group.id)
+            };
+            let unread: Vec<&[u8]> = all.iter().filter(|(_, it)| is_due(it)).map(|(name, _)| *name).collect();
             assert_eq!(
                 listed, unread,
                 "the index is wrong about what is unread\nnode {node}, {group:?} at {}",
@@ -82,6 +84,31 @@ fn assert_unread_listed(
         }
     }
     Ok(())
+}
+
+/// The census has exactly what the records have, but that the dead and the resumed may linger in it.
+fn assert_counted<'a>(summary: &Summary, topic: TopicId, records: impl Iterator<Item = &'a Record>) {
+    let (mut told, mut found) = (TopicCensus::default(), TopicCensus::default());
+    summary.eras(topic).expect("it is the summary's").census.add_to(&mut told, summary.time);
+    for record in records.filter(|record| record.exists()) {
+        if record.is_uncounted {
+            assert!(told.is_incomplete, "a recount has missed a channel\n{record:?}");
+            continue;
+        }
+        let any = |is: fn(&Cursor) -> bool| u64::from(record.cursors.iter().any(is));
+        found.channels += 1;
+        found.unread_channels += u64::from(record.read_by_all() < record.last);
+        found.unread_bytes += record.backlog.bytes();
+        found.parked_channels += any(|cursor| cursor.parked) * u64::from(record.read_by_all() < record.last);
+        found.suspended_channels += any(|cursor| cursor.suspended_until != 0);
+        let age = record.backlog.since().map_or(0, |since| summary.time - since);
+        found.oldest_unread_age = found.oldest_unread_age.max(age);
+    }
+    let exact = |it: &TopicCensus| (it.unread_channels, it.unread_bytes, it.parked_channels);
+    let covers = told.channels >= found.channels
+        && told.suspended_channels >= found.suspended_channels
+        && told.oldest_unread_age >= found.oldest_unread_age;
+    assert!(exact(&told) == exact(&found) && covers, "the census is wrong\n{told:?}\n{found:?}");
 }
 
 fn list(store: &Store, space: SpaceId, topic: TopicId, unread_by: Option<GroupId>) -> Result<Records, Error> {

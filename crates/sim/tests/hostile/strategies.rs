@@ -51,11 +51,12 @@ prop_compose! {
         name in label(),
         [add_groups, remove_groups] in [vec(label(), 0..2), vec(label(), 0..2)],
         [idle, history, backoff, max_backoff, max_unread_messages] in [(); 5].map(|()| option::of(number())),
+        [max_unread_bytes, max_channels, max_topic_unread_bytes] in [(); 3].map(|()| option::of(number())),
         [max_attempts, max_message_bytes] in [0.5, 0.1].map(|chance| option::weighted(chance, small_number())),
     ) -> wire::TopicChange {
         wire::TopicChange {
             name, idle, history, add_groups, remove_groups, max_attempts, backoff, max_backoff,
-            max_message_bytes, max_unread_messages,
+            max_message_bytes, max_unread_messages, max_unread_bytes, max_channels, max_topic_unread_bytes,
         }
     }
 }
@@ -105,7 +106,7 @@ fn call_kind() -> impl Strategy<Value = call::Kind> {
             .prop_map(|(start, limit)| Kind::Read(wire::Read { start, limit })),
         1 => any::<bool>().prop_map(|force| Kind::Delete(wire::Delete { force })),
         1 => (prefix(), channel(), small_number())
-            .prop_map(|(prefix, after, limit)| Kind::List(wire::List { prefix, after, limit })),
+            .prop_map(|(prefix, after, limit)| Kind::List(wire::List { prefix, after, limit, unread: limit % 2 == 1 })),
         3 => option::weighted(0.9, admin).prop_map(|kind| Kind::Admin(wire::Admin { kind })),
         6 => select(plain.map(|kind| kind(Empty {})).to_vec()),
     ]

@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use runnel_core::census::Full;
 use runnel_core::channel::Key;
 use runnel_core::command::{Action, Change, Command, Membership, Origin};
 use runnel_core::ids::{GroupId, ReplicaId, SessionId, SpaceId, TopicId};
@@ -76,6 +77,7 @@ fn the_commands_of_an_entry() {
         change(Change::CommitAndSuspend { position: Position::new(5, 6), end: 7, is_time: true }),
         Command::Recall(key, GroupId(2), Token(4)),
         Command::Swept(TopicId(1), 2),
+        Command::Full(TopicId(1), Full { of_channels: true, of_bytes: false }),
     ];
     let encoded = commands.map(|command| {
         let mut bytes = Vec::new();
@@ -100,6 +102,7 @@ fn the_commands_of_an_entry() {
         "0502030101046368617402040b050607",
         "0a0104636861740204",
         "0b0102",
+        "0c010100",
     ];
     assert_eq!(encoded, expected);
 }

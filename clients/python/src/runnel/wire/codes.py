@@ -37,3 +37,5 @@ class Code(enum.IntEnum):
     LOAN_ENDED = 28
     LOAN_OVERRUN = 29
     NOT_AVAILABLE = 30
+    TOO_MANY_CHANNELS = 31
+    TOPIC_FULL = 32

@@ -1,0 +1,180 @@
+//! How many channels of a topic a shard has, and in what state, without ever looking at them all.
+//!
+//! Each change of a record takes its old [`Entry`] out and puts its new one in. A death changes no record,
+//! so channels are counted by the time at which they will die, and drop out as it passes. That time is
+//! blurred: a channel may be counted for about a twentieth of `idle` after it has gone.
+//!
+//! New settings may change any record's entry, so the count then starts again from nothing, and the
+//! leader has every record written once more.
+
+mod timeline;
+
+use runnel_proto::wire::{Topic, TopicCensus};
+use runnel_proto::{Code, NEVER};
+
+use crate::channel::Record;
+use crate::ids::LogTime;
+use timeline::{Blur, Timeline};
+
+/// One topic in one shard. It is part of the shard's replicated state.
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct Census {
+    /// The channels with nothing unread, by when they will die.
+    #[prost(message, required, tag = "1")]
+    dying: Timeline,
+    /// The others, by when their oldest unread message was sent.
+    #[prost(message, required, tag = "2")]
+    unread: Timeline,
+    /// By when the last of their suspensions ends.
+    #[prost(message, required, tag = "3")]
+    suspended: Timeline,
+    #[prost(uint64, tag = "4")]
+    unread_bytes: u64,
+    #[prost(uint64, tag = "5")]
+    parked: u64,
+    /// All that have been counted and have died or been deleted, but for those still in `dying`.
+    #[prost(uint64, tag = "6")]
+    deaths: u64,
+    /// While the count is incomplete, the version of the description whose settings made it so.
+    #[prost(uint64, tag = "7")]
+    pub recount: u64,
+    /// Which of the topic's limits the whole cluster has reached, as the leader last said.
+    #[prost(message, required, tag = "8")]
+    pub full: Full,
+}
+
+/// The limits of a topic that have been reached.
+#[derive(Clone, Copy, PartialEq, Eq, prost::Message)]
+pub struct Full {
+    /// `max_channels`.
+    #[prost(bool, tag = "1")]
+    pub of_channels: bool,
+    /// `max_topic_unread_bytes`.
+    #[prost(bool, tag = "2")]
+    pub of_bytes: bool,
+}
+
+impl Full {
+    /// What so many channels and unread bytes come to.
+    pub fn at(topic: &Topic, channels: u64, unread_bytes: u64) -> Full {
+        Full {
+            of_channels: (1..=channels).contains(&topic.max_channels),
+            of_bytes: (1..=unread_bytes).contains(&topic.max_topic_unread_bytes),
+        }
+    }
+}
+
+/// What one channel adds to its topic's census. Time alone does not change it, but to take it out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Entry {
+    is_unread: bool,
+    /// When it will die or, if it is unread, since when.
+    time: LogTime,
+    unread_bytes: u64,
+    suspended_until: LogTime,
+    is_parked: bool,
+}
+
+impl Entry {
+    /// That of a settled record, if the census has one.
+    #[inline]
+    pub fn of(record: &Record, topic: &Topic) -> Option<Entry> {
+        if !record.exists() || record.is_uncounted {
+            return None;
+        }
+        let suspended_until = record.cursors.iter().map(|cursor| cursor.suspended_until).max().unwrap_or(0);
+        let is_unread = record.read_by_all() < record.last;
+        let dies_at = record.active_at.saturating_add(topic.idle).max(suspended_until);
+        Some(Entry {
+            is_unread,
+            time: if is_unread { record.backlog.since().unwrap_or(record.active_at) } else { dies_at },
+            unread_bytes: record.backlog.bytes(),
+            suspended_until,
+            // One with nothing unread holds nothing up, and will die unseen.
+            is_parked: is_unread && record.cursors.iter().any(|cursor| cursor.parked),
+        })
+    }
+}
+
+impl Census {
+    /// A record has changed.
+    #[inline]
+    pub fn replace(&mut self, before: Option<Entry>, after: Option<Entry>, now: LogTime) {
+        if before == after {
+            return;
+        }
+        if let Some(entry) = before {
+            if entry.is_unread { &mut self.unread } else { &mut self.dying }.remove(entry.time);
+            if entry.suspended_until != 0 {
+                self.suspended.remove(entry.suspended_until);
+            }
+            self.unread_bytes = self.unread_bytes.saturating_sub(entry.unread_bytes);
+            self.parked = self.parked.saturating_sub(entry.is_parked.into());
+        }
+        // One that was kept alive only by what has just ended is dead as soon as it is looked at.
+        let Some(entry) = after.filter(|entry| entry.is_unread || entry.time >= now) else {
+            return self.deaths += 1;
+        };
+        match entry.is_unread {
+            true => self.unread.add(entry.time, Blur::AwayFrom(now)),
+            false => self.dying.add(entry.time, Blur::Evenly),
+        }
+        if entry.suspended_until != 0 {
+            self.suspended.add(entry.suspended_until, Blur::AwayFrom(now));
+        }
+        self.unread_bytes += entry.unread_bytes;
+        self.parked += u64::from(entry.is_parked);
+    }
+
+    /// Lets go of what has died or resumed.
+    pub fn pass(&mut self, now: LogTime) {
+        self.deaths += self.dying.pass(now);
+        self.suspended.pass(now);
+    }
+
+    /// Begins again under new settings.
+    pub fn reset(&mut self, version: u64) {
+        *self = Census { recount: version, deaths: self.deaths, full: self.full, ..Census::default() };
+    }
+
+    /// The channels that exist at `now`, which may be later than the log's time.
+    pub fn channels(&self, now: LogTime) -> u64 {
+        self.dying.count_from(now) + self.unread.count_from(0)
+    }
+
+    /// Counted as stored, with names and headers.
+    pub fn unread_bytes(&self) -> u64 {
+        self.unread_bytes
+    }
+
+    /// How many have ever gone, by `now`. It never falls.
+    pub fn deaths(&self, now: LogTime) -> u64 {
+        self.deaths + self.dying.count_from(0) - self.dying.count_from(now)
+    }
+
+    /// Refuses a send that the topic has no room for. One shard's own count is acted on at once.
+    #[inline]
+    pub fn admit(&self, topic: &Topic, is_birth: bool, now: LogTime) -> Result<(), Code> {
+        let counts_channels = is_birth && topic.max_channels != 0;
+        if counts_channels && (self.full.of_channels || self.channels(now) >= topic.max_channels) {
+            return Err(Code::TooManyChannels);
+        }
+        let limit = topic.max_topic_unread_bytes;
+        if limit != 0 && (self.full.of_bytes || self.unread_bytes >= limit) {
+            return Err(Code::TopicFull);
+        }
+        Ok(())
+    }
+
+    /// Adds this shard to what is told of a topic.
+    pub fn add_to(&self, sum: &mut TopicCensus, now: LogTime) {
+        sum.channels += self.channels(now);
+        sum.unread_channels += self.unread.count_from(0);
+        sum.unread_bytes += self.unread_bytes;
+        sum.suspended_channels += self.suspended.count_from(now);
+        sum.parked_channels += self.parked;
+        let age = now.saturating_sub(self.unread.earliest().unwrap_or(NEVER));
+        sum.oldest_unread_age = sum.oldest_unread_age.max(age);
+        sum.is_incomplete |= self.recount != 0;
+    }
+}

@@ -1,0 +1,131 @@
+//! About how large a channel's unread messages are, and how old, in a few bytes however many they are.
+//!
+//! They are kept as a few parts, each with its exact size. Only a part that has been read in part is
+//! guessed at, as if its messages were alike, and the error goes with it. So none builds up.
+
+use smallvec::SmallVec;
+
+use crate::codec::{Malformed, Put, Reader};
+use crate::ids::LogTime;
+
+pub(super) const MAX_PARTS: usize = 4;
+
+/// Consecutive messages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Part {
+    count: u64,
+    bytes: u64,
+    /// When the first was sent.
+    since: LogTime,
+}
+
+/// The newest messages of a channel, as far as some group has yet to commit them. Those that a late
+/// group has made unread again are not among them.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Backlog(SmallVec<[Part; 1]>);
+
+impl Backlog {
+    /// As stored, with names and headers.
+    #[inline]
+    pub fn bytes(&self) -> u64 {
+        self.0.iter().map(|part| part.bytes).sum()
+    }
+
+    /// None of them was sent before this.
+    #[inline]
+    pub fn since(&self) -> Option<LogTime> {
+        self.0.first().map(|part| part.since)
+    }
+
+    #[inline]
+    pub(super) fn push(&mut self, bytes: u32, now: LogTime) {
+        self.0.push(Part { count: 1, bytes: bytes.into(), since: now });
+        if self.0.len() > MAX_PARTS {
+            let together = |at: &usize| self.0[*at].bytes + self.0[*at + 1].bytes;
+            let at = (0..MAX_PARTS).rev().min_by_key(together).expect("there are several");
+            let next = self.0.remove(at + 1);
+            self.0[at].count += next.count;
+            self.0[at].bytes += next.bytes;
+        }
+    }
+
+    /// Keeps only the newest so many messages.
+    #[inline]
+    pub(super) fn keep(&mut self, unread: u64) {
+        let mut read = self.0.iter().map(|part| part.count).sum::<u64>().saturating_sub(unread);
+        while read > 0 {
+            let first = &mut self.0[0];
+            let count = read.min(first.count);
+            read -= count;
+            if count == first.count {
+                self.0.remove(0);
+            } else {
+                first.bytes -= first.bytes / first.count * count;
+                first.count -= count;
+            }
+        }
+    }
+
+    pub(super) fn parts(&self) -> usize {
+        self.0.len()
+    }
+
+    /// `latest` is no earlier than any of them.
+    #[inline]
+    pub(super) fn encode(&self, latest: LogTime, out: &mut Vec<u8>) {
+        for part in &self.0 {
+            [part.count, part.bytes, latest - part.since].into_iter().for_each(|number| out.number(number));
+        }
+    }
+
+    #[inline]
+    pub(super) fn read(
+        &mut self,
+        parts: usize,
+        latest: LogTime,
+        reader: &mut Reader,
+    ) -> Result<(), Malformed> {
+        self.0.clear();
+        for _ in 0..parts {
+            let (count, bytes, age) = (reader.number()?, reader.number()?, reader.number()?);
+            // Sums of them must not overflow.
+            let since = latest.checked_sub(age).filter(|_| count > 0 && (count | bytes) < 1 << 60);
+            self.0.push(Part { count, bytes, since: since.ok_or(Malformed)? });
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_reader_that_stays_behind_is_counted_exactly_if_messages_are_alike() {
+        let mut backlog = Backlog::default();
+        for now in 0..10_000 {
+            backlog.push(100, now);
+            backlog.keep(500);
+            assert_eq!(backlog.bytes(), 100 * (now + 1).min(500));
+            let age = now - backlog.since().unwrap();
+            assert!((now.min(499)..1_500).contains(&age), "{age} at {now}");
+        }
+    }
+
+    #[test]
+    fn the_guess_at_uneven_messages_does_not_drift() {
+        let (mut backlog, size) =
+            (Backlog::default(), |at: u64| if at.is_multiple_of(7) { 100_000 } else { 10 });
+        for now in 0..10_000 {
+            backlog.push(size(now), now);
+            backlog.keep(70);
+            assert!(
+                now < 70 || (800_000..1_200_000).contains(&backlog.bytes()),
+                "{} at {now}",
+                backlog.bytes()
+            );
+        }
+        backlog.keep(0);
+        assert_eq!(backlog, Backlog::default());
+    }
+}
