@@ -112,7 +112,8 @@ class Workload {
 test("the promises hold through leader kills, a frozen leader, takeovers and suspensions", async () => {
   await using cluster = await Cluster.start();
   const path = join(cluster.folder, "history.jsonl");
-  using history = new History(path, { patience: 20_000 });
+  // All clients read one clock. With any tolerance, the commit right after a gap could explain it.
+  using history = new History(path, { clockTolerance: 0, patience: 20_000 });
   // One has a window so small that credit matters.
   await using a = cluster.client({ name: "a", history, window: 300 });
   await using b = cluster.client({ name: "b", history });
