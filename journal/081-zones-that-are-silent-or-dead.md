@@ -25,5 +25,5 @@ Keep zones of similar size, and add a new zone's nodes together.
 
 A node without a zone is a zone of its own. Were all such nodes one zone, the first node with a zone would be given every shard.
 
-The control group has five seats from seven nodes on, and keeps them down to five nodes, so that one node coming and going changes
+The control group has five seats from nine nodes on (084 says why not seven), and keeps them down to eight, so that one node coming and going changes
 nothing. It stays at three if five could only be had with three in one of three zones.

@@ -24,3 +24,8 @@ from the description's version, above all of those.
 nodes in zones a, a, b and c, losing a would have stopped b, whose witnesses were a, a and c. No other zone may have more
 than half, even if that means two witnesses instead of three or four. That has a price where zones are very uneven: with
 a, a, a, b, c the node in b has two witnesses, and needs both in order to start.
+
+**Seats** are a zone too, in this sense, and I missed it. The audit grew a cluster to seven nodes, killed three of its five seats, and every
+shard stopped, though half of them had a majority: the nodes that were left had three of the dead among their four witnesses. Now at most
+two of a node's witnesses have seats. Seven nodes can't give that, with only two nodes unseated, so there are five seats only from nine nodes
+on. Any further failure beside a dead majority can still leave a node one witness short, and it then waits.

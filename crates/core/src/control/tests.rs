@@ -109,3 +109,22 @@ fn nothing_is_evened_out_while_a_node_is_away() {
     news.nodes.insert(NodeId(2), Sighting::default());
     assert!(review(&cluster, &news).is_none_or(|next| next.shards == cluster.shards));
 }
+
+#[test]
+fn no_majority_of_the_seats_takes_a_node_s_witnesses_with_it() {
+    for (founders, zones) in
+        [3, 4, 9].into_iter().flat_map(|count| [(count, [""; 3]), (count, ["a", "b", "c"])])
+    {
+        let mut cluster = founded(&zones.repeat(3)[..founders]);
+        for count in founders..14 {
+            let seats = &cluster.shards[0].nodes;
+            for member in cluster.members.iter().filter(|member| member.witnesses.len() == 4) {
+                let seated = member.witnesses.iter().filter(|id| seats.contains(id)).count();
+                assert!(seated.min(seats.len() / 2 + 1) <= 2, "{count} nodes, seats {seats:?}: {member:?}");
+            }
+            let applicants = [(format!("new:{count}"), zones[count % 3].into())].into();
+            cluster = review(&cluster, &News { applicants, ..news(&cluster, &[]) }).unwrap();
+            come_to_rest(&mut cluster, &[]);
+        }
+    }
+}

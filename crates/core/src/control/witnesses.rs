@@ -3,6 +3,7 @@
 //! Those that share shards with it come first: they hear of its writes anyway, and a disk of theirs
 //! that is rolled back along with its own is already beyond what is promised. A node confirms writes
 //! only while half of its witnesses answer, so no other zone may have more than half of them.
+//! Nor may five seats of the control group, since messages must go on without three of them.
 
 use std::cmp::Reverse;
 
@@ -25,6 +26,9 @@ pub fn choose(cluster: &Cluster, present: impl Fn(&Member) -> bool) -> Vec<Vec<u
         places.iter().for_each(|a| places.iter().for_each(|b| shared[a * count + b] += 1));
     }
     let present: Vec<bool> = members.iter().map(present).collect();
+    // Of three seats a majority is two, which any four witnesses can do without.
+    let many_seats =
+        Some(&cluster.shards[0].nodes[..]).filter(|seats| seats.len() > WITNESSES).unwrap_or_default();
     let choose_for = |(at, member): (usize, &Member)| {
         let rank = |other: usize| {
             let (shards, is_now) =
@@ -44,7 +48,12 @@ pub fn choose(cluster: &Cluster, present: impl Fn(&Member) -> bool) -> Vec<Vec<u
         let mut ranked: Vec<_> = (0..count).filter_map(rank).collect();
         ranked.sort_unstable();
         let ranked: Vec<&Member> = ranked.into_iter().map(|(.., other)| &members[other]).collect();
-        let spread = (2..=WITNESSES).rev().find_map(|wanted| across_zones(member, &ranked, wanted));
+        let mut seats_last = ranked.clone();
+        seats_last.sort_by_key(|other| many_seats.contains(&other.id));
+        let spread = (2..=WITNESSES).rev().find_map(|wanted| {
+            let tries = [(&ranked, many_seats), (&seats_last, many_seats), (&ranked, &[])];
+            tries.into_iter().find_map(|(ranked, seats)| spread_out(member, ranked, seats, wanted))
+        });
         let chosen = spread.unwrap_or_else(|| ranked.into_iter().take(WITNESSES).collect());
         let mut ids: Vec<u32> = chosen.into_iter().map(|witness| witness.id).collect();
         // A node that is going, or that has a seat and is away, is better than none.
@@ -62,12 +71,19 @@ pub fn choose(cluster: &Cluster, present: impl Fn(&Member) -> bool) -> Vec<Vec<u
     members.iter().enumerate().map(choose_for).collect()
 }
 
-/// The first so many, if there are enough without any other zone having more than half.
-fn across_zones<'a>(member: &Member, ranked: &[&'a Member], wanted: usize) -> Option<Vec<&'a Member>> {
+/// The first so many, if there are enough without any other zone, or the `seats`, having more than half.
+fn spread_out<'a>(
+    member: &Member,
+    ranked: &[&'a Member],
+    seats: &[u32],
+    wanted: usize,
+) -> Option<Vec<&'a Member>> {
     let mut chosen: Vec<&Member> = Vec::new();
     for candidate in ranked {
         let in_zone = chosen.iter().filter(|witness| witness.zone == candidate.zone).count();
-        if candidate.zone.is_empty() || candidate.zone == member.zone || in_zone < wanted / 2 {
+        let seated = chosen.iter().filter(|witness| seats.contains(&witness.id)).count();
+        let fits_zone = candidate.zone.is_empty() || candidate.zone == member.zone || in_zone < wanted / 2;
+        if fits_zone && (!seats.contains(&candidate.id) || seated < wanted / 2) {
             chosen.push(candidate);
         }
         if chosen.len() == wanted {

@@ -121,7 +121,9 @@ impl Leading<'_> {
         if is_loan {
             self.leader.pools.take(target.key, target.group);
         }
-        if change.stops_deliveries() {
+        if matches!(change, Change::Commit(_)) {
+            self.renew_for_commit(target.key, target.group, token);
+        } else if change.stops_deliveries() {
             let wanted = matches!(kind, call::Kind::Attach(_)).then(|| self.want(target, kind));
             self.await_outcome(asker, Condition::Fence, wanted);
         }

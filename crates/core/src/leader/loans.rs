@@ -9,12 +9,13 @@ use std::time::Duration;
 use runnel_proto::wire::{Empty, answer};
 use runnel_proto::{Code, Token};
 
-use super::Leading;
 use super::asker::Asker;
 use super::queries::Wanted;
+use super::{Leader, Leading};
+use crate::channel::Key;
 use crate::command::Command;
-use crate::config::Instant;
-use crate::ids::Map;
+use crate::config::{BEAT, Instant};
+use crate::ids::{GroupId, Map};
 use crate::state::HoldId;
 
 const DEFAULT_DEADLINE: Duration = Duration::from_secs(30);
@@ -58,8 +59,12 @@ impl Loans {
         }
     }
 
-    fn next_overrun(&mut self, now: Instant) -> Option<HoldId> {
-        self.due.first().filter(|(end, _)| *end <= now)?;
+    /// A commit that is still in the log will renew its loan, so none is recalled until the log has passed its last renewal.
+    fn next_overrun(&mut self, now: Instant, unapplied_since: Option<Instant>) -> Option<HoldId> {
+        let (end, id) = self.due.first().filter(|(end, _)| *end <= now)?;
+        if unapplied_since.is_some_and(|since| since + self.terms[id].0 <= *end + BEAT) {
+            return None;
+        }
         let (_, id) = self.due.pop_first()?;
         self.terms.get_mut(&id)?.1 = None;
         Some(id)
@@ -68,14 +73,28 @@ impl Loans {
 
 impl Leading<'_> {
     pub(super) fn recall_overruns(&mut self) {
+        let unapplied_since = self.leader.in_flight.front().map(|(_, since)| *since);
         // After a pause, the commits that would renew them may only be waiting to be read.
         while self.host.now >= self.host.dazed_until
-            && let Some(id) = self.leader.holds.loans.next_overrun(self.host.now)
+            && let Some(id) = self.leader.holds.loans.next_overrun(self.host.now, unapplied_since)
         {
             let hold = &self.leader.holds[id];
             let recall = Command::Recall(self.state.table.get(hold.slot).0, hold.group, hold.token);
             self.leader.batches.push(recall, self.host.now);
             self.host.counters.overruns += 1;
+        }
+    }
+
+    /// A commit renews its loan as it goes into the log, and again when it is applied.
+    #[inline]
+    pub(super) fn renew_for_commit(&mut self, key: Key, group: GroupId, token: Token) {
+        let Leading { leader: Leader { holds, .. }, state, host } = self;
+        if !holds.loans.is_empty()
+            && let Some(id) = state.table.peek(key).and_then(|slot| holds.find(&state.table, slot, group))
+            && holds[id].token == token
+            && holds.loans.contains(id)
+        {
+            holds.loans.renew(id, None, host.now);
         }
     }
 
@@ -95,5 +114,18 @@ impl Leading<'_> {
             Ok(_) => self.refuse(asker.connection, asker.number, Code::LoanOverrun),
             Err(code) => self.refuse(asker.connection, asker.number, code),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_loan_is_not_recalled_while_its_commit_may_be_in_the_log() {
+        let (mut loans, at) = (Loans::default(), Duration::from_millis);
+        loans.renew(HoldId(1), Some(1_000), at(5_000));
+        assert_eq!(loans.next_overrun(at(6_500), Some(at(5_005))), None);
+        assert_eq!(loans.next_overrun(at(6_500), Some(at(5_500))), Some(HoldId(1)));
     }
 }

@@ -6,8 +6,9 @@ use super::founding::founders;
 use super::nodes::{Node, Nodes, Row, without};
 use super::{REPLICAS, Site};
 
-/// A cluster of this many nodes has [`MANY_SEATS`], and keeps them while it has nodes to fill them.
-const MANY_NODES: usize = 7;
+/// A cluster of this many nodes has [`MANY_SEATS`], and keeps them with one fewer. Any smaller one
+/// would have too few other nodes to be witnesses while most seats are down.
+const MANY_NODES: usize = 9;
 const MANY_SEATS: usize = 5;
 
 /// The seats of a new cluster. Neighbours share shards, so the seats are set apart where there is room:
@@ -64,7 +65,7 @@ pub fn next_control(sites: &[Site], seats: &[NodeId]) -> Option<Vec<NodeId>> {
 }
 
 fn wanted(nodes: &Nodes, seats: usize) -> usize {
-    let needed = if seats > REPLICAS { MANY_SEATS } else { MANY_NODES };
+    let needed = MANY_NODES - usize::from(seats > REPLICAS);
     // Five seats over three zones survive the loss of any only as two, two and one.
     let mut in_zone = vec![0; nodes.count()];
     nodes.all().filter(|&node| !nodes.is_leaving(node)).for_each(|node| in_zone[nodes.zone[node]] += 1);

@@ -193,7 +193,7 @@ proptest! {
             prop_assert!(seats.iter().all(|seat| open.contains(seat)) && [3, 5].contains(&seats.len()));
             prop_assert_eq!(held.len(), zones.min(seats.len()));
             prop_assert!(zones < 3 || held.values().all(|&count| count <= seats.len() / 2));
-            prop_assert!(zones < open.len() || open.len() < 7 || seats.len() == 5);
+            prop_assert!(zones < open.len() || open.len() < 9 || seats.len() == 5);
         }
     }
 
