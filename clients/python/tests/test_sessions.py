@@ -245,3 +245,17 @@ async def test_connecting_says_why_it_failed_and_tries_every_server(stage: Stage
         runnel.Client("localhost")
     async with runnel.Client(",".join([*dead, stage.a.address])):
         pass
+
+
+async def test_a_node_that_lacks_the_group_is_believed_only_if_the_description_agrees(stage: Stage) -> None:
+    stage.cluster.topics.add(name="default").groups.add(name="default")
+    client = await stage.opened()
+    pool = client.join()
+    stage.a.answer(await stage.a.call("join"), refused=error(Code.UNKNOWN_TOPIC))
+    again = await stage.a.call("join")
+
+    del stage.cluster.topics[:]
+    stage.cluster.version += 1
+    stage.a.push(cluster=stage.cluster)
+    stage.a.answer(again, refused=error(Code.UNKNOWN_TOPIC))
+    assert (await failure(anext(aiter(pool))))[1] == Code.UNKNOWN_TOPIC

@@ -72,10 +72,19 @@ class Member:
         kind = answer.WhichOneof("kind")
         if kind != "done":
             error = refusal(answer.refused) if kind == "refused" else Error(Code.BAD_FRAME)
-            if error.code != Code.OVERLOADED:
+            if not self._may_pass(error):
                 return self.leave(error)
             self.engine.loop.call_later(OVERLOAD_PAUSE, self.join, session)
         self.ask_for_more()
+
+    def _may_pass(self, refused: Error) -> bool:
+        """One node that has yet to hear of the group must not end a member that all the others serve."""
+        description = self.engine.nodes.description
+        if refused.code not in (Code.UNKNOWN_TOPIC, Code.UNKNOWN_GROUP) or description is None:
+            return refused.code == Code.OVERLOADED
+        wanted = (self._join.topic or b"default", self._join.group or b"default")
+        topics = description.cluster.topics
+        return wanted in ((it.name.encode(), group.name.encode()) for it in topics for group in it.groups)
 
     def handle_offer(self, session: Session, offer: pb.Offer) -> None:
         if not self.take_room():
