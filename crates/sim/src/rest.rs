@@ -136,9 +136,17 @@ impl World {
             Some("a member's replicas or their voters are not as described")
         } else if !self.zone_of(id).is_empty() && self.zone_of(id) != member.zone {
             Some("a member's zone is not known")
+        } else if !member.draining && self.can_lose_a_zone() && self.leans_on_one_zone(member) {
+            Some("another zone has most of a member's witnesses")
         } else {
             (!member.draining && member.witnesses.len() < others.min(2)).then_some("a member lacks witnesses")
         }
+    }
+
+    fn leans_on_one_zone(&self, member: &Member) -> bool {
+        let zone = |&id: &u32| self.cluster().member(NodeId(id)).map(|witness| &witness.zone);
+        let others = || member.witnesses.iter().filter_map(zone).filter(|zone| **zone != member.zone);
+        others().any(|zone| 2 * others().filter(|other| *other == zone).count() > member.witnesses.len())
     }
 
     fn shard_unrest(&self, shard: &Shard) -> Option<&'static str> {
