@@ -65,6 +65,15 @@ run 1, and the first member that spoke to it remembered a higher one.
 
 **Fix.** A disk that was blank, and has been given no entry since, begins another run above whatever it is told of.
 
+## A founder lost a voter without any bad disk
+
+**Symptom.** Seed 1086802 at 0bca781: a shard stopped for good after one machine was destroyed. It has no script.
+
+**Cause.** A founder lost power before it had ever served. Back, and still waiting, it heard that the control group had left it, and noted
+the deletion of that replica. At its next start the note counted as having had replicas, so it did not found the one that a shard still counted on.
+
+**Fix.** A deletion does not count.
+
 ## Two dead nodes kept each other from being healed
 
 No seed could show this, since each heals its faults before it requires rest. It came from reading the code, and its script in

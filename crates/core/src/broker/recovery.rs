@@ -48,7 +48,9 @@ impl Broker {
                 }
                 Logged::Note(bytes) => {
                     let note = Note::decode(bytes).map_err(|_| "the log has a note that can't be read")?;
-                    has_served |= note.has_served || !note.replicas.is_empty();
+                    // A founder that is still waiting may delete one replica before it has noted any.
+                    has_served |=
+                        note.has_served || note.replicas.iter().any(|identity| identity.replica != 0);
                     identities.extend(note.replicas.into_iter().map(|identity| (identity.shard, identity)));
                     marks.extend(
                         note.witnessed.into_iter().map(|witnessed| (NodeId(witnessed.node), witnessed.mark)),

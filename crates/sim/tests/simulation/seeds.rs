@@ -5,7 +5,7 @@ use runnel_sim::{CHANGING, POOLED, simulate, simulate_all};
 /// Each of these once failed. Journal entries 041, 096 and 108 say why, and at which commit.
 const ONCE_FAILED: &[u64] = &[
     17, 84, 95, 274, 317, 443, 25_841, 46_764, 82_777, 107_168, 132_740, 177_709, 219_064, 1_062_575,
-    2_000_530, 2_019_936,
+    1_086_802, 2_000_530, 2_019_936,
 ];
 
 #[test]
