@@ -1,7 +1,7 @@
 //! Changes of the cluster's members, carried out as an operator would, beside whatever faults are going on.
 //!
-//! A node has one change at a time, and three nodes always have none. A change that has to wait holds up
-//! nothing else. Destroying a node counts as a fault of its disk.
+//! A node has one change at a time, and three nodes, one in each zone, always have none. A change that has to
+//! wait holds up nothing else. Destroying a node counts as a fault of its disk.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -157,14 +157,19 @@ impl Director {
             };
             is_named && (change.kind != FaultKind::Remove || !self.is_recovering(node))
         };
-        let eligible: Vec<NodeId> = unchanged.into_iter().filter(is_eligible).collect();
+        let eligible: Vec<NodeId> = unchanged.iter().copied().filter(is_eligible).collect();
         if eligible.len() < change.count {
             return Ok(None);
         }
         let mut chosen: Vec<NodeId> =
             eligible.sample(&mut self.changes.random, change.count).copied().collect();
         chosen.sort();
-        Ok(Some(chosen))
+        // The cluster would refuse, and rightly, to empty the last node of a zone.
+        let zone_stays = |&node: &NodeId| {
+            let mut staying = unchanged.iter().filter(|other| !chosen.contains(other));
+            staying.any(|&other| self.cluster.zone(other) == self.cluster.zone(node))
+        };
+        Ok(chosen.iter().all(zone_stays).then_some(chosen))
     }
 
     fn begin_change(&mut self, change: &Fault, nodes: &[NodeId]) -> Result<()> {
