@@ -212,6 +212,8 @@ impl Director {
         let nodes = self.cluster.nodes().count() + self.changes.destroyed();
         let is_at_limit = free.len() < nodes && free.len() <= nodes / 2 + 1;
         free.retain(|&node| !(fault.kind.hits_disk() && self.changes.is_removing(node)));
+        // No program can catch a signal in the moment after it is started.
+        free.retain(|&node| !(fault.kind == FaultKind::Stop && self.is_recovering(node)));
         let hit = match (fault.node, self.damaged.filter(|_| fault.kind.hits_disk())) {
             (Target::All, _) => self.cluster.nodes().collect(),
             (Target::Zone(zone), _) => {
