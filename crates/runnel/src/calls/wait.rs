@@ -7,7 +7,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use futures_util::future::join_all;
-use runnel_client::{Cluster, Member, NodeState, NodeStatus, ReplicaRole, ReplicaStatus, Shard};
+use runnel_client::{Cluster, Member, NodeId, NodeState, NodeStatus, ReplicaRole, ReplicaStatus, Shard};
+use runnel_core::placement::{self, Limits, Placed, Role, Site};
 use serde_json::json;
 
 use super::connection::Connection;
@@ -17,8 +18,9 @@ use crate::output::{note, printable};
 const GAP: Duration = Duration::from_millis(250);
 /// A cluster in which nothing moves may begin its next moves within a second.
 const STEADY: Duration = Duration::from_millis(1_500);
-/// A node that has just come is given replicas only after some seconds, in case more are coming.
-const STEADY_WITH_EMPTY_NODE: Duration = Duration::from_secs(6);
+/// Evening out pauses for some seconds whenever a node comes or goes. This is not for ever, because nodes of
+/// another version, or with a full disk, may not make the moves that this command expects.
+const STEADY_WHILE_UNEVEN: Duration = Duration::from_secs(30);
 const NODE_PATIENCE: Duration = Duration::from_secs(3);
 /// How often it says what it is waiting for.
 const REMARK_GAP: Duration = Duration::from_secs(5);
@@ -56,7 +58,7 @@ pub async fn wait(Args { timeout }: Args, connection: &Connection) -> Result<()>
                     return connection.answer(text, json!({ "outcome": "ok" }));
                 }
                 previous = Some((look, since));
-                lag.unwrap_or_else(|| "it has only just come to rest".into())
+                lag.unwrap_or_else(|| "it has only just come to rest, and more moves may follow".into())
             }
         };
         if began.elapsed() >= timeout {
@@ -101,12 +103,7 @@ impl Look {
             .flat_map(|status| status.replicas.iter().map(|replica| ((replica.shard, status.node), replica)))
             .collect();
         let applied = cluster.shards.iter().map(|shard| Ok((shard.id, applied(shard, &replicas)?)));
-        let is_unused = |member: &Member| {
-            !member.dead
-                && !member.draining
-                && !cluster.shards.iter().skip(1).any(|it| it.nodes.contains(&member.id))
-        };
-        let steady = if cluster.members.iter().any(is_unused) { STEADY_WITH_EMPTY_NODE } else { STEADY };
+        let steady = if expects_moves(cluster) { STEADY_WHILE_UNEVEN } else { STEADY };
         Ok(Look { version: cluster.version, steady, applied: applied.collect::<Result<_, String>>()? })
     }
 
@@ -118,6 +115,18 @@ impl Look {
                 .then(|| format!("node {node} is {} entries behind in shard {shard}", owed - applied))
         })
     }
+}
+
+/// Whether the control group will change the placement once it has been calm for long enough.
+fn expects_moves(cluster: &Cluster) -> bool {
+    let site = |member: &Member| {
+        let role = if member.dead || member.draining { Role::Leaving } else { Role::Open };
+        Site { node: NodeId(member.id), zone: member.zone.clone(), role }
+    };
+    let sites: Vec<Site> = cluster.members.iter().map(site).collect();
+    let placed = |shard: &Shard| Placed { nodes: shard.node_ids().collect(), moving: None };
+    let shards: Vec<Placed> = cluster.shards.iter().skip(1).map(placed).collect();
+    !placement::next_moves(&sites, &shards, Limits { per_node: 2, cluster: 32 }).is_empty()
 }
 
 /// `replicas` is by shard and node.
