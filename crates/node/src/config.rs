@@ -31,6 +31,8 @@ pub struct Config {
     pub cache_bytes: Option<u64>,
     /// How many bytes a second it takes of shards that are moved to it.
     pub move_rate: Option<u64>,
+    /// Where it shows how it is.
+    pub vitals: std::sync::Arc<crate::Vitals>,
 }
 
 impl Config {

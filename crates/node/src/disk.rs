@@ -37,12 +37,13 @@ pub struct Disk {
 }
 
 impl Disk {
-    /// `report` gets every result, on the thread that had it.
+    /// `synced` gets the result of each sync and how long it took, and `report` every other, on the thread that had it.
     pub fn start<'scope>(
         scope: &'scope Scope<'scope, '_>,
         store: &Arc<Store>,
         mut writer: LogWriter,
         report: impl Fn(Result<Done, Error>) + Clone + Send + 'scope,
+        synced: impl Fn(Result<Done, Error>, Duration) + Send + 'scope,
     ) -> io::Result<Disk> {
         let ((batches, to_sync), (reads, to_read)) = (unbounded::<Batch>(), unbounded::<Job>());
         let ((writes, to_write), (running, stopped)) = (unbounded::<Job>(), unbounded::<()>());
@@ -55,8 +56,11 @@ impl Disk {
             Builder::new().name(name.into()).spawn_scoped(scope, work)
         };
 
-        let report = worker.report.clone();
-        spawn("log", Box::new(move || to_sync.into_iter().for_each(|batch| report(writer.write(batch)))))?;
+        let sync = move |batch| {
+            let began = Instant::now();
+            synced(writer.write(batch), began.elapsed());
+        };
+        spawn("log", Box::new(move || to_sync.into_iter().for_each(sync)))?;
         let readers = std::iter::repeat_n([("load", to_load), ("read", to_read)], READERS).flatten();
         for (name, jobs) in readers.chain([("checkpoint", to_write)]) {
             let worker = worker.clone();

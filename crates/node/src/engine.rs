@@ -22,7 +22,7 @@ use crate::disk::Disk;
 use crate::membership::Membership;
 use crate::network::{Dialled, Network};
 use crate::pace::Pace;
-use crate::{Config, Error};
+use crate::{Config, Error, Vitals};
 
 const WAKER: Token = Token(usize::MAX);
 /// How often the things are done that are in no hurry.
@@ -31,6 +31,7 @@ const HOUSEKEEPING: Duration = Duration::from_millis(250);
 #[allow(clippy::large_enum_variant, reason = "nearly all are the large one")]
 enum News {
     Disk(Result<Done, runnel_store::Error>),
+    Synced(Result<Done, runnel_store::Error>, Duration),
     Dialled(Dialled),
 }
 
@@ -91,8 +92,14 @@ pub fn run(
     let mailbox = Mailbox(sender, Arc::new(Waker::new(poll.registry(), WAKER)?));
     let network = Network::new(poll.registry().try_clone()?, listener, node)?;
     std::thread::scope(|scope| {
-        let reporter = mailbox.clone();
-        let disk = Disk::start(scope, &store, writer, move |result| reporter.post(News::Disk(result)))?;
+        let (reporter, syncer) = (mailbox.clone(), mailbox.clone());
+        let disk = Disk::start(
+            scope,
+            &store,
+            writer,
+            move |result| reporter.post(News::Disk(result)),
+            move |result, took| syncer.post(News::Synced(result, took)),
+        )?;
         let (is_syncing, was_whole) = (false, false);
         Engine {
             broker,
@@ -108,12 +115,12 @@ pub fn run(
             started,
             was_whole,
         }
-        .run(membership, stop)
+        .run(membership, &config.vitals, stop)
     })
 }
 
 impl Engine<'_> {
-    fn run(mut self, membership: &mut Membership, stop: &AtomicBool) -> Result<(), Error> {
+    fn run(mut self, membership: &mut Membership, vitals: &Vitals, stop: &AtomicBool) -> Result<(), Error> {
         let (mut events, crew) = (Events::with_capacity(1_024), Crew::start()?);
         let mut housekeeping_due = Instant::now();
         let (mailbox, mut pace) = (self.mailbox.clone(), Pace::new());
@@ -143,6 +150,7 @@ impl Engine<'_> {
                 housekeeping_due = now + HOUSEKEEPING;
                 membership.keep(&mut self.broker, self.network.has_links(), now)?;
                 self.keep_house()?;
+                vitals.beat(now, stop.load(Ordering::Relaxed), || self.broker.status());
             }
             self.broker.flush(&mut self.buffer);
             if let Some(why) = self.broker.distrust() {
@@ -177,11 +185,13 @@ impl Engine<'_> {
         for news in self.news.try_iter() {
             match news {
                 News::Dialled(dialled) => self.network.handle_dialled(dialled, &mut self.broker),
-                News::Disk(result) => {
+                News::Disk(result) => self.broker.handle_done(result?),
+                News::Synced(result, took) => {
                     // After a failed sync nobody knows what the disk holds, so that ends the node.
                     let done = result?;
                     self.is_syncing &= !matches!(done, Done::Synced(..));
                     self.broker.handle_done(done);
+                    self.broker.record_sync(took);
                 }
             }
         }

@@ -17,6 +17,7 @@ mod overload;
 mod pace;
 mod scribes;
 mod versions;
+mod vitals;
 
 use std::io;
 use std::net::TcpListener;
@@ -30,6 +31,7 @@ use runnel_store::{Folder, Identity};
 pub use config::Config;
 use founding::Aim;
 use membership::Membership;
+pub use vitals::{Phase, Vitals};
 
 /// Why a node has stopped.
 #[derive(Debug, thiserror::Error)]
@@ -95,7 +97,9 @@ pub fn run(config: Config, stop: Arc<AtomicBool>) -> Result<(), Error> {
 
     let mut process = Process { config: &config, listener, folder, stop: &stop, known: None, is_new: false };
     loop {
-        match process.serve() {
+        let ended = process.serve();
+        config.vitals.start();
+        match ended {
             Err(Error::Store(runnel_store::Error::Damaged(why))) => {
                 if !process.prepare_to_rebuild(why)? {
                     return Ok(());

@@ -9,6 +9,7 @@ mod ids;
 pub mod limits;
 pub mod name;
 mod position;
+pub mod timing;
 pub mod versions;
 
 /// The messages of `proto/*.proto`.

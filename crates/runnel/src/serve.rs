@@ -3,6 +3,7 @@
 //! A flag wins over its environment variable, and that over the file.
 
 use std::io::{self, IsTerminal};
+use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -25,13 +26,13 @@ const OPEN_FILES_WITHOUT_CEILING: u64 = 10_240;
 pub struct Args {
     #[command(flatten)]
     settings: Settings,
-    /// A TOML file with any of: listen, advertise, data, peers, join, zone, shards, cache_bytes, move_rate
+    /// A TOML file with any of these settings, written as in `cache_bytes = "1GiB"`
     #[arg(long, env = "RUNNEL_CONFIG", value_name = "FILE")]
     config: Option<PathBuf>,
 }
 
 /// What the flags, the environment or a file say about a node.
-#[derive(Debug, Default, clap::Args, Deserialize, Serialize)]
+#[derive(Clone, Debug, Default, clap::Args, Deserialize, Serialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
     /// The address for clients and other nodes alike [default: 127.0.0.1:7400]
@@ -62,6 +63,23 @@ pub struct Settings {
     /// How much a second the node takes of shards that are moved to it [default: 64MiB]
     #[arg(long, env = "RUNNEL_MOVE_RATE", value_name = "SIZE")]
     pub move_rate: Option<ByteSize>,
+    /// Serve metrics, probes and the console here, such as 127.0.0.1:7480
+    #[arg(long, env = "RUNNEL_HTTP", value_name = "HOST:PORT")]
+    pub http: Option<String>,
+    /// Further names under which that is asked, where no tokens are needed
+    #[arg(long, env = "RUNNEL_HTTP_HOSTS", value_name = "A,B", value_delimiter = ',')]
+    pub http_hosts: Vec<String>,
+    /// How the log on standard error is written [default: text]
+    #[arg(long, env = "RUNNEL_LOG_FORMAT", value_name = "FORMAT")]
+    pub log_format: Option<LogFormat>,
+}
+
+#[derive(Clone, Copy, Debug, Default, clap::ValueEnum, Deserialize, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum LogFormat {
+    #[default]
+    Text,
+    Json,
 }
 
 impl Settings {
@@ -81,22 +99,45 @@ impl Settings {
             join: if self.join.is_empty() { fallback.join } else { self.join },
             zone: self.zone.or(fallback.zone),
             move_rate: self.move_rate.or(fallback.move_rate),
+            http: self.http.or(fallback.http),
+            http_hosts: if self.http_hosts.is_empty() { fallback.http_hosts } else { self.http_hosts },
+            log_format: self.log_format.or(fallback.log_format),
             shards: self.shards.or(fallback.shards),
             cache_bytes: self.cache_bytes.or(fallback.cache_bytes),
         }
     }
 }
 
-pub fn run(args: Args) -> Result<()> {
-    let config = configure(args)?;
-    log_to_stderr()?;
+pub fn run(Args { mut settings, config }: Args) -> Result<()> {
+    if let Some(file) = config {
+        settings = settings.or(Settings::read(&file).with_context(|| format!("reading {}", file.display()))?);
+    }
+    log_to_stderr(settings.log_format.unwrap_or_default())?;
+    let config = configure(settings.clone())?;
     raise_open_file_limit();
     give_memory_back_soon();
     let stop = Arc::new(AtomicBool::new(false));
     for signal in [SIGINT, SIGTERM] {
         signal_hook::flag::register(signal, Arc::clone(&stop))?;
     }
+    serve_http(settings, &config)?;
     Ok(runnel_node::run(config, stop)?)
+}
+
+fn serve_http(settings: Settings, node: &runnel_node::Config) -> Result<()> {
+    let Some(address) = settings.http.filter(|address| !address.is_empty()) else { return Ok(()) };
+    let listener = TcpListener::bind(&address).with_context(|| {
+        format!("can't listen on {address}; stop what runs there, or choose another --http")
+    })?;
+    let own = [&address, &node.listen].into_iter().chain(&node.advertise);
+    let hosts = own.filter_map(|address| Some(address.rsplit_once(':')?.0.to_owned()));
+    let config = runnel_http::Config {
+        hosts: hosts.chain(settings.http_hosts).collect(),
+        vitals: node.vitals.clone(),
+        data: node.data.clone(),
+    };
+    tracing::info!(address = %listener.local_addr()?, "serving metrics, probes and the console");
+    Ok(runnel_http::start(listener, config)?)
 }
 
 /// The allocator would keep what is freed for 4 s, which is longer than from one checkpoint to the next.
@@ -106,10 +147,7 @@ fn give_memory_back_soon() {
     mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_mult, 1);
 }
 
-fn configure(Args { mut settings, config }: Args) -> Result<runnel_node::Config> {
-    if let Some(file) = config {
-        settings = settings.or(Settings::read(&file).with_context(|| format!("reading {}", file.display()))?);
-    }
+fn configure(settings: Settings) -> Result<runnel_node::Config> {
     // Templates leave a variable empty where they have nothing to say.
     let is_given = |address: &String| !address.is_empty();
     Ok(runnel_node::Config {
@@ -123,19 +161,23 @@ fn configure(Args { mut settings, config }: Args) -> Result<runnel_node::Config>
         zone: settings.zone.unwrap_or_default(),
         move_rate: settings.move_rate.map(|size| size.as_u64()),
         shards: settings.shards,
+        vitals: Arc::default(),
         cache_bytes: settings.cache_bytes.map(|size| size.as_u64()),
     })
 }
 
-fn log_to_stderr() -> Result<()> {
+fn log_to_stderr(format: LogFormat) -> Result<()> {
     let filter = env::var("RUNNEL_LOG").unwrap_or_else(|_| DEFAULT_LOG.into());
-    tracing_subscriber::fmt()
+    let log = tracing_subscriber::fmt()
         .with_env_filter(EnvFilter::try_new(filter).context("reading RUNNEL_LOG")?)
         .with_writer(io::stderr)
         .with_ansi(io::stderr().is_terminal())
         // It would report a full disk or a closed pipe to the same stderr, with a panic.
-        .log_internal_errors(false)
-        .init();
+        .log_internal_errors(false);
+    match format {
+        LogFormat::Text => log.init(),
+        LogFormat::Json => log.json().flatten_event(true).init(),
+    }
     Ok(())
 }
 

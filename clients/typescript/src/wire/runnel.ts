@@ -552,6 +552,7 @@ export interface NodeStatus {
   counters: { [key: string]: bigint };
   disk: bigint;
   topics: TopicCensus[];
+  timings: Timings | undefined;
 }
 
 export const NodeStatus_State = { SERVING: "SERVING", WAITING: "WAITING", CATCHING_UP: "CATCHING_UP" } as const;
@@ -609,6 +610,23 @@ export interface TopicCensus {
   isIncomplete: boolean;
 }
 
+export interface Timings {
+  acknowledgment: Timing | undefined;
+  liveDelivery: Timing | undefined;
+  backlogDelivery: Timing | undefined;
+  sync: Timing | undefined;
+}
+
+export interface Timing {
+  counts: bigint[];
+  micros: bigint;
+}
+
+export interface Lag {
+  node: number;
+  entries: bigint;
+}
+
 export interface ReplicaStatus {
   shard: number;
   role: ReplicaStatus_Role;
@@ -619,6 +637,7 @@ export interface ReplicaStatus {
   voters: number[];
   lastTerm: bigint;
   unreadTopics: TopicCensus[];
+  lags: Lag[];
 }
 
 export const ReplicaStatus_Role = {
@@ -3974,6 +3993,7 @@ function createBaseNodeStatus(): NodeStatus {
     counters: {},
     disk: 0n,
     topics: [],
+    timings: undefined,
   };
 }
 
@@ -4008,6 +4028,9 @@ export const NodeStatus: MessageFns<NodeStatus> = {
     }
     for (const v of message.topics) {
       TopicCensus.encode(v!, writer.uint32(66).fork()).join();
+    }
+    if (message.timings !== undefined) {
+      Timings.encode(message.timings, writer.uint32(74).fork()).join();
     }
     return writer;
   },
@@ -4090,6 +4113,14 @@ export const NodeStatus: MessageFns<NodeStatus> = {
             }
 
             message.topics.push(TopicCensus.decode(reader, reader.uint32()));
+            continue;
+          }
+          case 9: {
+            if (tag !== 74) {
+              break;
+            }
+
+            message.timings = Timings.decode(reader, reader.uint32());
             continue;
           }
         }
@@ -4315,6 +4346,222 @@ export const TopicCensus: MessageFns<TopicCensus> = {
   },
 };
 
+function createBaseTimings(): Timings {
+  return { acknowledgment: undefined, liveDelivery: undefined, backlogDelivery: undefined, sync: undefined };
+}
+
+export const Timings: MessageFns<Timings> = {
+  encode(message: Timings, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.acknowledgment !== undefined) {
+      Timing.encode(message.acknowledgment, writer.uint32(10).fork()).join();
+    }
+    if (message.liveDelivery !== undefined) {
+      Timing.encode(message.liveDelivery, writer.uint32(18).fork()).join();
+    }
+    if (message.backlogDelivery !== undefined) {
+      Timing.encode(message.backlogDelivery, writer.uint32(26).fork()).join();
+    }
+    if (message.sync !== undefined) {
+      Timing.encode(message.sync, writer.uint32(34).fork()).join();
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): Timings {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseTimings();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 10) {
+              break;
+            }
+
+            message.acknowledgment = Timing.decode(reader, reader.uint32());
+            continue;
+          }
+          case 2: {
+            if (tag !== 18) {
+              break;
+            }
+
+            message.liveDelivery = Timing.decode(reader, reader.uint32());
+            continue;
+          }
+          case 3: {
+            if (tag !== 26) {
+              break;
+            }
+
+            message.backlogDelivery = Timing.decode(reader, reader.uint32());
+            continue;
+          }
+          case 4: {
+            if (tag !== 34) {
+              break;
+            }
+
+            message.sync = Timing.decode(reader, reader.uint32());
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseTiming(): Timing {
+  return { counts: [], micros: 0n };
+}
+
+export const Timing: MessageFns<Timing> = {
+  encode(message: Timing, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.counts.length !== 0) {
+      writer.uint32(10).fork();
+      for (const v of message.counts) {
+        if (BigInt.asUintN(64, v) !== v) {
+          throw new globalThis.Error("a value provided in array field counts of type uint64 is too large");
+        }
+        writer.uint64(v);
+      }
+      writer.join();
+    }
+    if (message.micros !== 0n) {
+      if (BigInt.asUintN(64, message.micros) !== message.micros) {
+        throw new globalThis.Error("value provided for field message.micros of type uint64 too large");
+      }
+      writer.uint32(16).uint64(message.micros);
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): Timing {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseTiming();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag === 8) {
+              message.counts.push(reader.uint64() as bigint);
+
+              continue;
+            }
+
+            if (tag === 10) {
+              const end2 = reader.uint32() + reader.pos;
+              while (reader.pos < end2) {
+                message.counts.push(reader.uint64() as bigint);
+              }
+
+              continue;
+            }
+
+            break;
+          }
+          case 2: {
+            if (tag !== 16) {
+              break;
+            }
+
+            message.micros = reader.uint64() as bigint;
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseLag(): Lag {
+  return { node: 0, entries: 0n };
+}
+
+export const Lag: MessageFns<Lag> = {
+  encode(message: Lag, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.node !== 0) {
+      writer.uint32(8).uint32(message.node);
+    }
+    if (message.entries !== 0n) {
+      if (BigInt.asUintN(64, message.entries) !== message.entries) {
+        throw new globalThis.Error("value provided for field message.entries of type uint64 too large");
+      }
+      writer.uint32(16).uint64(message.entries);
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): Lag {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseLag();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 8) {
+              break;
+            }
+
+            message.node = reader.uint32();
+            continue;
+          }
+          case 2: {
+            if (tag !== 16) {
+              break;
+            }
+
+            message.entries = reader.uint64() as bigint;
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
 function createBaseReplicaStatus(): ReplicaStatus {
   return {
     shard: 0,
@@ -4326,6 +4573,7 @@ function createBaseReplicaStatus(): ReplicaStatus {
     voters: [],
     lastTerm: 0n,
     unreadTopics: [],
+    lags: [],
   };
 }
 
@@ -4373,6 +4621,9 @@ export const ReplicaStatus: MessageFns<ReplicaStatus> = {
     }
     for (const v of message.unreadTopics) {
       TopicCensus.encode(v!, writer.uint32(74).fork()).join();
+    }
+    for (const v of message.lags) {
+      Lag.encode(v!, writer.uint32(82).fork()).join();
     }
     return writer;
   },
@@ -4470,6 +4721,14 @@ export const ReplicaStatus: MessageFns<ReplicaStatus> = {
             }
 
             message.unreadTopics.push(TopicCensus.decode(reader, reader.uint32()));
+            continue;
+          }
+          case 10: {
+            if (tag !== 82) {
+              break;
+            }
+
+            message.lags.push(Lag.decode(reader, reader.uint32()));
             continue;
           }
         }

@@ -10,6 +10,7 @@ mod addresses;
 pub mod disk;
 mod keeper;
 pub mod probe;
+pub mod web;
 
 use std::collections::BTreeSet;
 use std::ffi::OsString;
@@ -42,6 +43,8 @@ pub struct Options {
     pub broker: PathBuf,
     /// Where the nodes listen. Node 1 is the first.
     pub addresses: Vec<SocketAddr>,
+    /// Where the first so many of them serve HTTP.
+    pub http: Vec<SocketAddr>,
     /// The nodes are dealt in turn into so many zones, those that join later too. With 0 they have none.
     pub zones: u32,
     /// A folder that is kept, for the nodes' folders and logs. Without one, a temporary folder.
@@ -59,6 +62,7 @@ impl Options {
         Ok(Options {
             broker: broker.into(),
             addresses,
+            http: vec![],
             zones: 0,
             data: None,
             serve_args: vec![],
@@ -146,6 +150,11 @@ impl LocalCluster {
         self.options.addresses[index(node)]
     }
 
+    /// Where a node serves HTTP, if it does.
+    pub fn http(&self, node: NodeId) -> Option<SocketAddr> {
+        self.options.http.get(index(node)).copied()
+    }
+
     /// The addresses as `--servers` and `--peers` take them.
     pub fn servers(&self) -> String {
         self.list(self.nodes())
@@ -192,6 +201,7 @@ impl LocalCluster {
         if let Some(zone) = self.zone(node) {
             command.args(["--zone", &format!("zone-{zone}")]);
         }
+        command.args(self.http(node).map(|address| format!("--http={address}")));
         command.args(&self.options.serve_args);
         command
     }

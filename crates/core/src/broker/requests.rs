@@ -1,5 +1,7 @@
 //! The node's dealings with clients as connections: greetings, status, and finding each request's shard.
 
+use std::time::Duration;
+
 use runnel_proto::limits::MAX_NAME_BYTES;
 use runnel_proto::wire::{
     Empty, Hello, NodeStatus, ReplicaStatus, Request, Route, Welcome, event, node_status, request,
@@ -140,6 +142,11 @@ impl Broker {
         self.driver_counters = counters;
     }
 
+    /// Says how long the disk took to write and sync a batch.
+    pub fn record_sync(&mut self, took: Duration) {
+        self.host.timings.sync.get_or_insert_default().record(took, 1);
+    }
+
     /// How the node is, and why.
     pub fn status(&self) -> NodeStatus {
         let behind = self.unbuilt_replicas();
@@ -162,6 +169,7 @@ impl Broker {
             ("cached_channels", sum(|replica| replica.state.table.len())),
             ("cached_bytes", sum(|replica| replica.state.table.bytes() as usize)),
             ("holds", sum(|replica| replica.leader().map_or(0, |leader| leader.hold_count()))),
+            ("disk_nearly_full", self.host.health.nearly_full.into()),
             ("connections", self.host.clients.all.len() as u64),
         ];
         let counters =
@@ -169,6 +177,7 @@ impl Broker {
         NodeStatus {
             node: self.host.node.0,
             disk: self.disk,
+            timings: Some(self.host.timings.clone()),
             state: state.into(),
             detail,
             cluster_version: self.host.cluster.version,

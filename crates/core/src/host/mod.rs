@@ -6,7 +6,7 @@ mod jobs;
 mod peers;
 
 use runnel_proto::NodeId;
-use runnel_proto::wire::Cluster;
+use runnel_proto::wire::{Cluster, Timings};
 
 pub use clients::{Clients, Connection, Turn};
 pub use clock::{Clock, Reading, drift};
@@ -62,6 +62,7 @@ pub struct Host {
     pub peers: Peers,
     pub jobs: Jobs,
     pub counters: Counters,
+    pub timings: Timings,
     pub next_space: SpaceId,
     /// Why the disk can no longer be trusted. The node must stop, and start again with an empty one.
     pub distrust: Option<String>,
@@ -94,6 +95,7 @@ impl Host {
             peers: Peers::default(),
             jobs: Jobs::default(),
             counters: Counters::default(),
+            timings: Timings::default(),
             next_space: SpaceId(1),
             distrust: None,
             is_stopping: false,

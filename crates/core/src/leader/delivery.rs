@@ -4,6 +4,8 @@
 //! other stays on disk, and its hold goes into the connection's ready set. Every event that could let
 //! a hold move ends in [`Leading::wake`], which decides from the record alone what it waits for next.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use runnel_proto::limits::{MAX_WINDOW, window_cost};
 use runnel_proto::wire::{self, Credit, Delivery, Held, Interrupt, answer, event};
@@ -270,8 +272,11 @@ impl Leading<'_> {
                 return false;
             }
             Ok(messages) => {
+                let time = self.host.clock.earliest(self.host.now);
                 for message in messages {
                     if self.next_step(id, &record).ok().map(|seq| record.position(seq)) == message.position {
+                        let waited = Duration::from_millis(time.saturating_sub(message.time));
+                        self.host.timings.backlog_delivery.get_or_insert_default().record(waited, 1);
                         self.push(id, message);
                         self.host.counters.backlog_deliveries += 1;
                     }

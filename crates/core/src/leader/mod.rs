@@ -19,6 +19,7 @@ mod pools;
 mod queries;
 mod recount;
 mod sessions;
+mod stopwatch;
 mod sweep;
 mod watch;
 
@@ -29,6 +30,7 @@ use prost::Message;
 use runnel_proto::wire::{Answer, Call, Cluster, Route, Topic, answer, event};
 use runnel_proto::{Error, ShardId};
 
+pub use stopwatch::Lap;
 pub use watch::Watch;
 
 use crate::census::Full;
@@ -45,6 +47,7 @@ use pools::Pools;
 use queries::Query;
 use recount::Recount;
 use sessions::Bindings;
+use stopwatch::Stopwatch;
 
 /// A quiet shard appends the time now and then, since the disk is reclaimed by its log's time. The
 /// pauses double, so this costs next to nothing and reclaiming is never late by more than the quiet.
@@ -68,6 +71,7 @@ pub struct Leader {
     batches: Batches,
     /// Entries that are not committed, with the moment at which each was proposed.
     in_flight: VecDeque<(u64, Instant)>,
+    pub stopwatch: Stopwatch,
     /// The last topics that were proposed, and the description that they have been compared with.
     topics: Option<(u64, Vec<Topic>)>,
     has_described: bool,
@@ -109,6 +113,7 @@ impl Leader {
             disk_full: false,
             batches: Batches::new(first_index),
             in_flight: VecDeque::new(),
+            stopwatch: Stopwatch::default(),
             topics: None,
             has_described: false,
             bindings: Bindings::new(now),
@@ -197,6 +202,7 @@ impl Leading<'_> {
             let time = self.time();
             let index = self.leader.batches.seal(time, |data| consensus.propose(data, false));
             self.leader.in_flight.push_back((index, now));
+            self.leader.stopwatch.proposed(index, now);
             self.leader.proposed_at = now;
         }
     }

@@ -9,7 +9,7 @@ mod members;
 mod recovery;
 mod transfer;
 
-use runnel_proto::wire::{ReplicaStatus, Route, replica_status::Role};
+use runnel_proto::wire::{Lag, ReplicaStatus, Route, replica_status::Role};
 use runnel_proto::{NodeId, ShardId};
 
 pub use recovery::Replay;
@@ -18,7 +18,7 @@ use crate::consensus::Consensus;
 use crate::counters::Counters;
 use crate::host::{Host, Load};
 use crate::ids::{ReplicaId, SpaceId};
-use crate::leader::{Leader, Leading, Watch};
+use crate::leader::{Lap, Leader, Leading, Watch};
 use crate::message::Address;
 use crate::notes::{Identity, Note};
 use crate::peer::{Kind, RaftMessage};
@@ -261,11 +261,16 @@ impl Replica {
         if let Some(mut leading) = self.leading(host) {
             leading.committed(committed);
         }
+        let mut lap = Lap::of(&host.counters);
         // A change of members may commit further entries.
         while let Some(membership) = self
             .state
             .apply_next(self.consensus.committed(), &mut Watch { leader: self.leader.as_mut(), host })
         {
+            if let Some(leader) = &mut self.leader {
+                leader.stopwatch.applied(self.state.summary.index, lap, host);
+            }
+            lap = Lap::of(&host.counters);
             if let Some(change) = membership {
                 self.consensus.change_members(change);
                 self.members_changed_at = self.members_changed_at.max(self.state.summary.index);
@@ -348,7 +353,12 @@ impl Replica {
             raft::StateRole::Follower => Role::Follower,
             raft::StateRole::Candidate | raft::StateRole::PreCandidate => Role::Candidate,
         };
+        let lags = self.consensus.followers().filter(|_| self.consensus.leads()).map(|follower| Lag {
+            node: follower.id.node().0,
+            entries: self.consensus.last_index().saturating_sub(follower.matched),
+        });
         ReplicaStatus {
+            lags: lags.collect(),
             shard: self.shard.0,
             role: role.into(),
             term: self.consensus.term(),

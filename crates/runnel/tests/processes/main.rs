@@ -25,6 +25,7 @@ mod full_disk;
 mod growing;
 mod healing;
 mod holds;
+mod metrics;
 #[cfg(target_os = "linux")]
 mod names;
 #[cfg(target_os = "linux")]

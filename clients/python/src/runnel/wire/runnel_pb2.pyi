@@ -553,7 +553,7 @@ class Listing(_message.Message):
     def __init__(self, channels: _Optional[_Iterable[_Union[ChannelInfo, _Mapping]]] = ..., next: _Optional[bytes] = ...) -> None: ...
 
 class NodeStatus(_message.Message):
-    __slots__ = ("node", "state", "detail", "cluster_version", "replicas", "counters", "disk", "topics")
+    __slots__ = ("node", "state", "detail", "cluster_version", "replicas", "counters", "disk", "topics", "timings")
     class State(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         SERVING: _ClassVar[NodeStatus.State]
@@ -577,6 +577,7 @@ class NodeStatus(_message.Message):
     COUNTERS_FIELD_NUMBER: _ClassVar[int]
     DISK_FIELD_NUMBER: _ClassVar[int]
     TOPICS_FIELD_NUMBER: _ClassVar[int]
+    TIMINGS_FIELD_NUMBER: _ClassVar[int]
     node: int
     state: NodeStatus.State
     detail: str
@@ -585,7 +586,8 @@ class NodeStatus(_message.Message):
     counters: _containers.ScalarMap[str, int]
     disk: int
     topics: _containers.RepeatedCompositeFieldContainer[TopicCensus]
-    def __init__(self, node: _Optional[int] = ..., state: _Optional[_Union[NodeStatus.State, str]] = ..., detail: _Optional[str] = ..., cluster_version: _Optional[int] = ..., replicas: _Optional[_Iterable[_Union[ReplicaStatus, _Mapping]]] = ..., counters: _Optional[_Mapping[str, int]] = ..., disk: _Optional[int] = ..., topics: _Optional[_Iterable[_Union[TopicCensus, _Mapping]]] = ...) -> None: ...
+    timings: Timings
+    def __init__(self, node: _Optional[int] = ..., state: _Optional[_Union[NodeStatus.State, str]] = ..., detail: _Optional[str] = ..., cluster_version: _Optional[int] = ..., replicas: _Optional[_Iterable[_Union[ReplicaStatus, _Mapping]]] = ..., counters: _Optional[_Mapping[str, int]] = ..., disk: _Optional[int] = ..., topics: _Optional[_Iterable[_Union[TopicCensus, _Mapping]]] = ..., timings: _Optional[_Union[Timings, _Mapping]] = ...) -> None: ...
 
 class TopicCensus(_message.Message):
     __slots__ = ("topic", "channels", "unread_channels", "unread_bytes", "suspended_channels", "parked_channels", "oldest_unread_age", "is_incomplete")
@@ -607,8 +609,36 @@ class TopicCensus(_message.Message):
     is_incomplete: bool
     def __init__(self, topic: _Optional[str] = ..., channels: _Optional[int] = ..., unread_channels: _Optional[int] = ..., unread_bytes: _Optional[int] = ..., suspended_channels: _Optional[int] = ..., parked_channels: _Optional[int] = ..., oldest_unread_age: _Optional[int] = ..., is_incomplete: bool = ...) -> None: ...
 
+class Timings(_message.Message):
+    __slots__ = ("acknowledgment", "live_delivery", "backlog_delivery", "sync")
+    ACKNOWLEDGMENT_FIELD_NUMBER: _ClassVar[int]
+    LIVE_DELIVERY_FIELD_NUMBER: _ClassVar[int]
+    BACKLOG_DELIVERY_FIELD_NUMBER: _ClassVar[int]
+    SYNC_FIELD_NUMBER: _ClassVar[int]
+    acknowledgment: Timing
+    live_delivery: Timing
+    backlog_delivery: Timing
+    sync: Timing
+    def __init__(self, acknowledgment: _Optional[_Union[Timing, _Mapping]] = ..., live_delivery: _Optional[_Union[Timing, _Mapping]] = ..., backlog_delivery: _Optional[_Union[Timing, _Mapping]] = ..., sync: _Optional[_Union[Timing, _Mapping]] = ...) -> None: ...
+
+class Timing(_message.Message):
+    __slots__ = ("counts", "micros")
+    COUNTS_FIELD_NUMBER: _ClassVar[int]
+    MICROS_FIELD_NUMBER: _ClassVar[int]
+    counts: _containers.RepeatedScalarFieldContainer[int]
+    micros: int
+    def __init__(self, counts: _Optional[_Iterable[int]] = ..., micros: _Optional[int] = ...) -> None: ...
+
+class Lag(_message.Message):
+    __slots__ = ("node", "entries")
+    NODE_FIELD_NUMBER: _ClassVar[int]
+    ENTRIES_FIELD_NUMBER: _ClassVar[int]
+    node: int
+    entries: int
+    def __init__(self, node: _Optional[int] = ..., entries: _Optional[int] = ...) -> None: ...
+
 class ReplicaStatus(_message.Message):
-    __slots__ = ("shard", "role", "term", "leader", "last_index", "applied_index", "voters", "last_term", "unread_topics")
+    __slots__ = ("shard", "role", "term", "leader", "last_index", "applied_index", "voters", "last_term", "unread_topics", "lags")
     class Role(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         FOLLOWER: _ClassVar[ReplicaStatus.Role]
@@ -628,6 +658,7 @@ class ReplicaStatus(_message.Message):
     VOTERS_FIELD_NUMBER: _ClassVar[int]
     LAST_TERM_FIELD_NUMBER: _ClassVar[int]
     UNREAD_TOPICS_FIELD_NUMBER: _ClassVar[int]
+    LAGS_FIELD_NUMBER: _ClassVar[int]
     shard: int
     role: ReplicaStatus.Role
     term: int
@@ -637,7 +668,8 @@ class ReplicaStatus(_message.Message):
     voters: _containers.RepeatedScalarFieldContainer[int]
     last_term: int
     unread_topics: _containers.RepeatedCompositeFieldContainer[TopicCensus]
-    def __init__(self, shard: _Optional[int] = ..., role: _Optional[_Union[ReplicaStatus.Role, str]] = ..., term: _Optional[int] = ..., leader: _Optional[int] = ..., last_index: _Optional[int] = ..., applied_index: _Optional[int] = ..., voters: _Optional[_Iterable[int]] = ..., last_term: _Optional[int] = ..., unread_topics: _Optional[_Iterable[_Union[TopicCensus, _Mapping]]] = ...) -> None: ...
+    lags: _containers.RepeatedCompositeFieldContainer[Lag]
+    def __init__(self, shard: _Optional[int] = ..., role: _Optional[_Union[ReplicaStatus.Role, str]] = ..., term: _Optional[int] = ..., leader: _Optional[int] = ..., last_index: _Optional[int] = ..., applied_index: _Optional[int] = ..., voters: _Optional[_Iterable[int]] = ..., last_term: _Optional[int] = ..., unread_topics: _Optional[_Iterable[_Union[TopicCensus, _Mapping]]] = ..., lags: _Optional[_Iterable[_Union[Lag, _Mapping]]] = ...) -> None: ...
 
 class Error(_message.Message):
     __slots__ = ("code", "message")

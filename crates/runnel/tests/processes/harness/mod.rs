@@ -11,6 +11,7 @@ pub mod program;
 mod steps;
 mod traffic;
 mod waiting;
+pub mod web;
 pub mod wire;
 
 pub use cluster::{Cluster, Turn};

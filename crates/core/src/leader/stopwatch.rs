@@ -1,0 +1,38 @@
+//! Times sends by the entry, so that a message pays nothing for it.
+//!
+//! A send is proposed in the turn in which it is read, and is answered and pushed to a holder that is caught up in
+//! the turn in which its entry is applied. So all sends of an entry take the same time.
+
+use std::collections::VecDeque;
+
+use crate::config::Instant;
+use crate::counters::Counters;
+use crate::host::Host;
+
+/// How many sends a node has acknowledged, and how many it has pushed at once.
+#[derive(Clone, Copy)]
+pub struct Lap(u64, u64);
+
+impl Lap {
+    pub fn of(counters: &Counters) -> Lap {
+        Lap(counters.sends, counters.live_deliveries)
+    }
+}
+
+/// The entries that have not been applied, with the moment at which each was proposed.
+#[derive(Default)]
+pub struct Stopwatch(VecDeque<(u64, Instant)>);
+
+impl Stopwatch {
+    pub fn proposed(&mut self, index: u64, now: Instant) {
+        self.0.push_back((index, now));
+    }
+
+    /// One entry has been applied since `before`. Nobody knows when those of an earlier leader came.
+    pub fn applied(&mut self, index: u64, before: Lap, host: &mut Host) {
+        let Some((_, moment)) = self.0.pop_front_if(|(entry, _)| *entry <= index) else { return };
+        let (took, after) = (host.now - moment, Lap::of(&host.counters));
+        host.timings.acknowledgment.get_or_insert_default().record(took, after.0 - before.0);
+        host.timings.live_delivery.get_or_insert_default().record(took, after.1 - before.1);
+    }
+}

@@ -1,0 +1,52 @@
+//! A node's HTTP server: metrics, probes and the console. `docs/monitoring.md` lists the routes.
+//!
+//! It has a thread of its own, and starts before the node, so that it answers while that is founding. It knows its
+//! own node by the [`Vitals`], and the rest of the cluster only as any client does.
+
+mod access;
+mod listener;
+mod metrics;
+mod probes;
+mod problem;
+
+use std::io;
+use std::net::TcpListener;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use axum::middleware::{from_fn_with_state, map_response};
+use axum::routing::get;
+use axum::{Router, http::StatusCode};
+use runnel_node::Vitals;
+
+use problem::Problem;
+
+/// How the server is set up.
+pub struct Config {
+    /// The names under which it may be asked, apart from `localhost` and IP addresses.
+    pub hosts: Vec<String>,
+    /// Its node.
+    pub vitals: Arc<Vitals>,
+    /// Its node's data folder.
+    pub data: PathBuf,
+}
+
+/// Serves until the process ends.
+pub fn start(listener: TcpListener, config: Config) -> io::Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().thread_name("http").build()?;
+    listener.set_nonblocking(true)?;
+    let listener = runtime.block_on(async { tokio::net::TcpListener::from_std(listener) })?;
+    let serve = listener::serve(listener, routes(Arc::new(config)));
+    std::thread::Builder::new().name("http".into()).spawn(move || runtime.block_on(serve)).map(drop)
+}
+
+fn routes(config: Arc<Config>) -> Router {
+    let guarded = Router::new().route("/metrics", get(metrics::scrape));
+    guarded
+        .layer(from_fn_with_state(config.clone(), access::check_host))
+        .route("/healthz", get(probes::health))
+        .route("/readyz", get(probes::readiness))
+        .fallback(async || Problem::new(StatusCode::NOT_FOUND, "there is no such page"))
+        .layer(map_response(access::confine))
+        .with_state(config)
+}

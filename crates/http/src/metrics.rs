@@ -1,0 +1,201 @@
+//! `/metrics`: this node alone, from one status. The series grow with topics and with the nodes that it shares
+//! shards with, and never with channels, clients or shards.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::path::Path;
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::http::header;
+use axum::response::IntoResponse;
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
+use prometheus_client::metrics::MetricType;
+use prometheus_client::registry::Registry;
+use runnel_client::{NodeStatus, ReplicaRole, ReplicaStatus};
+use runnel_proto::timing::BOUNDS;
+use runnel_proto::wire::{Timing, TopicCensus};
+
+use crate::{Config, probes};
+
+const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+/// The node's counters that are promised to operators. The others, in `runnel node status`, may change.
+const COUNTERS: &[(&str, &str)] = &[
+    ("sends", "Messages acknowledged."),
+    ("commits", "Commits acknowledged."),
+    ("live_deliveries", "Messages pushed to a holder that was caught up."),
+    ("backlog_deliveries", "Messages pushed after waiting on disk."),
+    ("births", "Channels that began a life."),
+    ("deaths", "Channels that expired or were deleted."),
+    ("suspensions", "Suspensions. They are not failures."),
+    ("failures", "Calls of `fail`."),
+    ("displacements", "Holds ended by a newer attach."),
+    ("loans", "Channels lent to members of pools."),
+    ("overruns", "Loans recalled at their deadlines."),
+    ("repeats", "Retries that were answered with their first outcome."),
+    ("shed", "Calls refused for overload or a full disk."),
+    ("elections", "Elections won, other than by a handover."),
+    ("handovers", "Leaderships offered to another replica."),
+    ("transfers", "Shards received whole."),
+    ("damaged_replicas", "Replicas given up because damage was found in them."),
+    ("loads", "Channels looked up in the index, for not being in memory."),
+    ("checkpoints", "Checkpoints made durable."),
+    ("log_bytes", "Bytes written to the log."),
+];
+
+/// Each with its name in the status.
+const SIZES: &[(&str, &str, &str)] = &[
+    ("connections", "connections", "Clients' connections."),
+    ("holds", "holds", "Channels that have a holder, for each group."),
+    ("disk_nearly_full", "disk_nearly_full", "1 while sends are refused for want of disk."),
+    ("cache_bytes", "cached_bytes", "Memory taken by cached channels."),
+    ("segment_bytes", "held_segment_bytes", "Disk taken by the log."),
+    ("index_bytes", "held_index_bytes", "Disk taken by the index."),
+];
+
+type Figure = fn(&TopicCensus) -> f64;
+const CENSUS: &[(&str, Figure, &str)] = &[
+    ("live_channels", |topic| topic.channels as f64, "Channels in the shards that this node leads."),
+    ("unread_channels", |topic| topic.unread_channels as f64, "Those that have something unread."),
+    ("suspended_channels", |topic| topic.suspended_channels as f64, "Those that are suspended."),
+    ("parked_channels", |topic| topic.parked_channels as f64, "Those that have used up their attempts."),
+    ("unread_bytes", |topic| topic.unread_bytes as f64, "The size of their unread messages."),
+    (
+        "oldest_unread_age_seconds",
+        |topic| topic.oldest_unread_age as f64 / 1e3,
+        "No unread message is older.",
+    ),
+];
+
+#[derive(Debug)]
+struct Scrape {
+    state: &'static str,
+    status: Option<Arc<NodeStatus>>,
+    /// Its size, and what is free.
+    disk: Option<(f64, f64)>,
+}
+
+pub async fn scrape(State(config): State<Arc<Config>>) -> impl IntoResponse {
+    let (state, status) = probes::look(&config.vitals).await;
+    let disk = tokio::task::spawn_blocking(move || disk(&config.data)).await.ok().flatten();
+    let (mut registry, mut page) = (Registry::default(), String::new());
+    registry.register_collector(Box::new(Scrape { state, status, disk }));
+    text::encode(&mut page, &registry).expect("a string takes anything");
+    ([(header::CONTENT_TYPE, CONTENT_TYPE)], page)
+}
+
+fn disk(folder: &Path) -> Option<(f64, f64)> {
+    let system = rustix::fs::statvfs(folder).ok()?;
+    Some((system.f_blocks as f64 * system.f_frsize as f64, system.f_bavail as f64 * system.f_frsize as f64))
+}
+
+impl Collector for Scrape {
+    fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
+        let mut page = Page(encoder);
+        let states = probes::STATES.map(|state| (state, f64::from(state == self.state)));
+        page.gauges("node_state", "1 for the state that the node is in.", "state", states)?;
+        page.gauges(
+            "version",
+            "1 for the version that it runs.",
+            "version",
+            [(env!("CARGO_PKG_VERSION"), 1.0)],
+        )?;
+        if let Some((size, free)) = self.disk {
+            page.gauge("disk_size_bytes", "The size of the data folder's file system.", size)?;
+            page.gauge("disk_free_bytes", "What is free of it.", free)?;
+        }
+        self.status.as_ref().map_or(Ok(()), |status| page.status(status))
+    }
+}
+
+struct Page<'a>(DescriptorEncoder<'a>);
+
+impl Page<'_> {
+    fn status(&mut self, status: &NodeStatus) -> fmt::Result {
+        self.gauge("node_id", "The node's number in its cluster.", status.node.into())?;
+        for (name, help) in COUNTERS {
+            let Some(count) = status.counters.get(*name) else { continue };
+            let name = format!("runnel_{name}");
+            let mut counter = self.0.encode_descriptor(&name, help, None, MetricType::Counter)?;
+            counter.encode_counter::<NoLabelSet, _, u64>(count, None)?;
+        }
+        for (name, source, help) in SIZES {
+            status.counters.get(*source).map_or(Ok(()), |&size| self.gauge(name, help, size as f64))?;
+        }
+        for (name, figure, help) in CENSUS {
+            self.gauges(
+                name,
+                help,
+                "topic",
+                status.topics.iter().map(|topic| (&topic.topic[..], figure(topic))),
+            )?;
+        }
+        self.replicas(&status.replicas)?;
+        let timings = status.timings.clone().unwrap_or_default();
+        self.histogram("acknowledgment", "From reading a send to answering it.", timings.acknowledgment)?;
+        let live = "From reading a send to pushing it to a holder that was caught up.";
+        self.histogram("live_delivery", live, timings.live_delivery)?;
+        let backlog = "The age of a message that is pushed after waiting on disk.";
+        self.histogram("backlog_delivery", backlog, timings.backlog_delivery)?;
+        self.histogram("sync", "Writing and syncing one batch of the log.", timings.sync)
+    }
+
+    fn replicas(&mut self, replicas: &[ReplicaStatus]) -> fmt::Result {
+        use ReplicaRole::{Candidate, Follower, Leader, Learner};
+        let count = |role| replicas.iter().filter(|replica| replica.role() == role).count() as f64;
+        let roles =
+            [("leader", Leader), ("follower", Follower), ("candidate", Candidate), ("learner", Learner)];
+        self.gauges(
+            "replicas",
+            "This node's replicas.",
+            "role",
+            roles.map(|(name, role)| (name, count(role))),
+        )?;
+        let leaderless = replicas.iter().filter(|replica| replica.leader == 0 && replica.role() != Learner);
+        self.gauge("leaderless_replicas", "Voters that know of no leader.", leaderless.count() as f64)?;
+        let mut lags = BTreeMap::<String, f64>::new();
+        for lag in replicas.iter().flat_map(|replica| &replica.lags) {
+            let most = lags.entry(lag.node.to_string()).or_default();
+            *most = most.max(lag.entries as f64);
+        }
+        let help = "The most entries that another node has yet to confirm in a shard that this one leads.";
+        self.gauges(
+            "replica_lag_entries",
+            help,
+            "follower",
+            lags.iter().map(|(node, &most)| (&node[..], most)),
+        )
+    }
+
+    fn gauge(&mut self, name: &str, help: &str, value: f64) -> fmt::Result {
+        self.0
+            .encode_descriptor(&format!("runnel_{name}"), help, None, MetricType::Gauge)?
+            .encode_gauge(&value)
+    }
+
+    /// The library escapes no label, and these need none: a topic's name is letters, digits and a few signs.
+    fn gauges<'v>(
+        &mut self,
+        name: &str,
+        help: &str,
+        label: &str,
+        values: impl IntoIterator<Item = (&'v str, f64)>,
+    ) -> fmt::Result {
+        let name = format!("runnel_{name}");
+        let mut family = self.0.encode_descriptor(&name, help, None, MetricType::Gauge)?;
+        values
+            .into_iter()
+            .try_for_each(|(of, value)| family.encode_family(&[(label, of)])?.encode_gauge(&value))
+    }
+
+    fn histogram(&mut self, name: &str, help: &str, timing: Option<Timing>) -> fmt::Result {
+        let (name, Timing { counts, micros }) =
+            (format!("runnel_{name}_seconds"), timing.unwrap_or_default());
+        let bounds = BOUNDS.iter().map(|&bound| bound as f64 / 1e6).chain([f64::INFINITY]);
+        let buckets: Vec<_> = bounds.zip(counts.iter().copied().chain(std::iter::repeat(0))).collect();
+        let mut histogram = self.0.encode_descriptor(&name, help, None, MetricType::Histogram)?;
+        histogram.encode_histogram::<NoLabelSet>(micros as f64 / 1e6, counts.iter().sum(), &buckets, None)
+    }
+}

@@ -1,0 +1,65 @@
+//! How a node is, for other threads of its process. They can ask even when it has no room for a connection, and
+//! however many do, the engine describes itself at most once in each round of housekeeping.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use runnel_proto::wire::NodeStatus;
+
+/// What a node is busy with.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Phase {
+    /// It is looking for its cluster, or replaying its log. It has no status yet.
+    #[default]
+    Starting,
+    /// Its engine runs.
+    Running,
+    /// It is handing its shards over.
+    Stopping,
+}
+
+/// Shared between a node and whoever watches it.
+#[derive(Debug, Default)]
+pub struct Vitals(Mutex<Signs>);
+
+#[derive(Debug, Default)]
+struct Signs {
+    phase: Phase,
+    turned_at: Option<Instant>,
+    is_wanted: bool,
+    status: Option<(Instant, Arc<NodeStatus>)>,
+}
+
+impl Vitals {
+    /// What it is busy with.
+    pub fn phase(&self) -> Phase {
+        self.0.lock().phase
+    }
+
+    /// How long the engine has shown no sign of life. It gives about four a second, and none is due while it starts.
+    pub fn silence(&self) -> Duration {
+        self.0.lock().turned_at.map_or(Duration::ZERO, |at| at.elapsed())
+    }
+
+    /// The status, if it has been taken since then. If not, it soon will be: ask again.
+    pub fn status_since(&self, since: Instant) -> Option<Arc<NodeStatus>> {
+        let mut signs = self.0.lock();
+        let status = signs.status.clone().filter(|(at, _)| *at >= since);
+        signs.is_wanted |= status.is_none();
+        status.map(|(_, status)| status)
+    }
+
+    pub(crate) fn start(&self) {
+        *self.0.lock() = Signs::default();
+    }
+
+    pub(crate) fn beat(&self, now: Instant, is_stopping: bool, status: impl FnOnce() -> NodeStatus) {
+        let mut signs = self.0.lock();
+        signs.phase = if is_stopping { Phase::Stopping } else { Phase::Running };
+        signs.turned_at = Some(now);
+        if std::mem::take(&mut signs.is_wanted) {
+            signs.status = Some((now, Arc::new(status())));
+        }
+    }
+}

@@ -1,0 +1,45 @@
+//! Clusters with HTTP servers, and reading what those say.
+
+use std::net::SocketAddr;
+
+use runnel_bench::cluster::free_addresses;
+pub use runnel_bench::cluster::web::request;
+
+use super::Cluster;
+
+/// With the address of each node's HTTP server.
+pub fn watched_cluster(nodes: usize) -> (Cluster, Vec<SocketAddr>) {
+    let http = free_addresses(nodes).unwrap();
+    (Cluster::start_with(nodes, |options| options.http.clone_from(&http)), http)
+}
+
+/// Its status and its word, or nothing if nobody listens.
+pub fn probe(address: SocketAddr, path: &str) -> Option<(u16, String)> {
+    let response = request(address, &format!("GET {path}"), &[], "").ok()?;
+    Some((response.status, response.body.trim().to_owned()))
+}
+
+/// The series of some nodes, each with its labels as they are written.
+pub struct Scrape(pub Vec<(String, f64)>);
+
+impl Scrape {
+    pub fn of(addresses: &[SocketAddr]) -> Scrape {
+        let page = |&address| request(address, "GET /metrics", &[], "").unwrap().body;
+        let pages: String = addresses.iter().map(page).collect();
+        let series =
+            pages.lines().filter(|line| !line.starts_with('#')).map(|line| line.rsplit_once(' ').unwrap());
+        Scrape(series.map(|(name, value)| (name.to_owned(), value.parse().unwrap())).collect())
+    }
+
+    /// Over all nodes, and over all labels if it names none.
+    #[track_caller]
+    pub fn sum(&self, wanted: &str) -> f64 {
+        let wanted = format!("runnel_{wanted}");
+        let named =
+            self.0.iter().filter(|(name, _)| *name == wanted || name.starts_with(&format!("{wanted}{{")));
+        named
+            .map(|&(_, value)| value)
+            .reduce(|sum, value| sum + value)
+            .unwrap_or_else(|| panic!("no {wanted}"))
+    }
+}
