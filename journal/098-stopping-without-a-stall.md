@@ -34,4 +34,4 @@ before the signal.
 
 **`runnel cluster wait`** needs nothing new from the nodes. A replica has caught up if it has applied what its leader had applied at the look before,
 250 ms earlier. It also waits for leaders to be home: otherwise a restart of every node would pile the shards onto those that went first.
-Its first version took any 1.5 s without a move for rest, and the audit caught it in a pause of the evening out. It now asks the planner whether more is to come.
+Its first version took any 1.5 s without a move for rest, and the audit caught it in a pause of the evening out. Running the planner in the command (`f0e9572`) mended that, but a node of another version might plan otherwise. It now asks the control group's leader whether more is to come.

@@ -553,6 +553,7 @@ export interface NodeStatus {
   disk: bigint;
   topics: TopicCensus[];
   timings: Timings | undefined;
+  hasNothingPlanned: boolean;
 }
 
 export const NodeStatus_State = { SERVING: "SERVING", WAITING: "WAITING", CATCHING_UP: "CATCHING_UP" } as const;
@@ -3994,6 +3995,7 @@ function createBaseNodeStatus(): NodeStatus {
     disk: 0n,
     topics: [],
     timings: undefined,
+    hasNothingPlanned: false,
   };
 }
 
@@ -4031,6 +4033,9 @@ export const NodeStatus: MessageFns<NodeStatus> = {
     }
     if (message.timings !== undefined) {
       Timings.encode(message.timings, writer.uint32(74).fork()).join();
+    }
+    if (message.hasNothingPlanned !== false) {
+      writer.uint32(120).bool(message.hasNothingPlanned);
     }
     return writer;
   },
@@ -4121,6 +4126,14 @@ export const NodeStatus: MessageFns<NodeStatus> = {
             }
 
             message.timings = Timings.decode(reader, reader.uint32());
+            continue;
+          }
+          case 15: {
+            if (tag !== 120) {
+              break;
+            }
+
+            message.hasNothingPlanned = reader.bool();
             continue;
           }
         }

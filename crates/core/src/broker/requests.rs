@@ -182,6 +182,7 @@ impl Broker {
             detail,
             cluster_version: self.host.cluster.version,
             replicas: self.replicas.iter().map(|replica| self.replica_status(replica)).collect(),
+            has_nothing_planned: self.has_nothing_planned(),
             topics: self.host.cluster.topics.iter().map(|topic| self.census(topic, self.led())).collect(),
             counters: counters.map(|(name, count)| (name.to_owned(), count)).collect(),
         }

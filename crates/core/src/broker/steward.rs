@@ -90,6 +90,17 @@ impl Broker {
         node == self.host.node || peer.is_some_and(|peer| peer.health.serving)
     }
 
+    /// Whether this node leads the control group, and has found nothing to do although nothing held it back.
+    pub(super) fn has_nothing_planned(&self) -> bool {
+        let (cluster, (version, news)) = (&self.host.cluster, &self.steward.reviewed);
+        let staying = cluster.members.iter().filter(|member| !member.dead && !member.draining);
+        let mut sightings = staying.map(|member| news.nodes.get(&NodeId(member.id)));
+        self.steward.leads_since.is_some()
+            && *version == cluster.version
+            && news.is_calm
+            && sightings.all(|sighting| sighting.is_some_and(|it| it.is_serving && it.has_room))
+    }
+
     fn review(&mut self) {
         let heard = (self.host.cluster.version, self.news());
         if heard == self.steward.reviewed {

@@ -7,8 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use futures_util::future::join_all;
-use runnel_client::{Cluster, Member, NodeId, NodeState, NodeStatus, ReplicaRole, ReplicaStatus, Shard};
-use runnel_core::placement::{self, Limits, Placed, Role, Site};
+use runnel_client::{Cluster, NodeState, NodeStatus, ReplicaRole, ReplicaStatus, Shard};
 use serde_json::json;
 
 use super::connection::Connection;
@@ -16,11 +15,8 @@ use crate::output::{note, printable};
 
 /// Also how far a replica may be behind its leader. A quiet one hears of a commit with the next beat.
 const GAP: Duration = Duration::from_millis(250);
-/// A cluster in which nothing moves may begin its next moves within a second.
+/// How long the cluster must be seen at rest.
 const STEADY: Duration = Duration::from_millis(1_500);
-/// Evening out pauses for some seconds whenever a node comes or goes. This is not for ever, because nodes of
-/// another version, or with a full disk, may not make the moves that this command expects.
-const STEADY_WHILE_UNEVEN: Duration = Duration::from_secs(30);
 const NODE_PATIENCE: Duration = Duration::from_secs(3);
 /// How often it says what it is waiting for.
 const REMARK_GAP: Duration = Duration::from_secs(5);
@@ -35,8 +31,6 @@ pub struct Args {
 /// What every member that is not dead said, of a cluster in which nothing moves.
 struct Look {
     version: u64,
-    /// How long that must stay so.
-    steady: Duration,
     /// By shard: how far its leader has applied, and its slowest replica with that one's node.
     applied: BTreeMap<u32, (u64, (u64, u32))>,
 }
@@ -53,12 +47,12 @@ pub async fn wait(Args { timeout }: Args, connection: &Connection) -> Result<()>
                 let earlier = earlier.filter(|(earlier, _)| earlier.version == look.version);
                 let since = earlier.as_ref().map_or_else(Instant::now, |(_, since)| *since);
                 let lag = earlier.and_then(|(earlier, _)| look.lag_behind(&earlier));
-                if lag.is_none() && since.elapsed() >= look.steady {
+                if lag.is_none() && since.elapsed() >= STEADY {
                     let text = "The cluster is at rest, and every replica has caught up.";
                     return connection.answer(text, json!({ "outcome": "ok" }));
                 }
                 previous = Some((look, since));
-                lag.unwrap_or_else(|| "it has only just come to rest, and more moves may follow".into())
+                lag.unwrap_or_else(|| "it has only just come to rest".into())
             }
         };
         if began.elapsed() >= timeout {
@@ -103,8 +97,15 @@ impl Look {
             .flat_map(|status| status.replicas.iter().map(|replica| ((replica.shard, status.node), replica)))
             .collect();
         let applied = cluster.shards.iter().map(|shard| Ok((shard.id, applied(shard, &replicas)?)));
-        let steady = if expects_moves(cluster) { STEADY_WHILE_UNEVEN } else { STEADY };
-        Ok(Look { version: cluster.version, steady, applied: applied.collect::<Result<_, String>>()? })
+        let applied = applied.collect::<Result<_, String>>()?;
+        // Evening out pauses whenever a node has just come or gone, or its disk is slow.
+        if !statuses.iter().any(|status| status.has_nothing_planned) {
+            return Err(
+                "the control group may move more, once every node has been well and had room for a while"
+                    .into(),
+            );
+        }
+        Ok(Look { version: cluster.version, applied })
     }
 
     /// Names a replica that has not yet applied what its leader had at an earlier look.
@@ -115,18 +116,6 @@ impl Look {
                 .then(|| format!("node {node} is {} entries behind in shard {shard}", owed - applied))
         })
     }
-}
-
-/// Whether the control group will change the placement once it has been calm for long enough.
-fn expects_moves(cluster: &Cluster) -> bool {
-    let site = |member: &Member| {
-        let role = if member.dead || member.draining { Role::Leaving } else { Role::Open };
-        Site { node: NodeId(member.id), zone: member.zone.clone(), role }
-    };
-    let sites: Vec<Site> = cluster.members.iter().map(site).collect();
-    let placed = |shard: &Shard| Placed { nodes: shard.node_ids().collect(), moving: None };
-    let shards: Vec<Placed> = cluster.shards.iter().skip(1).map(placed).collect();
-    !placement::next_moves(&sites, &shards, Limits { per_node: 2, cluster: 32 }).is_empty()
 }
 
 /// `replicas` is by shard and node.

@@ -122,3 +122,15 @@ async fn a_node_that_is_to_join_founds_nothing_and_waits_for_its_cluster() {
     let _founder = serve(founder, "--shards 2");
     assert_eq!(until_serving(joiner).await + until_serving(other).await, 2 + 3);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn waiting_outlasts_a_pause_in_the_evening_out() {
+    let mut cluster = Cluster::start_sharded(3, 48, 0);
+    let new = cluster.join().await;
+    let has_some = |it: &runnel_client::Cluster| it.shards_on(new).any(|shard| !shard.is_moving());
+    cluster.until_described("the new node has some replicas", has_some).await;
+    cluster.kill(new).unwrap();
+    cluster.start_node(new).unwrap();
+    cluster.run("cluster wait").await.ok();
+    assert!(is_even(&cluster.description().await, 4));
+}

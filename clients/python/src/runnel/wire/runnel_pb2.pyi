@@ -553,7 +553,7 @@ class Listing(_message.Message):
     def __init__(self, channels: _Optional[_Iterable[_Union[ChannelInfo, _Mapping]]] = ..., next: _Optional[bytes] = ...) -> None: ...
 
 class NodeStatus(_message.Message):
-    __slots__ = ("node", "state", "detail", "cluster_version", "replicas", "counters", "disk", "topics", "timings")
+    __slots__ = ("node", "state", "detail", "cluster_version", "replicas", "counters", "disk", "topics", "timings", "has_nothing_planned")
     class State(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         SERVING: _ClassVar[NodeStatus.State]
@@ -578,6 +578,7 @@ class NodeStatus(_message.Message):
     DISK_FIELD_NUMBER: _ClassVar[int]
     TOPICS_FIELD_NUMBER: _ClassVar[int]
     TIMINGS_FIELD_NUMBER: _ClassVar[int]
+    HAS_NOTHING_PLANNED_FIELD_NUMBER: _ClassVar[int]
     node: int
     state: NodeStatus.State
     detail: str
@@ -587,7 +588,8 @@ class NodeStatus(_message.Message):
     disk: int
     topics: _containers.RepeatedCompositeFieldContainer[TopicCensus]
     timings: Timings
-    def __init__(self, node: _Optional[int] = ..., state: _Optional[_Union[NodeStatus.State, str]] = ..., detail: _Optional[str] = ..., cluster_version: _Optional[int] = ..., replicas: _Optional[_Iterable[_Union[ReplicaStatus, _Mapping]]] = ..., counters: _Optional[_Mapping[str, int]] = ..., disk: _Optional[int] = ..., topics: _Optional[_Iterable[_Union[TopicCensus, _Mapping]]] = ..., timings: _Optional[_Union[Timings, _Mapping]] = ...) -> None: ...
+    has_nothing_planned: bool
+    def __init__(self, node: _Optional[int] = ..., state: _Optional[_Union[NodeStatus.State, str]] = ..., detail: _Optional[str] = ..., cluster_version: _Optional[int] = ..., replicas: _Optional[_Iterable[_Union[ReplicaStatus, _Mapping]]] = ..., counters: _Optional[_Mapping[str, int]] = ..., disk: _Optional[int] = ..., topics: _Optional[_Iterable[_Union[TopicCensus, _Mapping]]] = ..., timings: _Optional[_Union[Timings, _Mapping]] = ..., has_nothing_planned: bool = ...) -> None: ...
 
 class TopicCensus(_message.Message):
     __slots__ = ("topic", "channels", "unread_channels", "unread_bytes", "suspended_channels", "parked_channels", "oldest_unread_age", "is_incomplete")
