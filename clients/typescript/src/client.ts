@@ -211,10 +211,16 @@ export class Client implements AsyncDisposable {
     );
   }
 
-  /** Lists a topic's channels, shard by shard and by name within each. It is not a snapshot. */
-  async *channels(prefix = "", options: ChannelOptions = {}): AsyncGenerator<ChannelInfo, void> {
-    const subject = limits.inTopic(options.topic);
-    const list = { prefix: limits.name("a prefix", prefix, 0), limit: 0 };
+  /**
+   * Lists a topic's channels, shard by shard and by name within each. It is not a snapshot. With `unread`,
+   * only those in which `group` has something unread, and the others cost nothing.
+   */
+  async *channels(
+    prefix = "",
+    options: ChannelOptions & { group?: string; unread?: boolean } = {},
+  ): AsyncGenerator<ChannelInfo, void> {
+    const subject = limits.inTopic(options.topic, options.group);
+    const list = { prefix: limits.name("a prefix", prefix, 0), limit: 0, unread: !!options.unread };
     for (const shard of (await this.#engine.ready(options)).dataShards) {
       let after: Uint8Array = limits.NOTHING;
       do {

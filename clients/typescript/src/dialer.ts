@@ -38,6 +38,12 @@ export class Dialer {
 
   hello(cluster: Cluster | undefined): Hello {
     const { client, name } = this;
-    return { client, name, clusterId: cluster?.id ?? 0n, clusterVersion: cluster?.version ?? 0n };
+    return {
+      client,
+      name,
+      clusterId: cluster?.id ?? 0n,
+      clusterVersion: cluster?.version ?? 0n,
+      accessToken: "",
+    };
   }
 }

@@ -71,7 +71,10 @@ export class Node {
           this.socket = socket;
           this.connections++;
           const routes = this.cluster.shards.map(({ id }) => ({ shard: id, term: 1n, leader: 1 }));
-          this.send({ $case: "welcome", value: { node: this.id, cluster: this.cluster, routes } });
+          this.send({
+            $case: "welcome",
+            value: { node: this.id, cluster: this.cluster, routes, expiresIn: 0n },
+          });
         } else if (kind?.$case === "ping") this.send({ $case: "pong", value: {} });
         else this.requests.push(kind!);
       }

@@ -66,6 +66,11 @@ impl Code {
             Code::TopicFull => {
                 "the topic has too much unread; let readers catch up, or raise max_topic_unread_bytes"
             }
+            Code::Unauthenticated => {
+                "the node needs a valid access token; make one with `runnel token create`"
+            }
+            Code::TokenExpired => "the access token has expired; get a new one",
+            Code::Forbidden => "the access token does not grant this; get one that does",
         }
     }
 }

@@ -5,6 +5,7 @@
 mod cluster;
 mod error;
 pub mod frame;
+pub mod grants;
 mod ids;
 pub mod limits;
 pub mod name;

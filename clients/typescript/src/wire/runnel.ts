@@ -39,6 +39,9 @@ export const Code = {
   NOT_AVAILABLE: "NOT_AVAILABLE",
   TOO_MANY_CHANNELS: "TOO_MANY_CHANNELS",
   TOPIC_FULL: "TOPIC_FULL",
+  UNAUTHENTICATED: "UNAUTHENTICATED",
+  TOKEN_EXPIRED: "TOKEN_EXPIRED",
+  FORBIDDEN: "FORBIDDEN",
 } as const;
 
 export type Code = typeof Code[keyof typeof Code];
@@ -77,6 +80,9 @@ export namespace Code {
   export type NOT_AVAILABLE = typeof Code.NOT_AVAILABLE;
   export type TOO_MANY_CHANNELS = typeof Code.TOO_MANY_CHANNELS;
   export type TOPIC_FULL = typeof Code.TOPIC_FULL;
+  export type UNAUTHENTICATED = typeof Code.UNAUTHENTICATED;
+  export type TOKEN_EXPIRED = typeof Code.TOKEN_EXPIRED;
+  export type FORBIDDEN = typeof Code.FORBIDDEN;
 }
 
 export function codeFromJSON(object: any): Code {
@@ -180,6 +186,15 @@ export function codeFromJSON(object: any): Code {
     case 32:
     case "TOPIC_FULL":
       return Code.TOPIC_FULL;
+    case 33:
+    case "UNAUTHENTICATED":
+      return Code.UNAUTHENTICATED;
+    case 34:
+    case "TOKEN_EXPIRED":
+      return Code.TOKEN_EXPIRED;
+    case 35:
+    case "FORBIDDEN":
+      return Code.FORBIDDEN;
     default:
       return Code.UNSPECIFIED;
   }
@@ -253,6 +268,12 @@ export function codeToNumber(object: Code): number {
       return 31;
     case Code.TOPIC_FULL:
       return 32;
+    case Code.UNAUTHENTICATED:
+      return 33;
+    case Code.TOKEN_EXPIRED:
+      return 34;
+    case Code.FORBIDDEN:
+      return 35;
     default:
       return 0;
   }
@@ -278,6 +299,7 @@ export interface Request {
     | { $case: "cluster"; value: Empty }
     | { $case: "salvage"; value: Salvage }
     | { $case: "pass"; value: Pass }
+    | { $case: "renew"; value: string }
     | undefined;
 }
 
@@ -298,6 +320,7 @@ export interface Event {
     | { $case: "placed"; value: Placed }
     | { $case: "offer"; value: Offer }
     | { $case: "rejoin"; value: Rejoin }
+    | { $case: "renewed"; value: Renewed }
     | undefined;
 }
 
@@ -309,12 +332,19 @@ export interface Hello {
   name: string;
   clusterId: bigint;
   clusterVersion: bigint;
+  accessToken: string;
 }
 
 export interface Welcome {
   node: number;
   cluster: Cluster | undefined;
   routes: Route[];
+  expiresIn: bigint;
+}
+
+export interface Renewed {
+  expiresIn: bigint;
+  refused: Error | undefined;
 }
 
 export interface Route {
@@ -825,6 +855,9 @@ export const Request: MessageFns<Request> = {
       case "pass":
         Pass.encode(message.kind.value, writer.uint32(98).fork()).join();
         break;
+      case "renew":
+        writer.uint32(106).string(message.kind.value);
+        break;
     }
     return writer;
   },
@@ -922,6 +955,14 @@ export const Request: MessageFns<Request> = {
             message.kind = { $case: "pass", value: Pass.decode(reader, reader.uint32()) };
             continue;
           }
+          case 13: {
+            if (tag !== 106) {
+              break;
+            }
+
+            message.kind = { $case: "renew", value: reader.string() };
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -989,6 +1030,9 @@ export const Event: MessageFns<Event> = {
         break;
       case "rejoin":
         Rejoin.encode(message.kind.value, writer.uint32(122).fork()).join();
+        break;
+      case "renewed":
+        Renewed.encode(message.kind.value, writer.uint32(130).fork()).join();
         break;
     }
     return writer;
@@ -1127,6 +1171,14 @@ export const Event: MessageFns<Event> = {
             message.kind = { $case: "rejoin", value: Rejoin.decode(reader, reader.uint32()) };
             continue;
           }
+          case 16: {
+            if (tag !== 130) {
+              break;
+            }
+
+            message.kind = { $case: "renewed", value: Renewed.decode(reader, reader.uint32()) };
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -1176,7 +1228,7 @@ export const Empty: MessageFns<Empty> = {
 };
 
 function createBaseHello(): Hello {
-  return { client: new Uint8Array(0), name: "", clusterId: 0n, clusterVersion: 0n };
+  return { client: new Uint8Array(0), name: "", clusterId: 0n, clusterVersion: 0n, accessToken: "" };
 }
 
 export const Hello: MessageFns<Hello> = {
@@ -1198,6 +1250,9 @@ export const Hello: MessageFns<Hello> = {
         throw new globalThis.Error("value provided for field message.clusterVersion of type uint64 too large");
       }
       writer.uint32(32).uint64(message.clusterVersion);
+    }
+    if (message.accessToken !== "") {
+      writer.uint32(42).string(message.accessToken);
     }
     return writer;
   },
@@ -1247,6 +1302,14 @@ export const Hello: MessageFns<Hello> = {
             message.clusterVersion = reader.uint64() as bigint;
             continue;
           }
+          case 5: {
+            if (tag !== 42) {
+              break;
+            }
+
+            message.accessToken = reader.string();
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -1261,7 +1324,7 @@ export const Hello: MessageFns<Hello> = {
 };
 
 function createBaseWelcome(): Welcome {
-  return { node: 0, cluster: undefined, routes: [] };
+  return { node: 0, cluster: undefined, routes: [], expiresIn: 0n };
 }
 
 export const Welcome: MessageFns<Welcome> = {
@@ -1274,6 +1337,12 @@ export const Welcome: MessageFns<Welcome> = {
     }
     for (const v of message.routes) {
       Route.encode(v!, writer.uint32(26).fork()).join();
+    }
+    if (message.expiresIn !== 0n) {
+      if (BigInt.asUintN(64, message.expiresIn) !== message.expiresIn) {
+        throw new globalThis.Error("value provided for field message.expiresIn of type uint64 too large");
+      }
+      writer.uint32(32).uint64(message.expiresIn);
     }
     return writer;
   },
@@ -1313,6 +1382,74 @@ export const Welcome: MessageFns<Welcome> = {
             }
 
             message.routes.push(Route.decode(reader, reader.uint32()));
+            continue;
+          }
+          case 4: {
+            if (tag !== 32) {
+              break;
+            }
+
+            message.expiresIn = reader.uint64() as bigint;
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseRenewed(): Renewed {
+  return { expiresIn: 0n, refused: undefined };
+}
+
+export const Renewed: MessageFns<Renewed> = {
+  encode(message: Renewed, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.expiresIn !== 0n) {
+      if (BigInt.asUintN(64, message.expiresIn) !== message.expiresIn) {
+        throw new globalThis.Error("value provided for field message.expiresIn of type uint64 too large");
+      }
+      writer.uint32(8).uint64(message.expiresIn);
+    }
+    if (message.refused !== undefined) {
+      Error.encode(message.refused, writer.uint32(18).fork()).join();
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): Renewed {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseRenewed();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 8) {
+              break;
+            }
+
+            message.expiresIn = reader.uint64() as bigint;
+            continue;
+          }
+          case 2: {
+            if (tag !== 18) {
+              break;
+            }
+
+            message.refused = Error.decode(reader, reader.uint32());
             continue;
           }
         }

@@ -115,7 +115,7 @@ fn a_node_of_another_cluster_is_not_used() {
     stage.mute.insert(2);
     stage.send("a");
     let cluster = Some(wire::Cluster { id: 10, version: 5, ..cluster() });
-    stage.tell(2, event::Kind::Welcome(wire::Welcome { node: 2, cluster, routes: Vec::new() }));
+    stage.tell(2, event::Kind::Welcome(wire::Welcome { node: 2, cluster, ..Default::default() }));
     assert_eq!(stage.connections.get(&2), None);
     assert_eq!(stage.machine.cluster().unwrap().id, 9);
 }
@@ -127,7 +127,7 @@ fn a_node_is_known_by_its_welcome_and_not_by_its_address() {
         Machine::new(Config { servers: vec!["proxy:1".into()], ..config() }, [7; 16], now).unwrap();
     machine.call(now, now, Operation::Describe);
     let Some(Output::Connect { connection, .. }) = machine.poll_output() else { panic!() };
-    let welcome = wire::Welcome { node: 2, cluster: Some(cluster()), routes: Vec::new() };
+    let welcome = wire::Welcome { node: 2, cluster: Some(cluster()), ..Default::default() };
     machine.handle_event(now, connection, wire::Event { kind: Some(event::Kind::Welcome(welcome)) });
     let dialled = std::iter::from_fn(|| machine.poll_output()).filter_map(|output| match output {
         Output::Connect { address, .. } => Some(address),

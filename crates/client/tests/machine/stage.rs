@@ -278,6 +278,7 @@ impl Stage {
         {
             let reply = match request.kind.unwrap() {
                 request::Kind::Hello(_) => event::Kind::Welcome(wire::Welcome {
+                    expires_in: 0,
                     node: self.successors.get(&node).copied().unwrap_or(node),
                     cluster: Some(self.stale.get(&node).unwrap_or(&self.cluster).clone()),
                     routes: vec![self.route],

@@ -50,7 +50,10 @@ impl Node {
                 request::Kind::Status(_) | request::Kind::Vouch(_) | request::Kind::Salvage(_) => {
                     event::Kind::Status(wire::NodeStatus { node: 1, ..wire::NodeStatus::default() })
                 }
-                request::Kind::Credit(_) | request::Kind::Cluster(_) | request::Kind::Pass(_) => continue,
+                request::Kind::Credit(_)
+                | request::Kind::Cluster(_)
+                | request::Kind::Pass(_)
+                | request::Kind::Renew(_) => continue,
             };
             self.tell([reply]).await;
         }
@@ -123,6 +126,6 @@ impl Node {
             shards: [(0, 0), (1, 0), (2, u32::MAX)].map(shard).into(),
             ..wire::Cluster::default()
         };
-        wire::Welcome { node: 1, cluster: Some(cluster), routes: Vec::new() }
+        wire::Welcome { node: 1, cluster: Some(cluster), ..Default::default() }
     }
 }

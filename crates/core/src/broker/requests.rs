@@ -125,6 +125,7 @@ impl Broker {
             return Err(Code::WrongCluster.into());
         }
         let welcome = Welcome {
+            expires_in: 0,
             node: self.host.node.0,
             cluster: (hello.cluster_version < cluster.version).then(|| cluster.clone()),
             routes: self.replicas.iter().map(Replica::route).filter(|route| route.leader != 0).collect(),

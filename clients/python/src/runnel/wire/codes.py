@@ -39,3 +39,6 @@ class Code(enum.IntEnum):
     NOT_AVAILABLE = 30
     TOO_MANY_CHANNELS = 31
     TOPIC_FULL = 32
+    UNAUTHENTICATED = 33
+    TOKEN_EXPIRED = 34
+    FORBIDDEN = 35

@@ -42,6 +42,9 @@ class Code(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     NOT_AVAILABLE: _ClassVar[Code]
     TOO_MANY_CHANNELS: _ClassVar[Code]
     TOPIC_FULL: _ClassVar[Code]
+    UNAUTHENTICATED: _ClassVar[Code]
+    TOKEN_EXPIRED: _ClassVar[Code]
+    FORBIDDEN: _ClassVar[Code]
 UNSPECIFIED: Code
 BAD_REQUEST: Code
 BAD_NAME: Code
@@ -75,6 +78,9 @@ LOAN_OVERRUN: Code
 NOT_AVAILABLE: Code
 TOO_MANY_CHANNELS: Code
 TOPIC_FULL: Code
+UNAUTHENTICATED: Code
+TOKEN_EXPIRED: Code
+FORBIDDEN: Code
 
 class ClientFrame(_message.Message):
     __slots__ = ("requests",)
@@ -89,7 +95,7 @@ class ServerFrame(_message.Message):
     def __init__(self, events: _Optional[_Iterable[_Union[Event, _Mapping]]] = ...) -> None: ...
 
 class Request(_message.Message):
-    __slots__ = ("call", "credit", "open", "hello", "ping", "status", "vouch", "cluster", "salvage")
+    __slots__ = ("call", "credit", "open", "hello", "ping", "status", "vouch", "cluster", "salvage", "renew")
     CALL_FIELD_NUMBER: _ClassVar[int]
     CREDIT_FIELD_NUMBER: _ClassVar[int]
     OPEN_FIELD_NUMBER: _ClassVar[int]
@@ -100,6 +106,7 @@ class Request(_message.Message):
     CLUSTER_FIELD_NUMBER: _ClassVar[int]
     SALVAGE_FIELD_NUMBER: _ClassVar[int]
     PASS_FIELD_NUMBER: _ClassVar[int]
+    RENEW_FIELD_NUMBER: _ClassVar[int]
     call: Call
     credit: Credit
     open: Open
@@ -109,10 +116,11 @@ class Request(_message.Message):
     vouch: Empty
     cluster: Empty
     salvage: _cluster_pb2.Salvage
-    def __init__(self, call: _Optional[_Union[Call, _Mapping]] = ..., credit: _Optional[_Union[Credit, _Mapping]] = ..., open: _Optional[_Union[Open, _Mapping]] = ..., hello: _Optional[_Union[Hello, _Mapping]] = ..., ping: _Optional[_Union[Empty, _Mapping]] = ..., status: _Optional[_Union[Empty, _Mapping]] = ..., vouch: _Optional[_Union[Empty, _Mapping]] = ..., cluster: _Optional[_Union[Empty, _Mapping]] = ..., salvage: _Optional[_Union[_cluster_pb2.Salvage, _Mapping]] = ..., **kwargs) -> None: ...
+    renew: str
+    def __init__(self, call: _Optional[_Union[Call, _Mapping]] = ..., credit: _Optional[_Union[Credit, _Mapping]] = ..., open: _Optional[_Union[Open, _Mapping]] = ..., hello: _Optional[_Union[Hello, _Mapping]] = ..., ping: _Optional[_Union[Empty, _Mapping]] = ..., status: _Optional[_Union[Empty, _Mapping]] = ..., vouch: _Optional[_Union[Empty, _Mapping]] = ..., cluster: _Optional[_Union[Empty, _Mapping]] = ..., salvage: _Optional[_Union[_cluster_pb2.Salvage, _Mapping]] = ..., renew: _Optional[str] = ..., **kwargs) -> None: ...
 
 class Event(_message.Message):
-    __slots__ = ("answer", "delivery", "interrupt", "opened", "closed", "route", "welcome", "cluster", "pong", "status", "fatal", "newest", "placed", "offer", "rejoin")
+    __slots__ = ("answer", "delivery", "interrupt", "opened", "closed", "route", "welcome", "cluster", "pong", "status", "fatal", "newest", "placed", "offer", "rejoin", "renewed")
     ANSWER_FIELD_NUMBER: _ClassVar[int]
     DELIVERY_FIELD_NUMBER: _ClassVar[int]
     INTERRUPT_FIELD_NUMBER: _ClassVar[int]
@@ -128,6 +136,7 @@ class Event(_message.Message):
     PLACED_FIELD_NUMBER: _ClassVar[int]
     OFFER_FIELD_NUMBER: _ClassVar[int]
     REJOIN_FIELD_NUMBER: _ClassVar[int]
+    RENEWED_FIELD_NUMBER: _ClassVar[int]
     answer: Answer
     delivery: Delivery
     interrupt: Interrupt
@@ -143,33 +152,46 @@ class Event(_message.Message):
     placed: Placed
     offer: Offer
     rejoin: Rejoin
-    def __init__(self, answer: _Optional[_Union[Answer, _Mapping]] = ..., delivery: _Optional[_Union[Delivery, _Mapping]] = ..., interrupt: _Optional[_Union[Interrupt, _Mapping]] = ..., opened: _Optional[_Union[Opened, _Mapping]] = ..., closed: _Optional[_Union[Route, _Mapping]] = ..., route: _Optional[_Union[Route, _Mapping]] = ..., welcome: _Optional[_Union[Welcome, _Mapping]] = ..., cluster: _Optional[_Union[_cluster_pb2.Cluster, _Mapping]] = ..., pong: _Optional[_Union[Empty, _Mapping]] = ..., status: _Optional[_Union[NodeStatus, _Mapping]] = ..., fatal: _Optional[_Union[Error, _Mapping]] = ..., newest: _Optional[int] = ..., placed: _Optional[_Union[Placed, _Mapping]] = ..., offer: _Optional[_Union[Offer, _Mapping]] = ..., rejoin: _Optional[_Union[Rejoin, _Mapping]] = ...) -> None: ...
+    renewed: Renewed
+    def __init__(self, answer: _Optional[_Union[Answer, _Mapping]] = ..., delivery: _Optional[_Union[Delivery, _Mapping]] = ..., interrupt: _Optional[_Union[Interrupt, _Mapping]] = ..., opened: _Optional[_Union[Opened, _Mapping]] = ..., closed: _Optional[_Union[Route, _Mapping]] = ..., route: _Optional[_Union[Route, _Mapping]] = ..., welcome: _Optional[_Union[Welcome, _Mapping]] = ..., cluster: _Optional[_Union[_cluster_pb2.Cluster, _Mapping]] = ..., pong: _Optional[_Union[Empty, _Mapping]] = ..., status: _Optional[_Union[NodeStatus, _Mapping]] = ..., fatal: _Optional[_Union[Error, _Mapping]] = ..., newest: _Optional[int] = ..., placed: _Optional[_Union[Placed, _Mapping]] = ..., offer: _Optional[_Union[Offer, _Mapping]] = ..., rejoin: _Optional[_Union[Rejoin, _Mapping]] = ..., renewed: _Optional[_Union[Renewed, _Mapping]] = ...) -> None: ...
 
 class Empty(_message.Message):
     __slots__ = ()
     def __init__(self) -> None: ...
 
 class Hello(_message.Message):
-    __slots__ = ("client", "name", "cluster_id", "cluster_version")
+    __slots__ = ("client", "name", "cluster_id", "cluster_version", "access_token")
     CLIENT_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_VERSION_FIELD_NUMBER: _ClassVar[int]
+    ACCESS_TOKEN_FIELD_NUMBER: _ClassVar[int]
     client: bytes
     name: str
     cluster_id: int
     cluster_version: int
-    def __init__(self, client: _Optional[bytes] = ..., name: _Optional[str] = ..., cluster_id: _Optional[int] = ..., cluster_version: _Optional[int] = ...) -> None: ...
+    access_token: str
+    def __init__(self, client: _Optional[bytes] = ..., name: _Optional[str] = ..., cluster_id: _Optional[int] = ..., cluster_version: _Optional[int] = ..., access_token: _Optional[str] = ...) -> None: ...
 
 class Welcome(_message.Message):
-    __slots__ = ("node", "cluster", "routes")
+    __slots__ = ("node", "cluster", "routes", "expires_in")
     NODE_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_FIELD_NUMBER: _ClassVar[int]
     ROUTES_FIELD_NUMBER: _ClassVar[int]
+    EXPIRES_IN_FIELD_NUMBER: _ClassVar[int]
     node: int
     cluster: _cluster_pb2.Cluster
     routes: _containers.RepeatedCompositeFieldContainer[Route]
-    def __init__(self, node: _Optional[int] = ..., cluster: _Optional[_Union[_cluster_pb2.Cluster, _Mapping]] = ..., routes: _Optional[_Iterable[_Union[Route, _Mapping]]] = ...) -> None: ...
+    expires_in: int
+    def __init__(self, node: _Optional[int] = ..., cluster: _Optional[_Union[_cluster_pb2.Cluster, _Mapping]] = ..., routes: _Optional[_Iterable[_Union[Route, _Mapping]]] = ..., expires_in: _Optional[int] = ...) -> None: ...
+
+class Renewed(_message.Message):
+    __slots__ = ("expires_in", "refused")
+    EXPIRES_IN_FIELD_NUMBER: _ClassVar[int]
+    REFUSED_FIELD_NUMBER: _ClassVar[int]
+    expires_in: int
+    refused: Error
+    def __init__(self, expires_in: _Optional[int] = ..., refused: _Optional[_Union[Error, _Mapping]] = ...) -> None: ...
 
 class Route(_message.Message):
     __slots__ = ("shard", "term", "leader")

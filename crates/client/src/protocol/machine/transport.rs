@@ -29,6 +29,7 @@ impl Machine {
             name: self.config.name.clone(),
             cluster_id: self.cluster.as_ref().map_or(0, |cluster| cluster.id),
             cluster_version: self.cluster.as_ref().map_or(0, |cluster| cluster.version),
+            access_token: String::new(),
         };
         connection.send(request::Kind::Hello(hello), &mut self.agenda);
     }

@@ -1,0 +1,78 @@
+//! A token's claims as JSON. Anything doubtful in a grant spoils the token, since a misspelt restriction
+//! must not be taken for none.
+
+use runnel_proto::limits::MAX_NAME_BYTES;
+use runnel_proto::name;
+use serde::{Deserialize, Serialize};
+
+use crate::{Action, EVERY_TOPIC, Grant, Names};
+
+/// Each call is compared with each of them.
+const MAX_GRANTS: usize = 64;
+
+#[derive(Serialize, Deserialize)]
+pub struct Claims {
+    pub sub: String,
+    /// In seconds, which the standard lets have a fraction.
+    pub exp: serde_json::Number,
+    pub runnel: Vec<Claim>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Claim {
+    #[serde(with = "ActionName")]
+    action: Action,
+    topic: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    prefix: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    channel: Option<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Action", rename_all = "lowercase")]
+enum ActionName {
+    Send,
+    Consume,
+    Admin,
+}
+
+impl From<&Grant> for Claim {
+    fn from(grant: &Grant) -> Claim {
+        let (prefix, channel) = match grant.names.clone() {
+            Names::Prefix(prefix) => (Some(prefix), None),
+            Names::Channel(channel) => (None, Some(channel)),
+        };
+        Claim { action: grant.action, topic: grant.topic.clone(), prefix, channel }
+    }
+}
+
+impl Claims {
+    pub fn grants(&self) -> Result<Vec<Grant>, String> {
+        if self.sub.is_empty() || self.sub.len() > MAX_NAME_BYTES {
+            return Err(format!("its subject must have 1 to {MAX_NAME_BYTES} bytes"));
+        }
+        if !(1..=MAX_GRANTS).contains(&self.runnel.len()) {
+            return Err(format!("it must have 1 to {MAX_GRANTS} grants"));
+        }
+        self.runnel.iter().map(Claim::grant).collect()
+    }
+}
+
+impl Claim {
+    fn grant(&self) -> Result<Grant, String> {
+        if self.topic != EVERY_TOPIC {
+            name::check_label("topic", self.topic.as_bytes()).map_err(|error| error.message)?;
+        }
+        let names = match (&self.prefix, &self.channel) {
+            (Some(prefix), None) => Names::Prefix(prefix.clone()),
+            (None, Some(channel)) => {
+                name::check_channel(channel.as_bytes()).map_err(|error| error.message)?;
+                Names::Channel(channel.clone())
+            }
+            _ => return Err("each grant needs either `prefix` or `channel`".into()),
+        };
+        Ok(Grant { action: self.action, topic: self.topic.clone(), names })
+    }
+}

@@ -1,0 +1,136 @@
+//! Turns tokens into grants, by the keys in a file that may change.
+//!
+//! A file that can't be used changes nothing: the keys from before stay, and the log says so.
+
+use std::fmt;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use aws_lc_rs::digest;
+use jsonwebtoken::errors::ErrorKind;
+use parking_lot::{Mutex, RwLock};
+use runnel_proto::{Code, Error};
+
+use crate::claims::Claims;
+use crate::keys::Key;
+use crate::{Grants, KeySet, Problem};
+
+/// The longest token. It fits in a `Hello`, and in the headers that proxies pass.
+pub const MAX_TOKEN_BYTES: usize = 8 << 10;
+
+/// The public keys of a node.
+pub struct Verifier {
+    path: PathBuf,
+    keys: RwLock<Arc<Vec<Key>>>,
+    /// What the last look at the file gave, good or bad.
+    seen: Mutex<Result<Vec<u8>, Problem>>,
+}
+
+impl Verifier {
+    /// Reads a file of keys.
+    pub fn open(path: impl Into<PathBuf>) -> Result<Verifier, Problem> {
+        let path = path.into();
+        let seen = read(&path);
+        let keys = parse(&seen).map_err(|problem| Problem(format!("{}: {problem}", path.display())))?;
+        Ok(Verifier { path, keys: RwLock::new(Arc::new(keys)), seen: Mutex::new(seen) })
+    }
+
+    /// Looks at the file again, and says whether it has taken other keys. A running node does this.
+    pub fn reload(&self) -> bool {
+        let (mut seen, now) = (self.seen.lock(), read(&self.path));
+        if *seen == now {
+            return false;
+        }
+        *seen = now;
+        let file = self.path.display();
+        match parse(&seen) {
+            Ok(keys) => {
+                let ids: Vec<&str> = keys.iter().map(|key| key.id.as_str()).collect();
+                tracing::info!(%file, ?ids, "the token keys have changed");
+                *self.keys.write() = Arc::new(keys);
+                true
+            }
+            Err(problem) => {
+                tracing::error!(%file, "keeping the old token keys, since the file can't be used: {problem}");
+                false
+            }
+        }
+    }
+
+    /// What [`Grants::key`] may be, for grants that still stand.
+    pub fn thumbprints(&self) -> Vec<String> {
+        self.keys.read().iter().map(|key| key.thumbprint.clone()).collect()
+    }
+
+    /// Checks a token, which takes tens of microseconds. Refuses with `UNAUTHENTICATED` or `TOKEN_EXPIRED`.
+    pub fn verify(&self, token: &str) -> Result<Grants, Error> {
+        if token.is_empty() {
+            return Err(Code::Unauthenticated.into());
+        }
+        let grants = self.decode(token).map_err(|why| {
+            Error::new(Code::Unauthenticated, format!("the access token is not valid: {why}"))
+        })?;
+        self.confirm(&grants).map(|()| grants)
+    }
+
+    /// Checks, cheaply, that grants have not expired and that their key has not been withdrawn.
+    pub fn confirm(&self, grants: &Grants) -> Result<(), Error> {
+        let now = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+        if now.as_millis() >= grants.expires_at.into() {
+            Err(Code::TokenExpired.into())
+        } else if self.keys.read().iter().any(|key| key.thumbprint == grants.key) {
+            Ok(())
+        } else {
+            Err(Error::new(Code::Unauthenticated, "the access token's key has been withdrawn"))
+        }
+    }
+
+    fn decode(&self, token: &str) -> Result<Grants, String> {
+        if token.len() > MAX_TOKEN_BYTES {
+            return Err(format!("it is longer than {MAX_TOKEN_BYTES} bytes"));
+        }
+        let header = jsonwebtoken::decode_header(token).map_err(|_| "it is not a signed JSON Web Token")?;
+        let keys = self.keys.read().clone();
+        let key = keys.iter().find(|key| Some(&key.id) == header.kid.as_ref());
+        let key = key.ok_or("its `kid` is not among this node's --token-keys")?;
+        let decoded = jsonwebtoken::decode::<Claims>(token, &key.public, &key.rules);
+        let claims = decoded.map_err(|error| explain(error.kind()))?.claims;
+        // Whole seconds, so that a node looks for expired connections once a second at most.
+        let expires_at = (claims.exp.as_f64().unwrap_or(0.0) as u64).saturating_mul(1_000);
+        Ok(Grants { all: claims.grants()?, subject: claims.sub, expires_at, key: key.thumbprint.clone() })
+    }
+}
+
+impl fmt::Debug for Verifier {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.debug_tuple("Verifier").field(&self.path).finish()
+    }
+}
+
+/// What shards know a client by. Nobody can choose an id that gives the name of another subject's client.
+pub fn session_name(subject: &str, client: [u8; 16]) -> [u8; 16] {
+    let digest = digest::digest(&digest::SHA256, &[&client[..], subject.as_bytes()].concat());
+    *digest.as_ref().first_chunk().expect("it has 32 bytes")
+}
+
+fn read(path: &std::path::Path) -> Result<Vec<u8>, Problem> {
+    std::fs::read(path).map_err(|error| Problem(error.to_string()))
+}
+
+fn parse(text: &Result<Vec<u8>, Problem>) -> Result<Vec<Key>, Problem> {
+    KeySet::parse(text.as_ref().map_err(Problem::clone)?)?.usable()
+}
+
+/// The library's own words could quote the token.
+fn explain(kind: &ErrorKind) -> &'static str {
+    match kind {
+        ErrorKind::InvalidAlgorithm => "its algorithm is not its key's",
+        ErrorKind::ImmatureSignature => "its `nbf` is yet to come",
+        ErrorKind::InvalidAudience => "its `aud` does not include `runnel`",
+        ErrorKind::Json(_) | ErrorKind::MissingRequiredClaim(_) | ErrorKind::InvalidClaimFormat(_) => {
+            "it needs the claims `sub`, `exp` and `runnel`, as in docs/security.md"
+        }
+        _ => "its signature is wrong",
+    }
+}

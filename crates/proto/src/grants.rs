@@ -1,0 +1,190 @@
+//! What an access token lets its bearer do. `docs/security.md` says what each call needs.
+//!
+//! These are only ever made from a token whose signature has been checked, which `runnel-auth` does.
+
+use std::fmt;
+
+use crate::{Code, Error, name};
+
+/// As a grant's topic: all of them. No topic can have this name.
+pub const EVERY_TOPIC: &str = "*";
+
+/// A kind of thing to do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Action {
+    /// Appending messages.
+    Send,
+    /// Holding, borrowing, reading, inspecting and listing, in any group.
+    Consume,
+    /// Both of those, and what operators do.
+    Admin,
+}
+
+/// Some of a topic's channels.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Names {
+    /// Those whose names start so. The empty prefix stands for the topic itself as well.
+    Prefix(String),
+    /// Just this one.
+    Channel(String),
+}
+
+/// One action on some channels.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Grant {
+    pub action: Action,
+    /// A topic's name, or [`EVERY_TOPIC`].
+    pub topic: String,
+    pub names: Names,
+}
+
+/// What a call touches. An empty topic is `default`, as on the wire.
+#[derive(Clone, Copy, Debug)]
+pub enum Scope<'a> {
+    /// A topic, and a channel in it.
+    Channel(&'a [u8], &'a [u8]),
+    /// A topic, and all channels in it that start so.
+    Prefix(&'a [u8], &'a [u8]),
+    /// All topics, and the nodes.
+    Cluster,
+}
+
+/// All that one token says.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Grants {
+    /// Whom it was issued to.
+    pub subject: String,
+    /// In milliseconds since the Unix epoch.
+    pub expires_at: u64,
+    /// The thumbprint of the key that it rests on.
+    pub key: String,
+    pub all: Vec<Grant>,
+}
+
+impl Grant {
+    #[inline]
+    fn allows(&self, action: Action, scope: Scope) -> bool {
+        let has_topic = |topic| self.topic.as_bytes() == name::or_default(topic) || self.topic == EVERY_TOPIC;
+        (self.action == action || self.action == Action::Admin)
+            && match (&self.names, scope) {
+                (Names::Prefix(prefix), Scope::Channel(topic, name) | Scope::Prefix(topic, name)) => {
+                    has_topic(topic) && name.starts_with(prefix.as_bytes())
+                }
+                (Names::Prefix(prefix), Scope::Cluster) => self.topic == EVERY_TOPIC && prefix.is_empty(),
+                (Names::Channel(only), Scope::Channel(topic, name)) => {
+                    has_topic(topic) && name == only.as_bytes()
+                }
+                (Names::Channel(_), Scope::Prefix(..) | Scope::Cluster) => false,
+            }
+    }
+
+    fn scope(&self) -> Scope<'_> {
+        match &self.names {
+            Names::Prefix(prefix) => Scope::Prefix(self.topic.as_bytes(), prefix.as_bytes()),
+            Names::Channel(channel) => Scope::Channel(self.topic.as_bytes(), channel.as_bytes()),
+        }
+    }
+}
+
+impl Grants {
+    /// Whether some one grant covers it. The time is not looked at.
+    #[inline]
+    pub fn allows(&self, action: Action, scope: Scope) -> bool {
+        self.all.iter().any(|grant| grant.allows(action, scope))
+    }
+
+    /// The same, with a `FORBIDDEN` that says what is missing.
+    #[inline]
+    pub fn check(&self, action: Action, scope: Scope) -> Result<(), Error> {
+        if self.allows(action, scope) { Ok(()) } else { Err(forbidden(action, scope)) }
+    }
+
+    /// Whether these allow all that the others do.
+    pub fn include(&self, others: &Grants) -> bool {
+        others.all.iter().all(|grant| self.allows(grant.action, grant.scope()))
+    }
+}
+
+#[cold]
+fn forbidden(action: Action, scope: Scope) -> Error {
+    Error::new(Code::Forbidden, format!("the access token does not grant {action} on {scope}"))
+}
+
+impl fmt::Display for Action {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(match self {
+            Action::Send => "send",
+            Action::Consume => "consume",
+            Action::Admin => "admin",
+        })
+    }
+}
+
+impl fmt::Display for Scope<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        // The names have not been checked yet, and may be megabytes long.
+        let text = |name: &[u8]| {
+            String::from_utf8_lossy(&name[..name.len().min(crate::limits::MAX_NAME_BYTES)]).into_owned()
+        };
+        let topic_of = |topic| text(name::or_default(topic));
+        match *self {
+            Scope::Channel(topic, name) => {
+                write!(f, "the channel {:?} of the topic {:?}", text(name), topic_of(topic))
+            }
+            Scope::Prefix(topic, []) => write!(f, "all of the topic {:?}", topic_of(topic)),
+            Scope::Prefix(topic, prefix) => {
+                write!(f, "the prefix {:?} of the topic {:?}", text(prefix), topic_of(topic))
+            }
+            Scope::Cluster => f.write_str("the whole cluster"),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    const ACTIONS: [Action; 3] = [Action::Send, Action::Consume, Action::Admin];
+
+    fn grants() -> impl Strategy<Value = Grants> {
+        let names = prop_oneof!["[ab]{0,2}".prop_map(Names::Prefix), "[ab]{1,2}".prop_map(Names::Channel)];
+        let grant = (prop::sample::select(&ACTIONS), "[tu*]", names)
+            .prop_map(|(action, topic, names)| Grant { action, topic, names });
+        prop::collection::vec(grant, 0..3).prop_map(|all| Grants {
+            subject: String::new(),
+            expires_at: 0,
+            key: String::new(),
+            all,
+        })
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(5_000))]
+
+        #[test]
+        fn what_includes_other_grants_allows_all_that_they_do(
+            wide in grants(), narrow in grants(), topic in "[tuv]", name in "[abc]{0,3}",
+        ) {
+            prop_assert!(narrow.include(&narrow));
+            let (topic, name) = (topic.as_bytes(), name.as_bytes());
+            for scope in [Scope::Channel(topic, name), Scope::Prefix(topic, name), Scope::Cluster] {
+                for action in ACTIONS.into_iter().filter(|&action| narrow.allows(action, scope)) {
+                    prop_assert!(wide.allows(action, scope) || !wide.include(&narrow));
+                }
+            }
+        }
+
+        #[test]
+        fn a_prefix_is_allowed_only_if_every_channel_in_it_is(
+            grants in grants(), prefix in "[ab]{0,2}", rest in "[abc]{0,2}",
+        ) {
+            let name = format!("{prefix}{rest}");
+            prop_assert!(
+                grants.allows(Action::Consume, Scope::Channel(b"t", name.as_bytes()))
+                    || !grants.allows(Action::Consume, Scope::Prefix(b"t", prefix.as_bytes()))
+            );
+        }
+    }
+}
