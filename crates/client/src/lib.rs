@@ -52,6 +52,7 @@ pub use runnel_proto::wire::{
     TopicCensus, TopicChange,
 };
 pub use runnel_proto::{Code, Error, NEVER, NodeId, ParsePositionError, Position, ShardId, Token, limits};
+pub use runnel_tls::{Error as TlsError, Tls};
 
 pub use channel::Channel;
 pub use message::{Held, HoldEvent, Message, Page, Start};
@@ -59,5 +60,5 @@ pub use outcome::{Failure, Outcome, Reply};
 pub use pool::{Lent, Pool};
 pub use protocol::Location;
 pub use runtime::{
-    Builder, Client, Event, Hold, Holder, Inbox, Listing, Loan, Pending, Worker, node_status, salvage, vouch,
+    Builder, Client, Event, Hold, Holder, Inbox, Listing, Loan, Pending, Worker, node_status, vouch,
 };

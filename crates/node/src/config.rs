@@ -2,10 +2,12 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use runnel_core::control::{self, MAX_MEMBERS, MAX_SHARDS};
+use runnel_tls::Credentials;
 
-use crate::Error;
+use crate::{Error, Limits};
 
 /// Slower than this, a move would not keep up with even a quiet shard.
 const LEAST_MOVE_RATE: u64 = 64 << 10;
@@ -32,7 +34,11 @@ pub struct Config {
     /// How many bytes a second it takes of shards that are moved to it.
     pub move_rate: Option<u64>,
     /// Where it shows how it is.
-    pub vitals: std::sync::Arc<crate::Vitals>,
+    pub vitals: Arc<crate::Vitals>,
+    /// With these it speaks only TLS, and takes only those who have the like for nodes.
+    pub tls: Option<Arc<Credentials>>,
+    /// What connections may take up.
+    pub limits: Limits,
 }
 
 impl Config {
@@ -67,6 +73,8 @@ impl Config {
             format!("--shards must be 1 to {MAX_SHARDS}")
         } else if self.move_rate.is_some_and(|rate| rate < LEAST_MOVE_RATE) {
             format!("--move-rate must be {}KiB or more", LEAST_MOVE_RATE >> 10)
+        } else if let Some(problem) = self.limits.problem() {
+            problem.into()
         } else if let Err(error) = control::check_applicant(address, &self.zone) {
             error.message
         } else {

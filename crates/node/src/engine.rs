@@ -19,6 +19,7 @@ use runnel_store::{Folder, LogBuffer, Opened, Options, Store};
 
 use crate::crew::Crew;
 use crate::disk::Disk;
+use crate::door::{Admitted, Door};
 use crate::membership::Membership;
 use crate::network::{Dialled, Network};
 use crate::pace::Pace;
@@ -33,6 +34,7 @@ enum News {
     Disk(Result<Done, runnel_store::Error>),
     Synced(Result<Done, runnel_store::Error>, Duration),
     Dialled(Dialled),
+    Admitted(Admitted),
 }
 
 /// How other threads reach the engine.
@@ -90,7 +92,11 @@ pub fn run(
     let poll = Poll::new()?;
     let (sender, news) = crossbeam_channel::unbounded();
     let mailbox = Mailbox(sender, Arc::new(Waker::new(poll.registry(), WAKER)?));
-    let network = Network::new(poll.registry().try_clone()?, listener, node)?;
+    let porter = mailbox.clone();
+    let admit = move |admitted| porter.post(News::Admitted(admitted));
+    let open = |credentials| Door::open(listener.try_clone()?, credentials, config.limits, admit);
+    let _door = config.tls.clone().map(open).transpose()?;
+    let network = Network::new(poll.registry().try_clone()?, listener, node, config)?;
     std::thread::scope(|scope| {
         let (reporter, syncer) = (mailbox.clone(), mailbox.clone());
         let disk = Disk::start(
@@ -182,9 +188,11 @@ impl Engine<'_> {
             self.network.handle_event(event, &mut self.broker);
         }
         self.network.read(&mut self.broker);
-        for news in self.news.try_iter() {
+        // No more than are there now, since the door can keep up with this loop.
+        for news in self.news.try_iter().take(self.news.len()) {
             match news {
                 News::Dialled(dialled) => self.network.handle_dialled(dialled, &mut self.broker),
+                News::Admitted(admitted) => self.network.handle_admitted(admitted, &mut self.broker),
                 News::Disk(result) => self.broker.handle_done(result?),
                 News::Synced(result, took) => {
                     // After a failed sync nobody knows what the disk holds, so that ends the node.

@@ -6,18 +6,21 @@
 //!
 //! A cluster also calls on its members. So a wiped node is found even if all that it names have gone.
 
-use std::io::{self, Read, Write};
-use std::net::{IpAddr, TcpListener, TcpStream, ToSocketAddrs};
+use std::io;
+use std::net::{IpAddr, TcpListener, ToSocketAddrs};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
+use bytes::BytesMut;
 use parking_lot::Mutex;
 use runnel_core::control;
 use runnel_proto::frame::{Caller, PREAMBLE_BYTES};
 use runnel_proto::wire::{Cluster, Member};
 
 use crate::config::is_wildcard;
+use crate::door::{Admitted, Door};
 use crate::greeting::{Greeting, PATIENCE};
+use crate::link::Line;
 use crate::{Config, Error, versions};
 
 const PAUSE: Duration = Duration::from_millis(20);
@@ -66,14 +69,26 @@ pub fn find_cluster(
     let peers = if is_founder { config.peers.clone() } else { Vec::new() };
     let own = &Greeting { disk, peers, zone: config.zone.clone(), ..Greeting::default() };
     let (done, offered, own_ip) = (AtomicBool::new(false), &Mutex::new(None), listener.local_addr()?.ip());
+    let (admit, nodes) = crossbeam_channel::unbounded();
+    // Callers are answered one at a time, so strangers must not get that far.
+    let admit = move |admitted: Admitted| drop(admitted.is_node.then(|| admit.send(admitted).ok()));
+    let open = |credentials| Door::open(listener.try_clone()?, credentials, config.limits, admit);
+    let door = config.tls.clone().map(open).transpose()?;
+    let next_caller = || match door {
+        Some(_) => {
+            let Admitted { stream, session, .. } = nodes.recv_timeout(PAUSE).ok()?;
+            Some(Line { stream, session: Some(session) })
+        }
+        None => {
+            let accepted = listener.accept().inspect_err(|_| std::thread::sleep(PAUSE));
+            Some(Line { stream: accepted.ok()?.0, session: None })
+        }
+    };
     std::thread::scope(|scope| {
         scope.spawn(|| {
             while !done.load(Ordering::Relaxed) {
-                match listener.accept() {
-                    // Clients are turned away, and try again.
-                    Ok((stream, _)) => drop(answer(stream, own, offered)),
-                    Err(_) => std::thread::sleep(PAUSE),
-                }
+                // Clients are turned away, and try again.
+                next_caller().into_iter().for_each(|line| drop(answer(line, own, offered)));
             }
         });
         let (started, trouble) = (Instant::now(), String::new());
@@ -226,7 +241,7 @@ impl Search<'_> {
         if self.config.advertise.is_none() {
             return Ok(());
         }
-        match self.own.ask(self.own_ip, address) {
+        match self.own.ask(self.own_ip, address, self.config.tls.as_deref()) {
             Ok(greeting) if (greeting.cluster_id, greeting.node) == (cluster.id, *id) => {
                 Err(Error::Config(format!(
                     "node {id} is running at {address} already; give this node an --advertise of its own"
@@ -243,7 +258,7 @@ impl Search<'_> {
 
     /// Only the outer error ends the search.
     fn ask(&self, peer: &str, question: &Greeting) -> Result<io::Result<Greeting>, Error> {
-        let answer = question.ask(self.own_ip, peer);
+        let answer = question.ask(self.own_ip, peer, self.config.tls.as_deref());
         if let Ok(greeting) = &answer {
             versions::check(peer, greeting.versions()).map_err(Error::Config)?;
         }
@@ -252,17 +267,19 @@ impl Search<'_> {
 }
 
 /// Says that this node has no cluster. A member of one replies with its description.
-fn answer(mut stream: TcpStream, own: &Greeting, offered: &Mutex<Option<Cluster>>) -> io::Result<()> {
-    stream.set_nonblocking(false)?;
-    stream.set_read_timeout(Some(PATIENCE))?;
-    let mut preamble = [0; PREAMBLE_BYTES];
-    stream.read_exact(&mut preamble)?;
-    if Caller::from_preamble(&preamble) != Ok(Caller::Node) {
+fn answer(mut line: Line, own: &Greeting, offered: &Mutex<Option<Cluster>>) -> io::Result<()> {
+    line.stream.set_nonblocking(false)?;
+    line.stream.set_read_timeout(Some(PATIENCE))?;
+    let received = &mut BytesMut::new();
+    while received.len() < PREAMBLE_BYTES {
+        line.receive(received)?;
+    }
+    if received.split_to(PREAMBLE_BYTES).first_chunk().map(Caller::from_preamble) != Some(Ok(Caller::Node)) {
         return Ok(());
     }
-    let is_member = Greeting::read(&mut stream)?.cluster_id != 0;
-    stream.write_all(&own.to_frame())?;
-    if is_member && let Some(cluster) = Greeting::read(&mut stream)?.cluster {
+    let is_member = Greeting::read(&mut line, received)?.cluster_id != 0;
+    line.send(&own.to_frame())?;
+    if is_member && let Some(cluster) = Greeting::read(&mut line, received)?.cluster {
         *offered.lock() = Some(cluster);
     }
     Ok(())

@@ -1,19 +1,30 @@
 //! The first frame each way on a connection between nodes. Every release must be able to read every
 //! other's, so fields are only ever added.
 
-use std::io::{self, Read, Write};
-use std::net::{IpAddr, TcpStream};
+use std::io;
+use std::net::IpAddr;
 use std::time::Duration;
 
 use bytes::BytesMut;
 use runnel_proto::frame::{self, Caller};
 use runnel_proto::versions::{NODE_PROTOCOL, Versions};
-use runnel_proto::wire::Cluster;
+use runnel_proto::wire::{Cluster, Event, event};
+use runnel_tls::Credentials;
 
-use crate::link;
+use crate::link::{self, Line};
 
 /// How long a node that blocks for a greeting does so.
 pub const PATIENCE: Duration = Duration::from_secs(1);
+/// So much is read from a caller that has been refused, so that it gets to read why.
+pub const MAX_UNHEEDED_BYTES: u64 = 64 << 10;
+pub const NOT_A_NODE: &str = "the caller has shown no node's certificate";
+
+/// The frame that tells a client why its connection ends.
+pub fn fatal(why: runnel_proto::Error) -> Vec<u8> {
+    let mut writer = frame::Writer::default();
+    writer.push(&Event { kind: Some(event::Kind::Fatal(why)) });
+    writer.take()
+}
 
 #[derive(Clone, PartialEq, prost::Message)]
 pub struct Greeting {
@@ -40,6 +51,9 @@ pub struct Greeting {
     /// The member that the caller means to reach, whose address or name may be another's by now. 0 means any.
     #[prost(uint32, tag = "9")]
     pub called: u32,
+    /// Why the caller is not taken for a node. Such a greeting says nothing else.
+    #[prost(string, tag = "10")]
+    pub refusal: String,
     /// The versions that the sender speaks, which [`Greeting::to_frame`] fills in.
     #[prost(uint32, tag = "14")]
     pub oldest: u32,
@@ -49,28 +63,35 @@ pub struct Greeting {
 
 impl Greeting {
     /// Greets a node on a connection of its own, and blocks for the reply.
-    pub fn ask(&self, from: IpAddr, to: &str) -> io::Result<Greeting> {
-        let mut stream = link::dial(from, to)?;
-        stream.set_read_timeout(Some(PATIENCE))?;
-        stream.write_all(&[&Caller::Node.preamble()[..], &self.to_frame()].concat())?;
-        Greeting::read(&mut stream)
+    pub fn ask(&self, from: IpAddr, to: &str, credentials: Option<&Credentials>) -> io::Result<Greeting> {
+        let mut line = link::call(from, to, credentials)?;
+        line.stream.set_read_timeout(Some(PATIENCE))?;
+        line.send(&[&Caller::Node.preamble()[..], &self.to_frame()].concat())?;
+        match Greeting::read(&mut line, &mut BytesMut::new()) {
+            Ok(Greeting { refusal, .. }) if !refusal.is_empty() => Err(io::Error::other(refusal)),
+            // In TLS 1.3 the verdict on the caller's certificate comes after the handshake.
+            Err(error) if credentials.is_some() && error.kind() == io::ErrorKind::InvalidData => {
+                Err(runnel_tls::explain(error))
+            }
+            answer => answer,
+        }
     }
 
-    /// Blocks for a greeting. The other end must say nothing more until it has had a reply.
-    pub fn read(stream: &mut TcpStream) -> io::Result<Greeting> {
-        let (mut received, mut buffer) = (BytesMut::new(), [0; 4_096]);
+    /// Blocks for a greeting, of which `received` may hold some.
+    pub fn read(line: &mut Line, received: &mut BytesMut) -> io::Result<Greeting> {
         loop {
-            if let Some(frame) = frame::split(&mut received).map_err(io::Error::other)? {
+            if let Some(frame) = frame::split(received).map_err(io::Error::other)? {
                 return frame::items(frame)
                     .next()
                     .and_then(Result::ok)
                     .ok_or(io::ErrorKind::InvalidData.into());
             }
-            match stream.read(&mut buffer)? {
-                0 => return Err(io::ErrorKind::UnexpectedEof.into()),
-                count => received.extend_from_slice(&buffer[..count]),
-            }
+            line.receive(received)?;
         }
+    }
+
+    pub fn refusing(why: &str) -> Vec<u8> {
+        Greeting { refusal: why.into(), ..Greeting::default() }.to_frame()
     }
 
     pub fn to_frame(&self) -> Vec<u8> {

@@ -7,10 +7,13 @@
 mod config;
 mod crew;
 mod disk;
+mod door;
 mod engine;
 mod founding;
 mod greeting;
+mod limits;
 mod link;
+mod lobby;
 mod membership;
 mod network;
 mod overload;
@@ -30,6 +33,7 @@ use runnel_store::{Folder, Identity};
 
 pub use config::Config;
 use founding::Aim;
+pub use limits::Limits;
 use membership::Membership;
 pub use vitals::{Phase, Vitals};
 

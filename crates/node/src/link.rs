@@ -1,24 +1,118 @@
 //! One TCP connection: what has been received and not parsed, and what the socket has not taken.
-//! An idle one holds no buffer.
+//! An idle one holds no buffer, other than that of TLS. Whichever thread writes also encrypts.
 
 use std::collections::VecDeque;
-use std::io::{self, ErrorKind, IoSlice, Read, Write};
+use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes, BytesMut};
 use mio::net::TcpStream;
 use parking_lot::Mutex;
+use runnel_tls::Credentials;
+use rustls::ClientConnection;
 use socket2::{Domain, Socket, Type};
 
 const DIAL_PATIENCE: Duration = Duration::from_millis(500);
 /// The most pieces in one write.
 const MAX_SLICES: usize = 16;
+/// For each of a handshake's reads and writes, and for all of them.
+const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(2);
+/// The most that is encrypted ahead of the socket.
+const SEALED_BYTES: usize = 256 << 10;
+
+/// A TLS connection whose handshake is over.
+pub type Session = Box<rustls::Connection>;
+
+/// A socket that blocks, with its TLS if the node has that.
+pub struct Line {
+    pub stream: std::net::TcpStream,
+    pub session: Option<Session>,
+}
+
+impl Line {
+    pub fn send(&mut self, bytes: &[u8]) -> io::Result<()> {
+        let Some(session) = &mut self.session else { return self.stream.write_all(bytes) };
+        session.set_buffer_limit(None);
+        session.writer().write_all(bytes)?;
+        while session.wants_write() {
+            session.write_tls(&mut self.stream)?;
+        }
+        Ok(())
+    }
+
+    /// Waits until there is more in `received`.
+    pub fn receive(&mut self, received: &mut BytesMut) -> io::Result<()> {
+        let (before, mut scratch) = (received.len(), [0; 4_096]);
+        take_in(self.session.as_deref_mut(), &[], received)?;
+        while received.len() == before {
+            match self.stream.read(&mut scratch)? {
+                0 => return Err(ErrorKind::UnexpectedEof.into()),
+                count => take_in(self.session.as_deref_mut(), &scratch[..count], received)?,
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Adds to `received` what the bytes off a socket hold, and whatever came with the end of the handshake.
+fn take_in(session: Option<&mut rustls::Connection>, mut bytes: &[u8], received: &mut BytesMut) -> io::Result<()> {
+    let Some(session) = session else {
+        received.extend_from_slice(bytes);
+        return Ok(());
+    };
+    received.reserve(bytes.len());
+    loop {
+        let mut reader = session.reader();
+        while let Ok(clear @ [_, ..]) = reader.fill_buf() {
+            received.extend_from_slice(clear);
+            let count = clear.len();
+            reader.consume(count);
+        }
+        // It takes nothing more once the other end has said that it is closing.
+        if bytes.is_empty() || session.read_tls(&mut bytes)? == 0 {
+            return Ok(());
+        }
+        session.process_new_packets().map_err(|error| io::Error::new(ErrorKind::InvalidData, error))?;
+    }
+}
+
+/// Connects to a node. With credentials, the other end has proved that it is one. Blocks.
+pub fn call(from: IpAddr, to: &str, credentials: Option<&Credentials>) -> io::Result<Line> {
+    let mut stream = dial(from, to)?;
+    let Some(credentials) = credentials else { return Ok(Line { stream, session: None }) };
+    stream.set_nodelay(true)?;
+    stream.set_read_timeout(Some(HANDSHAKE_PATIENCE))?;
+    stream.set_write_timeout(Some(HANDSHAKE_PATIENCE))?;
+    let mut session =
+        ClientConnection::new(credentials.client_config(), credentials.node_name()).map_err(io::Error::other)?;
+    shake_hands(&mut session, &mut stream).map_err(runnel_tls::explain)?;
+    Ok(Line { stream, session: Some(Box::new(session.into())) })
+}
+
+/// The library's own loop would let whoever has the address keep this thread, a byte at a time.
+fn shake_hands(session: &mut ClientConnection, stream: &mut std::net::TcpStream) -> io::Result<()> {
+    let started = Instant::now();
+    while session.is_handshaking() || session.wants_write() {
+        if started.elapsed() >= HANDSHAKE_PATIENCE {
+            return Err(ErrorKind::WouldBlock.into());
+        } else if session.wants_write() {
+            session.write_tls(stream)?;
+        } else if session.read_tls(stream)? == 0 {
+            return Err(io::Error::new(ErrorKind::UnexpectedEof, "the node hung up; has it been given --tls?"));
+        } else if let Err(error) = session.process_new_packets() {
+            // So that the other end can say what is wrong, too.
+            let _ = session.write_tls(stream);
+            return Err(io::Error::new(ErrorKind::InvalidData, error));
+        }
+    }
+    Ok(())
+}
 
 /// Connects from the node's own address, so that a firewall can tell nodes on one host apart. Blocks.
 /// A name is looked up each time, since it may be new or have moved.
-pub fn dial(from: IpAddr, to: &str) -> io::Result<std::net::TcpStream> {
+fn dial(from: IpAddr, to: &str) -> io::Result<std::net::TcpStream> {
     let fits = |address: &SocketAddr| from.is_unspecified() || address.is_ipv4() == from.is_ipv4();
     let mut dialled = Err(ErrorKind::AddrNotAvailable.into());
     for address in to.to_socket_addrs()?.filter(fits) {
@@ -44,13 +138,19 @@ pub struct Link {
     pub received: BytesMut,
     /// The other end has closed, so a short read does not mean that there is nothing more to learn.
     pub hung_up: bool,
+    /// The other end has shown a node's certificate.
+    pub is_node: bool,
+    has_tls: bool,
 }
 
 impl Link {
-    pub fn new(stream: TcpStream) -> io::Result<Link> {
+    pub fn new(stream: TcpStream, mut session: Option<Session>, is_node: bool) -> io::Result<Link> {
         stream.set_nodelay(true)?;
-        let outlet = Arc::new(Outlet { stream, unsent: Mutex::default() });
-        Ok(Link { outlet, received: BytesMut::new(), hung_up: false })
+        let (has_tls, mut received) = (session.is_some(), BytesMut::new());
+        take_in(session.as_deref_mut(), &[], &mut received)?;
+        session.iter_mut().for_each(|session| session.set_buffer_limit(Some(SEALED_BYTES)));
+        let outlet = Arc::new(Outlet { stream, unsent: Mutex::new(Unsent { session, ..Unsent::default() }) });
+        Ok(Link { outlet, received, hung_up: false, is_node, has_tls })
     }
 
     /// Reads once. Says how much came, and whether there may be more. The end of the stream is an error.
@@ -58,7 +158,9 @@ impl Link {
         match (&self.outlet.stream).read(scratch) {
             Ok(0) => Err(ErrorKind::UnexpectedEof.into()),
             Ok(count) => {
-                self.received.extend_from_slice(&scratch[..count]);
+                let mut unsent = self.has_tls.then(|| self.outlet.unsent.lock());
+                let session = unsent.as_mut().and_then(|unsent| unsent.session.as_deref_mut());
+                take_in(session, &scratch[..count], &mut self.received)?;
                 Ok((count, count == scratch.len() || self.hung_up))
             }
             Err(error) if error.kind() == ErrorKind::WouldBlock => Ok((0, false)),
@@ -86,6 +188,8 @@ struct Unsent {
     bytes: usize,
     /// The socket has refused more, and the engine will hear when it has room.
     is_full: bool,
+    /// It holds what has been encrypted and not written, which `bytes` leaves out.
+    session: Option<Session>,
 }
 
 impl Outlet {
@@ -105,12 +209,19 @@ impl Outlet {
     /// Writes as much as the socket takes, and says how much is left.
     pub fn flush(&self) -> io::Result<usize> {
         let unsent = &mut *self.unsent.lock();
-        while !unsent.pieces.is_empty() && !unsent.is_full {
+        while !unsent.is_full {
             let mut slices = [IoSlice::new(&[]); MAX_SLICES];
             slices.iter_mut().zip(&unsent.pieces).for_each(|(slice, bytes)| *slice = IoSlice::new(bytes));
-            let written = match &slices[..unsent.pieces.len().min(MAX_SLICES)] {
-                [only] => (&self.stream).write(only),
-                several => (&self.stream).write_vectored(several),
+            let written = match (&mut unsent.session, &slices[..unsent.pieces.len().min(MAX_SLICES)]) {
+                (Some(session), _) if session.wants_write() => session.write_tls(&mut &self.stream).map(|_| 0),
+                (_, []) => break,
+                (Some(session), pieces) => match session.writer().write_vectored(pieces) {
+                    // It has failed, or been finished.
+                    Ok(0) => Err(ErrorKind::WriteZero.into()),
+                    written => written,
+                },
+                (None, [only]) => (&self.stream).write(only),
+                (None, several) => (&self.stream).write_vectored(several),
             };
             match written {
                 Ok(count) => unsent.advance(count),
@@ -120,6 +231,15 @@ impl Outlet {
             }
         }
         Ok(unsent.bytes)
+    }
+
+    /// Writes what it can, and then ends this direction. To close with bytes unread would reset the
+    /// connection, and lose what was written.
+    pub fn finish(&self) {
+        let _ = self.flush();
+        self.unsent.lock().session.iter_mut().for_each(|session| session.send_close_notify());
+        let _ = self.flush();
+        let _ = self.stream.shutdown(std::net::Shutdown::Write);
     }
 }
 

@@ -119,8 +119,9 @@ impl<'a> Membership<'a> {
             return;
         };
         let (own_ip, (sender, answer)) = (self.own_ip, crossbeam_channel::bounded(1));
+        let tls = self.config.tls.clone();
         let ask = move || {
-            let greeting = Greeting::default().ask(own_ip, &lead).ok()?;
+            let greeting = Greeting::default().ask(own_ip, &lead, tls.as_deref()).ok()?;
             versions::check(&lead, greeting.versions()).ok()?;
             sender.send(greeting).ok()
         };

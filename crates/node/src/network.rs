@@ -3,33 +3,41 @@
 //! A turn reads from every other node, but only so much from clients, who take turns. So a flood of
 //! calls makes its senders wait in their own sockets, and never starves replication or heartbeats.
 
+mod admission;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::net::IpAddr;
+use std::os::fd::AsRawFd;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes};
 use mio::event::Event;
 use mio::net::{TcpListener, TcpStream};
+use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 use runnel_core::Broker;
 use runnel_core::ids::ConnectionId;
 use runnel_proto::frame::{self, Caller, PREAMBLE_BYTES};
 use runnel_proto::{Code, Error, NodeId};
-use rustix::process::{Resource, getrlimit};
+use runnel_tls::Credentials;
 use slab::Slab;
 
 use crate::greeting::Greeting;
-use crate::link::{self, Link};
+use crate::limits::{KEY_BITS, Room};
+use crate::link::{self, Line, Link};
+use crate::lobby::{Lobby, Ticket};
 use crate::overload::Overload;
 use crate::scribes::Scribes;
 use crate::versions::{self, Complaints};
+use crate::{Config, Limits};
 
 pub const LISTENER: Token = Token(usize::MAX - 1);
 
-/// A client connection's id is a count, then its key in this many bits.
-const KEY_BITS: u32 = 24;
 const READ_BYTES: usize = 128 << 10;
+/// Thousands of strangers may be read in one turn.
+const FIRST_READ_BYTES: usize = 1 << 10;
 /// How much a turn reads from all clients together, and from each other node.
 const TURN_BYTES: (usize, usize) = (512 << 10, 4 << 20);
 /// A client is not read from while it leaves this much unread. Deliveries stop long before.
@@ -38,16 +46,15 @@ const CLIENT_BACKLOG_BYTES: usize = 32 << 20;
 const MAX_BACKLOG_BYTES: usize = 128 << 20;
 /// Less than this may be left to another thread to write.
 const SMALL_WRITE_BYTES: usize = 64 << 10;
-/// Nodes beat at least once a second, and a caller says at once who it is.
+/// Nodes beat at least once a second, and greet at once.
 const SILENCE: Duration = Duration::from_secs(3);
 const REDIAL: Duration = Duration::from_millis(50);
-/// So many open files, or half of those allowed, are left to the store, since a node stops if it can't open one.
-const RESERVED_FILES: u64 = 1_024;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Party {
     /// Its preamble has not come.
     Unknown,
+    /// Its id is a count, and then its key.
     Client(ConnectionId),
     /// A node that has not greeted yet.
     Greeting,
@@ -64,6 +71,12 @@ struct Connection {
     /// The node that this end dialled, if it did.
     dialled: Option<NodeId>,
     heard_at: Instant,
+    /// Until it has proved who it is.
+    ticket: Option<Ticket>,
+    is_welcomed: bool,
+    /// What has come of its next frame, and since when.
+    half_sent: usize,
+    half_sent_at: Instant,
     /// The socket may have bytes, and whether it is in the queue of those.
     readable: bool,
     queued: bool,
@@ -83,11 +96,21 @@ struct Peer {
 }
 
 /// A dial's result, which comes from a thread of its own since names may take long to resolve.
-pub type Dialled = (NodeId, io::Result<std::net::TcpStream>);
+pub type Dialled = (NodeId, io::Result<Line>);
 
 pub struct Network {
     registry: Registry,
-    listener: TcpListener,
+    /// With TLS it is the door's.
+    listener: Option<TcpListener>,
+    /// It has been left with connections to accept.
+    is_knocked_at: bool,
+    tls: Option<Arc<Credentials>>,
+    limits: Limits,
+    room: Room,
+    lobby: Lobby<usize>,
+    /// The sums over all connections.
+    welcomed: usize,
+    half_sent: usize,
     own_ip: IpAddr,
     node: NodeId,
     connections: Slab<Connection>,
@@ -96,8 +119,7 @@ pub struct Network {
     others_to_read: Vec<usize>,
     peers: BTreeMap<NodeId, Peer>,
     clients_so_far: u64,
-    /// Since the last sweep.
-    turned_away: u64,
+    refusals: Complaints,
     complaints: Complaints,
     overload: Overload,
     scribes: Scribes,
@@ -109,12 +131,20 @@ pub struct Network {
 }
 
 impl Network {
-    pub fn new(registry: Registry, listener: std::net::TcpListener, node: NodeId) -> io::Result<Network> {
-        let (own_ip, mut listener) = (listener.local_addr()?.ip(), TcpListener::from_std(listener));
-        registry.register(&mut listener, LISTENER, Interest::READABLE)?;
+    pub fn new(registry: Registry, listener: std::net::TcpListener, node: NodeId, config: &Config) -> io::Result<Network> {
+        let own_ip = listener.local_addr()?.ip();
+        let mut listener = config.tls.is_none().then(|| TcpListener::from_std(listener));
+        listener.iter_mut().try_for_each(|listener| registry.register(listener, LISTENER, Interest::READABLE))?;
         Ok(Network {
             registry,
             listener,
+            is_knocked_at: false,
+            tls: config.tls.clone(),
+            limits: config.limits,
+            room: config.limits.room(config.tls.is_some()),
+            lobby: Lobby::new(),
+            welcomed: 0,
+            half_sent: 0,
             own_ip,
             node,
             connections: Slab::new(),
@@ -122,7 +152,7 @@ impl Network {
             others_to_read: Vec::new(),
             peers: BTreeMap::new(),
             clients_so_far: 0,
-            turned_away: 0,
+            refusals: Complaints::default(),
             complaints: Complaints::default(),
             overload: Overload::default(),
             scribes: Scribes::start()?,
@@ -141,12 +171,13 @@ impl Network {
 
     /// Whether some socket has been left with bytes in it.
     pub fn has_input(&self) -> bool {
-        !self.clients_to_read.is_empty() || !self.others_to_read.is_empty()
+        !self.clients_to_read.is_empty() || !self.others_to_read.is_empty() || self.is_knocked_at
     }
 
     pub fn handle_event(&mut self, event: &Event, broker: &mut Broker) {
         if event.token() == LISTENER {
-            return self.accept();
+            self.is_knocked_at = true;
+            return;
         }
         let key = event.token().0;
         let Some(connection) = self.connections.get_mut(key) else { return };
@@ -158,37 +189,27 @@ impl Network {
         self.queue(key);
     }
 
-    fn accept(&mut self) {
-        let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-        let most = (files - RESERVED_FILES.min(files / 2)).min(1 << KEY_BITS) as usize;
-        loop {
-            match self.listener.accept() {
-                // A node that is turned away is dialled from this end.
-                Ok(_) if self.connections.len() >= most => self.turned_away += 1,
-                Ok((stream, _)) => drop(self.add(stream, Party::Unknown, None)),
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return,
-                Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
-                // The sweep tries again.
-                Err(error) => return tracing::warn!(%error, "can't accept a connection"),
-            }
-        }
-    }
-
-    fn add(&mut self, mut stream: TcpStream, party: Party, dialled: Option<NodeId>) -> io::Result<usize> {
+    fn add(&mut self, link: Link, party: Party, dialled: Option<NodeId>) -> io::Result<usize> {
         let entry = self.connections.vacant_entry();
-        let key = entry.key();
-        self.registry.register(&mut stream, Token(key), Interest::READABLE | Interest::WRITABLE)?;
-        let link = Link::new(stream)?;
+        let (key, socket) = (entry.key(), link.outlet.stream.as_raw_fd());
+        self.registry.register(&mut SourceFd(&socket), Token(key), Interest::READABLE | Interest::WRITABLE)?;
+        // Bytes may have come with the end of a handshake.
+        let readable = !link.received.is_empty();
         entry.insert(Connection {
             link,
             unsent: 0,
             party,
             dialled,
             heard_at: self.now,
-            readable: false,
+            ticket: None,
+            is_welcomed: false,
+            half_sent: 0,
+            half_sent_at: self.now,
+            readable,
             queued: false,
             write_at: self.now,
         });
+        self.queue(key);
         Ok(key)
     }
 
@@ -201,6 +222,7 @@ impl Network {
         match connection.party {
             Party::Client(_) if connection.unsent > CLIENT_BACKLOG_BYTES => return,
             Party::Client(_) => self.clients_to_read.push_back((key, self.now)),
+            Party::Leaving if connection.dialled.is_none() => self.clients_to_read.push_back((key, self.now)),
             _ => self.others_to_read.push(key),
         }
         connection.queued = true;
@@ -209,12 +231,17 @@ impl Network {
     /// Passes to the broker what has arrived.
     pub fn read(&mut self, broker: &mut Broker) {
         for key in std::mem::take(&mut self.others_to_read) {
-            self.read_from(key, TURN_BYTES.1, broker);
+            // Until it has shown itself to be a node, it gets one read.
+            let is_node = self.connections.get(key).is_some_and(|other| matches!(other.party, Party::Node(_)));
+            self.read_from(key, if is_node { TURN_BYTES.1 } else { 1 }, broker);
         }
         let mut total = 0;
         while let Some((key, since)) = self.clients_to_read.pop_front_if(|_| total < TURN_BYTES.0) {
             broker.handle_behind(self.overload.after_wait(since, self.now));
             total += self.read_from(key, READ_BYTES, broker).max(1);
+        }
+        if self.is_knocked_at {
+            self.accept(broker);
         }
     }
 
@@ -226,7 +253,8 @@ impl Network {
                 self.queue(key);
                 break;
             }
-            let Ok((count, more)) = connection.link.read(&mut self.scratch) else {
+            let most = if connection.party == Party::Unknown { FIRST_READ_BYTES } else { READ_BYTES };
+            let Ok((count, more)) = connection.link.read(&mut self.scratch[..most]) else {
                 self.close(key, broker);
                 break;
             };
@@ -234,9 +262,11 @@ impl Network {
             if matches!(connection.party, Party::Node(_)) {
                 connection.heard_at = self.now;
             }
+            let unparsed = connection.link.received.len();
             if let Err(error) = self.parse(key, broker) {
                 self.reject(key, error, broker);
             }
+            self.count_half_sent(key, unparsed, broker);
         }
         total
     }
@@ -250,6 +280,10 @@ impl Network {
                     let caller = Caller::from_preamble(preamble);
                     received.advance(PREAMBLE_BYTES);
                     connection.party = Party::Greeting;
+                    if caller == Ok(Caller::Node) && self.tls.is_some() && !connection.link.is_node {
+                        self.refuse_as_node(key, broker);
+                        continue;
+                    }
                     // A stranger is taken for a client, so that it can be told what is wrong.
                     if caller != Ok(Caller::Node) {
                         self.clients_so_far += 1;
@@ -260,16 +294,27 @@ impl Network {
                     caller?;
                 }
                 Party::Leaving => {
-                    received.clear();
+                    *received = Default::default();
                     break;
+                }
+                Party::Client(id) if !connection.is_welcomed => {
+                    if !self.parse_hello(key, id, broker)? {
+                        break;
+                    }
+                }
+                Party::Client(id) => {
+                    let Some(frame) = frame::split_within(received, self.limits.frame_bytes)? else {
+                        connection.link.release_buffer();
+                        break;
+                    };
+                    frame::items(frame)
+                        .try_for_each(|request| request.map(|request| broker.handle_request(id, request)))?
                 }
                 party => match (frame::split(received)?, party) {
                     (None, _) => {
                         connection.link.release_buffer();
                         break;
                     }
-                    (Some(frame), Party::Client(id)) => frame::items(frame)
-                        .try_for_each(|request| request.map(|request| broker.handle_request(id, request)))?,
                     (Some(frame), Party::Node(node)) => frame::items(frame)
                         .try_for_each(|item| item.map(|item| broker.handle_peer(node, item)))?,
                     (Some(frame), _) => self.greeted(key, frame, broker)?,
@@ -286,7 +331,7 @@ impl Network {
         }
         match self.connections.get_mut(key) {
             Some(Connection { party: Party::Client(id), link, .. }) => {
-                link.received.clear();
+                link.received = Default::default();
                 broker.dismiss(*id, error);
             }
             _ => self.close(key, broker),
@@ -321,6 +366,11 @@ impl Network {
 
     fn greeted(&mut self, key: usize, frame: Bytes, broker: &mut Broker) -> Result<(), Error> {
         let greeting: Greeting = frame::items(frame).next().transpose()?.unwrap_or_default();
+        if let Some(node) = self.connections[key].dialled.filter(|_| !greeting.refusal.is_empty()) {
+            self.complain_of(node, &greeting.refusal);
+            self.close(key, broker);
+            return Ok(());
+        }
         if self.refuse_version(key, &greeting, broker) {
             return Ok(());
         }
@@ -348,6 +398,7 @@ impl Network {
             return Ok(());
         }
         connection.party = Party::Node(node);
+        self.leave_lobby(key);
         // Both ends prefer the link that the lower node dialled, so that replies carry TCP's
         // acknowledgments. The other falls silent, and is closed.
         let links = &mut self.peers.entry(node).or_default().links;
@@ -376,23 +427,37 @@ impl Network {
                 && peer.failed_at.is_none_or(|at| self.now >= at + REDIAL)
             {
                 let (from, to, report) = (self.own_ip, member.address.clone(), report.clone());
-                let dial = move || report((node, link::dial(from, &to)));
+                let tls = self.tls.clone();
+                let dial = move || report((node, link::call(from, &to, tls.as_deref())));
                 peer.dialling = std::thread::Builder::new().name("dial".into()).spawn(dial).is_ok();
             }
         }
     }
 
-    pub fn handle_dialled(&mut self, (node, stream): Dialled, broker: &mut Broker) {
-        let added = stream.and_then(|stream| {
+    pub fn handle_dialled(&mut self, (node, line): Dialled, broker: &mut Broker) {
+        let added = line.and_then(|Line { stream, session }| {
             stream.set_nonblocking(true)?;
-            self.add(TcpStream::from_std(stream), Party::Greeting, Some(node))
+            let link = Link::new(TcpStream::from_std(stream), session, self.tls.is_some())?;
+            self.add(link, Party::Greeting, Some(node))
         });
         match added {
             Ok(key) => {
                 let greeting = Greeting { called: node.0, ..self.greeting(broker) };
                 self.send(key, [&Caller::Node.preamble()[..], &greeting.to_frame()].concat(), broker)
             }
-            Err(_) => self.dial_ended(node),
+            Err(error) => {
+                if error.kind() == io::ErrorKind::InvalidData {
+                    self.complain_of(node, &error.to_string());
+                }
+                self.dial_ended(node)
+            }
+        }
+    }
+
+    fn complain_of(&mut self, node: NodeId, why: &str) {
+        let complaint = format!("can't connect to node {node}: {why}");
+        if self.complaints.is_due(&complaint, self.now) {
+            tracing::error!("{complaint}");
         }
     }
 
@@ -421,9 +486,8 @@ impl Network {
             }
             self.flush(key, broker);
             if let Some(connection) = self.connections.get_mut(key).filter(|_| is_last) {
-                // Closing with bytes unread would reset the connection, and lose the reason.
                 (connection.party, connection.heard_at) = (Party::Leaving, self.now);
-                let _ = connection.link.outlet.stream.shutdown(std::net::Shutdown::Write);
+                connection.link.outlet.finish();
                 broker.handle_disconnected(id);
             }
         }
@@ -452,6 +516,9 @@ impl Network {
 
     fn close(&mut self, key: usize, broker: &mut Broker) {
         let Some(connection) = self.connections.try_remove(key) else { return };
+        connection.ticket.and_then(|ticket| self.lobby.leave(ticket));
+        self.welcomed -= usize::from(connection.is_welcomed);
+        self.half_sent -= connection.half_sent;
         connection.dialled.into_iter().for_each(|node| self.dial_ended(node));
         match connection.party {
             Party::Client(id) => broker.handle_disconnected(id),
@@ -468,8 +535,9 @@ impl Network {
 
     /// Closes what has been silent too long. The broker sees to clients.
     pub fn sweep(&mut self, broker: &mut Broker) {
+        self.hurry(broker);
         let is_silent = |connection: &Connection| {
-            !matches!(connection.party, Party::Client(_)) && self.now >= connection.heard_at + SILENCE
+            !matches!(connection.party, Party::Client(_) | Party::Unknown) && self.now >= connection.heard_at + SILENCE
         };
         let silent: Vec<usize> = self
             .connections
@@ -482,10 +550,7 @@ impl Network {
             peer.dialling || !peer.links.is_empty() || !broker.cluster().has_removed(node)
         };
         self.peers.retain(|&node, peer| is_needed(node, peer));
-        self.accept();
-        if let count @ 1.. = std::mem::take(&mut self.turned_away) {
-            tracing::warn!(count, "turned connections away; raise the limit on open files");
-        }
+        self.accept(broker);
     }
 
     /// Whether two of this node's peers agree on being in another cluster, and none is in this one.

@@ -105,10 +105,15 @@ impl Writer {
 /// Splits the first frame off `received`, if all of it is there. An enormous length is refused at
 /// once, and nothing is set aside for bytes that have not arrived.
 pub fn split(received: &mut BytesMut) -> Result<Option<Bytes>, Error> {
+    split_within(received, MAX_FRAME_BYTES)
+}
+
+/// Like [`split`], with a lower limit.
+pub fn split_within(received: &mut BytesMut, most: usize) -> Result<Option<Bytes>, Error> {
     let Some(length) = received.first_chunk::<LENGTH_BYTES>() else { return Ok(None) };
     let length = u32::from_be_bytes(*length) as usize;
-    if length > MAX_FRAME_BYTES {
-        let message = format!("a frame may have {MAX_FRAME_BYTES} bytes, and this one claims {length}");
+    if length > most {
+        let message = format!("a frame may have {most} bytes, and this one claims {length}");
         return Err(Error::new(Code::BadFrame, message));
     }
     if received.len() < LENGTH_BYTES + length {

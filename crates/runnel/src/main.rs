@@ -2,6 +2,7 @@
 //! measure and judge a cluster. `docs/cli.md` describes the commands.
 
 mod calls;
+mod certs;
 mod check;
 mod dev;
 mod exit;
@@ -25,6 +26,8 @@ enum Command {
     Dev(dev::Args),
     /// Run one node
     Serve(serve::Args),
+    /// Make and renew a cluster's TLS certificates
+    Certs(certs::Args),
     #[command(flatten)]
     Call(calls::Command),
     /// Put a cluster under a scenario's load and faults, check every answer, and measure
@@ -47,6 +50,7 @@ fn run(command: Command) -> Result<ExitCode> {
     match command {
         Command::Dev(args) => dev::run(args)?,
         Command::Serve(args) => serve::run(args)?,
+        Command::Certs(args) => certs::run(args)?,
         Command::Call(command) => calls::run(command)?,
         Command::Bench(args) => return runnel_bench::run(args),
         Command::Check(args) => return check::run(args),

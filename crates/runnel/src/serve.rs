@@ -7,10 +7,13 @@ use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::time::Duration;
 use std::{env, fs};
 
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
+use runnel_node::Limits;
+use runnel_tls::{Credentials, Files, NODE_NAME};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::{Deserialize, Serialize};
 use signal_hook::consts::{SIGINT, SIGTERM};
@@ -72,6 +75,41 @@ pub struct Settings {
     /// How the log on standard error is written [default: text]
     #[arg(long, env = "RUNNEL_LOG_FORMAT", value_name = "FORMAT")]
     pub log_format: Option<LogFormat>,
+    /// Speak only TLS, with the folder that `runnel certs` has made for this node
+    #[arg(long, env = "RUNNEL_TLS", value_name = "DIR", help_heading = "Security", value_parser = any_path)]
+    pub tls: Option<PathBuf>,
+    /// The node's certificate [default: node.pem in --tls]
+    #[arg(long, env = "RUNNEL_TLS_CERT", value_name = "FILE", help_heading = "Security", value_parser = any_path)]
+    pub tls_cert: Option<PathBuf>,
+    /// Its private key [default: node.key in --tls]
+    #[arg(long, env = "RUNNEL_TLS_KEY", value_name = "FILE", help_heading = "Security", value_parser = any_path)]
+    pub tls_key: Option<PathBuf>,
+    /// The authorities that vouch for nodes [default: ca.pem in --tls]
+    #[arg(long, env = "RUNNEL_TLS_CA", value_name = "FILE", help_heading = "Security", value_parser = any_path)]
+    pub tls_ca: Option<PathBuf>,
+    /// The name that makes a certificate a node's [default: runnel-node.invalid]
+    #[arg(long, env = "RUNNEL_TLS_NODE_NAME", value_name = "NAME", help_heading = "Security")]
+    pub tls_node_name: Option<String>,
+    /// The most clients [default: 50000]
+    #[arg(long, env = "RUNNEL_MAX_CONNECTIONS", value_name = "N", help_heading = "Limits")]
+    pub max_connections: Option<usize>,
+    /// The most callers that have yet to prove who they are [default: 4096]
+    #[arg(long, env = "RUNNEL_MAX_UNAUTHENTICATED", value_name = "N", help_heading = "Limits")]
+    pub max_unauthenticated: Option<usize>,
+    /// How long they have for TLS, and again for saying who they are [default: 3s]
+    #[arg(long, env = "RUNNEL_HANDSHAKE_TIME", value_name = "DURATION", help_heading = "Limits")]
+    #[arg(value_parser = humantime::parse_duration)]
+    #[serde(with = "humantime_serde", skip_serializing_if = "Option::is_none")]
+    pub handshake_time: Option<Duration>,
+    /// The largest frame from them [default: 16KiB]
+    #[arg(long, env = "RUNNEL_MAX_HELLO_BYTES", value_name = "SIZE", help_heading = "Limits")]
+    pub max_hello_bytes: Option<ByteSize>,
+    /// The largest frame from a client [default: 4MiB]
+    #[arg(long, env = "RUNNEL_MAX_FRAME_BYTES", value_name = "SIZE", help_heading = "Limits")]
+    pub max_frame_bytes: Option<ByteSize>,
+    /// The most in all frames that have arrived in part [default: 256MiB]
+    #[arg(long, env = "RUNNEL_MAX_HALF_SENT_BYTES", value_name = "SIZE", help_heading = "Limits")]
+    pub max_half_sent_bytes: Option<ByteSize>,
 }
 
 #[derive(Clone, Copy, Debug, Default, clap::ValueEnum, Deserialize, Serialize)]
@@ -82,12 +120,47 @@ pub enum LogFormat {
     Json,
 }
 
+/// An empty one too, which means none.
+fn any_path(text: &str) -> Result<PathBuf> {
+    Ok(text.into())
+}
+
 impl Settings {
     fn read(file: &Path) -> Result<Settings> {
         let mut settings: Settings = toml::from_str(&fs::read_to_string(file)?)?;
         // The file must mean the same folder from wherever the node is started.
         settings.data = settings.data.map(|data| file.with_file_name("").join(data));
+        for path in [&mut settings.tls, &mut settings.tls_cert, &mut settings.tls_key, &mut settings.tls_ca] {
+            *path = path.take().map(|path| file.with_file_name("").join(path));
+        }
         Ok(settings)
+    }
+
+    fn credentials(&self) -> Result<Option<Arc<Credentials>>> {
+        let given = |path: &Option<PathBuf>| path.clone().filter(|path| !path.as_os_str().is_empty());
+        let usual = given(&self.tls).map(|folder| Files::in_folder(&folder));
+        let usual = usual.map(|files| [files.certificate, files.key, files.authority].map(Some));
+        let [certificate, key, authority] = usual.unwrap_or_default();
+        let node_name = self.tls_node_name.clone().filter(|name| !name.is_empty()).unwrap_or(NODE_NAME.into());
+        match (given(&self.tls_cert).or(certificate), given(&self.tls_key).or(key), given(&self.tls_ca).or(authority)) {
+            (None, None, None) => Ok(None),
+            (Some(certificate), Some(key), Some(authority)) => {
+                Ok(Some(Credentials::follow(Files { certificate, key, authority, node_name })?))
+            }
+            _ => anyhow::bail!("TLS needs --tls DIR, or all of --tls-cert, --tls-key and --tls-ca"),
+        }
+    }
+
+    fn limits(&self) -> Limits {
+        let (usual, bytes) = (Limits::default(), |size: ByteSize| size.as_u64() as usize);
+        Limits {
+            connections: self.max_connections.unwrap_or(usual.connections),
+            unauthenticated: self.max_unauthenticated.unwrap_or(usual.unauthenticated),
+            handshake_time: self.handshake_time.unwrap_or(usual.handshake_time),
+            hello_bytes: self.max_hello_bytes.map_or(usual.hello_bytes, bytes),
+            frame_bytes: self.max_frame_bytes.map_or(usual.frame_bytes, bytes),
+            half_sent_bytes: self.max_half_sent_bytes.map_or(usual.half_sent_bytes, bytes),
+        }
     }
 
     fn or(self, fallback: Settings) -> Settings {
@@ -104,6 +177,17 @@ impl Settings {
             log_format: self.log_format.or(fallback.log_format),
             shards: self.shards.or(fallback.shards),
             cache_bytes: self.cache_bytes.or(fallback.cache_bytes),
+            tls: self.tls.or(fallback.tls),
+            tls_cert: self.tls_cert.or(fallback.tls_cert),
+            tls_key: self.tls_key.or(fallback.tls_key),
+            tls_ca: self.tls_ca.or(fallback.tls_ca),
+            tls_node_name: self.tls_node_name.or(fallback.tls_node_name),
+            max_connections: self.max_connections.or(fallback.max_connections),
+            max_unauthenticated: self.max_unauthenticated.or(fallback.max_unauthenticated),
+            handshake_time: self.handshake_time.or(fallback.handshake_time),
+            max_hello_bytes: self.max_hello_bytes.or(fallback.max_hello_bytes),
+            max_frame_bytes: self.max_frame_bytes.or(fallback.max_frame_bytes),
+            max_half_sent_bytes: self.max_half_sent_bytes.or(fallback.max_half_sent_bytes),
         }
     }
 }
@@ -151,6 +235,8 @@ fn configure(settings: Settings) -> Result<runnel_node::Config> {
     // Templates leave a variable empty where they have nothing to say.
     let is_given = |address: &String| !address.is_empty();
     Ok(runnel_node::Config {
+        tls: settings.credentials()?,
+        limits: settings.limits(),
         listen: settings.listen.unwrap_or_else(|| DEFAULT_LISTEN.into()),
         data: settings
             .data

@@ -6,6 +6,7 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use runnel_proto::wire::{ChannelInfo, Cluster, Header, Paused, Topic, TopicChange};
 use runnel_proto::{Error, NodeId, Position};
+use runnel_tls::Tls;
 
 use super::clock::{Patience, now};
 use super::driver;
@@ -41,13 +42,20 @@ const TOPICS: Finish<Vec<Topic>> =
 #[must_use]
 pub struct Builder {
     config: Config,
-    deadline: Duration,
+    pub(super) deadline: Duration,
+    pub(super) tls: Option<Tls>,
 }
 
 impl Builder {
     /// `host:port` of one or more nodes. The client learns the rest from the first that answers.
     pub fn servers(mut self, servers: impl IntoIterator<Item = impl Into<String>>) -> Builder {
         self.config.servers = servers.into_iter().map(Into::into).collect();
+        self
+    }
+
+    /// Connects by TLS, as in `.tls(Tls::with_authority("ca.pem")?)`. The default is to connect without.
+    pub fn tls(mut self, tls: impl Into<Option<Tls>>) -> Builder {
+        self.tls = tls.into();
         self
     }
 
@@ -90,7 +98,7 @@ impl Builder {
     /// Outside a tokio runtime. Once it is built, the client can be used from any thread.
     pub fn build(self) -> Result<Client, Error> {
         let shared = Arc::new(Shared::new(Machine::new(self.config, rand::random(), now())?));
-        driver::spawn(shared.clone());
+        driver::spawn(shared.clone(), self.tls);
         let patience = Patience::new(self.deadline);
         Ok(Client { handle: Handle::new(shared, patience), patience })
     }
@@ -116,7 +124,7 @@ pub struct Client {
 impl Client {
     /// Starts from the default settings.
     pub fn builder() -> Builder {
-        Builder { config: Config::default(), deadline: DEFAULT_DEADLINE }
+        Builder { config: Config::default(), deadline: DEFAULT_DEADLINE, tls: None }
     }
 
     /// Connects with the default settings, given `host:port` of one or more nodes.

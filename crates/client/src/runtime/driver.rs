@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
+use runnel_tls::Tls;
 use tokio::task::AbortHandle;
 
 use super::clock::now;
@@ -16,11 +17,12 @@ use crate::protocol::ConnectionId;
 
 struct Driver {
     shared: Arc<Shared>,
+    tls: Option<Tls>,
     sockets: BTreeMap<ConnectionId, AbortHandle>,
 }
 
-pub(super) fn spawn(shared: Arc<Shared>) {
-    let mut driver = Driver { shared, sockets: BTreeMap::new() };
+pub(super) fn spawn(shared: Arc<Shared>, tls: Option<Tls>) {
+    let mut driver = Driver { shared, tls, sockets: BTreeMap::new() };
     tokio::spawn(std::future::poll_fn(move |context| driver.poll(context)));
 }
 
@@ -45,7 +47,7 @@ impl Driver {
     fn carry_out(&mut self, order: Order) {
         match order {
             Order::Connect(id, address) => {
-                let task = tokio::spawn(socket::run(self.shared.clone(), id, address));
+                let task = tokio::spawn(socket::run(self.shared.clone(), id, address, self.tls.clone()));
                 self.sockets.insert(id, task.abort_handle());
             }
             Order::Disconnect(id) => {

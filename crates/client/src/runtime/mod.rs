@@ -16,12 +16,13 @@ mod pending;
 mod pool;
 mod shared;
 mod socket;
+mod stream;
 mod waiters;
 
 pub use client::{Builder, Client};
 pub use hold::{Hold, Holder};
 pub use inbox::{Event, Inbox};
 pub use listing::Listing;
-pub use node::{node_status, salvage, vouch};
+pub use node::{node_status, vouch};
 pub use pending::Pending;
 pub use pool::{Loan, Worker};

@@ -8,35 +8,50 @@ use runnel_proto::wire::{Empty, Event, Hello, NodeStatus, Request, Salvage, even
 use runnel_proto::{Code, Error, frame};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
+use super::client::{Builder, Client};
 use super::socket;
+use super::stream::Stream;
 use crate::outcome::{Failure, Outcome};
 
 /// How much room each read is given.
 const READ_BYTES: usize = 16 << 10;
 
-/// Asks the node at `address` for its state, its replicas and its counters.
+/// [`Builder::node_status`], for a node that needs no credentials.
 pub async fn node_status(address: &str, deadline: Duration) -> Outcome<NodeStatus> {
-    ask(address, deadline, request::Kind::Status(Empty {})).await.map_err(|failure| match failure {
-        // It changes nothing, so there is nothing to be unsure of.
-        Failure::Unknown(error) | Failure::Refused(error) => Failure::Refused(error),
-    })
+    Client::builder().deadline(deadline).node_status(address).await
 }
 
-/// Gives a [waiting](crate::NodeState::Waiting) node an operator's word that its disk is current, and
-/// returns its status. Vouching for a disk that was rolled back can lose acknowledged messages.
+/// [`Builder::vouch`], for a node that needs no credentials.
 pub async fn vouch(address: &str, deadline: Duration) -> Outcome<NodeStatus> {
-    ask(address, deadline, request::Kind::Vouch(Empty {})).await
+    Client::builder().deadline(deadline).vouch(address).await
 }
 
-/// Orders the node at `address` to have its cluster go on without majorities that are lost, and returns its
-/// status. This can lose acknowledged messages. `runnel cluster salvage` works out such an order.
-pub async fn salvage(address: &str, order: Salvage, deadline: Duration) -> Outcome<NodeStatus> {
-    ask(address, deadline, request::Kind::Salvage(order)).await
+impl Builder {
+    /// Asks the node at `address` for its state, its replicas and its counters.
+    pub async fn node_status(&self, address: &str) -> Outcome<NodeStatus> {
+        ask(self, address, request::Kind::Status(Empty {})).await.map_err(|failure| match failure {
+            // It changes nothing, so there is nothing to be unsure of.
+            Failure::Unknown(error) | Failure::Refused(error) => Failure::Refused(error),
+        })
+    }
+
+    /// Gives a [waiting](crate::NodeState::Waiting) node an operator's word that its disk is current, and
+    /// returns its status. Vouching for a disk that was rolled back can lose acknowledged messages.
+    pub async fn vouch(&self, address: &str) -> Outcome<NodeStatus> {
+        ask(self, address, request::Kind::Vouch(Empty {})).await
+    }
+
+    /// Orders the node at `address` to have its cluster go on without majorities that are lost, and returns its
+    /// status. This can lose acknowledged messages. `runnel cluster salvage` works out such an order.
+    pub async fn salvage(&self, address: &str, order: Salvage) -> Outcome<NodeStatus> {
+        ask(self, address, request::Kind::Salvage(order)).await
+    }
 }
 
-async fn ask(address: &str, deadline: Duration, question: request::Kind) -> Outcome<NodeStatus> {
+async fn ask(settings: &Builder, address: &str, question: request::Kind) -> Outcome<NodeStatus> {
     let mut is_sent = false;
-    let answer = tokio::time::timeout(deadline, exchange(address, question, &mut is_sent)).await;
+    let exchange = exchange(settings, address, question, &mut is_sent);
+    let answer = tokio::time::timeout(settings.deadline, exchange).await;
     let cause = match answer {
         Ok(Ok(answer)) => return answer,
         Ok(Err(error)) => error.to_string(),
@@ -47,18 +62,22 @@ async fn ask(address: &str, deadline: Duration, question: request::Kind) -> Outc
 }
 
 async fn exchange(
+    settings: &Builder,
     address: &str,
     question: request::Kind,
     is_sent: &mut bool,
 ) -> std::io::Result<Outcome<NodeStatus>> {
     let hello = Hello { client: Bytes::copy_from_slice(&rand::random::<[u8; 16]>()), ..Hello::default() };
-    let mut writer = frame::Writer::default();
+    let (mut writer, mut bytes) = (frame::Writer::default(), frame::Caller::Client.preamble().to_vec());
+    // In two frames, since the first must be small.
     for kind in [request::Kind::Hello(hello), question] {
         writer.push(&Request { kind: Some(kind) });
+        bytes.extend(writer.take());
     }
-    let mut stream = socket::connect(address).await?;
+    let mut stream = Stream::connect(address, settings.tls.as_ref()).await?;
     *is_sent = true;
-    stream.write_all(&[&frame::Caller::Client.preamble()[..], &writer.take()].concat()).await?;
+    stream.write_all(&bytes).await?;
+    stream.flush().await?;
     let mut received = BytesMut::new();
     loop {
         while let Some(frame) = frame::split(&mut received).map_err(std::io::Error::other)? {

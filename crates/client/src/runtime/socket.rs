@@ -10,12 +10,13 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use runnel_tls::Tls;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::net::TcpStream;
 use tokio::time::Sleep;
 
 use super::clock::now;
 use super::shared::Shared;
+use super::stream::Stream;
 use crate::protocol::ConnectionId;
 
 /// The most that one read takes, and so the most that is decoded in one turn of the lock.
@@ -24,8 +25,8 @@ const READ_BYTES: usize = 64 << 10;
 const ACKNOWLEDGED: Duration = Duration::from_millis(60);
 
 /// Runs until the connection fails. The driver aborts it if the machine gives the connection up first.
-pub(super) async fn run(shared: Arc<Shared>, id: ConnectionId, address: String) {
-    let cause = match connect(&address).await {
+pub(super) async fn run(shared: Arc<Shared>, id: ConnectionId, address: String, tls: Option<Tls>) {
+    let cause = match Stream::connect(&address, tls.as_ref()).await {
         Ok(stream) => {
             let mut socket =
                 Socket { shared: &shared, id, stream, outgoing: Vec::new(), written: 0, lull: None };
@@ -36,12 +37,6 @@ pub(super) async fn run(shared: Arc<Shared>, id: ConnectionId, address: String) 
     shared.turn(|state| state.machine.handle_disconnected(now(), id, &cause.to_string()));
 }
 
-pub(super) async fn connect(address: &str) -> io::Result<TcpStream> {
-    let stream = TcpStream::connect(address).await?;
-    stream.set_nodelay(true)?;
-    Ok(stream)
-}
-
 pub(super) fn closed_by_node() -> io::Error {
     io::Error::new(io::ErrorKind::UnexpectedEof, "the node closed the connection")
 }
@@ -49,7 +44,7 @@ pub(super) fn closed_by_node() -> io::Error {
 struct Socket<'a> {
     shared: &'a Shared,
     id: ConnectionId,
-    stream: TcpStream,
+    stream: Stream,
     outgoing: Vec<u8>,
     written: usize,
     /// Ends when nothing has come for [`ACKNOWLEDGED`].
@@ -86,7 +81,7 @@ impl Socket<'_> {
             // After a lull Linux acknowledges the next bytes at once, in a packet of their own. If they are
             // a delivery, its commit could have carried that.
             #[cfg(target_os = "linux")]
-            let _ = self.stream.set_quickack(false);
+            let _ = self.stream.tcp().set_quickack(false);
         }
         Poll::Pending
     }
@@ -113,6 +108,8 @@ impl Socket<'_> {
     /// With nothing to write it is pending until the machine's next `Transmit`.
     fn poll_write(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         if self.written == self.outgoing.len() {
+            // TLS may have kept some of the last write.
+            ready!(Pin::new(&mut self.stream).poll_flush(context))?;
             self.outgoing =
                 self.shared.turn(|state| state.machine.poll_transmit(self.id)).unwrap_or_default();
             self.written = 0;

@@ -22,6 +22,11 @@ impl Broker {
         self.host.clients.all.insert(id, connection);
     }
 
+    /// Whether a connection's `Hello` has been accepted.
+    pub fn is_welcomed(&self, id: ConnectionId) -> bool {
+        self.host.clients.all.get(&id).is_some_and(|connection| connection.client.is_some())
+    }
+
     /// A client's connection has ended, and with it its holds.
     pub fn handle_disconnected(&mut self, id: ConnectionId) {
         self.unbind_everywhere(id);

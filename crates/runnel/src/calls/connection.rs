@@ -1,10 +1,13 @@
 //! The flags that the commands share: which cluster, which channel, and in what form to answer.
 
+use std::path::PathBuf;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use anyhow::Result;
-use runnel_client::{Channel, Client, Failure};
+use runnel_client::{Builder, Channel, Client, Code, Error, Failure, Tls, TlsError};
 use runnel_proto::name::DEFAULT;
+use runnel_tls::{Credentials, Files};
 use serde_json::Value;
 
 use crate::output::say;
@@ -26,6 +29,17 @@ pub struct Connection {
     /// Print one JSON object a line
     #[arg(long, global = true)]
     pub json: bool,
+    /// Connect by TLS, and trust the authorities in this file, or those of the `system`
+    #[arg(long, global = true, env = "RUNNEL_TLS_CA", value_name = "FILE|system")]
+    tls_ca: Option<String>,
+    /// The name to expect in nodes' certificates, if it is not the host that is dialled
+    #[arg(long, global = true, env = "RUNNEL_TLS_NAME", value_name = "NAME")]
+    tls_name: Option<String>,
+    /// Connect by TLS with a node's own folder of certificates, and so with its rights
+    #[arg(long, global = true, env = "RUNNEL_TLS", value_name = "DIR")]
+    tls: Option<String>,
+    #[arg(skip)]
+    trust: OnceLock<Result<Option<Tls>, Error>>,
 }
 
 impl Connection {
@@ -38,9 +52,31 @@ impl Connection {
     }
 
     pub fn client(&self) -> Result<Client, Failure> {
+        self.builder()?.build().map_err(Failure::Refused)
+    }
+
+    /// All that the flags say. Every connection that a command makes starts from this.
+    pub fn builder(&self) -> Result<Builder, Failure> {
         let name = format!("runnel command, pid {}", std::process::id());
-        let builder = Client::builder().servers(&self.servers).name(name).deadline(self.deadline);
-        builder.build().map_err(Failure::Refused)
+        let read = || self.read_tls().map_err(|error| Error::new(Code::BadRequest, error.to_string()));
+        let tls = self.trust.get_or_init(read).clone().map_err(Failure::Refused)?;
+        Ok(Client::builder().servers(&self.servers).name(name).deadline(self.deadline).tls(tls))
+    }
+
+    fn read_tls(&self) -> Result<Option<Tls>, TlsError> {
+        let [folder, authority, name] =
+            [&self.tls, &self.tls_ca, &self.tls_name].map(|flag| flag.as_deref().filter(|flag| !flag.is_empty()));
+        let tls = match (folder, authority) {
+            (Some(folder), _) => {
+                let mut files = Files::in_folder(&PathBuf::from(folder));
+                files.node_name = name.map_or(files.node_name, Into::into);
+                Tls::of_node(Credentials::follow(files)?)
+            }
+            (None, None) if name.is_none() => return Ok(None),
+            (None, None | Some("system")) => Tls::with_system_roots()?,
+            (None, Some(file)) => Tls::with_authority(file)?,
+        };
+        Ok(Some(name.into_iter().fold(tls, Tls::expecting)))
     }
 
     /// Prints a one-line result in the form that was asked for.

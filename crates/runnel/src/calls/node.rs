@@ -100,13 +100,13 @@ pub async fn run(command: Command, connection: &Connection) -> Result<()> {
     };
     match &command {
         Command::Status { address, check } => {
-            let status = runnel_client::node_status(address, connection.deadline).await?;
+            let status = connection.builder()?.node_status(address).await?;
             tell(address, &status, connection)?;
             ensure!(!check || status.state() == NodeState::Serving, "node {} is not ready", status.node);
             Ok(())
         }
         Command::Vouch { address } => {
-            tell(address, &runnel_client::vouch(address, connection.deadline).await?, connection)
+            tell(address, &connection.builder()?.vouch(address).await?, connection)
         }
         _ => connection.with_client(calls).await,
     }

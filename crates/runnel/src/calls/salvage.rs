@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use futures_util::future::join_all;
-use runnel_client::{Client, Cluster, Code, Error, Failure, Member, NodeStatus, ReplicaRole};
+use runnel_client::{Cluster, Code, Error, Failure, Member, NodeStatus, ReplicaRole};
 use runnel_core::control::salvage::Losses;
 use runnel_proto::wire::{Salvage, Source};
 use serde_json::json;
@@ -64,8 +64,8 @@ pub async fn salvage(args: Args, connection: &Connection) -> Result<()> {
     };
     let members: Vec<&Member> = cluster.members.iter().filter(|member| !lost.contains(&member.id)).collect();
     let address = &members.iter().find(|member| member.id == seat.node).expect("it has survived").address;
-    let version = runnel_client::salvage(address, order, connection.deadline).await?.cluster_version;
-    until_led(&cluster, &members, version).await?;
+    let version = connection.builder()?.salvage(address, order).await?.cluster_version;
+    until_led(connection, &cluster, &members, version).await?;
     let text = "Salvaged: every shard has a leader. `runnel cluster status` shows which have too few copies.";
     connection.answer(text, json!({ "outcome": "ok", "lost": lost }))
 }
@@ -78,19 +78,20 @@ fn leads(status: &NodeStatus, shard: u32) -> bool {
 async fn survey(connection: &Connection) -> Result<(Cluster, Vec<NodeStatus>)> {
     let mut cluster = connection.client()?.ready().await?;
     loop {
-        let statuses = ask(&cluster.members.iter().collect::<Vec<_>>()).await;
+        let statuses = ask(connection, &cluster.members.iter().collect::<Vec<_>>()).await;
         let Some((ahead, _)) = statuses.iter().find(|(_, status)| status.cluster_version > cluster.version)
         else {
             return Ok(((*cluster).clone(), statuses.into_iter().map(|(_, status)| status).collect()));
         };
-        let client = Client::builder().servers([ahead]).deadline(connection.deadline).build();
+        let client = connection.builder()?.servers([ahead]).build();
         cluster = client.map_err(Failure::Refused)?.ready().await?;
     }
 }
 
-async fn ask(members: &[&Member]) -> Vec<(String, NodeStatus)> {
+async fn ask(connection: &Connection, members: &[&Member]) -> Vec<(String, NodeStatus)> {
     let ask = async |member: &&Member| {
-        let status = runnel_client::node_status(&member.address, NODE_PATIENCE).await.ok()?;
+        let asker = connection.builder().ok()?.deadline(NODE_PATIENCE);
+        let status = asker.node_status(&member.address).await.ok()?;
         (status.node == member.id).then(|| (member.address.clone(), status))
     };
     join_all(members.iter().map(ask)).await.into_iter().flatten().collect()
@@ -148,10 +149,10 @@ fn explain(cluster: &Cluster, lost: &[u32], losses: &Losses) {
     }
 }
 
-async fn until_led(cluster: &Cluster, members: &[&Member], version: u64) -> Result<()> {
+async fn until_led(connection: &Connection, cluster: &Cluster, members: &[&Member], version: u64) -> Result<()> {
     let began = Instant::now();
     while began.elapsed() < RECOVERY_PATIENCE {
-        let statuses = ask(members).await;
+        let statuses = ask(connection, members).await;
         let informed =
             || statuses.iter().map(|(_, status)| status).filter(|of| of.cluster_version >= version);
         if cluster.shards.iter().all(|shard| informed().any(|status| leads(status, shard.id))) {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::Result;
 use futures_util::future::join_all;
 use runnel_client::{
-    Client, Cluster, Code, Error, Failure, Member, NEVER, NodeId, NodeState, NodeStatus, Outcome,
+    Builder, Cluster, Code, Error, Failure, Member, NEVER, NodeId, NodeState, NodeStatus, Outcome,
     ReplicaRole, Shard,
 };
 use serde_json::{Value, json};
@@ -41,16 +41,19 @@ struct Placement<'a> {
 pub async fn status(every_shard: bool, connection: &Connection) -> Result<()> {
     let patience = connection.deadline.min(NODE_PATIENCE);
     let mut cluster = connection.client()?.with_deadline(patience).ready().await.ok();
-    let mut nodes = ask(cluster.as_deref(), &connection.servers, patience).await;
-    if let Some(newer) = newer_description(cluster.as_deref(), &nodes, patience).await {
-        nodes = ask(Some(&newer), &connection.servers, patience).await;
+    let asker = &connection.builder()?.deadline(patience);
+    let mut nodes = ask(cluster.as_deref(), &connection.servers, asker).await;
+    if let Some(newer) = newer_description(cluster.as_deref(), &nodes, asker).await {
+        nodes = ask(Some(&newer), &connection.servers, asker).await;
         cluster = Some(newer);
     }
     if nodes.iter().all(|node| node.status.is_err()) {
         let addresses = nodes.iter().map(|node| node.address.as_str()).collect::<Vec<_>>().join(", ");
+        let cause = nodes.first().and_then(|node| node.status.as_ref().err());
         let message = format!(
             "no node answers at {addresses}; start `runnel dev`, or give --servers. A node that is still founding or \
-             joining does not answer yet, and its log says why"
+             joining does not answer yet, and its log says why{}",
+            cause.map_or(String::new(), |failure| format!(". The first attempt: {}", failure.error().message))
         );
         return Err(Failure::Refused(Error::new(Code::Unavailable, message)).into());
     }
@@ -97,13 +100,13 @@ pub async fn status(every_shard: bool, connection: &Connection) -> Result<()> {
 }
 
 /// Asks the members, or without a cluster the servers.
-async fn ask(cluster: Option<&Cluster>, servers: &[String], patience: Duration) -> Vec<Node> {
+async fn ask(cluster: Option<&Cluster>, servers: &[String], asker: &Builder) -> Vec<Node> {
     let named: Vec<_> = match cluster {
         Some(cluster) => cluster.members.iter().map(|member| (Some(member), &member.address)).collect(),
         None => servers.iter().map(|address| (None, address)).collect(),
     };
     let asked = named.into_iter().map(async |(member, address)| {
-        let status = match runnel_client::node_status(address, patience).await {
+        let status = match asker.node_status(address).await {
             Ok(NodeStatus { node, .. }) if member.is_some_and(|member| member.id != node) => Err(
                 Failure::Refused(Error::new(Code::Unavailable, format!("node {node} answers at {address}"))),
             ),
@@ -120,13 +123,13 @@ async fn ask(cluster: Option<&Cluster>, servers: &[String], patience: Duration) 
 async fn newer_description(
     known: Option<&Cluster>,
     nodes: &[Node],
-    patience: Duration,
+    asker: &Builder,
 ) -> Option<Arc<Cluster>> {
     let versions =
         nodes.iter().filter_map(|node| Some((node.status.as_ref().ok()?.cluster_version, &node.address)));
     let (known, (_, address)) =
         known.zip(versions.max()).filter(|(known, (version, _))| *version > known.version)?;
-    let client = Client::builder().servers([address]).deadline(patience).build().ok()?;
+    let client = asker.clone().servers([address]).build().ok()?;
     client.ready().await.ok().filter(|newer| newer.id == known.id)
 }
 

@@ -71,9 +71,10 @@ async fn look(connection: &Connection) -> Result<Result<Look, String>> {
     let Ok(cluster) = connection.client()?.with_deadline(NODE_PATIENCE).ready().await else {
         return Ok(Err(format!("no node serves at {}", connection.servers.join(", "))));
     };
+    let asker = connection.builder()?.deadline(NODE_PATIENCE);
     let living = cluster.members.iter().filter(|member| !member.dead);
     let statuses = join_all(living.map(async |member| {
-        let status = runnel_client::node_status(&member.address, NODE_PATIENCE).await;
+        let status = asker.node_status(&member.address).await;
         status.map_err(|_| format!("node {} at {} does not answer", member.id, member.address))
     }));
     let statuses: Result<Vec<_>, _> = statuses.await.into_iter().collect();

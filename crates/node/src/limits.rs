@@ -1,0 +1,78 @@
+//! How much of a node callers can take up with connections alone.
+
+use std::time::Duration;
+
+use runnel_proto::limits::{MAX_FRAME_BYTES, MAX_MESSAGE_BYTES};
+use rustix::process::{Resource, getrlimit};
+
+/// So many open files, or half of those allowed, are left to the store, since a node stops if it can't open one.
+const RESERVED_FILES: u64 = 1_024;
+/// A connection's key has this many bits.
+pub(crate) const KEY_BITS: u32 = 24;
+/// Clients fill frames to a size of their own, and may then add a whole message.
+const LEAST_FRAME_BYTES: usize = 2 * MAX_MESSAGE_BYTES;
+const LEAST_HELLO_BYTES: usize = 1 << 10;
+
+/// See the module.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// Clients that have been welcomed.
+    pub connections: usize,
+    /// Callers that have yet to be, and as many again in TLS handshakes.
+    pub unauthenticated: usize,
+    /// For the TLS handshake, and as long again for the caller to say who it is.
+    pub handshake_time: Duration,
+    /// A client's frame before it has been welcomed.
+    pub hello_bytes: usize,
+    /// A client's frame afterwards.
+    pub frame_bytes: usize,
+    /// All frames that have arrived in part, other than from nodes.
+    pub half_sent_bytes: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Limits {
+        Limits {
+            connections: 50_000,
+            unauthenticated: 4_096,
+            handshake_time: Duration::from_secs(3),
+            hello_bytes: 16 << 10,
+            frame_bytes: MAX_FRAME_BYTES,
+            half_sent_bytes: 256 << 20,
+        }
+    }
+}
+
+impl Limits {
+    pub(crate) fn problem(&self) -> Option<&'static str> {
+        if self.connections == 0 || self.unauthenticated == 0 || self.handshake_time.is_zero() {
+            Some("--max-connections, --max-unauthenticated and --handshake-time can't be 0")
+        } else if !(LEAST_FRAME_BYTES..=MAX_FRAME_BYTES).contains(&self.frame_bytes) {
+            Some("--max-frame-bytes must be 2MiB to 4MiB")
+        } else if !(LEAST_HELLO_BYTES..=self.frame_bytes).contains(&self.hello_bytes) {
+            Some("--max-hello-bytes must be at least 1KiB, and at most --max-frame-bytes")
+        } else if self.half_sent_bytes < 2 * self.frame_bytes {
+            Some("--max-half-sent-bytes must be at least twice --max-frame-bytes")
+        } else {
+            None
+        }
+    }
+
+    /// The numbers of connections that the limit on open files allows just now.
+    pub(crate) fn room(&self, has_tls: bool) -> Room {
+        let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let all = (files - RESERVED_FILES.min(files / 2)).min(1 << KEY_BITS) as usize;
+        let unauthenticated = self.unauthenticated.min(all / 4).max(1);
+        let sockets = if has_tls { all.saturating_sub(unauthenticated) } else { all };
+        // The rest is for other nodes, and for telling a caller that there is no room.
+        Room { sockets, unauthenticated, clients: self.connections.min(sockets - sockets / 8) }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Room {
+    /// All of the engine's.
+    pub sockets: usize,
+    pub clients: usize,
+    pub unauthenticated: usize,
+}

@@ -1,0 +1,161 @@
+//! Which connections the engine takes, and how much they may hold before and after they have proved who they are.
+//!
+//! A caller has proved that when the broker has welcomed it, or it has greeted as a node of this cluster. Whoever
+//! is over a limit is told which, and the log says so once a minute.
+
+use std::io;
+
+use mio::net::TcpStream;
+use runnel_core::Broker;
+use runnel_core::ids::ConnectionId;
+use runnel_proto::{Code, Error, frame};
+
+use super::{Network, Party};
+use crate::door::Admitted;
+use crate::greeting::{self, Greeting, NOT_A_NODE};
+use crate::link::Link;
+
+/// So that a flood of connections can't make a turn long.
+const TURN_ACCEPTS: usize = 256;
+
+impl Network {
+    /// With TLS, the door does this.
+    pub(super) fn accept(&mut self, broker: &mut Broker) {
+        self.room = self.limits.room(self.tls.is_some());
+        self.is_knocked_at = false;
+        for _ in 0..TURN_ACCEPTS {
+            match self.listener.as_ref().map(|listener| listener.accept()) {
+                None => return,
+                Some(Ok((stream, _))) => self.receive(Link::new(stream, None, false), broker),
+                Some(Err(error)) if error.kind() == io::ErrorKind::WouldBlock => return,
+                Some(Err(error)) if error.kind() == io::ErrorKind::ConnectionAborted => {}
+                // The sweep tries again.
+                Some(Err(error)) => return tracing::warn!(%error, "can't accept a connection"),
+            }
+        }
+        self.is_knocked_at = true;
+    }
+
+    pub fn handle_admitted(&mut self, admitted: Admitted, broker: &mut Broker) {
+        let Admitted { stream, session, is_node, .. } = admitted;
+        self.receive(Link::new(TcpStream::from_std(stream), Some(session), is_node), broker);
+    }
+
+    fn receive(&mut self, link: io::Result<Link>, broker: &mut Broker) {
+        let Ok((from, link)) = link.and_then(|link| Ok((link.outlet.stream.peer_addr()?, link))) else { return };
+        let Ok(key) = self.add(link, Party::Unknown, None) else { return };
+        self.connections[key].ticket = Some(self.lobby.enter(from.ip(), |_| key));
+        // If it is a node that goes, it is dialled from this end.
+        if (self.lobby.len() > self.room.unauthenticated || self.connections.len() > self.room.sockets)
+            && let Some(displaced) = self.lobby.displace()
+        {
+            let why = "too many connections have yet to say who they are; try again, or raise \
+                       --max-unauthenticated and the limit on open files";
+            self.refuse(displaced, Error::new(Code::Overloaded, why), broker);
+            self.close(displaced, broker);
+        }
+    }
+
+    /// Takes a frame from a client that has not been welcomed. Says whether there was one.
+    pub(super) fn parse_hello(&mut self, key: usize, id: ConnectionId, broker: &mut Broker) -> Result<bool, Error> {
+        let (link, most) = (&mut self.connections[key].link, self.limits.hello_bytes);
+        let frame = frame::split_within(&mut link.received, most).map_err(|error| {
+            Error::new(error.code(), format!("before `Welcome`, {}; see --max-hello-bytes", error.message))
+        })?;
+        let Some(frame) = frame else { return Ok(false) };
+        // So that an operator with a node's certificate can always get in.
+        if self.welcomed >= self.room.clients && !link.is_node {
+            let most = self.room.clients;
+            let remedy = if most < self.limits.connections { "its limit on open files" } else { "--max-connections" };
+            let why = format!("the node has all the {most} clients that it may; raise {remedy}");
+            self.refuse(key, Error::new(Code::Overloaded, why), broker);
+            return Ok(false);
+        }
+        frame::items(frame).try_for_each(|request| request.map(|request| broker.handle_request(id, request)))?;
+        if broker.is_welcomed(id) {
+            (self.connections[key].is_welcomed, self.welcomed) = (true, self.welcomed + 1);
+            self.leave_lobby(key);
+        }
+        Ok(true)
+    }
+
+    /// Ends a connection that says it is a node's, and has no certificate for that.
+    pub(super) fn refuse_as_node(&mut self, key: usize, broker: &mut Broker) {
+        if self.refusals.is_due(NOT_A_NODE, self.now) {
+            tracing::warn!(from = self.remote(key), "refused a connection as a node: {NOT_A_NODE}");
+        }
+        self.connections[key].party = Party::Leaving;
+        self.send(key, Greeting::refusing(NOT_A_NODE), broker);
+    }
+
+    pub(super) fn leave_lobby(&mut self, key: usize) {
+        if let Some(ticket) = self.connections[key].ticket.take() {
+            self.lobby.leave(ticket);
+        }
+    }
+
+    /// Counts what is left of a connection's bytes when its whole frames have been taken from `unparsed` of them.
+    pub(super) fn count_half_sent(&mut self, key: usize, unparsed: usize, broker: &mut Broker) {
+        let Some(connection) = self.connections.get_mut(key) else { return };
+        let is_exempt = matches!(connection.party, Party::Node(_));
+        let bytes = if is_exempt { 0 } else { connection.link.received.len() };
+        let has_progressed = bytes < unparsed;
+        if bytes > 0 && has_progressed {
+            // One byte could keep the memory of the largest frame before it.
+            connection.link.received = connection.link.received[..].into();
+        }
+        if has_progressed || connection.half_sent == 0 {
+            connection.half_sent_at = self.now;
+        }
+        self.half_sent = self.half_sent - std::mem::replace(&mut connection.half_sent, bytes) + bytes;
+        if self.half_sent > self.limits.half_sent_bytes {
+            self.shed_half_sent(broker);
+        }
+    }
+
+    /// The slowest go first, and enough of them that this is seldom needed.
+    fn shed_half_sent(&mut self, broker: &mut Broker) {
+        let holders = self.connections.iter().filter(|(_, connection)| connection.half_sent > 0);
+        let mut holders: Vec<_> = holders.map(|(key, connection)| (connection.half_sent_at, key)).collect();
+        holders.sort_unstable();
+        for (_, key) in holders {
+            if self.half_sent <= self.limits.half_sent_bytes / 8 * 7 {
+                break;
+            }
+            let why = "half-sent frames have filled --max-half-sent-bytes, and this connection's was among the oldest";
+            self.refuse(key, Error::new(Code::Overloaded, why), broker);
+        }
+    }
+
+    /// Refuses the clients and strangers that have had their time.
+    pub(super) fn hurry(&mut self, broker: &mut Broker) {
+        let late = self.connections.iter().filter(|(_, connection)| {
+            connection.ticket.is_some()
+                && matches!(connection.party, Party::Unknown | Party::Client(_))
+                && self.now.duration_since(connection.heard_at) >= self.limits.handshake_time
+        });
+        for key in late.map(|(key, _)| key).collect::<Vec<_>>() {
+            let why = "the caller did not say who it is within --handshake-time";
+            self.refuse(key, Error::new(Code::LimitReached, why), broker);
+        }
+    }
+
+    /// Tells a caller of the limit that it is over, and heeds nothing more from it.
+    pub(super) fn refuse(&mut self, key: usize, why: Error, broker: &mut Broker) {
+        if self.refusals.is_due(&why.message, self.now) {
+            tracing::warn!(from = self.remote(key), "refused a connection: {}", why.message);
+        }
+        let connection = &mut self.connections[key];
+        self.half_sent -= std::mem::take(&mut connection.half_sent);
+        connection.link.received = Default::default();
+        match std::mem::replace(&mut connection.party, Party::Leaving) {
+            Party::Leaving => return,
+            Party::Client(id) => broker.handle_disconnected(id),
+            Party::Greeting | Party::Node(_) => return self.close(key, broker),
+            Party::Unknown => {}
+        }
+        connection.heard_at = self.now;
+        connection.link.outlet.push(greeting::fatal(why));
+        connection.link.outlet.finish();
+    }
+}
