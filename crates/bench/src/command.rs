@@ -23,6 +23,9 @@ pub struct Args {
     /// Use this cluster instead of starting one
     #[arg(long, value_name = "ADDRS", value_delimiter = ',')]
     servers: Vec<String>,
+    /// Connect to them by TLS, and trust the authorities in this file
+    #[arg(long, value_name = "FILE", requires = "servers")]
+    tls_ca: Option<PathBuf>,
     /// Decides arrivals, sizes, names and faults
     #[arg(long, default_value_t = 1)]
     seed: u64,
@@ -95,6 +98,10 @@ pub fn run(args: Args) -> Result<ExitCode> {
 }
 
 fn options(args: &Args) -> Result<Options> {
+    if let Some(file) = &args.tls_ca {
+        let tls = runnel_client::Tls::with_authority(file)?;
+        crate::cluster::secured::ELSEWHERE.get_or_init(|| tls);
+    }
     let brokers = match args.servers.is_empty() {
         true => Brokers::Local {
             binary: args.broker.clone().map_or_else(std::env::current_exe, Ok)?,

@@ -16,6 +16,7 @@ pub struct Stage {
     /// Makes the channels' names, which differ from those of any run with another.
     pub name_seed: u64,
     pub servers: Vec<String>,
+    pub tls: Option<runnel_client::Tls>,
     /// With every topic of the scenario.
     pub description: Arc<Cluster>,
     pub clock: Clock,

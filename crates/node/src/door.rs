@@ -129,10 +129,16 @@ impl Keeper {
             refuse_plain(stream).await?;
             return Err(io::Error::new(io::ErrorKind::InvalidData, "the caller does not speak TLS"));
         }
-        let (stream, session) = TlsAcceptor::from(self.credentials.server_config()).accept(stream).await?.into_inner();
+        let (stream, session) =
+            TlsAcceptor::from(self.credentials.server_config()).accept(stream).await?.into_inner();
         let is_node = self.credentials.is_node(&session);
         let _place = self.places.clone().acquire_owned().await.map_err(io::Error::other)?;
-        (self.admit)(Admitted { stream: stream.into_std()?, session: Box::new(session.into()), is_node, _place });
+        (self.admit)(Admitted {
+            stream: stream.into_std()?,
+            session: Box::new(session.into()),
+            is_node,
+            _place,
+        });
         Ok(())
     }
 

@@ -71,7 +71,11 @@ pub fn find_cluster(
     let (done, offered, own_ip) = (AtomicBool::new(false), &Mutex::new(None), listener.local_addr()?.ip());
     let (admit, nodes) = crossbeam_channel::unbounded();
     // Callers are answered one at a time, so strangers must not get that far.
-    let admit = move |admitted: Admitted| drop(admitted.is_node.then(|| admit.send(admitted).ok()));
+    let admit = move |admitted: Admitted| {
+        if admitted.is_node {
+            let _ = admit.send(admitted);
+        }
+    };
     let open = |credentials| Door::open(listener.try_clone()?, credentials, config.limits, admit);
     let door = config.tls.clone().map(open).transpose()?;
     let next_caller = || match door {

@@ -57,7 +57,11 @@ impl Line {
 }
 
 /// Adds to `received` what the bytes off a socket hold, and whatever came with the end of the handshake.
-fn take_in(session: Option<&mut rustls::Connection>, mut bytes: &[u8], received: &mut BytesMut) -> io::Result<()> {
+fn take_in(
+    session: Option<&mut rustls::Connection>,
+    mut bytes: &[u8],
+    received: &mut BytesMut,
+) -> io::Result<()> {
     let Some(session) = session else {
         received.extend_from_slice(bytes);
         return Ok(());
@@ -85,8 +89,8 @@ pub fn call(from: IpAddr, to: &str, credentials: Option<&Credentials>) -> io::Re
     stream.set_nodelay(true)?;
     stream.set_read_timeout(Some(HANDSHAKE_PATIENCE))?;
     stream.set_write_timeout(Some(HANDSHAKE_PATIENCE))?;
-    let mut session =
-        ClientConnection::new(credentials.client_config(), credentials.node_name()).map_err(io::Error::other)?;
+    let mut session = ClientConnection::new(credentials.client_config(), credentials.node_name())
+        .map_err(io::Error::other)?;
     shake_hands(&mut session, &mut stream).map_err(runnel_tls::explain)?;
     Ok(Line { stream, session: Some(Box::new(session.into())) })
 }
@@ -100,7 +104,10 @@ fn shake_hands(session: &mut ClientConnection, stream: &mut std::net::TcpStream)
         } else if session.wants_write() {
             session.write_tls(stream)?;
         } else if session.read_tls(stream)? == 0 {
-            return Err(io::Error::new(ErrorKind::UnexpectedEof, "the node hung up; has it been given --tls?"));
+            return Err(io::Error::new(
+                ErrorKind::UnexpectedEof,
+                "the node hung up; has it been given --tls?",
+            ));
         } else if let Err(error) = session.process_new_packets() {
             // So that the other end can say what is wrong, too.
             let _ = session.write_tls(stream);
@@ -213,7 +220,9 @@ impl Outlet {
             let mut slices = [IoSlice::new(&[]); MAX_SLICES];
             slices.iter_mut().zip(&unsent.pieces).for_each(|(slice, bytes)| *slice = IoSlice::new(bytes));
             let written = match (&mut unsent.session, &slices[..unsent.pieces.len().min(MAX_SLICES)]) {
-                (Some(session), _) if session.wants_write() => session.write_tls(&mut &self.stream).map(|_| 0),
+                (Some(session), _) if session.wants_write() => {
+                    session.write_tls(&mut &self.stream).map(|_| 0)
+                }
                 (_, []) => break,
                 (Some(session), pieces) => match session.writer().write_vectored(pieces) {
                     // It has failed, or been finished.

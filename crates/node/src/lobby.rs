@@ -72,7 +72,10 @@ mod tests {
         lobby.enter(host(1), |_| "early");
         let tickets = ["flood 1", "flood 2", "flood 3", "flood 4"].map(|name| lobby.enter(host(2), |_| name));
         lobby.enter(host(3), |_| "late");
-        assert_eq!((lobby.leave(tickets[1]), lobby.leave(tickets[1]), lobby.len()), (Some("flood 2"), None, 5));
+        assert_eq!(
+            (lobby.leave(tickets[1]), lobby.leave(tickets[1]), lobby.len()),
+            (Some("flood 2"), None, 5)
+        );
         let order: Vec<_> = std::iter::from_fn(|| lobby.displace()).collect();
         assert_eq!(order, ["flood 1", "flood 3", "early", "flood 4", "late"]);
         assert!(lobby.len() == 0 && lobby.hosts.is_empty());

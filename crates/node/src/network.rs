@@ -131,10 +131,17 @@ pub struct Network {
 }
 
 impl Network {
-    pub fn new(registry: Registry, listener: std::net::TcpListener, node: NodeId, config: &Config) -> io::Result<Network> {
+    pub fn new(
+        registry: Registry,
+        listener: std::net::TcpListener,
+        node: NodeId,
+        config: &Config,
+    ) -> io::Result<Network> {
         let own_ip = listener.local_addr()?.ip();
         let mut listener = config.tls.is_none().then(|| TcpListener::from_std(listener));
-        listener.iter_mut().try_for_each(|listener| registry.register(listener, LISTENER, Interest::READABLE))?;
+        listener
+            .iter_mut()
+            .try_for_each(|listener| registry.register(listener, LISTENER, Interest::READABLE))?;
         Ok(Network {
             registry,
             listener,
@@ -192,7 +199,11 @@ impl Network {
     fn add(&mut self, link: Link, party: Party, dialled: Option<NodeId>) -> io::Result<usize> {
         let entry = self.connections.vacant_entry();
         let (key, socket) = (entry.key(), link.outlet.stream.as_raw_fd());
-        self.registry.register(&mut SourceFd(&socket), Token(key), Interest::READABLE | Interest::WRITABLE)?;
+        self.registry.register(
+            &mut SourceFd(&socket),
+            Token(key),
+            Interest::READABLE | Interest::WRITABLE,
+        )?;
         // Bytes may have come with the end of a handshake.
         let readable = !link.received.is_empty();
         entry.insert(Connection {
@@ -232,7 +243,8 @@ impl Network {
     pub fn read(&mut self, broker: &mut Broker) {
         for key in std::mem::take(&mut self.others_to_read) {
             // Until it has shown itself to be a node, it gets one read.
-            let is_node = self.connections.get(key).is_some_and(|other| matches!(other.party, Party::Node(_)));
+            let is_node =
+                self.connections.get(key).is_some_and(|other| matches!(other.party, Party::Node(_)));
             self.read_from(key, if is_node { TURN_BYTES.1 } else { 1 }, broker);
         }
         let mut total = 0;
@@ -537,7 +549,8 @@ impl Network {
     pub fn sweep(&mut self, broker: &mut Broker) {
         self.hurry(broker);
         let is_silent = |connection: &Connection| {
-            !matches!(connection.party, Party::Client(_) | Party::Unknown) && self.now >= connection.heard_at + SILENCE
+            !matches!(connection.party, Party::Client(_) | Party::Unknown)
+                && self.now >= connection.heard_at + SILENCE
         };
         let silent: Vec<usize> = self
             .connections

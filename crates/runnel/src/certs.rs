@@ -62,9 +62,14 @@ pub fn run(Args { command, dir, valid_for }: Args) -> Result<()> {
         Command::Renew { hosts } => {
             let authority = Authority::open(&dir)?;
             let known = authority.nodes()?;
-            let named: Vec<PathBuf> = hosts.iter().map(|host| dir.join(host.trim_start_matches("*."))).collect();
+            let named: Vec<PathBuf> =
+                hosts.iter().map(|host| dir.join(host.trim_start_matches("*."))).collect();
             for node in &named {
-                ensure!(known.contains(node), "{} is no node's folder; use `runnel certs add`", node.display());
+                ensure!(
+                    known.contains(node),
+                    "{} is no node's folder; use `runnel certs add`",
+                    node.display()
+                );
             }
             for node in if named.is_empty() { known } else { named } {
                 authority.renew(&node, valid_for)?;

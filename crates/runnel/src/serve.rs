@@ -141,8 +141,13 @@ impl Settings {
         let usual = given(&self.tls).map(|folder| Files::in_folder(&folder));
         let usual = usual.map(|files| [files.certificate, files.key, files.authority].map(Some));
         let [certificate, key, authority] = usual.unwrap_or_default();
-        let node_name = self.tls_node_name.clone().filter(|name| !name.is_empty()).unwrap_or(NODE_NAME.into());
-        match (given(&self.tls_cert).or(certificate), given(&self.tls_key).or(key), given(&self.tls_ca).or(authority)) {
+        let node_name =
+            self.tls_node_name.clone().filter(|name| !name.is_empty()).unwrap_or(NODE_NAME.into());
+        match (
+            given(&self.tls_cert).or(certificate),
+            given(&self.tls_key).or(key),
+            given(&self.tls_ca).or(authority),
+        ) {
             (None, None, None) => Ok(None),
             (Some(certificate), Some(key), Some(authority)) => {
                 Ok(Some(Credentials::follow(Files { certificate, key, authority, node_name })?))

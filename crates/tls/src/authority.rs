@@ -53,7 +53,8 @@ impl Authority {
     /// Reads the one in a folder.
     pub fn open(folder: &Path) -> Result<Authority, Error> {
         let file = folder.join("ca.key");
-        let key = KeyPair::from_pem(&text(&file)?).map_err(|_| Error::new(&file, "it holds no usable key"))?;
+        let key =
+            KeyPair::from_pem(&text(&file)?).map_err(|_| Error::new(&file, "it holds no usable key"))?;
         Ok(Authority { folder: folder.to_owned(), key })
     }
 
@@ -140,9 +141,20 @@ impl Authority {
             let now = rustls::pki_types::UnixTime::now();
             rustls::server::ParsedCertificate::try_from(&chain[0])
                 .and_then(|parsed| {
-                    rustls::client::verify_server_cert_signed_by_trust_anchor(&parsed, &roots, &[], now, algorithms)
+                    rustls::client::verify_server_cert_signed_by_trust_anchor(
+                        &parsed,
+                        &roots,
+                        &[],
+                        now,
+                        algorithms,
+                    )
                 })
-                .map_err(|_| Error::new(&file, "the newest authority does not vouch for it; `runnel certs renew` first"))?;
+                .map_err(|_| {
+                    Error::new(
+                        &file,
+                        "the newest authority does not vouch for it; `runnel certs renew` first",
+                    )
+                })?;
         }
         self.trust(newest)
     }

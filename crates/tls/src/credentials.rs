@@ -80,7 +80,9 @@ impl Credentials {
         let credentials = Arc::new(Credentials { files, node_name, current });
         let followed = Arc::downgrade(&credentials);
         let thread = std::thread::Builder::new().name("certificates".into());
-        thread.spawn(|| watch(followed)).map_err(|error| Error::new(&credentials.files.certificate, error))?;
+        thread
+            .spawn(|| watch(followed))
+            .map_err(|error| Error::new(&credentials.files.certificate, error))?;
         Ok(credentials)
     }
 
@@ -97,7 +99,9 @@ impl Credentials {
     /// For a web server, which may keep it: it follows rotation, and asks no browser for a certificate.
     pub fn web_server_config(self: &Arc<Self>) -> Arc<ServerConfig> {
         let builder = ServerConfig::builder_with_provider(provider()).with_protocol_versions(&[&TLS13]);
-        Arc::new(builder.expect("the provider has TLS 1.3").with_no_client_auth().with_cert_resolver(self.clone()))
+        Arc::new(
+            builder.expect("the provider has TLS 1.3").with_no_client_auth().with_cert_resolver(self.clone()),
+        )
     }
 
     /// The name for which every node's certificate is valid.
@@ -175,7 +179,10 @@ impl Loaded {
         let chain = pem::certificates(&files.certificate, certificate)?;
         let roots = Arc::new(pem::roots(&files.authority, authority)?);
         let own = CertifiedKey::from_der(chain, pem::key(&files.key, key)?, &provider).map_err(|error| {
-            Error::new(&files.key, format!("it is not a usable key of {}: {error}", files.certificate.display()))
+            Error::new(
+                &files.key,
+                format!("it is not a usable key of {}: {error}", files.certificate.display()),
+            )
         })?;
         let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone())
             .allow_unauthenticated()
@@ -185,7 +192,9 @@ impl Loaded {
         let (first, rest, now) = (&own.cert[0], &own.cert[1..], UnixTime::now());
         let algorithms = provider.signature_verification_algorithms.all;
         ParsedCertificate::try_from(first)
-            .and_then(|parsed| verify_server_cert_signed_by_trust_anchor(&parsed, &roots, rest, now, algorithms))
+            .and_then(|parsed| {
+                verify_server_cert_signed_by_trust_anchor(&parsed, &roots, rest, now, algorithms)
+            })
             .and_then(|()| verifier.verify_client_cert(first, rest, now))
             .map_err(|error| {
                 let authority = files.authority.display();
@@ -193,7 +202,8 @@ impl Loaded {
                 Error::new(&files.certificate, problem)
             })?;
         if !has_name(first, node_name) {
-            let problem = format!("it is not a node's certificate, for it lacks the name {}", files.node_name);
+            let problem =
+                format!("it is not a node's certificate, for it lacks the name {}", files.node_name);
             return Err(Error::new(&files.certificate, problem));
         }
 

@@ -50,7 +50,10 @@ impl Tls {
         let mut roots = RootCertStore::empty();
         roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
         if roots.is_empty() {
-            return Err(Error::new("the system's roots".as_ref(), "there are none; name an authority's file"));
+            return Err(Error::new(
+                "the system's roots".as_ref(),
+                "there are none; name an authority's file",
+            ));
         }
         Ok(Tls { source: Source::System(Arc::new(trusting(roots).with_no_client_auth())), name: None })
     }

@@ -10,6 +10,7 @@ mod addresses;
 pub mod disk;
 mod keeper;
 pub mod probe;
+pub mod secured;
 pub mod web;
 
 use std::collections::BTreeSet;
@@ -24,6 +25,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use runnel_proto::NodeId;
+use runnel_tls::Tls;
+use runnel_tls::authority::{AUTHORITY_LIFE, Authority};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 
 use crate::machine;
@@ -53,6 +56,8 @@ pub struct Options {
     pub serve_args: Vec<OsString>,
     /// The cores that the nodes share. Empty means those of the calling thread.
     pub cores: Vec<usize>,
+    /// The nodes speak TLS, with certificates that are made for them.
+    pub tls: bool,
 }
 
 impl Options {
@@ -67,6 +72,7 @@ impl Options {
             data: None,
             serve_args: vec![],
             cores: vec![],
+            tls: false,
         })
     }
 }
@@ -99,6 +105,7 @@ impl LocalCluster {
         let (founders, retired) = (options.addresses.len(), BTreeSet::new());
         let mut cluster = LocalCluster { options, root, founders, retired, processes, keeper };
         for node in cluster.nodes() {
+            cluster.certify(node)?;
             cluster.start_node(node)?;
         }
         Ok(cluster)
@@ -109,7 +116,41 @@ impl LocalCluster {
         self.options.addresses.push(addresses::next_address(&self.options.addresses)?);
         self.processes.push(None);
         let node = NodeId(self.processes.len() as u32);
+        self.certify(node)?;
         self.start_node(node).map(|()| node)
+    }
+
+    /// With TLS, the folder of the cluster's authority.
+    pub fn certificates(&self) -> PathBuf {
+        self.root.join("certs")
+    }
+
+    /// A node's `--tls`. Nodes on one host share it.
+    pub fn certificates_of(&self, node: NodeId) -> PathBuf {
+        self.certificates().join(self.address(node).ip().to_string())
+    }
+
+    /// What a client needs, if the nodes speak TLS.
+    pub fn tls(&self) -> Option<Tls> {
+        secured::tls_of(self.options.addresses[0])
+    }
+
+    /// Gives a `runnel` command the authority, if the nodes speak TLS.
+    pub fn introduce_to(&self, command: &mut Command) {
+        command.envs(self.options.tls.then(|| ("RUNNEL_TLS_CA", self.certificates().join("ca.pem"))));
+    }
+
+    fn certify(&self, node: NodeId) -> Result<()> {
+        if !self.options.tls {
+            return Ok(());
+        }
+        let folder = self.certificates();
+        let authority = if folder.exists() { Authority::open(&folder) } else { Authority::create(&folder) }?;
+        if !self.certificates_of(node).exists() {
+            authority.add(&[self.address(node).ip().to_string()], AUTHORITY_LIFE)?;
+        }
+        secured::set(self.address(node), Some(Tls::with_authority(authority.certificate_file())?));
+        Ok(())
     }
 
     /// Kills a node for good and removes its folder. From then on it is not among [`Self::nodes`].
@@ -202,6 +243,9 @@ impl LocalCluster {
             command.args(["--zone", &format!("zone-{zone}")]);
         }
         command.args(self.http(node).map(|address| format!("--http={address}")));
+        if self.options.tls {
+            command.arg("--tls").arg(self.certificates_of(node));
+        }
         command.args(&self.options.serve_args);
         command
     }
@@ -330,6 +374,7 @@ impl Drop for LocalCluster {
         for node in self.nodes() {
             let _ = self.kill(node);
         }
+        self.options.addresses.iter().for_each(|&address| secured::set(address, None));
     }
 }
 

@@ -3,7 +3,6 @@
 //! A client would hide what is wanted here: it retries, and shares connections with the load.
 
 use std::collections::BTreeMap;
-use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::thread;
 use std::time::Duration;
@@ -15,6 +14,8 @@ use runnel_proto::wire::node_status::State;
 use runnel_proto::wire::replica_status::Role;
 use runnel_proto::wire::{Cluster, Empty, Event, Hello, NodeStatus, ReplicaStatus, Request, event, request};
 use runnel_proto::{NodeId, ShardId};
+
+use super::secured;
 
 /// How long a node may be silent before it counts as not answering.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -30,8 +31,9 @@ pub struct Probed {
 
 /// Asks one node.
 pub fn probe(address: SocketAddr) -> Result<Probed> {
-    let mut stream = TcpStream::connect_timeout(&address, PATIENCE)?;
+    let stream = TcpStream::connect_timeout(&address, PATIENCE)?;
     stream.set_read_timeout(Some(PATIENCE))?;
+    let mut stream = secured::wrap(stream, secured::tls_of(address).as_ref())?;
     let client = Bytes::copy_from_slice(&rand::random::<[u8; 16]>());
     let hello = Hello { client, name: "probe".into(), ..Hello::default() };
     let mut writer = frame::Writer::default();

@@ -36,6 +36,7 @@ impl Errand {
             if Instant::now() >= self.retry_at {
                 let mut command = Command::new(env::current_exe()?);
                 command.args(self.words.split(' ')).args(["--servers", &cluster.servers()]);
+                cluster.introduce_to(&mut command);
                 command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::piped());
                 self.child = Some(command.spawn().with_context(|| format!("running {}", self.words))?);
             }

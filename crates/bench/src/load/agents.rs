@@ -127,7 +127,8 @@ impl Agents {
         seat.agent = AgentId(self.all.len().try_into()?);
         let name = format!("agent-{}.{}", seat.number, seat.agent);
         let _context = seat.own_thread.as_ref().map(Runtime::enter);
-        let builder = Client::builder().servers(stage.servers.clone()).name(name.clone());
+        let builder =
+            Client::builder().servers(stage.servers.clone()).tls(stage.tls.clone()).name(name.clone());
         let client = builder.deadline(stage.scenario.limits.deadline).build()?;
         self.all.push(Agent {
             name: name.into(),

@@ -26,7 +26,12 @@ pub fn meet(stage: &Stage, name: &str, parts: u64) -> Result<Moment> {
 
 async fn last_arrival(stage: &Stage, name: &str, parts: u64) -> Result<Moment> {
     let limits = stage.scenario.limits;
-    let client = Client::builder().servers(stage.servers.clone()).deadline(limits.deadline).connect().await?;
+    let client = Client::builder()
+        .servers(stage.servers.clone())
+        .tls(stage.tls.clone())
+        .deadline(limits.deadline)
+        .connect()
+        .await?;
     let channel = format!("runnel-bench-{name}");
     let own = client.send(channel.as_str(), "ready").await?;
     ensure!(own.seq <= parts, "another run has used --meet {name}");

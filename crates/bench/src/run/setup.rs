@@ -26,6 +26,7 @@ pub fn start_cluster(
         serve_args: scenario.serve_args.iter().map(Into::into).collect(),
         cores: cores.brokers.clone(),
         zones: scenario.zones,
+        tls: scenario.tls,
         ..cluster::Options::new(binary, scenario.nodes)?
     })?;
     cluster.wait_until_ready(scenario.limits.patience)?;
@@ -46,7 +47,8 @@ pub fn set_stage(scenario: Scenario, options: &Options, cluster: Option<&LocalCl
         }
     };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let description = runtime.block_on(create_topics(&scenario, &servers))?;
+    let tls = cluster.map_or(cluster::secured::ELSEWHERE.get().cloned(), LocalCluster::tls);
+    let description = runtime.block_on(create_topics(&scenario, &servers, tls.clone()))?;
     // All clients of a channel are in one process, and no promise relates two channels.
     let header = Header::new(Duration::ZERO, scenario.limits.clock_tolerance, scenario.limits.patience);
     let create = |path: &_| Writer::create(path, header).context("creating the history");
@@ -56,6 +58,7 @@ pub fn set_stage(scenario: Scenario, options: &Options, cluster: Option<&LocalCl
         name_seed,
         scenario,
         servers,
+        tls,
         description,
         clock: Clock::start(),
         schedule: Default::default(),
@@ -74,9 +77,17 @@ pub fn set_stage(scenario: Scenario, options: &Options, cluster: Option<&LocalCl
 }
 
 /// Returns the cluster's description once it has them.
-async fn create_topics(scenario: &Scenario, servers: &[String]) -> Result<Arc<Cluster>> {
-    let client =
-        Client::builder().servers(servers.to_vec()).deadline(scenario.limits.deadline).connect().await?;
+async fn create_topics(
+    scenario: &Scenario,
+    servers: &[String],
+    tls: Option<runnel_client::Tls>,
+) -> Result<Arc<Cluster>> {
+    let client = Client::builder()
+        .servers(servers.to_vec())
+        .tls(tls)
+        .deadline(scenario.limits.deadline)
+        .connect()
+        .await?;
     let millis = |duration: Option<Duration>| duration.map(|duration| duration.as_millis() as u64);
     for (name, topic) in &scenario.topics {
         let (idle, history, backoff) = (millis(topic.idle), millis(topic.history), millis(topic.backoff));

@@ -28,6 +28,9 @@ pub struct Scenario {
     /// Absent means the cluster's default.
     #[serde(default, with = "humantime_serde")]
     pub heal_after: Option<Duration>,
+    /// A cluster of the run's own speaks TLS.
+    #[serde(default)]
+    pub tls: bool,
     /// Further arguments of `runnel serve`, for experiments.
     #[serde(default)]
     pub serve_args: Vec<String>,

@@ -42,7 +42,9 @@ impl Network {
     }
 
     fn receive(&mut self, link: io::Result<Link>, broker: &mut Broker) {
-        let Ok((from, link)) = link.and_then(|link| Ok((link.outlet.stream.peer_addr()?, link))) else { return };
+        let Ok((from, link)) = link.and_then(|link| Ok((link.outlet.stream.peer_addr()?, link))) else {
+            return;
+        };
         let Ok(key) = self.add(link, Party::Unknown, None) else { return };
         self.connections[key].ticket = Some(self.lobby.enter(from.ip(), |_| key));
         // If it is a node that goes, it is dialled from this end.
@@ -57,7 +59,12 @@ impl Network {
     }
 
     /// Takes a frame from a client that has not been welcomed. Says whether there was one.
-    pub(super) fn parse_hello(&mut self, key: usize, id: ConnectionId, broker: &mut Broker) -> Result<bool, Error> {
+    pub(super) fn parse_hello(
+        &mut self,
+        key: usize,
+        id: ConnectionId,
+        broker: &mut Broker,
+    ) -> Result<bool, Error> {
         let (link, most) = (&mut self.connections[key].link, self.limits.hello_bytes);
         let frame = frame::split_within(&mut link.received, most).map_err(|error| {
             Error::new(error.code(), format!("before `Welcome`, {}; see --max-hello-bytes", error.message))
@@ -66,12 +73,14 @@ impl Network {
         // So that an operator with a node's certificate can always get in.
         if self.welcomed >= self.room.clients && !link.is_node {
             let most = self.room.clients;
-            let remedy = if most < self.limits.connections { "its limit on open files" } else { "--max-connections" };
+            let remedy =
+                if most < self.limits.connections { "its limit on open files" } else { "--max-connections" };
             let why = format!("the node has all the {most} clients that it may; raise {remedy}");
             self.refuse(key, Error::new(Code::Overloaded, why), broker);
             return Ok(false);
         }
-        frame::items(frame).try_for_each(|request| request.map(|request| broker.handle_request(id, request)))?;
+        frame::items(frame)
+            .try_for_each(|request| request.map(|request| broker.handle_request(id, request)))?;
         if broker.is_welcomed(id) {
             (self.connections[key].is_welcomed, self.welcomed) = (true, self.welcomed + 1);
             self.leave_lobby(key);

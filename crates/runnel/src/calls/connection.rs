@@ -64,8 +64,8 @@ impl Connection {
     }
 
     fn read_tls(&self) -> Result<Option<Tls>, TlsError> {
-        let [folder, authority, name] =
-            [&self.tls, &self.tls_ca, &self.tls_name].map(|flag| flag.as_deref().filter(|flag| !flag.is_empty()));
+        let [folder, authority, name] = [&self.tls, &self.tls_ca, &self.tls_name]
+            .map(|flag| flag.as_deref().filter(|flag| !flag.is_empty()));
         let tls = match (folder, authority) {
             (Some(folder), _) => {
                 let mut files = Files::in_folder(&PathBuf::from(folder));

@@ -105,9 +105,7 @@ pub async fn run(command: Command, connection: &Connection) -> Result<()> {
             ensure!(!check || status.state() == NodeState::Serving, "node {} is not ready", status.node);
             Ok(())
         }
-        Command::Vouch { address } => {
-            tell(address, &connection.builder()?.vouch(address).await?, connection)
-        }
+        Command::Vouch { address } => tell(address, &connection.builder()?.vouch(address).await?, connection),
         _ => connection.with_client(calls).await,
     }
 }

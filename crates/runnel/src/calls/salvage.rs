@@ -149,7 +149,12 @@ fn explain(cluster: &Cluster, lost: &[u32], losses: &Losses) {
     }
 }
 
-async fn until_led(connection: &Connection, cluster: &Cluster, members: &[&Member], version: u64) -> Result<()> {
+async fn until_led(
+    connection: &Connection,
+    cluster: &Cluster,
+    members: &[&Member],
+    version: u64,
+) -> Result<()> {
     let began = Instant::now();
     while began.elapsed() < RECOVERY_PATIENCE {
         let statuses = ask(connection, members).await;

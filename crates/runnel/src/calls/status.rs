@@ -53,7 +53,8 @@ pub async fn status(every_shard: bool, connection: &Connection) -> Result<()> {
         let message = format!(
             "no node answers at {addresses}; start `runnel dev`, or give --servers. A node that is still founding or \
              joining does not answer yet, and its log says why{}",
-            cause.map_or(String::new(), |failure| format!(". The first attempt: {}", failure.error().message))
+            cause
+                .map_or(String::new(), |failure| format!(". The first attempt: {}", failure.error().message))
         );
         return Err(Failure::Refused(Error::new(Code::Unavailable, message)).into());
     }
@@ -120,11 +121,7 @@ async fn ask(cluster: Option<&Cluster>, servers: &[String], asker: &Builder) -> 
 }
 
 /// The node that happened to answer first may have been cut off, or have only just come back.
-async fn newer_description(
-    known: Option<&Cluster>,
-    nodes: &[Node],
-    asker: &Builder,
-) -> Option<Arc<Cluster>> {
+async fn newer_description(known: Option<&Cluster>, nodes: &[Node], asker: &Builder) -> Option<Arc<Cluster>> {
     let versions =
         nodes.iter().filter_map(|node| Some((node.status.as_ref().ok()?.cluster_version, &node.address)));
     let (known, (_, address)) =

@@ -11,6 +11,7 @@ mod census;
 mod clocks;
 mod commands;
 #[cfg(target_os = "linux")]
+mod connections;
 mod dev;
 mod disasters;
 mod disks;
@@ -37,5 +38,6 @@ mod pools;
 mod scenarios;
 mod serve;
 mod stopping;
+mod tls;
 mod topics;
 mod versions;

@@ -72,7 +72,10 @@ impl Cluster {
     }
 
     pub fn builder(&self) -> Builder {
-        Client::builder().servers(self.addresses().iter().map(ToString::to_string)).deadline(PATIENCE)
+        Client::builder()
+            .servers(self.addresses().iter().map(ToString::to_string))
+            .deadline(PATIENCE)
+            .tls(self.tls())
     }
 
     pub async fn client(&self) -> Client {

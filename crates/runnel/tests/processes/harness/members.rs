@@ -17,7 +17,9 @@ pub const REMOVED: i32 = 5;
 impl Cluster {
     /// Starts a command against the nodes.
     pub fn begin(&self, words: &str) -> Running {
-        Running::start(runnel(words).env("RUNNEL_SERVERS", self.servers()))
+        let mut command = runnel(words);
+        self.introduce_to(command.env("RUNNEL_SERVERS", self.servers()));
+        Running::start(&mut command)
     }
 
     pub async fn run(&self, words: &str) -> Ended {

@@ -7,6 +7,8 @@ use std::net::{SocketAddr, TcpStream};
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
+use runnel_bench::cluster::secured::{self, Stream};
+use runnel_client::Tls;
 use runnel_proto::frame::{self, Caller};
 use runnel_proto::wire::{
     Attach, Call, Credit, Event, Hello, Message, Open, Request, Send, answer, call, event, request,
@@ -19,16 +21,23 @@ use super::waiting::{PATIENCE, QUIET, until_some};
 
 /// One TCP connection to a node.
 pub struct Socket {
-    stream: TcpStream,
+    tcp: TcpStream,
+    stream: Box<dyn Stream>,
     received: BytesMut,
     /// Those that have arrived and that nobody has asked for yet.
     events: VecDeque<event::Kind>,
 }
 
 impl Socket {
+    /// With TLS, if the node speaks that.
     pub fn connect(address: SocketAddr) -> Socket {
-        let stream = TcpStream::connect(address).unwrap();
-        Socket { stream, received: BytesMut::new(), events: VecDeque::new() }
+        Socket::connect_with(address, secured::tls_of(address))
+    }
+
+    pub fn connect_with(address: SocketAddr, tls: Option<Tls>) -> Socket {
+        let tcp = TcpStream::connect(address).unwrap();
+        let stream = secured::wrap(tcp.try_clone().unwrap(), tls.as_ref()).unwrap();
+        Socket { tcp, stream, received: BytesMut::new(), events: VecDeque::new() }
     }
 
     /// Connects, and says the preamble and `hello`.
@@ -83,7 +92,7 @@ impl Socket {
 
     fn receive(&mut self, patience: Duration) -> bool {
         let mut chunk = [0; 64 << 10];
-        self.stream.set_read_timeout(Some(patience)).unwrap();
+        self.tcp.set_read_timeout(Some(patience)).unwrap();
         let length = loop {
             match self.stream.read(&mut chunk) {
                 Err(error) if error.kind() == ErrorKind::Interrupted => {}
