@@ -12,6 +12,7 @@ import * as limits from "./limits.js";
 import { Member } from "./member.js";
 import { Pool } from "./pool.js";
 import { Recorder } from "./recorder.js";
+import { Tls, type TlsOptions } from "./tls.js";
 import type { ChannelInfo, Location, Message, Page, Paused, Position } from "./values.js";
 import { channelFrom, pageFrom, pausedFrom, positionFrom } from "./values.js";
 import type { Cluster } from "./wire/cluster.js";
@@ -22,7 +23,7 @@ const DEFAULT_SERVERS = "127.0.0.1:7400";
 /** `host:port` of one or more nodes, as a list or with commas. The client learns the rest. */
 export type Servers = string | readonly string[];
 
-export interface ClientOptions {
+export interface ClientOptions extends TlsOptions {
   /** What `inspect` shows for the channels that this client holds. */
   name?: string;
   /** How many milliseconds a call may take, unless it is given its own. Default 10,000. */
@@ -104,7 +105,7 @@ export class Client implements AsyncDisposable {
     if (!addresses.length) throw new Refused("BAD_REQUEST", "name at least one server, as host:port");
     addresses.forEach(splitAddress);
     limits.name("a client's name", name, 0);
-    const dialer = new Dialer(name);
+    const dialer = new Dialer(name, Tls.of(options));
     this.#engine = new Engine({
       servers: addresses,
       dialer,

@@ -10,6 +10,7 @@ import type { Socket } from "node:net";
 import type { Dialer } from "./dialer.js";
 import { Refused } from "./errors.js";
 import { PREAMBLE, Splitter, framed } from "./frames.js";
+import { explain } from "./tls.js";
 import * as wire from "./wire/runnel.js";
 
 /** One frame takes no further requests past this size. */
@@ -79,8 +80,7 @@ export class Connection {
       this.#socket = dialer
         .dial(address, greet, (bytes) => this.#receive(bytes))
         .on("drain", () => this.#flushSoon())
-        // The error that stands for several addresses has only a code.
-        .on("error", (error: NodeJS.ErrnoException) => this.close(error.message || String(error.code)))
+        .on("error", (error: NodeJS.ErrnoException) => this.close(explain(error)))
         .on("end", () => this.close("the node closed the connection"));
     } catch (error) {
       setImmediate(() => this.close((error as Error).message));
@@ -90,6 +90,11 @@ export class Connection {
   send(kind: RequestKind): void {
     this.#requests.push({ kind });
     this.#flushSoon();
+  }
+
+  /** What is sent after this goes in another frame. */
+  endFrame(): void {
+    this.#flush();
   }
 
   /** Notes that a session has something to send. */

@@ -2,8 +2,10 @@
 
 import { randomBytes } from "node:crypto";
 import { type Socket, connect } from "node:net";
+import { connect as connectSecurely } from "node:tls";
 
 import { Refused } from "./errors.js";
+import type { Tls } from "./tls.js";
 import type { Cluster } from "./wire/cluster.js";
 import type { Hello } from "./wire/runnel.js";
 
@@ -22,7 +24,10 @@ export class Dialer {
   /** Shards recognise retries by this. */
   readonly client = randomBytes(16);
 
-  constructor(readonly name = "") {}
+  constructor(
+    readonly name = "",
+    private readonly tls?: Tls,
+  ) {}
 
   /** Looks the name up each time. */
   dial(address: string, onReady: () => void, onBytes: (bytes: Buffer) => void): Socket {
@@ -30,10 +35,9 @@ export class Dialer {
       onBytes(Buffer.from(SCRATCH.subarray(0, length)));
       return true;
     };
-    return connect(
-      { ...splitAddress(address), noDelay: true, onread: { buffer: SCRATCH, callback } },
-      onReady,
-    );
+    const options = { ...splitAddress(address), onread: { buffer: SCRATCH, callback } };
+    if (!this.tls) return connect({ ...options, noDelay: true }, onReady);
+    return connectSecurely({ ...options, ...this.tls.towards(options.host) }, onReady).setNoDelay();
   }
 
   hello(cluster: Cluster | undefined): Hello {

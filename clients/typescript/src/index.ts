@@ -21,6 +21,7 @@ export { Hold, type SuspendOptions, type WaitOptions } from "./hold.js";
 export type { Bytes, Headers } from "./limits.js";
 export { nodeStatus, salvage, vouch } from "./node.js";
 export { Loan, Pool, type RunOptions } from "./pool.js";
+export type { TlsOptions } from "./tls.js";
 export { Message, Position } from "./values.js";
 export type { ChannelInfo, GroupInfo, Held, Location, Page, Paused } from "./values.js";
 export type { Cluster, Salvage } from "./wire/cluster.js";

@@ -11,11 +11,12 @@ import { Dialer, splitAddress } from "./dialer.js";
 import { abortedUnsent } from "./engine.js";
 import { Refused, Unknown } from "./errors.js";
 import * as limits from "./limits.js";
+import { Tls, type TlsOptions } from "./tls.js";
 import { Salvage } from "./wire/cluster.js";
 import type { NodeStatus } from "./wire/runnel.js";
 
 /** Asks the node at `address` for its state, its replicas and its counters. */
-export function nodeStatus(address: string, options: CallOptions = {}): Promise<NodeStatus> {
+export function nodeStatus(address: string, options: CallOptions & TlsOptions = {}): Promise<NodeStatus> {
   return ask(address, { $case: "status", value: {} }, options);
 }
 
@@ -23,7 +24,7 @@ export function nodeStatus(address: string, options: CallOptions = {}): Promise<
  * Gives a waiting node an operator's word that its disk is current, and returns its status. Vouching for a
  * disk that was rolled back can lose acknowledged messages.
  */
-export function vouch(address: string, options: CallOptions = {}): Promise<NodeStatus> {
+export function vouch(address: string, options: CallOptions & TlsOptions = {}): Promise<NodeStatus> {
   return ask(address, { $case: "vouch", value: {} }, options);
 }
 
@@ -34,24 +35,26 @@ export function vouch(address: string, options: CallOptions = {}): Promise<NodeS
 export async function salvage(
   address: string,
   order: Salvage,
-  options: CallOptions = {},
+  options: CallOptions & TlsOptions = {},
 ): Promise<NodeStatus> {
   // An order that can't be encoded must fail here, and not when the socket is ready.
   return ask(address, { $case: "salvage", value: Salvage.decode(Salvage.encode(order).finish()) }, options);
 }
 
-function ask(address: string, question: RequestKind, options: CallOptions): Promise<NodeStatus> {
+function ask(address: string, question: RequestKind, options: CallOptions & TlsOptions): Promise<NodeStatus> {
   return new Promise((resolve, reject) => {
     const { timeout = limits.DEFAULT_TIMEOUT_MS, signal } = options;
     const delay = limits.timeout(timeout);
     splitAddress(address);
     if (signal?.aborted) throw abortedUnsent(signal);
-    const dialer = new Dialer();
+    const dialer = new Dialer("", Tls.of(options));
     let isSent = false;
     const owner: Owner = {
       handleConnected() {
         isSent = true;
         connection.send({ $case: "hello", value: dialer.hello(undefined) });
+        // The first frame must be small.
+        connection.endFrame();
         connection.send(question);
       },
       handleEvent(_, event) {

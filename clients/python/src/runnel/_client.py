@@ -21,6 +21,7 @@ from ._holding import Attach
 from ._limits import DEFAULT, Duration
 from ._member import Member
 from ._pool import Pool, loan_deadline
+from ._tls import Tls, TlsOption
 from ._values import ChannelInfo, Location, Message, Page, Paused, Position
 from .history import History
 from .wire import runnel_pb2 as pb
@@ -45,6 +46,9 @@ class Client:
         servers: `host:port` of one or more nodes, as a list or with commas. The client learns the rest
             from the first that answers. The default is `$RUNNEL_SERVERS`, or else 127.0.0.1:7400.
         name: What `inspect` shows for the channels that this client holds.
+        tls: The file of the authorities to trust, whose changes new connections follow. `True` trusts the
+            system's, and `False` connects without TLS. The default is `$RUNNEL_TLS_CA`, or else no TLS.
+        tls_name: The name to expect in nodes' certificates, if not `$RUNNEL_TLS_NAME` or the dialled host.
         timeout: How many seconds a call may take, unless it is given its own.
         window: How many bytes may be on their way to each hold, or buffered for it. One message always may.
         max_queued_calls: With this many calls unanswered, new ones are refused with `OVERLOADED`.
@@ -57,6 +61,8 @@ class Client:
         servers: str | Iterable[str] | None = None,
         *,
         name: str = "",
+        tls: TlsOption = None,
+        tls_name: str | None = None,
         timeout: float = 10.0,
         window: int = limits.DEFAULT_WINDOW,
         max_queued_calls: int = 1 << 18,
@@ -73,7 +79,7 @@ class Client:
         limits.text("a client's name", name, 0)
         if not 1 <= window <= limits.MAX_WINDOW:
             raise Refused(Code.BAD_REQUEST, f"a window must be 1 to {limits.MAX_WINDOW} bytes")
-        dialer, budget = Dialer(name), Budget(max_queued_calls, max_queued_bytes)
+        dialer, budget = Dialer(name, Tls.of(tls, tls_name)), Budget(max_queued_calls, max_queued_bytes)
         recorder = history.recorder(f"{name}-{dialer.client.hex()[:12]}".lstrip("-")) if history else None
         self._engine = Engine(Settings(servers, dialer, timeout, window, budget, recorder))
         self.admin = Admin(self._engine)

@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import asyncio
 import os
+import ssl
 from collections import OrderedDict
 from dataclasses import dataclass, field
 from typing import Protocol, cast
@@ -16,6 +17,7 @@ from google.protobuf.message import DecodeError
 
 from ._errors import Refused, refusal
 from ._limits import MAX_FRAME_BYTES
+from ._tls import Tls, explain
 from .wire import runnel_pb2 as pb
 from .wire.cluster_pb2 import Cluster
 from .wire.codes import Code
@@ -48,12 +50,16 @@ class Dialer:
     """Opens every socket of a client, and introduces the client on it."""
 
     name: str = ""
+    tls: Tls | None = None
     # Shards recognise retries by this.
     client: bytes = field(default_factory=lambda: os.urandom(16))
 
     async def dial(self, address: str, protocol: asyncio.BaseProtocol) -> None:
         # asyncio looks the name up each time, and sets TCP_NODELAY.
-        await asyncio.get_running_loop().create_connection(lambda: protocol, *split_address(address))
+        context, name = (self.tls.context(), self.tls.name) if self.tls else (None, None)
+        await asyncio.get_running_loop().create_connection(
+            lambda: protocol, *split_address(address), ssl=context, server_hostname=name
+        )
 
     def hello(self, cluster: Cluster | None) -> pb.Hello:
         hello = pb.Hello(client=self.client, name=self.name)
@@ -195,8 +201,10 @@ class Connection(asyncio.BufferedProtocol):
     async def _dial(self, dialer: Dialer) -> None:
         try:
             await dialer.dial(self.address, self)
+        except ssl.SSLError as error:
+            self.close(explain(error))
         except (OSError, ValueError, Refused) as error:
-            self.close(str(error))
+            self.close(str(error) or "the node closed the connection")
 
     def _flush_soon(self) -> None:
         """Whatever else is asked for in this turn of the loop goes in the same frame."""

@@ -9,21 +9,30 @@ import asyncio
 
 from ._connection import Connection, Dialer
 from ._errors import Refused, Unknown
+from ._tls import Tls, TlsOption
 from .wire import runnel_pb2 as pb
 from .wire.codes import Code
 
 
-async def node_status(address: str, *, timeout: float = 10.0) -> pb.NodeStatus:
+async def node_status(
+    address: str, *, timeout: float = 10.0, tls: TlsOption = None, tls_name: str | None = None
+) -> pb.NodeStatus:
     """Asks the node at `address` for its state, its replicas and its counters."""
-    return await _Question(Dialer(), pb.Request(status=pb.Empty())).ask(address, timeout)
+    return await _Question(Dialer(tls=Tls.of(tls, tls_name)), pb.Request(status=pb.Empty())).ask(
+        address, timeout
+    )
 
 
-async def vouch(address: str, *, timeout: float = 10.0) -> pb.NodeStatus:
+async def vouch(
+    address: str, *, timeout: float = 10.0, tls: TlsOption = None, tls_name: str | None = None
+) -> pb.NodeStatus:
     """Gives a waiting node an operator's word that its disk is current, and returns its status.
 
     Vouching for a disk that was rolled back can lose acknowledged messages.
     """
-    return await _Question(Dialer(), pb.Request(vouch=pb.Empty())).ask(address, timeout)
+    return await _Question(Dialer(tls=Tls.of(tls, tls_name)), pb.Request(vouch=pb.Empty())).ask(
+        address, timeout
+    )
 
 
 class _Question:
