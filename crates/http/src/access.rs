@@ -41,6 +41,18 @@ pub async fn check_host(
     Ok(next.run(request).await)
 }
 
+/// A form or an image can't set a header, and another site's script may only once the server has agreed, which it
+/// never does.
+pub async fn check_console(request: Request, next: Next) -> Result<Response, Problem> {
+    if !request.headers().contains_key("runnel-console") {
+        return Err(Problem::new(
+            StatusCode::FORBIDDEN,
+            "the console's requests need the header `Runnel-Console: 1`",
+        ));
+    }
+    Ok(next.run(request).await)
+}
+
 pub async fn confine(mut response: Response) -> Response {
     for (name, value) in [
         ("content-security-policy", POLICY),

@@ -4,6 +4,7 @@
 //! own node by the [`Vitals`], and the rest of the cluster only as any client does.
 
 mod access;
+mod console;
 mod listener;
 mod metrics;
 mod probes;
@@ -14,7 +15,7 @@ use std::net::TcpListener;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use axum::middleware::{from_fn_with_state, map_response};
+use axum::middleware::{from_fn, from_fn_with_state, map_response};
 use axum::routing::get;
 use axum::{Router, http::StatusCode};
 use runnel_node::Vitals;
@@ -29,6 +30,8 @@ pub struct Config {
     pub vitals: Arc<Vitals>,
     /// Its node's data folder.
     pub data: PathBuf,
+    /// How the console reaches the cluster.
+    pub client: runnel_client::Builder,
 }
 
 /// Serves until the process ends.
@@ -41,8 +44,12 @@ pub fn start(listener: TcpListener, config: Config) -> io::Result<()> {
 }
 
 fn routes(config: Arc<Config>) -> Router {
-    let guarded = Router::new().route("/metrics", get(metrics::scrape));
-    guarded
+    let api =
+        console::api(console::Lookouts::new(config.client.clone())).layer(from_fn(access::check_console));
+    Router::new()
+        .route("/metrics", get(metrics::scrape))
+        .merge(api.with_state(()))
+        .merge(console::files().with_state(()))
         .layer(from_fn_with_state(config.clone(), access::check_host))
         .route("/healthz", get(probes::health))
         .route("/readyz", get(probes::readiness))

@@ -13,6 +13,10 @@ impl Problem {
     pub fn new(status: StatusCode, message: impl Into<String>) -> Problem {
         Problem(status, message.into())
     }
+
+    pub fn unavailable(message: impl Into<String>) -> Problem {
+        Problem::new(StatusCode::SERVICE_UNAVAILABLE, message)
+    }
 }
 
 impl From<Failure> for Problem {

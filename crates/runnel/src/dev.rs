@@ -19,10 +19,13 @@ use runnel_proto::NodeId;
 use rustix::process::{Pid, Signal, kill_process};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
+use crate::demo;
 use crate::output::{self, say};
 use crate::serve::Settings;
 
 const DEFAULT_PORT: u16 = 7400;
+/// How far above the first node's port its console's is, unless there are more nodes than that.
+const HTTP_OFFSET: u16 = 80;
 const POLL: Duration = Duration::from_millis(50);
 /// After this long without a whole cluster, the user is told what it waits for.
 const SLOW_START: Duration = Duration::from_secs(10);
@@ -41,6 +44,9 @@ pub struct Args {
     /// The first node's port on 127.0.0.1. The others follow it
     #[arg(long, default_value_t = DEFAULT_PORT, value_parser = clap::value_parser!(u16).range(1..=65_000))]
     port: u16,
+    /// Add gentle traffic in a topic of its own, so that the console has something to show
+    #[arg(long)]
+    demo: bool,
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -51,6 +57,7 @@ pub fn run(args: Args) -> Result<()> {
     let broker = env::current_exe()?;
     let mut cluster = LocalCluster::start(Options {
         addresses: free_addresses(&args)?,
+        http: http_addresses(&args)?,
         data: args.data.as_deref().map(path::absolute).transpose()?,
         ..Options::new(&broker, 1)?
     })?;
@@ -59,8 +66,11 @@ pub fn run(args: Args) -> Result<()> {
     }
 
     let program = quoted(&broker)?;
+    let servers = cluster.addresses().iter().map(SocketAddr::to_string).collect();
+    let demo = args.demo.then(|| demo::start(servers)).transpose()?;
     introduce(&cluster, &program, &args)?;
     let watched = watch(&mut cluster, &program, &stop);
+    drop(demo);
     // Only now is it certain that the folders are not those of another `runnel dev`.
     for node in cluster.nodes().filter(|&node| cluster.pid(node).is_none()) {
         stop_whoever_runs_on(&cluster.folder(node));
@@ -82,6 +92,15 @@ fn free_addresses(args: &Args) -> Result<Vec<SocketAddr>> {
         })
     };
     (args.port..args.port + args.nodes).map(free).collect()
+}
+
+/// Any port will do where the usual one is taken, since nothing has to guess it.
+fn http_addresses(args: &Args) -> Result<Vec<SocketAddr>> {
+    let first = args.port + HTTP_OFFSET.max(args.nodes);
+    let listen = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port));
+    let listeners: Vec<_> =
+        (first..first + args.nodes).map(|port| listen(port).or_else(|_| listen(0))).collect();
+    listeners.into_iter().map(|listener| Ok(listener?.local_addr()?)).collect()
 }
 
 /// False if the user gave up first.
@@ -111,10 +130,14 @@ fn introduce(cluster: &LocalCluster, program: &str, args: &Args) -> Result<()> {
         write_settings(cluster, node)?;
         let pid = cluster.pid(node).expect("a whole cluster has no node down");
         let restart = restart_command(cluster, node, program)?;
-        rows.push([node.to_string(), cluster.address(node).to_string(), pid.to_string(), restart]);
+        let console = cluster.http(node).map(|address| format!("http://{address}")).unwrap_or_default();
+        rows.push([node.to_string(), cluster.address(node).to_string(), console, pid.to_string(), restart]);
     }
-    output::table(["NODE", "ADDRESS", "PID", "RESTART WITH"], rows)?;
+    output::table(["NODE", "ADDRESS", "CONSOLE", "PID", "RESTART WITH"], rows)?;
 
+    if args.demo {
+        say!("\nOpen a console to see the traffic in the topic {}.", demo::TOPIC)?;
+    }
     say!("\nData and logs are in {}.\n\nTry this in another terminal:\n", cluster.root().display())?;
     say!("  alias runnel={}", shlex::try_quote(program)?)?;
     if args.port != DEFAULT_PORT {
@@ -160,6 +183,7 @@ fn write_settings(cluster: &LocalCluster, node: NodeId) -> Result<()> {
         listen: Some(cluster.address(node).to_string()),
         data: Some(cluster.folder(node)),
         peers: if peers.len() > 1 { peers.collect() } else { vec![] },
+        http: cluster.http(node).map(|address| address.to_string()),
         ..Settings::default()
     };
     Ok(fs::write(settings_file(cluster, node), toml::to_string(&settings)?)?)

@@ -4,6 +4,7 @@
 mod calls;
 mod certs;
 mod check;
+mod demo;
 mod dev;
 mod exit;
 mod output;

@@ -14,6 +14,7 @@ use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use runnel_node::Limits;
 use runnel_tls::{Credentials, Files, NODE_NAME};
+use runnel_client::Client;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::{Deserialize, Serialize};
 use signal_hook::consts::{SIGINT, SIGTERM};
@@ -224,6 +225,12 @@ fn serve_http(settings: Settings, node: &runnel_node::Config) -> Result<()> {
         hosts: hosts.chain(settings.http_hosts).collect(),
         vitals: node.vitals.clone(),
         data: node.data.clone(),
+        client: Client::builder().servers(
+            [node.advertise.as_ref().unwrap_or(&node.listen)]
+                .into_iter()
+                .chain(&node.peers)
+                .chain(&node.join),
+        ),
     };
     tracing::info!(address = %listener.local_addr()?, "serving metrics, probes and the console");
     Ok(runnel_http::start(listener, config)?)

@@ -20,6 +20,16 @@ pub fn free_addresses(nodes: usize) -> Result<Vec<SocketAddr>> {
     listeners.iter().map(|listener| Ok(listener.local_addr()?)).collect()
 }
 
+/// An address for the HTTP server of each of these nodes.
+pub fn http_addresses(nodes: &[SocketAddr]) -> Result<Vec<SocketAddr>> {
+    loop {
+        let addresses = free_addresses(nodes.len())?;
+        if addresses.iter().all(|address| !nodes.contains(address)) {
+            return Ok(addresses);
+        }
+    }
+}
+
 /// An address for one more node. Those that are `taken` may be down just now.
 pub(super) fn next_address(taken: &[SocketAddr]) -> Result<SocketAddr> {
     ensure!(taken.len() < MAX_NODES, "a local cluster has at most {MAX_NODES} nodes");

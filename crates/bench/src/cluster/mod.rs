@@ -30,7 +30,7 @@ use runnel_tls::authority::{AUTHORITY_LIFE, Authority};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 
 use crate::machine;
-pub use addresses::free_addresses;
+pub use addresses::{free_addresses, http_addresses};
 use keeper::Keeper;
 use probe::Survey;
 

@@ -5,6 +5,7 @@
 mod conductor;
 mod meeting;
 mod setup;
+mod watchers;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -23,6 +24,7 @@ use crate::progress::Display;
 use crate::report::Measurements;
 use crate::scenario::{FaultKind, Scenario};
 use conductor::Conductor;
+use watchers::Watchers;
 
 #[derive(Clone, Debug)]
 pub enum Brokers {
@@ -54,6 +56,10 @@ pub fn measure(scenario: Scenario, options: Options) -> Result<Measurements> {
          --set 'faults=[]' --set 'draw.kinds=[\"kill_agents\"]'"
     );
     ensure!(!local || scenario.outside.is_empty(), "`outside` faults need --servers");
+    ensure!(
+        scenario.consoles == 0 || (local && plan.of_nodes.is_empty()),
+        "`consoles` needs a cluster of the run's own, without faults of nodes"
+    );
     let has_partitions = plan.of_nodes.iter().map(|fault| fault.kind).any(FaultKind::hits_network);
     let network = has_partitions.then(Network::enter).transpose()?;
     let brokers = if local { scenario.cores.brokers } else { 0 };
@@ -86,6 +92,9 @@ pub fn measure(scenario: Scenario, options: Options) -> Result<Measurements> {
             .spawn(move || load::work(stage, &plan, disturbance, share))
     });
     let workers = workers.collect::<Result<_, _>>()?;
+    let http: Vec<_> =
+        cluster.iter().flat_map(|cluster| cluster.nodes().filter_map(|node| cluster.http(node))).collect();
+    let watchers = (!http.is_empty()).then(|| Watchers::start(http, stage.scenario.consoles)).transpose()?;
     let director = cluster
         .map(|cluster| Director::new(cluster, network, stage.clone(), disturbance.clone(), &plan.of_nodes));
     let mut conductor = Conductor {
@@ -98,12 +107,14 @@ pub fn measure(scenario: Scenario, options: Options) -> Result<Measurements> {
         display,
     };
     let outcome = conductor.conduct(&cores);
+    let watched = watchers.map_or(Ok(()), Watchers::stop);
     let Conductor { director, mut display, .. } = conductor;
     if let (Some(director), Brokers::Local { logs: Some(folder), .. }) = (director, &options.brokers) {
         keep_logs(&director.cluster, folder)
             .with_context(|| format!("copying logs to {}", folder.display()))?;
     }
     let mut measurements = outcome?;
+    watched?;
 
     if let (Some(writer), Some(path)) = (&stage.history, &options.history) {
         display.show("judging", 0, 1, path.display().to_string());

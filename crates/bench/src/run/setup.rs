@@ -22,7 +22,11 @@ pub fn start_cluster(
     cores: &CoreSplit,
 ) -> Result<Option<LocalCluster>> {
     let Brokers::Local { binary, .. } = &options.brokers else { return Ok(None) };
+    let addresses = cluster::free_addresses(scenario.nodes)?;
+    let http = if scenario.consoles > 0 { cluster::http_addresses(&addresses)? } else { vec![] };
     let mut cluster = LocalCluster::start(cluster::Options {
+        addresses,
+        http,
         serve_args: scenario.serve_args.iter().map(Into::into).collect(),
         cores: cores.brokers.clone(),
         zones: scenario.zones,

@@ -34,6 +34,9 @@ pub struct Scenario {
     /// Further arguments of `runnel serve`, for experiments.
     #[serde(default)]
     pub serve_args: Vec<String>,
+    /// So many consoles are open on node 1. With any, every node's metrics are scraped too.
+    #[serde(default)]
+    pub consoles: usize,
     /// Simulated agent servers, each with its own client.
     pub agents: usize,
     pub cores: Cores,

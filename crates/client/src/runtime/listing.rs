@@ -47,23 +47,30 @@ impl Listing {
         Listing { shards: Some(vec![shard]), ..self }
     }
 
+    /// One call for one shard's page of the names above `after`, for a walk with a pace or an order of its own. With
+    /// the channels comes the next page's `after`, which is empty at the shard's end.
+    pub fn page(&self, shard: ShardId, after: Bytes) -> Pending<(Vec<ChannelInfo>, Bytes)> {
+        let (topic, prefix, unread_by) = (self.topic.clone(), self.prefix.clone(), self.unread_by.clone());
+        Pending::call(
+            &self.handle,
+            self.patience,
+            PAGE,
+            Operation::List { shard, topic, prefix, after, unread_by },
+        )
+    }
+
     /// The next page that has any channels, or `None` at the end. After a failure, calling it again goes
     /// on from the same place.
     pub async fn next_page(&mut self) -> Outcome<Option<Vec<ChannelInfo>>> {
-        let shards = match &mut self.shards {
-            Some(shards) => shards,
-            None => {
-                let cluster = Pending::call(&self.handle, self.patience, CLUSTER, Operation::Ready).await?;
-                let shards = cluster.shards.iter().rev().map(|shard| ShardId(shard.id));
-                self.shards.insert(shards.filter(|&shard| shard != ShardId::CONTROL).collect())
-            }
-        };
-        while let Some(&shard) = shards.last() {
-            let (topic, prefix, after) = (self.topic.clone(), self.prefix.clone(), self.after.clone());
-            let list = Operation::List { shard, topic, prefix, after, unread_by: self.unread_by.clone() };
-            let (channels, next) = Pending::call(&self.handle, self.patience, PAGE, list).await?;
+        if self.shards.is_none() {
+            let cluster = Pending::call(&self.handle, self.patience, CLUSTER, Operation::Ready).await?;
+            let shards = cluster.shards.iter().rev().map(|shard| ShardId(shard.id));
+            self.shards = Some(shards.filter(|&shard| shard != ShardId::CONTROL).collect());
+        }
+        while let Some(&shard) = self.shards.as_ref().and_then(|shards| shards.last()) {
+            let (channels, next) = self.page(shard, self.after.clone()).await?;
             if next.is_empty() {
-                shards.pop();
+                self.shards.as_mut().and_then(Vec::pop);
             }
             self.after = next;
             if !channels.is_empty() {

@@ -26,7 +26,7 @@ impl Dev {
         let printed = process.read_until("Ctrl-C");
         let rows = printed.lines().filter(|line| line.contains(" serve "));
         let columns = |row: &str| {
-            let pid = row.split_whitespace().nth(2).unwrap();
+            let pid = row.split_whitespace().nth(3).unwrap();
             let (_, restart) = row.split_once(&format!(" {pid} ")).unwrap();
             (Pid::from_raw(pid.parse().unwrap()).unwrap(), restart.trim().to_owned())
         };

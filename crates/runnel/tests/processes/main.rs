@@ -10,6 +10,7 @@ mod census;
 #[cfg(target_os = "linux")]
 mod clocks;
 mod commands;
+mod console;
 #[cfg(target_os = "linux")]
 mod connections;
 mod dev;

@@ -2,15 +2,17 @@
 
 use std::net::SocketAddr;
 
-use runnel_bench::cluster::free_addresses;
+use runnel_bench::cluster::http_addresses;
 pub use runnel_bench::cluster::web::request;
 
 use super::Cluster;
 
 /// With the address of each node's HTTP server.
 pub fn watched_cluster(nodes: usize) -> (Cluster, Vec<SocketAddr>) {
-    let http = free_addresses(nodes).unwrap();
-    (Cluster::start_with(nodes, |options| options.http.clone_from(&http)), http)
+    let cluster =
+        Cluster::start_with(nodes, |options| options.http = http_addresses(&options.addresses).unwrap());
+    let http = cluster.nodes().filter_map(|node| cluster.http(node)).collect();
+    (cluster, http)
 }
 
 /// Its status and its word, or nothing if nobody listens.

@@ -1,0 +1,32 @@
+// Channels in a table, each with why it lags.
+
+import { h, note, pill, table } from "./elements.js";
+import { count, size, span } from "./format.js";
+
+export const link = (view, { topic, name }) => `#${view}?${new URLSearchParams({ topic, name })}`;
+
+/** A group's state, as a tone and words. A suspension is somebody's wish, and no trouble. */
+export function stateOf(group, now) {
+  if (group.parked) return ["bad", "Parked"];
+  if (group.suspended_until) return ["calm", "Suspended"];
+  if (group.retry_at > now) return ["warn", "Backing off"];
+  if (!group.unread) return ["good", "Caught up"];
+  return group.holder == null ? ["warn", "No holder"] : ["warn", "Behind"];
+}
+
+function worstGroup({ groups }, now) {
+  const rank = (group) => ["good", "calm", "warn", "bad"].indexOf(stateOf(group, now)[0]);
+  return [...groups].sort((a, b) => rank(b) - rank(a) || b.unread - a.unread)[0];
+}
+
+export function listing(channels, now) {
+  const rows = channels.map((channel) => ({ channel, group: worstGroup(channel, now) }));
+  const place = ({ channel, group }) => [channel.topic, group?.name].filter((name) => name && name !== "default").join(" · ");
+  return table([
+    ["Channel", "", (row) => [h("a.name", { href: link("channel", row.channel) }, row.channel.name), " ", note(place(row))]],
+    ["State", "", ({ group }) => group && pill(stateOf(group, now))],
+    ["Unread", "number", ({ group }) => count(group?.unread)],
+    ["Size", "number.wide", ({ channel }) => size(channel.unread_bytes)],
+    ["Age", "number", ({ channel }) => (channel.unread_since ? span(now - channel.unread_since) : "–")],
+  ], rows);
+}

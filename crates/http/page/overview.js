@@ -1,0 +1,148 @@
+// The first page: what is wrong, then how much is going on, then who lags, then every node and shard.
+
+import { card, figure, fill, h, note, pill, table } from "./elements.js";
+import { count, latency, plural, size, span } from "./format.js";
+import { listing } from "./listing.js";
+import { plot } from "./plot.js";
+
+const TONES = ["bad", "warn", "calm", "good"];
+const SHARD_STATES = {
+  leaderless: ["bad", "No leader"],
+  degraded: ["warn", "Short of a replica"],
+  moving: ["calm", "Moving"],
+  whole: ["good", "Whole"],
+};
+const NAMED_NODES = 4;
+const LISTED_SHARDS = 50;
+/** With more shards than this, their cells are too small for numbers. */
+const NUMBERED_SHARDS = 64;
+/** With more nodes than this, their table no longer shows them all at once. */
+const FEW_NODES = 12;
+
+function nodeState(node) {
+  if (node.state === "unreachable") return ["bad", node.dead ? "Dead" : "Unreachable"];
+  if (node.refuses_sends) return ["bad", "Disk full"];
+  if (node.state === "waiting") return ["warn", "Waiting"];
+  if (node.state === "catching_up") return ["warn", "Catching up"];
+  return node.draining ? ["calm", node.replicas ? "Draining" : "Drained"] : ["good", "Serving"];
+}
+
+const shardState = (shard) => SHARD_STATES[shard.state];
+const shardName = (shard) => (shard.id ? `Shard ${shard.id}` : "Control group");
+const worstFirst = (things, state) => [...things].sort((a, b) => TONES.indexOf(state(a)[0]) - TONES.indexOf(state(b)[0]));
+const unwell = (nodes) => worstFirst(nodes, nodeState).filter((node) => ["bad", "warn"].includes(nodeState(node)[0]));
+const having = (shards, state) => shards.filter((shard) => shard.id && shard.state === state).length;
+
+export function verdict({ nodes, shards }) {
+  const leaderless = having(shards, "leaderless");
+  if (leaderless) return ["bad", `${plural(leaderless, "shard")} down`];
+  if (nodes.some((node) => node.refuses_sends)) return ["bad", "Disk full"];
+  const isWhole = !unwell(nodes).length && shards.every((shard) => ["whole", "moving"].includes(shard.state));
+  return isWhole ? ["good", "Healthy"] : ["warn", "Degraded"];
+}
+
+function troubles(picture) {
+  const { shards } = picture;
+  const [leaderless, degraded, nodes] = [having(shards, "leaderless"), having(shards, "degraded"), unwell(picture.nodes)];
+  const lines = [
+    leaderless && [`No leader for ${leaderless} of ${plural(shards.length - 1, "shard")}.`, "Their channels take no sends, and are missing from the counts below."],
+    shards[0].state === "leaderless" && ["The control group has no leader.", "No topic or member can change, and nothing is healed."],
+    ...nodes.slice(0, NAMED_NODES).map((node) => [`Node ${node.id}: ${nodeState(node)[1].toLowerCase()}.`, node.detail]),
+    nodes.length > NAMED_NODES && [`${plural(nodes.length - NAMED_NODES, "more node")} in trouble.`, ""],
+    degraded && [`${plural(degraded, "shard")} short of a replica.`, "They serve, but may not survive another failure."],
+  ].filter(Boolean);
+  const paragraphs = lines.map(([what, more]) => h("p", h("b", what), " ", h("span.muted", more)));
+  return h(`.card.troubles.${verdict(picture)[0]}`, { hidden: !lines.length && "" }, paragraphs);
+}
+
+function figures({ topics, history }) {
+  const sum = (field) => topics.reduce((total, topic) => total + topic[field], 0);
+  const [latest, oldest] = [history.at(-1) ?? {}, Math.max(0, ...topics.map((topic) => topic.oldest_unread_age))];
+  return h(".figures",
+    figure("Sends a second", count(latest.sends), `p99 ${latency(latest.acknowledgment_p99)}`),
+    figure("Live channels", count(sum("channels")), `in ${plural(topics.length, "topic")}`),
+    figure("Unread channels", count(sum("unread_channels")), size(sum("unread_bytes"))),
+    figure("Oldest unread", sum("unread_channels") ? span(oldest) : "–", "at most"),
+    figure("Suspended", count(sum("suspended")), "on purpose"),
+    figure("Parked", count(sum("parked")), "until resumed", sum("parked") ? "bad" : ""));
+}
+
+function plots(picture, width) {
+  const rates = { Sends: "sends", Deliveries: "deliveries", Commits: "commits" };
+  const times = { p99: "acknowledgment_p99", p50: "acknowledgment_p50", "Sync p99": "sync_p99" };
+  return h(".halves", plot("Messages a second", rates, picture, count, width), plot("Time to acknowledge", times, picture, latency, width));
+}
+
+function lagging({ lagging: { channels, places, searched }, now }) {
+  const isSearching = searched < places;
+  const nothing = h("p.empty", isSearching ? "Looking…" : "No channel has been found more than a few seconds behind.");
+  const progress = isSearching && note(`Still looking: ${Math.floor((100 * searched) / places)}%`);
+  return card("Channels that lag most", progress, channels.length ? listing(channels, now) : nothing);
+}
+
+function tally(things, state) {
+  const counts = new Map();
+  for (const [tone, words] of worstFirst(things, state).map(state)) counts.set(words, [tone, (counts.get(words)?.[1] ?? 0) + 1]);
+  return [...counts].map(([words, [tone, number]]) => note(h(`span.${tone}`, `${number} ${words.toLowerCase()}`)));
+}
+
+function cell(label, [tone, words], name, pick) {
+  return h(`button.cell.${tone}`, { title: `${name}: ${words.toLowerCase()}`, tabindex: -1, click: pick }, label);
+}
+
+function nodes({ nodes }, picked) {
+  const cells = nodes.map((node) => cell(node.id, nodeState(node), `Node ${node.id}`, () => picked.pick("node", node.id)));
+  const rows = new Set([...nodes.filter((node) => node.id === picked.node), ...worstFirst(nodes, nodeState)]);
+  return card("Nodes", tally(nodes, nodeState), nodes.length > FEW_NODES && h(".cells", cells), table([
+    ["Node", "", (node) => [h("b", node.id), " ", h("span.note.wide", [node.address, node.zone].filter(Boolean).join(" · "))]],
+    ["State", "", (node) => pill(nodeState(node))],
+    ["Leads", "number.wide", (node) => node.leads],
+    ["Sends/s", "number", (node) => count(node.latest?.sends)],
+    ["p99", "number", (node) => latency(node.latest?.acknowledgment_p99)],
+    ["Sync p99", "number.wide", (node) => latency(node.latest?.sync_p99)],
+    ["Lag", "number", (node) => count(node.lag)],
+  ], [...rows]));
+}
+
+function shards({ shards }, picked) {
+  const cells = shards.map((shard) => cell(shard.id || "C", shardState(shard), shardName(shard), () => picked.pick("shard", shard.id)));
+  const odd = worstFirst(shards.filter((shard) => shard.state !== "whole"), shardState).slice(0, LISTED_SHARDS);
+  const rows = [...new Set([...shards.filter((shard) => shard.id === picked.shard), ...odd])];
+  const replica = (shard, node) => (shard.serving.includes(node) ? `${node} ` : [h("s.bad", node), " "]);
+  return card("Shards", tally(shards.slice(1), shardState), h(`.cells.${shards.length > NUMBERED_SHARDS ? "many" : ""}`, cells), rows.length > 0 && table([
+    ["Shard", "", (shard) => shard.id || "Control"],
+    ["State", "", (shard) => pill(shardState(shard))],
+    ["Leader", "number", (shard) => shard.leader ?? "–"],
+    ["Nodes", "number", (shard) => shard.nodes.map((node) => replica(shard, node))],
+  ], rows));
+}
+
+function topics({ topics }) {
+  return card("Topics", null, table([
+    ["Topic", "", (topic) => h("span.name", topic.name)],
+    ["Channels", "number", (topic) => count(topic.channels)],
+    ["Unread", "number", (topic) => count(topic.unread_channels)],
+    ["Suspended", "number.wide", (topic) => count(topic.suspended)],
+    ["Parked", "number", (topic) => h(`span.${topic.parked ? "bad" : ""}`, count(topic.parked))],
+    ["Oldest", "number", (topic) => (topic.unread_channels ? span(topic.oldest_unread_age) : "–")],
+  ], [...topics].sort((a, b) => b.oldest_unread_age - a.oldest_unread_age)));
+}
+
+export function overview(main) {
+  let latest;
+  const picked = {
+    pick(kind, id) {
+      picked[kind] = id;
+      show(latest);
+    },
+  };
+  function show(picture) {
+    const [isFirst, width] = [!latest, main.querySelector(".plot")?.clientWidth || 600];
+    latest = picture;
+    const [left, right] = [[lagging(picture), topics(picture)], [nodes(picture, picked), shards(picture, picked)]];
+    fill(main, troubles(picture), figures(picture), plots(picture, width), h(".columns", h(".stack", left), h(".stack", right)));
+    // Only now is it known how wide the plots are.
+    if (isFirst) show(picture);
+  }
+  return show;
+}

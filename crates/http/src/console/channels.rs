@@ -1,0 +1,190 @@
+//! One channel, and the search by name. Looking moves nothing and does not count as activity.
+
+use std::time::Duration;
+
+use axum::Json;
+use axum::body::Bytes;
+use axum::extract::{Query, State};
+use axum::http::StatusCode;
+use futures_util::future::join_all;
+use runnel_client::{Channel, ChannelInfo, GroupInfo, Message, Position, ShardId, Start};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use super::lookout::Lookout;
+use super::{Lookouts, Written};
+use crate::Problem;
+
+const MESSAGES: u32 = 20;
+const SHOWN_BODY_BYTES: usize = 2 << 10;
+const SHOWN_HEADER_BYTES: usize = 256;
+/// One step of a search takes so many names from each of so many shards.
+const SEARCH_STEP: (usize, usize) = (20, 16);
+
+#[derive(Debug, Deserialize)]
+pub struct Named {
+    topic: String,
+    name: String,
+    /// For a read.
+    from: Option<String>,
+    /// For a search: the shard to go on from.
+    shard: Option<u32>,
+    /// For a suspend or resume. Every group if absent.
+    group: Option<String>,
+    /// For a suspend. Until a resume if absent.
+    seconds: Option<u64>,
+}
+
+impl Named {
+    fn channel(&self) -> Channel {
+        Channel::new(self.name.clone())
+            .in_topic(self.topic.clone())
+            .for_group(self.group.clone().unwrap_or_default())
+    }
+
+    fn shard(&self, lookout: &Lookout) -> u32 {
+        lookout.client.locate(self.channel()).map_or(0, |location| location.shard.0)
+    }
+}
+
+pub async fn inspect(
+    State(lookouts): State<Lookouts>,
+    Query(named): Query<Named>,
+) -> Result<Written, Problem> {
+    let (lookout, question) = (lookouts.visit()?, format!("inspect {named:?}"));
+    let own = lookout.clone();
+    let find = async move {
+        let channel = own.paced(named.shard(&own), |client| client.inspect(named.channel())).await?;
+        Ok(Written::of(&describe(&named.topic, &channel)))
+    };
+    lookout.recent.answer(question, find).await
+}
+
+pub async fn read(State(lookouts): State<Lookouts>, Query(named): Query<Named>) -> Result<Written, Problem> {
+    let from = named.from.as_deref().map(str::parse::<Position>).transpose();
+    let from = from.map_err(|error| Problem::new(StatusCode::BAD_REQUEST, error.to_string()))?;
+    let start = from.map_or(Start::Last(MESSAGES.into()), Start::From);
+    let (lookout, question) = (lookouts.visit()?, format!("read {named:?}"));
+    let own = lookout.clone();
+    let find = async move {
+        let page =
+            own.paced(named.shard(&own), |client| client.read(named.channel(), start, MESSAGES)).await?;
+        Ok(Written::of(&json!({ "messages": page.messages.iter().map(message).collect::<Value>() })))
+    };
+    lookout.recent.answer(question, find).await
+}
+
+/// Names are spread over all shards, so a search goes in steps, for as long as the browser asks for the next.
+pub async fn search(
+    State(lookouts): State<Lookouts>,
+    Query(named): Query<Named>,
+) -> Result<Written, Problem> {
+    let (lookout, question) = (lookouts.visit()?, format!("search {named:?}"));
+    let own = lookout.clone();
+    let find = async move {
+        let picture = own.picture().await?;
+        let all = &picture.health.cluster.shards;
+        let mut shards = all.iter().map(|shard| shard.id).filter(|&id| id >= named.shard.unwrap_or(0).max(1));
+        let list = async |shard| {
+            picture.health.leader(shard)?;
+            let listing = own.client.list(&named.topic, &named.name);
+            own.paced(shard, |_| listing.page(ShardId(shard), Bytes::new())).await.ok()
+        };
+        let step: Vec<u32> = shards.by_ref().take(SEARCH_STEP.1).collect();
+        let pages = join_all(step.into_iter().map(list)).await;
+        let channels = pages.iter().flatten().flat_map(|(channels, _)| channels.iter().take(SEARCH_STEP.0));
+        Ok(Written::of(&json!({
+            "channels": channels.map(|channel| describe(&named.topic, channel)).collect::<Value>(),
+            "has_more": pages.iter().flatten().any(|(channels, next)| channels.len() > SEARCH_STEP.0 || !next.is_empty()),
+            "silent_shards": pages.iter().filter(|page| page.is_none()).count(),
+            "next_shard": shards.next(),
+            "shards": all.len() - 1,
+        })))
+    };
+    lookout.recent.answer(question, find).await
+}
+
+pub async fn suspend(State(lookouts): State<Lookouts>, Json(named): Json<Named>) -> Result<Written, Problem> {
+    let (lookout, duration) = (lookouts.visit()?, named.seconds.map_or(Duration::MAX, Duration::from_secs));
+    lookout.client.suspend_for(named.channel(), duration).await?;
+    changed(&lookout, &named, "suspended").await
+}
+
+pub async fn resume(State(lookouts): State<Lookouts>, Json(named): Json<Named>) -> Result<Written, Problem> {
+    let lookout = lookouts.visit()?;
+    lookout.client.resume(named.channel()).await?;
+    changed(&lookout, &named, "resumed").await
+}
+
+async fn changed(lookout: &Lookout, named: &Named, how: &str) -> Result<Written, Problem> {
+    let Named { topic, name, group, seconds, .. } = named;
+    tracing::info!(topic, channel = ?name, group, seconds, "a channel has been {how} from the console");
+    lookout.recent.forget();
+    if let Ok(channel) = lookout.client.inspect(named.channel()).await {
+        lookout.lagging.lock().note(topic, [channel]);
+    }
+    Ok(Written::of(&json!({})))
+}
+
+pub fn describe(topic: &str, channel: &ChannelInfo) -> Value {
+    let group = |group: &GroupInfo| {
+        let paused = group.paused.unwrap_or_default();
+        json!({
+            "name": group.name,
+            "committed": group.committed.map(position),
+            "unread": group.unread,
+            "holder": group.holder,
+            "suspended_until": paused.suspended_until,
+            "retry_at": paused.retry_at,
+            "attempts": paused.attempts,
+            "parked": paused.parked,
+        })
+    };
+    json!({
+        "topic": topic,
+        "name": String::from_utf8_lossy(&channel.name),
+        "exists": channel.exists,
+        "first": channel.first.map(position),
+        "last": channel.last.map(position),
+        "active_at": channel.active_at,
+        "unread_bytes": channel.unread_bytes,
+        "unread_since": channel.unread_since,
+        "shard": channel.shard,
+        "leader": channel.leader,
+        "nodes": channel.nodes,
+        "groups": channel.groups.iter().map(group).collect::<Value>(),
+    })
+}
+
+fn position(position: Position) -> Value {
+    json!({ "life": position.life, "seq": position.seq })
+}
+
+fn message(message: &Message) -> Value {
+    let headers =
+        message.headers.iter().map(|header| json!([header.name, excerpt(&header.value, SHOWN_HEADER_BYTES)]));
+    json!({
+        "position": position(message.position),
+        "time": message.time,
+        "headers": headers.collect::<Value>(),
+        "body": excerpt(&message.body, SHOWN_BODY_BYTES),
+    })
+}
+
+/// The start of some bytes, as text if they are, and otherwise in hexadecimal.
+fn excerpt(bytes: &[u8], most: usize) -> Value {
+    let (text, shown) = match str::from_utf8(bytes) {
+        Ok(text) => {
+            let end = text.floor_char_boundary(most);
+            (Ok(&text[..end]), end)
+        }
+        Err(_) => (Err(()), bytes.len().min(most / 8)),
+    };
+    let hex = || bytes[..shown].iter().map(|byte| format!("{byte:02x}")).collect::<Vec<_>>().join(" ");
+    json!({
+        "text": text.map_or_else(|()| hex(), str::to_owned),
+        "is_binary": text.is_err(),
+        "is_cut": shown < bytes.len(),
+        "bytes": bytes.len(),
+    })
+}

@@ -1,0 +1,140 @@
+//! The one client with which a node looks at its cluster, and the rounds in which it asks every node how it is.
+//! It begins with a visit and ends some minutes after the last, so a console that nobody opens costs nothing.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use futures_util::future::join_all;
+use parking_lot::Mutex;
+use runnel_client::{Builder, Client, Cluster, Failure};
+use serde_json::json;
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout};
+
+use super::Written;
+use super::health::{Health, Report};
+use super::history::History;
+use super::lagging::{self, Lagging};
+use super::pace::Pace;
+use super::recent::Recent;
+use crate::Problem;
+
+/// A round takes a second, and this much more for each node.
+const ROUND_PER_NODE: Duration = Duration::from_millis(10);
+/// A node that has not answered by then is shown as unreachable.
+const NODE_PATIENCE: Duration = Duration::from_secs(2);
+const CALL_PATIENCE: Duration = Duration::from_secs(5);
+/// The rounds go on so long after a visit, for the plots to have no hole after a look at another tab.
+const LINGER: Duration = Duration::from_secs(300);
+
+/// The node's lookout, if it has one just now.
+#[derive(Clone)]
+pub struct Lookouts {
+    builder: Arc<Builder>,
+    present: Arc<Mutex<Option<Arc<Lookout>>>>,
+}
+
+pub struct Lookout {
+    pub client: Client,
+    pub recent: Recent,
+    pub lagging: Mutex<Lagging>,
+    pace: Pace,
+    visited_at: Mutex<Instant>,
+    picture: watch::Sender<Option<Arc<Picture>>>,
+}
+
+/// What one round has seen.
+pub struct Picture {
+    pub health: Health,
+    pub written: Written,
+}
+
+impl Lookouts {
+    pub fn new(builder: Builder) -> Lookouts {
+        Lookouts {
+            builder: Arc::new(builder.name("console").deadline(CALL_PATIENCE)),
+            present: Arc::default(),
+        }
+    }
+
+    pub(super) fn visit(&self) -> Result<Arc<Lookout>, Problem> {
+        let mut present = self.present.lock();
+        if let Some(lookout) = &*present {
+            *lookout.visited_at.lock() = Instant::now();
+            return Ok(lookout.clone());
+        }
+        let lookout = Arc::new(Lookout {
+            client: Builder::clone(&self.builder).build().map_err(Failure::Refused)?,
+            recent: Recent::default(),
+            lagging: Mutex::default(),
+            pace: Pace::default(),
+            visited_at: Mutex::new(Instant::now()),
+            picture: watch::Sender::default(),
+        });
+        tokio::spawn(self.clone().keep(lookout.clone()));
+        Ok(present.insert(lookout).clone())
+    }
+
+    async fn keep(self, lookout: Arc<Lookout>) {
+        let search = tokio::spawn(lagging::search(lookout.clone()));
+        let mut history = History::default();
+        while lookout.unvisited() < LINGER {
+            let mut next = Instant::now() + Duration::from_secs(1);
+            if let Ok(cluster) = lookout.client.ready().await {
+                next += ROUND_PER_NODE * cluster.members.len() as u32;
+                let reports = self.ask(&cluster).await;
+                lookout.show(Health::new(cluster, reports), &mut history);
+            }
+            tokio::time::sleep_until(next).await;
+        }
+        search.abort();
+        *self.present.lock() = None;
+    }
+
+    async fn ask(&self, cluster: &Cluster) -> Vec<Report> {
+        let asked = cluster.members.iter().map(async |member| {
+            let status = match runnel_client::node_status(&member.address, NODE_PATIENCE).await {
+                Ok(status) if status.node != member.id => Err(format!("node {} answers there", status.node)),
+                status => status.map_err(|failure| failure.error().message.clone()),
+            };
+            Report { at: Instant::now(), status }
+        });
+        join_all(asked).await
+    }
+}
+
+impl Lookout {
+    pub fn unvisited(&self) -> Duration {
+        self.visited_at.lock().elapsed()
+    }
+
+    pub async fn picture(&self) -> Result<Arc<Picture>, Problem> {
+        let mut pictures = self.picture.subscribe();
+        let picture = timeout(CALL_PATIENCE, pictures.wait_for(Option::is_some)).await;
+        let picture = picture.ok().and_then(Result::ok).and_then(|picture| picture.clone());
+        picture.ok_or_else(|| {
+            Problem::unavailable("this node is still starting, and no other answers; see its log")
+        })
+    }
+
+    /// Makes a call to a shard when its leader has rested.
+    pub async fn paced<F: Future>(&self, shard: u32, call: impl FnOnce(&Client) -> F) -> F::Output {
+        let leader = self.picture.borrow().as_ref().and_then(|picture| picture.health.leader(shard));
+        self.pace.call(leader.unwrap_or(0), || call(&self.client)).await
+    }
+
+    fn show(&self, health: Health, history: &mut History) {
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        history.add(now, &health);
+        let written = Written::of(&json!({
+            "now": now,
+            "cluster": format!("{:016x}", health.cluster.id),
+            "nodes": health.nodes(history),
+            "shards": health.shards(),
+            "topics": health.topics(),
+            "history": history.points(),
+            "lagging": self.lagging.lock().shown(),
+        }));
+        self.picture.send_replace(Some(Arc::new(Picture { health, written })));
+    }
+}

@@ -1,0 +1,56 @@
+//! The console: a page, and the JSON that it shows.
+//!
+//! A browser never causes a call of its own. It is given what this node's one [`Lookout`] has seen, which asks the
+//! cluster at its own pace, and only while somebody is looking.
+
+mod channels;
+mod health;
+mod history;
+mod lagging;
+mod lookout;
+mod pace;
+mod page;
+mod recent;
+
+use axum::Router;
+use axum::body::Bytes;
+use axum::extract::State;
+use axum::http::header;
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post};
+
+pub use lookout::Lookouts;
+pub use page::files;
+
+use crate::Problem;
+
+pub fn api(lookouts: Lookouts) -> Router {
+    Router::new()
+        .route("/api/cluster", get(cluster))
+        .route("/api/search", get(channels::search))
+        .route("/api/channel", get(channels::inspect))
+        .route("/api/messages", get(channels::read))
+        .route("/api/suspend", post(channels::suspend))
+        .route("/api/resume", post(channels::resume))
+        .with_state(lookouts)
+}
+
+/// JSON that is written once, however many get it.
+#[derive(Clone)]
+struct Written(Bytes);
+
+impl Written {
+    fn of(value: &serde_json::Value) -> Written {
+        Written(value.to_string().into())
+    }
+}
+
+impl IntoResponse for Written {
+    fn into_response(self) -> Response {
+        ([(header::CONTENT_TYPE, "application/json")], self.0).into_response()
+    }
+}
+
+async fn cluster(State(lookouts): State<Lookouts>) -> Result<Written, Problem> {
+    Ok(lookouts.visit()?.picture().await?.written.clone())
+}

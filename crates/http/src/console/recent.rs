@@ -1,0 +1,53 @@
+//! Answers that are on their way or only just given, so that all who ask the same share one call.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use axum::http::StatusCode;
+use futures_util::FutureExt;
+use futures_util::future::{BoxFuture, Shared};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use super::Written;
+use crate::Problem;
+
+const FRESH: Duration = Duration::from_secs(1);
+const MAX_QUESTIONS: usize = 128;
+
+type Answer = Shared<BoxFuture<'static, (Instant, Result<Written, Problem>)>>;
+
+#[derive(Default)]
+pub struct Recent(Mutex<HashMap<String, Answer>>);
+
+impl Recent {
+    pub async fn answer(
+        &self,
+        question: String,
+        find: impl Future<Output = Result<Written, Problem>> + Send + 'static,
+    ) -> Result<Written, Problem> {
+        let answer = {
+            let mut answers = self.0.lock();
+            answers.retain(|_, answer| answer.peek().is_none_or(|(at, _)| at.elapsed() < FRESH));
+            if answers.len() >= MAX_QUESTIONS && !answers.contains_key(&question) {
+                return Err(Problem::new(
+                    StatusCode::TOO_MANY_REQUESTS,
+                    "the console has too much to look up",
+                ));
+            }
+            let start = || {
+                let answer = find.map(|found| (Instant::now(), found)).boxed().shared();
+                // Left half done by a browser that has gone, it would keep its place in a node's queue.
+                tokio::spawn(answer.clone());
+                answer
+            };
+            answers.entry(question).or_insert_with(start).clone()
+        };
+        answer.await.1
+    }
+
+    /// After a change, nothing from before it may be shown.
+    pub fn forget(&self) {
+        self.0.lock().clear();
+    }
+}

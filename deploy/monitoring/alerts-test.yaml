@@ -1,0 +1,175 @@
+# For `promtool test rules`. Each case has a time at which its rule must be quiet, and one at which it must fire.
+rule_files: [alerts.yaml]
+tests:
+  - name: an election is no outage, but its absence is
+    interval: 1m
+    input_series:
+      - { series: 'runnel_leaderless_replicas{instance="a"}', values: 0 4 0 0 2 2 2 }
+    alert_rule_test:
+      - { alertname: RunnelShardWithoutLeader, eval_time: 1m }
+      - alertname: RunnelShardWithoutLeader
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: a }
+            exp_annotations: { summary: "a knows no leader for 2 of its shards" }
+
+  - name: a restart is no loss, and other jobs are not ours
+    interval: 1m
+    input_series:
+      - { series: 'up{job="runnel",instance="a"}', values: 1 0 1 0 0 0 }
+      - { series: 'up{job="other",instance="b"}', values: 0x5 }
+    alert_rule_test:
+      - { alertname: RunnelNodeDown, eval_time: 1m }
+      - alertname: RunnelNodeDown
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: a, job: runnel }
+            exp_annotations: { summary: "a does not answer" }
+
+  - name: a node may take some time to catch up
+    interval: 1m
+    input_series:
+      - { series: 'runnel_node_state{instance="a",state="serving"}', values: 0x20 }
+      - { series: 'runnel_node_state{instance="b",state="waiting"}', values: 0x20 }
+    alert_rule_test:
+      - { alertname: RunnelNodeNotServing, eval_time: 10m }
+      - alertname: RunnelNodeNotServing
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: a, state: serving }
+            exp_annotations: { summary: "a runs, but does not serve" }
+
+  - name: a full disk is told at once
+    interval: 1m
+    input_series:
+      - { series: 'runnel_disk_nearly_full{instance="a"}', values: 0 1 }
+    alert_rule_test:
+      - { alertname: RunnelDiskFull, eval_time: 0m }
+      - alertname: RunnelDiskFull
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: a }
+            exp_annotations: { summary: "a is out of disk, so its shards refuse sends" }
+
+  - name: a filling disk is told early
+    interval: 1m
+    input_series:
+      - { series: 'runnel_disk_free_bytes{instance="a"}', values: 50x10 10x10 }
+      - { series: 'runnel_disk_size_bytes{instance="a"}', values: 100x21 }
+    alert_rule_test:
+      - { alertname: RunnelDiskFilling, eval_time: 10m }
+      - alertname: RunnelDiskFilling
+        eval_time: 17m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: a }
+            exp_annotations: { summary: "a has 10% of its disk free" }
+
+  - name: one burst of refusals passes
+    interval: 1m
+    input_series:
+      - { series: 'runnel_shed_total{instance="a"}', values: 0 50x9 60+10x10 }
+    alert_rule_test:
+      - { alertname: RunnelRefusingCalls, eval_time: 6m }
+      - alertname: RunnelRefusingCalls
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: a }
+            exp_annotations: { summary: "a keeps refusing calls, for overload or a full disk" }
+
+  - name: only the slow node is named
+    interval: 1m
+    input_series:
+      - { series: 'runnel_acknowledgment_seconds_bucket{instance="a",le="0.1"}', values: 0+90x30 }
+      - { series: 'runnel_acknowledgment_seconds_bucket{instance="a",le="1.0"}', values: 0+100x30 }
+      - { series: 'runnel_acknowledgment_seconds_bucket{instance="a",le="+Inf"}', values: 0+100x30 }
+      - { series: 'runnel_acknowledgment_seconds_bucket{instance="b",le="0.1"}', values: 0+100x30 }
+      - { series: 'runnel_acknowledgment_seconds_bucket{instance="b",le="1.0"}', values: 0+100x30 }
+      - { series: 'runnel_acknowledgment_seconds_bucket{instance="b",le="+Inf"}', values: 0+100x30 }
+    alert_rule_test:
+      - { alertname: RunnelSlowAcknowledgments, eval_time: 5m }
+      - alertname: RunnelSlowAcknowledgments
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: a }
+            exp_annotations: { summary: "One send in a hundred takes over 100 ms on a" }
+
+  - name: only the slow disk is named
+    interval: 1m
+    input_series:
+      - { series: 'runnel_sync_seconds_bucket{instance="a",le="0.05"}', values: 0+90x30 }
+      - { series: 'runnel_sync_seconds_bucket{instance="a",le="1.0"}', values: 0+100x30 }
+      - { series: 'runnel_sync_seconds_bucket{instance="a",le="+Inf"}', values: 0+100x30 }
+      - { series: 'runnel_sync_seconds_bucket{instance="b",le="0.05"}', values: 0+100x30 }
+      - { series: 'runnel_sync_seconds_bucket{instance="b",le="1.0"}', values: 0+100x30 }
+      - { series: 'runnel_sync_seconds_bucket{instance="b",le="+Inf"}', values: 0+100x30 }
+    alert_rule_test:
+      - { alertname: RunnelSlowDisk, eval_time: 5m }
+      - alertname: RunnelSlowDisk
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: a }
+            exp_annotations: { summary: "One sync in a hundred takes over 50 ms on a" }
+
+  - name: a follower is named once, whoever leads
+    interval: 1m
+    input_series:
+      - { series: 'runnel_replica_lag_entries{instance="a",follower="3"}', values: 20000x12 }
+      - { series: 'runnel_replica_lag_entries{instance="b",follower="3"}', values: 15000x12 }
+      - { series: 'runnel_replica_lag_entries{instance="b",follower="1"}', values: 2x12 }
+    alert_rule_test:
+      - { alertname: RunnelReplicaLagging, eval_time: 5m }
+      - alertname: RunnelReplicaLagging
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: { severity: warning, follower: "3" }
+            exp_annotations: { summary: "Node 3 is 20000 entries behind a leader" }
+
+  - name: one failover passes
+    interval: 1m
+    input_series:
+      - { series: 'runnel_elections_total{instance="a"}', values: 0 40x19 41+1x20 }
+    alert_rule_test:
+      - { alertname: RunnelElectionsGoOn, eval_time: 17m }
+      - alertname: RunnelElectionsGoOn
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations: { summary: "Shards keep losing their leaders" }
+
+  - name: damage is told though it is repaired
+    interval: 1m
+    input_series:
+      - { series: 'runnel_damaged_replicas_total{instance="a"}', values: 0 0 0 1x30 }
+    alert_rule_test:
+      - { alertname: RunnelDamageFound, eval_time: 2m }
+      - alertname: RunnelDamageFound
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: a }
+            exp_annotations: { summary: "a has found damage on its disk" }
+
+  - name: parked channels are added up
+    interval: 1m
+    input_series:
+      - { series: 'runnel_parked_channels{instance="a",topic="chat"}', values: 0x9 1x9 }
+      - { series: 'runnel_parked_channels{instance="b",topic="chat"}', values: 0x9 2x9 }
+    alert_rule_test:
+      - { alertname: RunnelChannelsParked, eval_time: 9m }
+      - alertname: RunnelChannelsParked
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: { severity: warning, topic: chat }
+            exp_annotations: { summary: "Parked channels in chat: 3" }
+
+  - name: what is unread for being suspended wakes nobody
+    interval: 1m
+    input_series:
+      - { series: 'runnel_oldest_unread_age_seconds{instance="a",topic="chat"}', values: 7200+60x20 }
+      - { series: 'runnel_suspended_channels{instance="a",topic="chat"}', values: 1x9 0x10 }
+    alert_rule_test:
+      - { alertname: RunnelUnreadTooLong, eval_time: 9m }
+      - alertname: RunnelUnreadTooLong
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: { severity: warning, topic: chat }
+            exp_annotations: { summary: "A message in chat has been unread for over an hour" }

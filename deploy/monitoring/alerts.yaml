@@ -1,0 +1,95 @@
+# Alert rules for Prometheus, for a job named `runnel`. docs/monitoring.md says what to do about each.
+# No rule fires for a suspension, which is somebody's wish and no failure.
+groups:
+  - name: runnel
+    rules:
+      - alert: RunnelShardWithoutLeader
+        expr: runnel_leaderless_replicas > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} knows no leader for {{ $value }} of its shards"
+
+      - alert: RunnelNodeDown
+        expr: up{job="runnel"} == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+
+      - alert: RunnelNodeNotServing
+        expr: runnel_node_state{state="serving"} == 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} runs, but does not serve"
+
+      - alert: RunnelDiskFull
+        expr: runnel_disk_nearly_full == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} is out of disk, so its shards refuse sends"
+
+      - alert: RunnelDiskFilling
+        expr: runnel_disk_free_bytes / runnel_disk_size_bytes < 0.2
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk free"
+
+      - alert: RunnelRefusingCalls
+        expr: rate(runnel_shed_total[2m]) > 0
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} keeps refusing calls, for overload or a full disk"
+
+      - alert: RunnelSlowAcknowledgments
+        expr: histogram_quantile(0.99, rate(runnel_acknowledgment_seconds_bucket[5m])) > 0.1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "One send in a hundred takes over 100 ms on {{ $labels.instance }}"
+
+      - alert: RunnelSlowDisk
+        expr: histogram_quantile(0.99, rate(runnel_sync_seconds_bucket[5m])) > 0.05
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "One sync in a hundred takes over 50 ms on {{ $labels.instance }}"
+
+      - alert: RunnelReplicaLagging
+        expr: max by (job, follower) (runnel_replica_lag_entries) > 10000
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "Node {{ $labels.follower }} is {{ $value }} entries behind a leader"
+
+      # One failure brings a burst of elections, which has left this window before the rule fires.
+      - alert: RunnelElectionsGoOn
+        expr: sum by (job) (increase(runnel_elections_total[5m])) > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "Shards keep losing their leaders"
+
+      - alert: RunnelDamageFound
+        expr: increase(runnel_damaged_replicas_total[1h]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has found damage on its disk"
+
+      - alert: RunnelChannelsParked
+        expr: sum by (job, topic) (runnel_parked_channels) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Parked channels in {{ $labels.topic }}: {{ $value }}"
+
+      # The age takes in suspended channels too. So this heeds only nodes on which none of the topic's is.
+      - alert: RunnelUnreadTooLong
+        expr: max by (job, topic) (runnel_oldest_unread_age_seconds unless runnel_suspended_channels > 0) > 3600
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "A message in {{ $labels.topic }} has been unread for over an hour"
