@@ -14,6 +14,6 @@ ENV RUNNEL_DATA=/var/lib/runnel \
     RUNNEL_LISTEN=0.0.0.0:7400 \
     RUNNEL_SERVERS=127.0.0.1:7400
 VOLUME /var/lib/runnel
-EXPOSE 7400
+EXPOSE 7400 7480
 ENTRYPOINT ["runnel"]
 CMD ["serve"]

@@ -12,6 +12,8 @@ spec:
   ports:
     - name: runnel
       port: 7400
+    - name: http
+      port: 7480
 ---
 apiVersion: policy/v1
 kind: PodDisruptionBudget
@@ -80,6 +82,10 @@ spec:
             # Fixed at founding: four for each node that the cluster may ever have.
             - name: RUNNEL_SHARDS
               value: "120"
+            - name: RUNNEL_HTTP
+              value: 0.0.0.0:7480
+            - name: RUNNEL_LOG_FORMAT
+              value: json
             - name: POD
               valueFrom:
                 fieldRef:
@@ -98,23 +104,22 @@ spec:
           ports:
             - name: runnel
               containerPort: 7400
-          # A node answers once it has found its cluster and replayed its log.
+            - name: http
+              containerPort: 7480
+          # This passes while the node looks for its cluster and replays its log. With TLS, give each probe `scheme: HTTPS`.
           startupProbe:
-            exec:
-              command: [runnel, node, status, "127.0.0.1:7400", --deadline, 3s]
+            httpGet: { path: /healthz, port: http }
             periodSeconds: 2
             timeoutSeconds: 5
-            failureThreshold: 900
+            failureThreshold: 30
           # A node that waits for others is alive, and they may need it as their witness.
           livenessProbe:
-            exec:
-              command: [runnel, node, status, "127.0.0.1:7400", --deadline, 3s]
+            httpGet: { path: /healthz, port: http }
             periodSeconds: 10
             timeoutSeconds: 5
             failureThreshold: 6
           readinessProbe:
-            exec:
-              command: [runnel, node, status, "127.0.0.1:7400", --deadline, 3s, --check]
+            httpGet: { path: /readyz, port: http }
             periodSeconds: 5
             timeoutSeconds: 5
             failureThreshold: 2

@@ -19,6 +19,7 @@ use axum::middleware::{from_fn, from_fn_with_state, map_response};
 use axum::routing::get;
 use axum::{Router, http::StatusCode};
 use runnel_node::Vitals;
+use tokio_rustls::rustls::ServerConfig;
 
 use problem::Problem;
 
@@ -32,6 +33,8 @@ pub struct Config {
     pub data: PathBuf,
     /// How the console reaches the cluster.
     pub client: runnel_client::Builder,
+    /// With this, it speaks only HTTPS.
+    pub tls: Option<Arc<ServerConfig>>,
 }
 
 /// Serves until the process ends.
@@ -39,7 +42,7 @@ pub fn start(listener: TcpListener, config: Config) -> io::Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().thread_name("http").build()?;
     listener.set_nonblocking(true)?;
     let listener = runtime.block_on(async { tokio::net::TcpListener::from_std(listener) })?;
-    let serve = listener::serve(listener, routes(Arc::new(config)));
+    let serve = listener::serve(listener, config.tls.clone().map(Into::into), routes(Arc::new(config)));
     std::thread::Builder::new().name("http".into()).spawn(move || runtime.block_on(serve)).map(drop)
 }
 

@@ -10,16 +10,17 @@ use hyper_util::service::TowerToHyperService;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpListener;
 use tokio::task::JoinHandle;
+use tokio_rustls::TlsAcceptor;
 
 /// One more ends the oldest. To refuse the newest would let idle callers fail the node's probes, and have it killed.
 const MAX_CONNECTIONS: usize = 512;
-/// For a request's head, and so also between requests.
+/// For a handshake. And for a request's head, and so also between requests.
 const PATIENCE: Duration = Duration::from_secs(10);
 const MAX_HEAD_BYTES: usize = 32 << 10;
 /// After the system has had no socket to give.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
-pub async fn serve(listener: TcpListener, routes: Router) {
+pub async fn serve(listener: TcpListener, tls: Option<TlsAcceptor>, routes: Router) {
     let mut connections = VecDeque::<JoinHandle<()>>::new();
     loop {
         let Ok((stream, _)) = listener.accept().await else {
@@ -31,7 +32,13 @@ pub async fn serve(listener: TcpListener, routes: Router) {
             connections.pop_front().into_iter().for_each(|oldest| oldest.abort());
         }
         let _ = stream.set_nodelay(true);
-        connections.push_back(tokio::spawn(converse(stream, routes.clone())));
+        let (tls, routes) = (tls.clone(), routes.clone());
+        connections.push_back(tokio::spawn(async move {
+            let Some(tls) = tls else { return converse(stream, routes).await };
+            if let Ok(Ok(stream)) = tokio::time::timeout(PATIENCE, tls.accept(stream)).await {
+                converse(stream, routes).await;
+            }
+        }));
     }
 }
 

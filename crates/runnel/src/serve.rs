@@ -12,9 +12,9 @@ use std::{env, fs};
 
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
+use runnel_client::{Client, Tls};
 use runnel_node::Limits;
 use runnel_tls::{Credentials, Files, NODE_NAME};
-use runnel_client::Client;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::{Deserialize, Serialize};
 use signal_hook::consts::{SIGINT, SIGTERM};
@@ -221,16 +221,17 @@ fn serve_http(settings: Settings, node: &runnel_node::Config) -> Result<()> {
     })?;
     let own = [&address, &node.listen].into_iter().chain(&node.advertise);
     let hosts = own.filter_map(|address| Some(address.rsplit_once(':')?.0.to_owned()));
+    let own = node.advertise.as_ref().unwrap_or(&node.listen);
+    let mut client = Client::builder().servers([own].into_iter().chain(&node.peers).chain(&node.join));
+    if let Some(credentials) = &node.tls {
+        client = client.tls(Tls::of_node(credentials.clone()));
+    }
     let config = runnel_http::Config {
         hosts: hosts.chain(settings.http_hosts).collect(),
         vitals: node.vitals.clone(),
         data: node.data.clone(),
-        client: Client::builder().servers(
-            [node.advertise.as_ref().unwrap_or(&node.listen)]
-                .into_iter()
-                .chain(&node.peers)
-                .chain(&node.join),
-        ),
+        client,
+        tls: node.tls.as_ref().map(Credentials::web_server_config),
     };
     tracing::info!(address = %listener.local_addr()?, "serving metrics, probes and the console");
     Ok(runnel_http::start(listener, config)?)

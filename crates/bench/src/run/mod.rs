@@ -57,8 +57,8 @@ pub fn measure(scenario: Scenario, options: Options) -> Result<Measurements> {
     );
     ensure!(!local || scenario.outside.is_empty(), "`outside` faults need --servers");
     ensure!(
-        scenario.consoles == 0 || (local && plan.of_nodes.is_empty()),
-        "`consoles` needs a cluster of the run's own, without faults of nodes"
+        scenario.consoles == 0 || (local && plan.of_nodes.is_empty() && !scenario.tls),
+        "`consoles` needs a cluster of the run's own, without TLS or faults of nodes"
     );
     let has_partitions = plan.of_nodes.iter().map(|fault| fault.kind).any(FaultKind::hits_network);
     let network = has_partitions.then(Network::enter).transpose()?;

@@ -67,7 +67,9 @@ async fn exchange(
     question: request::Kind,
     is_sent: &mut bool,
 ) -> std::io::Result<Outcome<NodeStatus>> {
-    let hello = Hello { client: Bytes::copy_from_slice(&rand::random::<[u8; 16]>()), ..Hello::default() };
+    let client = Bytes::copy_from_slice(&rand::random::<[u8; 16]>());
+    // It claims the newest description, so as not to be sent one: at 200 nodes that is far longer than the answer.
+    let hello = Hello { client, cluster_version: (1 << 53) - 1, ..Hello::default() };
     let (mut writer, mut bytes) = (frame::Writer::default(), frame::Caller::Client.preamble().to_vec());
     // In two frames, since the first must be small.
     for kind in [request::Kind::Hello(hello), question] {

@@ -92,8 +92,9 @@ impl Lookouts {
     }
 
     async fn ask(&self, cluster: &Cluster) -> Vec<Report> {
+        let builder = Builder::clone(&self.builder).deadline(NODE_PATIENCE);
         let asked = cluster.members.iter().map(async |member| {
-            let status = match runnel_client::node_status(&member.address, NODE_PATIENCE).await {
+            let status = match builder.node_status(&member.address).await {
                 Ok(status) if status.node != member.id => Err(format!("node {} answers there", status.node)),
                 status => status.map_err(|failure| failure.error().message.clone()),
             };

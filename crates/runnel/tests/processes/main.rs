@@ -10,9 +10,9 @@ mod census;
 #[cfg(target_os = "linux")]
 mod clocks;
 mod commands;
-mod console;
 #[cfg(target_os = "linux")]
 mod connections;
+mod console;
 mod dev;
 mod disasters;
 mod disks;

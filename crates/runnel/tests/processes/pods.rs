@@ -1,6 +1,7 @@
 //! The start script and the probes of `deploy/kubernetes.yaml`, with processes for pods and a hosts file for
 //! the headless service.
 
+use std::net::SocketAddr;
 use std::path::Path;
 use std::process::Command;
 use std::{env, fs};
@@ -20,6 +21,10 @@ fn ip(pod: usize) -> String {
     format!("127.0.1.{}", pod + 1)
 }
 
+fn http(pod: usize) -> SocketAddr {
+    format!("{}:7480", ip(pod)).parse().unwrap()
+}
+
 fn start(root: &Path, pod: usize, founders: usize) -> Running {
     let path = format!("{}:{}", Path::new(RUNNEL).parent().unwrap().display(), env::var("PATH").unwrap());
     let mut command = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/start-pod"));
@@ -28,6 +33,7 @@ fn start(root: &Path, pod: usize, founders: usize) -> Running {
         ("SERVICE", SERVICE.into()),
         ("FOUNDERS", founders.to_string()),
         ("RUNNEL_LISTEN", format!("{}:7400", ip(pod))),
+        ("RUNNEL_HTTP", http(pod).to_string()),
         ("RUNNEL_SHARDS", "8".into()),
         // The last is on a machine that has no zone.
         ("RUNNEL_ZONE", ["a", "b", "c", ""][pod].into()),
@@ -38,8 +44,8 @@ fn start(root: &Path, pod: usize, founders: usize) -> Running {
 /// Whether the manifest's probe of that kind passes.
 async fn passes(kind: &str, pod: usize) -> bool {
     let (_, probe) = MANIFEST.split_once(&format!("{kind}Probe:")).unwrap();
-    let words = probe.split_once("[runnel,").unwrap().1.split_once(']').unwrap().0;
-    run(&mut runnel(&words.replace(',', "").replace("127.0.0.1", &ip(pod)))).await.status == Some(0)
+    let path = probe.split_once("path: ").unwrap().1.split_once(',').unwrap().0;
+    web::probe(http(pod), path).is_some_and(|(status, _)| status == 200)
 }
 
 async fn until_ready(pods: std::ops::Range<usize>) {
@@ -70,6 +76,7 @@ async fn pods_found_a_cluster_and_it_is_scaled_up_rolled_and_scaled_down() {
         pods.clear();
         pods.push(start(root.path(), 0, 3));
         until("the pod has started", async || passes("startup", 0).await).await;
+        until("it waits", async || web::probe(http(0), "/readyz").unwrap().1 == "waiting").await;
         assert!(passes("liveness", 0).await && !passes("readiness", 0).await);
         pods.extend((1..4).map(|pod| start(root.path(), pod, 3)));
         until_ready(0..4).await;
