@@ -9,12 +9,41 @@ use axum::http::uri::Authority;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::Response;
+use runnel_auth::{Action, Scope};
 
 use crate::{Config, Problem};
 
 /// Nothing runs or is fetched but the server's own files, no text becomes markup, and no other page can frame one.
 const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; \
     base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'";
+
+/// The subject of the caller's token, where there are tokens.
+#[derive(Clone)]
+pub struct Subject(pub Option<String>);
+
+/// Every request is checked by itself, so a token that expires or loses its key ends on an open connection too.
+pub async fn check_admin(
+    State(config): State<Arc<Config>>,
+    mut request: Request,
+    next: Next,
+) -> Result<Response, Problem> {
+    let mut subject = None;
+    if let Some(keys) = &config.token_keys {
+        let said =
+            request.headers().get(header::AUTHORIZATION).and_then(|said| said.to_str().ok()?.split_once(' '));
+        let token = said
+            .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
+            .map_or("", |(_, token)| token.trim());
+        let grants =
+            keys.verify(token).map_err(|error| Problem::new(StatusCode::UNAUTHORIZED, error.message))?;
+        grants
+            .check(Action::Admin, Scope::Cluster)
+            .map_err(|error| Problem::new(StatusCode::FORBIDDEN, error.message))?;
+        subject = Some(grants.subject);
+    }
+    request.extensions_mut().insert(Subject(subject));
+    Ok(next.run(request).await)
+}
 
 /// Any site can point a name of its own at this address, and its pages are then of the same origin as the server's.
 /// Only the name in the request gives that away.
@@ -33,7 +62,8 @@ pub async fn check_host(
             .map(String::as_str)
             .chain(["localhost"])
             .any(|own| own.eq_ignore_ascii_case(host));
-    if !is_known {
+    // A token stays with the origin that it was given to, so with tokens any name will do.
+    if !is_known && config.token_keys.is_none() {
         let message =
             "this node does not go by that name; use its IP address, or start it with --http-hosts NAME";
         return Err(Problem::new(StatusCode::MISDIRECTED_REQUEST, message));
@@ -43,7 +73,16 @@ pub async fn check_host(
 
 /// A form or an image can't set a header, and another site's script may only once the server has agreed, which it
 /// never does.
-pub async fn check_console(request: Request, next: Next) -> Result<Response, Problem> {
+pub async fn check_console(
+    State(config): State<Arc<Config>>,
+    request: Request,
+    next: Next,
+) -> Result<Response, Problem> {
+    if config.token_keys.is_some() && config.tls.is_none() {
+        return Err(Problem::unavailable(
+            "with tokens the console needs --tls, for its rights come from the node's certificate",
+        ));
+    }
     if !request.headers().contains_key("runnel-console") {
         return Err(Problem::new(
             StatusCode::FORBIDDEN,

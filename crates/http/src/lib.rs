@@ -15,9 +15,10 @@ use std::net::TcpListener;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use axum::middleware::{from_fn, from_fn_with_state, map_response};
+use axum::middleware::{from_fn_with_state, map_response};
 use axum::routing::get;
 use axum::{Router, http::StatusCode};
+use runnel_auth::Verifier;
 use runnel_node::Vitals;
 use tokio_rustls::rustls::ServerConfig;
 
@@ -35,6 +36,10 @@ pub struct Config {
     pub client: runnel_client::Builder,
     /// With this, it speaks only HTTPS.
     pub tls: Option<Arc<ServerConfig>>,
+    /// With these, the console and the metrics need an admin token.
+    pub token_keys: Option<Arc<Verifier>>,
+    /// The metrics need none even then.
+    pub open_metrics: bool,
 }
 
 /// Serves until the process ends.
@@ -47,13 +52,16 @@ pub fn start(listener: TcpListener, config: Config) -> io::Result<()> {
 }
 
 fn routes(config: Arc<Config>) -> Router {
-    let api =
-        console::api(console::Lookouts::new(config.client.clone())).layer(from_fn(access::check_console));
+    let admins_only = from_fn_with_state(config.clone(), access::check_admin);
+    let metrics = get(metrics::scrape);
+    let api = console::api(console::Lookouts::new(config.client.clone()))
+        .layer(from_fn_with_state(config.clone(), access::check_console))
+        .layer(admins_only.clone());
     Router::new()
-        .route("/metrics", get(metrics::scrape))
+        .route("/metrics", if config.open_metrics { metrics } else { metrics.layer(admins_only) })
         .merge(api.with_state(()))
-        .merge(console::files().with_state(()))
         .layer(from_fn_with_state(config.clone(), access::check_host))
+        .merge(console::files().with_state(()))
         .route("/healthz", get(probes::health))
         .route("/readyz", get(probes::readiness))
         .fallback(async || Problem::new(StatusCode::NOT_FOUND, "there is no such page"))

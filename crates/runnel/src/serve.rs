@@ -73,6 +73,9 @@ pub struct Settings {
     /// Further names under which that is asked, where no tokens are needed
     #[arg(long, env = "RUNNEL_HTTP_HOSTS", value_name = "A,B", value_delimiter = ',')]
     pub http_hosts: Vec<String>,
+    /// Let anyone read the metrics, where they would need an admin token
+    #[arg(long, env = "RUNNEL_OPEN_METRICS")]
+    pub open_metrics: bool,
     /// How the log on standard error is written [default: text]
     #[arg(long, env = "RUNNEL_LOG_FORMAT", value_name = "FORMAT")]
     pub log_format: Option<LogFormat>,
@@ -180,6 +183,7 @@ impl Settings {
             move_rate: self.move_rate.or(fallback.move_rate),
             http: self.http.or(fallback.http),
             http_hosts: if self.http_hosts.is_empty() { fallback.http_hosts } else { self.http_hosts },
+            open_metrics: self.open_metrics || fallback.open_metrics,
             log_format: self.log_format.or(fallback.log_format),
             shards: self.shards.or(fallback.shards),
             cache_bytes: self.cache_bytes.or(fallback.cache_bytes),
@@ -231,6 +235,8 @@ fn serve_http(settings: Settings, node: &runnel_node::Config) -> Result<()> {
         vitals: node.vitals.clone(),
         data: node.data.clone(),
         client,
+        token_keys: None,
+        open_metrics: settings.open_metrics,
         tls: node.tls.as_ref().map(Credentials::web_server_config),
     };
     tracing::info!(address = %listener.local_addr()?, "serving metrics, probes and the console");

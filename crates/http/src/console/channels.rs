@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use axum::Json;
 use axum::body::Bytes;
 use axum::extract::{Query, State};
 use axum::http::StatusCode;
+use axum::{Extension, Json};
 use futures_util::future::join_all;
 use runnel_client::{Channel, ChannelInfo, GroupInfo, Message, Position, ShardId, Start};
 use serde::Deserialize;
@@ -14,6 +14,7 @@ use serde_json::{Value, json};
 use super::lookout::Lookout;
 use super::{Lookouts, Written};
 use crate::Problem;
+use crate::access::Subject;
 
 const MESSAGES: u32 = 20;
 const SHOWN_BODY_BYTES: usize = 2 << 10;
@@ -104,21 +105,34 @@ pub async fn search(
     lookout.recent.answer(question, find).await
 }
 
-pub async fn suspend(State(lookouts): State<Lookouts>, Json(named): Json<Named>) -> Result<Written, Problem> {
+pub async fn suspend(
+    State(lookouts): State<Lookouts>,
+    Extension(by): Extension<Subject>,
+    Json(named): Json<Named>,
+) -> Result<Written, Problem> {
     let (lookout, duration) = (lookouts.visit()?, named.seconds.map_or(Duration::MAX, Duration::from_secs));
     lookout.client.suspend_for(named.channel(), duration).await?;
-    changed(&lookout, &named, "suspended").await
+    changed(&lookout, &named, by, "suspended").await
 }
 
-pub async fn resume(State(lookouts): State<Lookouts>, Json(named): Json<Named>) -> Result<Written, Problem> {
+pub async fn resume(
+    State(lookouts): State<Lookouts>,
+    Extension(by): Extension<Subject>,
+    Json(named): Json<Named>,
+) -> Result<Written, Problem> {
     let lookout = lookouts.visit()?;
     lookout.client.resume(named.channel()).await?;
-    changed(&lookout, &named, "resumed").await
+    changed(&lookout, &named, by, "resumed").await
 }
 
-async fn changed(lookout: &Lookout, named: &Named, how: &str) -> Result<Written, Problem> {
+async fn changed(
+    lookout: &Lookout,
+    named: &Named,
+    Subject(by): Subject,
+    how: &str,
+) -> Result<Written, Problem> {
     let Named { topic, name, group, seconds, .. } = named;
-    tracing::info!(topic, channel = ?name, group, seconds, "a channel has been {how} from the console");
+    tracing::info!(topic, channel = name, group, seconds, by, "a channel has been {how} from the console");
     lookout.recent.forget();
     if let Ok(channel) = lookout.client.inspect(named.channel()).await {
         lookout.lagging.lock().note(topic, [channel]);
