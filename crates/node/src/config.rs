@@ -1,6 +1,6 @@
 //! How a node is set up, and the settings that it refuses to start with.
 
-use std::net::SocketAddr;
+use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -37,6 +37,8 @@ pub struct Config {
     pub vitals: Arc<crate::Vitals>,
     /// With these it speaks only TLS, and takes only those who have the like for nodes.
     pub tls: Option<Arc<Credentials>>,
+    /// It may listen beyond loopback without authentication.
+    pub insecure: bool,
     /// What connections may take up.
     pub limits: Limits,
 }
@@ -50,6 +52,13 @@ impl Config {
     /// The other nodes that it has been told of.
     pub(crate) fn named(&self) -> impl Iterator<Item = &String> {
         self.join.iter().chain(&self.peers).filter(|&other| other != self.address())
+    }
+
+    /// Whether other machines can reach it, and need not prove who they are.
+    pub(crate) fn is_exposed(&self) -> bool {
+        // A name that does not resolve can't be listened on either.
+        let mut addresses = self.listen.to_socket_addrs().into_iter().flatten();
+        self.tls.is_none() && addresses.any(|address| !address.ip().to_canonical().is_loopback())
     }
 
     pub(crate) fn check(&self) -> Result<(), Error> {
@@ -77,6 +86,12 @@ impl Config {
             problem.into()
         } else if let Err(error) = control::check_applicant(address, &self.zone) {
             error.message
+        } else if self.is_exposed() && !self.insecure {
+            format!(
+                "whoever reaches {} could read and change everything. Give --tls and --token-keys (see \
+                 docs/security.md), or --insecure on a network that you trust",
+                self.listen
+            )
         } else {
             return Ok(());
         };

@@ -86,6 +86,9 @@ pub enum Error {
 /// Runs a node until `stop` is set, or it can't go on.
 pub fn run(config: Config, stop: Arc<AtomicBool>) -> Result<(), Error> {
     config.check()?;
+    if config.is_exposed() {
+        tracing::warn!("--insecure: whoever reaches {} can read and change everything", config.listen);
+    }
     let folder = Folder::lock(&config.data)?;
     // This comes before listening, since the address may be a new node's by now.
     if let Ok(Some(Identity { address, cluster: Some(first), latest: Some(latest), .. })) = folder.identity()

@@ -1,9 +1,10 @@
 //! The engine's sockets: accepting, dialling, framing, and passing frames to and from the broker.
 //!
-//! A turn reads from every other node, but only so much from clients, who take turns. So a flood of
-//! calls makes its senders wait in their own sockets, and never starves replication or heartbeats.
+//! A turn reads from every other node, but only so much from clients and strangers, who take turns.
+//! So a flood of calls makes its senders wait in their own sockets, and never starves replication or heartbeats.
 
 mod admission;
+mod nodes;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
@@ -12,9 +13,9 @@ use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use bytes::{Buf, Bytes};
+use bytes::Buf;
 use mio::event::Event;
-use mio::net::{TcpListener, TcpStream};
+use mio::net::TcpListener;
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 use runnel_core::Broker;
@@ -24,20 +25,20 @@ use runnel_proto::{Code, Error, NodeId};
 use runnel_tls::Credentials;
 use slab::Slab;
 
-use crate::greeting::Greeting;
 use crate::limits::{KEY_BITS, Room};
-use crate::link::{self, Line, Link};
+use crate::link::{Line, Link};
 use crate::lobby::{Lobby, Ticket};
 use crate::overload::Overload;
 use crate::scribes::Scribes;
-use crate::versions::{self, Complaints};
+use crate::versions::Complaints;
 use crate::{Config, Limits};
 
 pub const LISTENER: Token = Token(usize::MAX - 1);
 
 const READ_BYTES: usize = 128 << 10;
-/// Thousands of strangers may be read in one turn.
-const FIRST_READ_BYTES: usize = 1 << 10;
+/// A turn reads once from so many strangers, and so much. Each may ask for a signature to be checked.
+const TURN_STRANGERS: usize = 128;
+const STRANGER_READ_BYTES: usize = 2 << 10;
 /// How much a turn reads from all clients together, and from each other node.
 const TURN_BYTES: (usize, usize) = (512 << 10, 4 << 20);
 /// A client is not read from while it leaves this much unread. Deliveries stop long before.
@@ -48,7 +49,6 @@ const MAX_BACKLOG_BYTES: usize = 128 << 20;
 const SMALL_WRITE_BYTES: usize = 64 << 10;
 /// Nodes beat at least once a second, and greet at once.
 const SILENCE: Duration = Duration::from_secs(3);
-const REDIAL: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, PartialEq)]
 enum Party {
@@ -84,6 +84,12 @@ struct Connection {
     write_at: Instant,
 }
 
+impl Connection {
+    fn is_stranger(&self) -> bool {
+        self.ticket.is_some() && !self.link.is_node
+    }
+}
+
 #[derive(Default)]
 struct Peer {
     /// If both ends dial at once there are two. The first is written to.
@@ -114,7 +120,8 @@ pub struct Network {
     own_ip: IpAddr,
     node: NodeId,
     connections: Slab<Connection>,
-    /// Connections that may have bytes to read: clients, and all others.
+    /// Connections that may have bytes to read: those yet to prove who they are, clients, and nodes.
+    strangers_to_read: VecDeque<usize>,
     clients_to_read: VecDeque<(usize, Instant)>,
     others_to_read: Vec<usize>,
     peers: BTreeMap<NodeId, Peer>,
@@ -155,6 +162,7 @@ impl Network {
             own_ip,
             node,
             connections: Slab::new(),
+            strangers_to_read: VecDeque::new(),
             clients_to_read: VecDeque::new(),
             others_to_read: Vec::new(),
             peers: BTreeMap::new(),
@@ -178,7 +186,10 @@ impl Network {
 
     /// Whether some socket has been left with bytes in it.
     pub fn has_input(&self) -> bool {
-        !self.clients_to_read.is_empty() || !self.others_to_read.is_empty() || self.is_knocked_at
+        !self.clients_to_read.is_empty()
+            || !self.others_to_read.is_empty()
+            || !self.strangers_to_read.is_empty()
+            || self.is_knocked_at
     }
 
     pub fn handle_event(&mut self, event: &Event, broker: &mut Broker) {
@@ -232,8 +243,8 @@ impl Network {
         };
         match connection.party {
             Party::Client(_) if connection.unsent > CLIENT_BACKLOG_BYTES => return,
-            Party::Client(_) => self.clients_to_read.push_back((key, self.now)),
-            Party::Leaving if connection.dialled.is_none() => self.clients_to_read.push_back((key, self.now)),
+            _ if connection.is_stranger() => self.strangers_to_read.push_back(key),
+            Party::Client(_) | Party::Leaving => self.clients_to_read.push_back((key, self.now)),
             _ => self.others_to_read.push(key),
         }
         connection.queued = true;
@@ -242,10 +253,11 @@ impl Network {
     /// Passes to the broker what has arrived.
     pub fn read(&mut self, broker: &mut Broker) {
         for key in std::mem::take(&mut self.others_to_read) {
-            // Until it has shown itself to be a node, it gets one read.
-            let is_node =
-                self.connections.get(key).is_some_and(|other| matches!(other.party, Party::Node(_)));
-            self.read_from(key, if is_node { TURN_BYTES.1 } else { 1 }, broker);
+            self.read_from(key, TURN_BYTES.1, broker);
+        }
+        for _ in 0..TURN_STRANGERS {
+            let Some(key) = self.strangers_to_read.pop_front() else { break };
+            self.read_from(key, 1, broker);
         }
         let mut total = 0;
         while let Some((key, since)) = self.clients_to_read.pop_front_if(|_| total < TURN_BYTES.0) {
@@ -265,7 +277,7 @@ impl Network {
                 self.queue(key);
                 break;
             }
-            let most = if connection.party == Party::Unknown { FIRST_READ_BYTES } else { READ_BYTES };
+            let most = if connection.is_stranger() { STRANGER_READ_BYTES } else { READ_BYTES };
             let Ok((count, more)) = connection.link.read(&mut self.scratch[..most]) else {
                 self.close(key, broker);
                 break;
@@ -356,128 +368,6 @@ impl Network {
         address.and_then(Result::ok).map_or("?".into(), |address| address.ip().to_string())
     }
 
-    /// Ends a connection with a node that speaks none of this one's versions. Says whether it is such a one.
-    fn refuse_version(&mut self, key: usize, greeting: &Greeting, broker: &mut Broker) -> bool {
-        let (cluster, dialled) = (broker.cluster(), self.connections[key].dialled);
-        let node = dialled.or((greeting.cluster_id == cluster.id).then_some(NodeId(greeting.node)));
-        let whom = match node.and_then(|node| cluster.member(node)) {
-            Some(member) => format!("node {} at {}", member.id, member.address),
-            None => format!("a node on {}", self.remote(key)),
-        };
-        let Err(why) = versions::check(whom, greeting.versions()) else { return false };
-        if self.complaints.is_due(&why, self.now) {
-            tracing::error!("{why}");
-        }
-        self.connections[key].party = Party::Leaving;
-        if dialled.is_none() {
-            // So that the other end can say what is wrong, too.
-            self.send(key, self.greeting(broker).to_frame(), broker);
-        }
-        true
-    }
-
-    fn greeted(&mut self, key: usize, frame: Bytes, broker: &mut Broker) -> Result<(), Error> {
-        let greeting: Greeting = frame::items(frame).next().transpose()?.unwrap_or_default();
-        if let Some(node) = self.connections[key].dialled.filter(|_| !greeting.refusal.is_empty()) {
-            self.complain_of(node, &greeting.refusal);
-            self.close(key, broker);
-            return Ok(());
-        }
-        if self.refuse_version(key, &greeting, broker) {
-            return Ok(());
-        }
-        let (cluster, node, dialled) =
-            (broker.cluster(), NodeId(greeting.node), self.connections[key].dialled);
-        // Member or not: that is how a node that has been away hears of newcomers, or that it was removed.
-        let is_ours = greeting.cluster_id == cluster.id && node != self.node;
-        let is_meant = dialled.map_or([0, self.node.0].contains(&greeting.called), |dialled| dialled == node);
-        if let Some(dialled) = dialled {
-            self.peers.entry(dialled).or_default().foreign =
-                Some(greeting.cluster_id).filter(|&id| id != cluster.id && id != 0);
-        } else if greeting.joins == cluster.id {
-            broker.handle_join(greeting.address, greeting.zone);
-        } else if cluster.last_node == 1 && greeting.called != 0 && greeting.cluster_id != cluster.id {
-            // A node that is alone calls nobody, so only this can show that it has founded a cluster in error.
-            self.peers.entry(node).or_default().foreign = Some(greeting.cluster_id);
-        }
-        if dialled.is_none() || greeting.cluster_id == 0 {
-            let cluster = (greeting.cluster_id == 0).then(|| broker.cluster().clone());
-            self.send(key, Greeting { cluster, ..self.greeting(broker) }.to_frame(), broker);
-        }
-        let Some(connection) = self.connections.get_mut(key) else { return Ok(()) };
-        if !is_ours || !is_meant {
-            connection.party = Party::Leaving;
-            return Ok(());
-        }
-        connection.party = Party::Node(node);
-        self.leave_lobby(key);
-        // Both ends prefer the link that the lower node dialled, so that replies carry TCP's
-        // acknowledgments. The other falls silent, and is closed.
-        let links = &mut self.peers.entry(node).or_default().links;
-        links.insert(if dialled.is_some() == (self.node < node) { 0 } else { links.len() }, key);
-        broker.handle_peer_connected(node);
-        Ok(())
-    }
-
-    fn greeting(&self, broker: &Broker) -> Greeting {
-        Greeting { cluster_id: broker.cluster().id, node: self.node.0, ..Greeting::default() }
-    }
-
-    /// Writes what the broker has for other nodes. `report` is called, on another thread, with the
-    /// result of each dial that this begins.
-    pub fn write_to_nodes(
-        &mut self,
-        broker: &mut Broker,
-        report: &(impl Fn(Dialled) + Clone + Send + 'static),
-    ) {
-        while let Some((node, bytes)) = broker.poll_peer() {
-            let peer = self.peers.entry(node).or_default();
-            if let Some(&key) = peer.links.first() {
-                self.send(key, bytes, broker);
-            } else if let Some(member) = broker.cluster().member(node)
-                && !peer.dialling
-                && peer.failed_at.is_none_or(|at| self.now >= at + REDIAL)
-            {
-                let (from, to, report) = (self.own_ip, member.address.clone(), report.clone());
-                let tls = self.tls.clone();
-                let dial = move || report((node, link::call(from, &to, tls.as_deref())));
-                peer.dialling = std::thread::Builder::new().name("dial".into()).spawn(dial).is_ok();
-            }
-        }
-    }
-
-    pub fn handle_dialled(&mut self, (node, line): Dialled, broker: &mut Broker) {
-        let added = line.and_then(|Line { stream, session }| {
-            stream.set_nonblocking(true)?;
-            let link = Link::new(TcpStream::from_std(stream), session, self.tls.is_some())?;
-            self.add(link, Party::Greeting, Some(node))
-        });
-        match added {
-            Ok(key) => {
-                let greeting = Greeting { called: node.0, ..self.greeting(broker) };
-                self.send(key, [&Caller::Node.preamble()[..], &greeting.to_frame()].concat(), broker)
-            }
-            Err(error) => {
-                if error.kind() == io::ErrorKind::InvalidData {
-                    self.complain_of(node, &error.to_string());
-                }
-                self.dial_ended(node)
-            }
-        }
-    }
-
-    fn complain_of(&mut self, node: NodeId, why: &str) {
-        let complaint = format!("can't connect to node {node}: {why}");
-        if self.complaints.is_due(&complaint, self.now) {
-            tracing::error!("{complaint}");
-        }
-    }
-
-    fn dial_ended(&mut self, node: NodeId) {
-        let peer = self.peers.entry(node).or_default();
-        (peer.dialling, peer.failed_at) = (false, Some(self.now));
-    }
-
     pub fn write_to_clients(&mut self, broker: &mut Broker) {
         let mut outlets = Vec::new();
         while let Some((id, bytes, is_last)) = broker.poll_client() {
@@ -564,16 +454,5 @@ impl Network {
         };
         self.peers.retain(|&node, peer| is_needed(node, peer));
         self.accept(broker);
-    }
-
-    /// Whether two of this node's peers agree on being in another cluster, and none is in this one.
-    pub fn is_among_strangers(&self) -> bool {
-        let foreign: Vec<u64> = self.peers.values().filter_map(|peer| peer.foreign).collect();
-        foreign.len() >= 2 && foreign.iter().all(|&id| id == foreign[0]) && !self.has_links()
-    }
-
-    /// Whether any other node of the cluster is connected.
-    pub fn has_links(&self) -> bool {
-        self.peers.values().any(|peer| !peer.links.is_empty())
     }
 }

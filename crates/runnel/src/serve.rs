@@ -12,6 +12,7 @@ use std::{env, fs};
 
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
+use clap::builder::FalseyValueParser;
 use runnel_client::{Client, Tls};
 use runnel_node::Limits;
 use runnel_tls::{Credentials, Files, NODE_NAME};
@@ -89,11 +90,14 @@ pub struct Settings {
     #[arg(long, env = "RUNNEL_TLS_KEY", value_name = "FILE", help_heading = "Security", value_parser = any_path)]
     pub tls_key: Option<PathBuf>,
     /// The authorities that vouch for nodes [default: ca.pem in --tls]
-    #[arg(long, env = "RUNNEL_TLS_CA", value_name = "FILE", help_heading = "Security", value_parser = any_path)]
+    #[arg(long, env = "RUNNEL_TLS_NODE_CA", value_name = "FILE", help_heading = "Security", value_parser = any_path)]
     pub tls_ca: Option<PathBuf>,
     /// The name that makes a certificate a node's [default: runnel-node.invalid]
     #[arg(long, env = "RUNNEL_TLS_NODE_NAME", value_name = "NAME", help_heading = "Security")]
     pub tls_node_name: Option<String>,
+    /// Listen beyond loopback without TLS and tokens
+    #[arg(long, env = "RUNNEL_INSECURE", help_heading = "Security", value_parser = FalseyValueParser::new())]
+    pub insecure: bool,
     /// The most clients [default: 50000]
     #[arg(long, env = "RUNNEL_MAX_CONNECTIONS", value_name = "N", help_heading = "Limits")]
     pub max_connections: Option<usize>,
@@ -187,6 +191,7 @@ impl Settings {
             log_format: self.log_format.or(fallback.log_format),
             shards: self.shards.or(fallback.shards),
             cache_bytes: self.cache_bytes.or(fallback.cache_bytes),
+            insecure: self.insecure || fallback.insecure,
             tls: self.tls.or(fallback.tls),
             tls_cert: self.tls_cert.or(fallback.tls_cert),
             tls_key: self.tls_key.or(fallback.tls_key),
@@ -255,6 +260,7 @@ fn configure(settings: Settings) -> Result<runnel_node::Config> {
     let is_given = |address: &String| !address.is_empty();
     Ok(runnel_node::Config {
         tls: settings.credentials()?,
+        insecure: settings.insecure,
         limits: settings.limits(),
         listen: settings.listen.unwrap_or_else(|| DEFAULT_LISTEN.into()),
         data: settings

@@ -243,6 +243,10 @@ impl LocalCluster {
             command.args(["--zone", &format!("zone-{zone}")]);
         }
         command.args(self.http(node).map(|address| format!("--http={address}")));
+        // What the shell has for some other cluster must not close this one.
+        for name in ["TLS", "TLS_CERT", "TLS_KEY", "TLS_NODE_CA", "TOKEN_KEYS"] {
+            command.env_remove(format!("RUNNEL_{name}"));
+        }
         if self.options.tls {
             command.arg("--tls").arg(self.certificates_of(node));
         }

@@ -15,8 +15,9 @@ use crate::door::Admitted;
 use crate::greeting::{self, Greeting, NOT_A_NODE};
 use crate::link::Link;
 
-/// So that a flood of connections can't make a turn long.
-const TURN_ACCEPTS: usize = 256;
+/// So that a flood of connections can't make a turn long: how many one accepts, and how many a sweep refuses.
+const TURN_ACCEPTS: usize = 64;
+const SWEEP_REFUSALS: usize = 256;
 
 impl Network {
     /// With TLS, the door does this.
@@ -143,7 +144,7 @@ impl Network {
                 && matches!(connection.party, Party::Unknown | Party::Client(_))
                 && self.now.duration_since(connection.heard_at) >= self.limits.handshake_time
         });
-        for key in late.map(|(key, _)| key).collect::<Vec<_>>() {
+        for key in late.map(|(key, _)| key).take(SWEEP_REFUSALS).collect::<Vec<_>>() {
             let why = "the caller did not say who it is within --handshake-time";
             self.refuse(key, Error::new(Code::LimitReached, why), broker);
         }

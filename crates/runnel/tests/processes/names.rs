@@ -13,7 +13,7 @@ use crate::harness::*;
 const PEERS: &str = "one.test:7401,two.test:7402,three.test:7403";
 
 fn serve(root: &Path, folder: &str, words: &str) -> Running {
-    Running::start(runnel(&format!("serve --data {folder} --shards 4 {words}")).current_dir(root))
+    Running::start(runnel(&format!("serve --insecure --data {folder} --shards 4 {words}")).current_dir(root))
 }
 
 async fn until_whole(addresses: &[&str]) -> runnel_client::Cluster {

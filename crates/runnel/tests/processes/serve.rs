@@ -121,3 +121,30 @@ async fn a_folder_of_an_earlier_cluster_at_the_same_addresses_is_refused() {
     ledger.write(&client).await;
     ledger.verify(&client).await;
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread")]
+async fn beyond_loopback_a_node_must_be_secured_or_be_told_that_it_need_not() {
+    crate::harness::isolation::isolated(async |_| {
+        let root = tempfile::tempdir().unwrap();
+        let serve = |words: &str| {
+            let mut command = runnel(&format!("serve --data node --shards 2 {words}"));
+            command.current_dir(&root);
+            command
+        };
+        for listen in ["0.0.0.0:7400", "[::]:7400", "192.0.2.1:7400"] {
+            run(&mut serve(&format!("--listen {listen}"))).await.failed(1, "--insecure");
+        }
+        for no in ["", "0", "false"] {
+            run(serve("--listen 0.0.0.0:7400").env("RUNNEL_INSECURE", no)).await.failed(1, "--insecure");
+        }
+        run(&mut serve("--tls-cert node.pem")).await.failed(1, "--tls-key");
+        assert!(!root.path().join("node").exists());
+
+        let open = Running::start(&mut serve("--listen 0.0.0.0:7400 --insecure"));
+        until_serving("127.0.0.1:7400".parse().unwrap()).await;
+        open.signal(rustix::process::Signal::TERM);
+        open.end().await.failed(0, "can read and change everything");
+    })
+    .await;
+}

@@ -1,0 +1,154 @@
+//! The engine's links to other nodes: dialling, greeting, and choosing one of two.
+//!
+//! With TLS, a connection comes here only if the other end has shown a node's certificate.
+
+use std::io;
+use std::time::Duration;
+
+use bytes::Bytes;
+use mio::net::TcpStream;
+use runnel_core::Broker;
+use runnel_proto::frame::{self, Caller};
+use runnel_proto::{Error, NodeId};
+
+use super::{Dialled, Network, Party};
+use crate::greeting::Greeting;
+use crate::link::{self, Line, Link};
+use crate::versions;
+
+const REDIAL: Duration = Duration::from_millis(50);
+
+impl Network {
+    /// Ends a connection with a node that speaks none of this one's versions. Says whether it is such a one.
+    fn refuse_version(&mut self, key: usize, greeting: &Greeting, broker: &mut Broker) -> bool {
+        let (cluster, dialled) = (broker.cluster(), self.connections[key].dialled);
+        let node = dialled.or((greeting.cluster_id == cluster.id).then_some(NodeId(greeting.node)));
+        let whom = match node.and_then(|node| cluster.member(node)) {
+            Some(member) => format!("node {} at {}", member.id, member.address),
+            None => format!("a node on {}", self.remote(key)),
+        };
+        let Err(why) = versions::check(whom, greeting.versions()) else { return false };
+        if self.complaints.is_due(&why, self.now) {
+            tracing::error!("{why}");
+        }
+        self.connections[key].party = Party::Leaving;
+        if dialled.is_none() {
+            // So that the other end can say what is wrong, too.
+            self.send(key, self.greeting(broker).to_frame(), broker);
+        }
+        true
+    }
+
+    pub(super) fn greeted(&mut self, key: usize, frame: Bytes, broker: &mut Broker) -> Result<(), Error> {
+        let greeting: Greeting = frame::items(frame).next().transpose()?.unwrap_or_default();
+        if let Some(node) = self.connections[key].dialled.filter(|_| !greeting.refusal.is_empty()) {
+            self.complain_of(node, &greeting.refusal);
+            self.close(key, broker);
+            return Ok(());
+        }
+        if self.refuse_version(key, &greeting, broker) {
+            return Ok(());
+        }
+        let (cluster, node, dialled) =
+            (broker.cluster(), NodeId(greeting.node), self.connections[key].dialled);
+        // Member or not: that is how a node that has been away hears of newcomers, or that it was removed.
+        let is_ours = greeting.cluster_id == cluster.id && node != self.node;
+        let is_meant = dialled.map_or([0, self.node.0].contains(&greeting.called), |dialled| dialled == node);
+        if let Some(dialled) = dialled {
+            self.peers.entry(dialled).or_default().foreign =
+                Some(greeting.cluster_id).filter(|&id| id != cluster.id && id != 0);
+        } else if greeting.joins == cluster.id {
+            broker.handle_join(greeting.address, greeting.zone);
+        } else if cluster.last_node == 1 && greeting.called != 0 && greeting.cluster_id != cluster.id {
+            // A node that is alone calls nobody, so only this can show that it has founded a cluster in error.
+            self.peers.entry(node).or_default().foreign = Some(greeting.cluster_id);
+        }
+        if dialled.is_none() || greeting.cluster_id == 0 {
+            let cluster = (greeting.cluster_id == 0).then(|| broker.cluster().clone());
+            self.send(key, Greeting { cluster, ..self.greeting(broker) }.to_frame(), broker);
+        }
+        let Some(connection) = self.connections.get_mut(key) else { return Ok(()) };
+        if !is_ours || !is_meant {
+            connection.party = Party::Leaving;
+            return Ok(());
+        }
+        connection.party = Party::Node(node);
+        self.leave_lobby(key);
+        // Both ends prefer the link that the lower node dialled, so that replies carry TCP's
+        // acknowledgments. The other falls silent, and is closed.
+        let links = &mut self.peers.entry(node).or_default().links;
+        links.insert(if dialled.is_some() == (self.node < node) { 0 } else { links.len() }, key);
+        broker.handle_peer_connected(node);
+        Ok(())
+    }
+
+    fn greeting(&self, broker: &Broker) -> Greeting {
+        Greeting { cluster_id: broker.cluster().id, node: self.node.0, ..Greeting::default() }
+    }
+
+    /// Writes what the broker has for other nodes. `report` is called, on another thread, with the
+    /// result of each dial that this begins.
+    pub fn write_to_nodes(
+        &mut self,
+        broker: &mut Broker,
+        report: &(impl Fn(Dialled) + Clone + Send + 'static),
+    ) {
+        while let Some((node, bytes)) = broker.poll_peer() {
+            let peer = self.peers.entry(node).or_default();
+            if let Some(&key) = peer.links.first() {
+                self.send(key, bytes, broker);
+            } else if let Some(member) = broker.cluster().member(node)
+                && !peer.dialling
+                && peer.failed_at.is_none_or(|at| self.now >= at + REDIAL)
+            {
+                let (from, to, report) = (self.own_ip, member.address.clone(), report.clone());
+                let tls = self.tls.clone();
+                let dial = move || report((node, link::call(from, &to, tls.as_deref())));
+                peer.dialling = std::thread::Builder::new().name("dial".into()).spawn(dial).is_ok();
+            }
+        }
+    }
+
+    pub fn handle_dialled(&mut self, (node, line): Dialled, broker: &mut Broker) {
+        let added = line.and_then(|Line { stream, session }| {
+            stream.set_nonblocking(true)?;
+            let link = Link::new(TcpStream::from_std(stream), session, self.tls.is_some())?;
+            self.add(link, Party::Greeting, Some(node))
+        });
+        match added {
+            Ok(key) => {
+                let greeting = Greeting { called: node.0, ..self.greeting(broker) };
+                self.send(key, [&Caller::Node.preamble()[..], &greeting.to_frame()].concat(), broker)
+            }
+            Err(error) => {
+                if error.kind() == io::ErrorKind::InvalidData {
+                    self.complain_of(node, &error.to_string());
+                }
+                self.dial_ended(node)
+            }
+        }
+    }
+
+    fn complain_of(&mut self, node: NodeId, why: &str) {
+        let complaint = format!("can't connect to node {node}: {why}");
+        if self.complaints.is_due(&complaint, self.now) {
+            tracing::error!("{complaint}");
+        }
+    }
+
+    pub(super) fn dial_ended(&mut self, node: NodeId) {
+        let peer = self.peers.entry(node).or_default();
+        (peer.dialling, peer.failed_at) = (false, Some(self.now));
+    }
+
+    /// Whether two of this node's peers agree on being in another cluster, and none is in this one.
+    pub fn is_among_strangers(&self) -> bool {
+        let foreign: Vec<u64> = self.peers.values().filter_map(|peer| peer.foreign).collect();
+        foreign.len() >= 2 && foreign.iter().all(|&id| id == foreign[0]) && !self.has_links()
+    }
+
+    /// Whether any other node of the cluster is connected.
+    pub fn has_links(&self) -> bool {
+        self.peers.values().any(|peer| !peer.links.is_empty())
+    }
+}
