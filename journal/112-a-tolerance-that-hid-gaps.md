@@ -21,3 +21,9 @@ record with none, since all the test's clients read one clock.
 
 No tolerance (`41ae177`). The test now plants a gap in every hold that has room for one, and more than nine in ten must be found:
 3,908 of 3,914 were. A history from several machines still has this blind spot, which the second option would close.
+
+## Later
+
+The second option was taken too, for the rules on where a hold goes on: a commit of the hold's own client explains a gap only if it began
+before the delivery. That is sound, since the commit must take effect before the message is pushed, and both times are from one clock.
+Another client's commit keeps the tolerance.

@@ -2,6 +2,7 @@
 
 use runnel_proto::Position;
 
+use super::holds::Taken;
 use super::log::Log;
 use super::pauses::Pauses;
 use super::run::{Run, Settings};
@@ -46,6 +47,19 @@ impl<'a> Group<'a> {
     /// The highest that the committed position may have been by the moment.
     pub fn may_have_committed(&self, moment: Micros) -> Position {
         self.attempted.by(moment).map_or(Position::START, |mark| mark.value)
+    }
+
+    /// Whether all that comes before a message may have been committed when a client took it. The client's
+    /// own commits are on the same clock, so they get no tolerance.
+    pub fn may_have_committed_up_to(&self, taken: &Taken, client: &str) -> bool {
+        let Taken { position, span, .. } = *taken;
+        let reaches = |moment| self.may_have_committed(moment).next() >= position;
+        let is_close_rival = |step: &Step| {
+            step.may_have_effect() && *step.call.client != *client && step.span.start <= span.end
+        };
+        let previous = Position::new(position.life, position.seq.saturating_sub(1));
+        reaches(span.start)
+            || reaches(span.end) && self.commits_from(previous).any(|(_, step)| is_close_rival(step))
     }
 
     /// The earliest that a message may have been committed.

@@ -95,11 +95,14 @@ impl<'a> Walk<'_, 'a> {
         tally: &mut Tally,
     ) {
         let Taken { position, event, .. } = *taken;
-        let attach = &self.hold.attach;
-        let may_be_committed = self.group.may_have_committed(taken.span.end).max(self.hold.answer.committed);
-        let follows_committed = position.seq <= 1 || may_be_committed.next() >= position;
+        let (group, hold, attach) = (self.group, self.hold, &self.hold.attach);
+        let follows_committed = || {
+            position.seq <= 1
+                || hold.answer.committed.next() >= position
+                || group.may_have_committed_up_to(taken, hold.client)
+        };
         let Some(previous) = self.previous else {
-            if position <= self.hold.answer.committed || !follows_committed {
+            if position <= self.hold.answer.committed || !follows_committed() {
                 let what = "a hold did not start after the committed position";
                 tally.violated(Promise::PositionsAdvance, what, [attach.event, event]);
             }
@@ -122,7 +125,7 @@ impl<'a> Walk<'_, 'a> {
             );
         }
         if !goes_back && hand_back.is_none() {
-            if position != previous.position.next() && !follows_committed {
+            if position != previous.position.next() && !follows_committed() {
                 tally.violated(Promise::Ordered, "a hold skipped a message", [previous.event, event]);
             }
             return;
@@ -134,7 +137,7 @@ impl<'a> Walk<'_, 'a> {
         if let Some(commit) = committed.find(|commit: &Mark<Position>| commit.value >= position) {
             let what = "a redelivery reached back to what was committed before it";
             tally.violated(Promise::Ordered, what, events().chain([commit.event]));
-        } else if !follows_committed {
+        } else if !follows_committed() {
             tally.violated(
                 Promise::Ordered,
                 "a hand-back skipped a message that was not committed",

@@ -30,6 +30,32 @@ fn the_clock_tolerance_makes_close_calls_concurrent() {
 }
 
 #[test]
+fn the_clock_tolerance_does_not_let_a_clients_own_later_commit_explain_a_gap() {
+    let begin = |story: &mut Story| {
+        let header = Header::new(Duration::from_millis(50), Duration::ZERO, Duration::ZERO);
+        story.events.push(Event::Header(header));
+        story.converse("a", 1);
+        story.send(at(2));
+        story.send(at(3));
+    };
+    plant(Promise::Ordered, "a hold skipped", |story, bug| {
+        begin(story);
+        if !bug {
+            story.take("a", at(2));
+        }
+        story.take("a", at(3));
+        story.commit("a", at(3), Ok(()));
+    });
+    // Another client's commit that seems to be as late may have come first.
+    plant(Promise::Ordered, "a hold skipped", |story, bug| {
+        begin(story);
+        story.attach("b", at(1));
+        story.take("a", at(3));
+        story.commit(if bug { "a" } else { "b" }, at(2), Unknown);
+    });
+}
+
+#[test]
 fn a_line_written_ahead_gives_way_to_the_answer() {
     let report = judge(|story| {
         story.send_body(message(at(1)).body, Unknown).number = Some(1);
