@@ -18,6 +18,9 @@ ROOT = Path(__file__).resolve().parents[3]
 PROGRAM = os.environ.get("RUNNEL") or str(ROOT / "target/debug/runnel")
 # How long a test waits for something that should happen at once.
 PATIENCE = 60.0
+FOUNDERS = 3
+# The status with which a node ends that has been removed.
+REMOVED = 5
 
 
 async def until(condition: Callable[[], object | Awaitable[object]]) -> None:
@@ -43,16 +46,36 @@ def free_ports(count: int) -> range:
 
 class Cluster:
     def __init__(self, folder: Path, shards: int | None = 6) -> None:
-        self.servers = [f"127.0.0.1:{port}" for port in free_ports(3)]
+        self.servers = [f"127.0.0.1:{port}" for port in free_ports(FOUNDERS)]
         self._folder, self._shards = folder, shards
         self._processes: dict[int, subprocess.Popen[bytes]] = {}
 
     def start(self, node: int) -> None:
-        command = [PROGRAM, "serve", "--listen", self.servers[node - 1], "--peers", ",".join(self.servers)]
+        command = [PROGRAM, "serve", "--listen", self.servers[node - 1]]
         command += ["--data", str(self._folder / f"node-{node}")]
-        command += ["--shards", str(self._shards)] if self._shards else []
+        if node <= FOUNDERS:
+            command += ["--peers", ",".join(self.servers[:FOUNDERS])]
+            command += ["--shards", str(self._shards)] if self._shards else []
+        else:
+            command += ["--join", ",".join(self.servers[: node - 1])]
         with open(self._folder / f"node-{node}.log", "ab") as log:
             self._processes[node] = subprocess.Popen(command, stdout=log, stderr=log)
+
+    def join(self) -> int:
+        """Starts a new node at an address that no node has had, and gives its id."""
+        while (address := f"127.0.0.1:{free_ports(1)[0]}") in self.servers:
+            pass
+        # A new list, so that clients that were given the old one don't learn of the node this way.
+        self.servers = [*self.servers, address]
+        self.start(len(self.servers))
+        return len(self.servers)
+
+    def remove(self, node: int) -> None:
+        """Drains and removes a node, and waits until it has stopped by itself."""
+        command = [PROGRAM, "node", "remove", str(node)]
+        subprocess.run(command, env=self.environment(), check=True, timeout=PATIENCE)
+        assert self._processes[node].wait(PATIENCE) == REMOVED
+        del self._processes[node]
 
     def kill(self, node: int) -> None:
         process = self._processes.pop(node)

@@ -1,4 +1,4 @@
-"""Clients record a history under load while leaders are killed and frozen, and `runnel check` judges it."""
+"""Clients record a history under load while leaders are killed, frozen or replaced, and it is judged."""
 
 from __future__ import annotations
 
@@ -15,7 +15,7 @@ from collections.abc import Coroutine
 from pathlib import Path
 from typing import Any
 
-from cluster import PROGRAM, Cluster, until
+from cluster import PATIENCE, PROGRAM, Cluster, until
 
 import runnel
 from runnel.history import History
@@ -121,7 +121,8 @@ class Run:
         await asyncio.sleep(0.1)
         return all(info.groups["default"].unread == 0 for info in infos)
 
-    async def play(self) -> None:
+    async def begin(self) -> list[asyncio.Task[None]]:
+        """Starts the load, and gives the tasks that end with it."""
         self.history.topic((await self.operator.admin.topics())[0])
         self.history.healed()
         load = [self.start(self.send(client)) for client in self.agents for _ in range(8)]
@@ -131,6 +132,10 @@ class Run:
         for channel in CHATS:
             self.start(self.converse(self.agents[0], channel))
         await self.progress()
+        return load
+
+    async def play(self) -> None:
+        load = await self.begin()
         for round in range(5):
             await self.harm_a_leader(round)
             # An agent server crashes too, with its holds and loans.
@@ -139,7 +144,19 @@ class Run:
             self.start(self.work(client))
             load += [self.start(self.send(client)) for _ in range(8)]
         self.history.healed()
+        await self.finish(load)
 
+    async def replace(self, old: int) -> None:
+        new = self.cluster.join()
+
+        async def is_admitted() -> bool:
+            return (await self.operator.admin.describe(timeout=60)).last_node == new
+
+        await until(is_admitted)
+        await asyncio.to_thread(self.cluster.remove, old)
+        await self.progress()
+
+    async def finish(self, load: list[asyncio.Task[None]]) -> None:
         self.is_stirred = False
         await asyncio.gather(*load)
         for channel in CHATS:
@@ -162,7 +179,7 @@ def check(path: Path) -> subprocess.CompletedProcess[str]:
 
 async def test_every_promise_holds_through_faults(tmp_path: Path, clean_loop: None) -> None:
     path = tmp_path / "run.history"
-    # All clients read one clock. With any tolerance, the commit right after a gap could explain it.
+    # All clients read one clock.
     with Cluster(tmp_path) as cluster, History(path, clock_tolerance=0) as history:
         run = Run(cluster, history)
         try:
@@ -181,6 +198,32 @@ async def test_every_promise_holds_through_faults(tmp_path: Path, clean_loop: No
     found = re.search(r"a hold skipped a message \((\d+)\)", check(path).stdout)
     # A few have another explanation, such as an earlier holder's commit that ended as unknown.
     assert found and int(found[1]) > 0.9 * gaps
+
+
+async def test_every_promise_holds_while_all_nodes_are_replaced(tmp_path: Path, clean_loop: None) -> None:
+    """The clients are given only the founders' addresses. No fault is recorded, so none excuses anything."""
+    path = tmp_path / "run.history"
+    with Cluster(tmp_path) as cluster, History(path, clock_tolerance=0) as history:
+        run = Run(cluster, history)
+        try:
+            load = await run.begin()
+            async with run.operator.attach("quiet") as quiet:
+                for old in (1, 2, 3):
+                    await run.replace(old)
+                # A hold that was idle all along has moved too.
+                position = await run.agents[0].send("quiet", "hello")
+                assert (await asyncio.wait_for(quiet.next(), PATIENCE)).position == position
+            await run.finish(load)
+            for client in run.agents:
+                assert [member.id for member in (await client.ready()).members] == [4, 5, 6]
+        finally:
+            await run.close()
+
+    verdict = check(path)
+    print(run.counts, verdict.stdout, sep="\n")
+    assert verdict.returncode == 0, verdict.stderr
+    for promise in [*(rf"{n}\." for n in (1, 2, 4, 5)), "inspect", "read", "fail", "A loan", "A pool"]:
+        assert re.search(rf"^ +{promise} .* held \(\d+\)$", verdict.stdout, re.MULTILINE), promise
 
 
 def plant_gaps(path: Path) -> int:

@@ -1,6 +1,6 @@
 /** A real cluster of processes on this machine, for the tests and the benchmark. */
 
-import { ok } from "node:assert/strict";
+import { equal, ok } from "node:assert/strict";
 import { type ChildProcess, execFile, spawn } from "node:child_process";
 import { randomInt } from "node:crypto";
 import { once } from "node:events";
@@ -18,6 +18,9 @@ export const ROOT = fileURLToPath(new URL("../../..", import.meta.url));
 export const PROGRAM = process.env.RUNNEL || join(ROOT, "target/debug/runnel");
 /** How long a test waits for something that should happen at once. */
 export const PATIENCE_MS = 60_000;
+const FOUNDERS = 3;
+/** The status with which a node ends that has been removed. */
+const REMOVED = 5;
 export const run = promisify(execFile);
 
 export async function until(condition: () => unknown): Promise<void> {
@@ -52,7 +55,7 @@ export class Cluster implements AsyncDisposable {
   static async start(flags = ["--shards", "6"]): Promise<Cluster> {
     const cluster = new Cluster(flags);
     const addresses = new Set<string>();
-    while (addresses.size < 3) addresses.add(await freeAddress());
+    while (addresses.size < FOUNDERS) addresses.add(await freeAddress());
     cluster.servers.push(...[...addresses].sort());
     for (const node of [1, 2, 3]) cluster.start(node);
     try {
@@ -70,8 +73,28 @@ export class Cluster implements AsyncDisposable {
 
   start(node: number): void {
     const place = ["--listen", this.servers[node - 1]!, "--data", join(this.folder, `node-${node}`)];
-    const command = ["serve", ...place, "--peers", this.servers.join(), ...this.flags];
+    const founding = ["--peers", this.servers.slice(0, FOUNDERS).join(), ...this.flags];
+    const joining = ["--join", this.servers.slice(0, node - 1).join()];
+    const command = ["serve", ...place, ...(node <= FOUNDERS ? founding : joining)];
     this.#processes.set(node, spawn(PROGRAM, command, { stdio: "ignore" }));
+  }
+
+  /** Starts a new node at an address that no node has had, and gives its id. */
+  async join(): Promise<number> {
+    let address;
+    do address = await freeAddress();
+    while (this.servers.includes(address));
+    this.start(this.servers.push(address));
+    return this.servers.length;
+  }
+
+  /** Drains and removes a node, and waits until it has stopped by itself. */
+  async remove(node: number): Promise<void> {
+    const child = this.#processes.get(node)!;
+    await run(PROGRAM, ["node", "remove", `${node}`], { env: this.env, timeout: PATIENCE_MS });
+    await until(() => child.exitCode !== null);
+    equal(child.exitCode, REMOVED);
+    this.#processes.delete(node);
   }
 
   signal(node: number, signal: NodeJS.Signals): void {
@@ -90,7 +113,7 @@ export class Cluster implements AsyncDisposable {
   }
 
   client(options: ClientOptions = {}): Client {
-    return new Client(this.servers, { timeout: PATIENCE_MS, ...options });
+    return new Client([...this.servers], { timeout: PATIENCE_MS, ...options });
   }
 
   async [Symbol.asyncDispose](): Promise<void> {

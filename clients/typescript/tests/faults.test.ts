@@ -1,4 +1,4 @@
-/** Clients record all that they do through kills, freezes, takeovers and suspensions, and `runnel check` judges it. */
+/** Clients record all that they do through kills, freezes and changes of members, and `runnel check` judges it. */
 
 import { deepEqual, match, ok } from "node:assert/strict";
 import { copyFileSync } from "node:fs";
@@ -8,7 +8,7 @@ import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { type Client, History, type Hold, Loan, Message, RunnelError } from "../dist/index.js";
-import { Cluster, PROGRAM, run, until } from "./cluster.js";
+import { Cluster, PATIENCE_MS, PROGRAM, run, until } from "./cluster.js";
 
 const HELD = Array.from({ length: 24 }, (_, index) => `held-${index}`);
 const LENT = Array.from({ length: 24 }, (_, index) => `lent-${index}`);
@@ -109,10 +109,19 @@ class Workload {
   }
 }
 
-test("the promises hold through leader kills, a frozen leader, takeovers and suspensions", async () => {
+interface Scene {
+  cluster: Cluster;
+  history: History;
+  work: Workload;
+  a: Client;
+  b: Client;
+}
+
+/** Runs the load during a disturbance. The history must pass, and have put these numbered promises to the test. */
+async function judge(promises: number[], disturb: (scene: Scene) => Promise<void>): Promise<void> {
   await using cluster = await Cluster.start();
   const path = join(cluster.folder, "history.jsonl");
-  // All clients read one clock. With any tolerance, the commit right after a gap could explain it.
+  // All clients read one clock.
   using history = new History(path, { clockTolerance: 0, patience: 20_000 });
   // One has a window so small that credit matters.
   await using a = cluster.client({ name: "a", history, window: 300 });
@@ -137,20 +146,7 @@ test("the promises hold through leader kills, a frozen leader, takeovers and sus
     work.repeat(500, () => work.pick(work.clients).suspend(work.pick(CHANNELS), LONG_SUSPENSION_MS)),
   ];
   try {
-    for (const [round, fault] of ["crash", "pause", "crash", "crash"].entries()) {
-      await work.progress();
-      const leader = (await a.inspect(CHANNELS[round]!)).location.leader!;
-      history.fault(fault, `node ${leader}`);
-      if (fault === "crash") await cluster.kill(leader);
-      else cluster.signal(leader, "SIGSTOP");
-      // Every shard goes on without it.
-      await Promise.all(CHANNELS.map((channel) => b.inspect(channel)));
-      await work.progress();
-      if (fault === "crash") cluster.start(leader);
-      else cluster.signal(leader, "SIGCONT");
-      await cluster.wait();
-      history.healed();
-    }
+    await disturb({ cluster, history, work, a, b });
     await work.progress();
   } finally {
     work.isCalm = true;
@@ -175,7 +171,43 @@ test("the promises hold through leader kills, a frozen leader, takeovers and sus
     throw new Error(`${error.stdout}${error.stderr}\nThe history is in ${kept}`);
   });
   console.log(work.counts, stdout);
-  for (const promise of [1, 2, 3, 4, 5, 6, 7]) match(stdout, new RegExp(`^ +${promise}\\. .* held`, "m"));
+  for (const promise of promises) match(stdout, new RegExp(`^ +${promise}\\. .* held`, "m"));
   for (const rule of ["A refused call", "inspect", "read", "fail", "A loan", "A pool"])
     match(stdout, new RegExp(`^ +${rule} .* held`, "m"));
-});
+}
+
+test("the promises hold through leader kills, a frozen leader, takeovers and suspensions", () =>
+  judge([1, 2, 3, 4, 5, 6, 7], async ({ cluster, history, work, a, b }) => {
+    for (const [round, fault] of ["crash", "pause", "crash", "crash"].entries()) {
+      await work.progress();
+      const leader = (await a.inspect(CHANNELS[round]!)).location.leader!;
+      history.fault(fault, `node ${leader}`);
+      if (fault === "crash") await cluster.kill(leader);
+      else cluster.signal(leader, "SIGSTOP");
+      // Every shard goes on without it.
+      await Promise.all(CHANNELS.map((channel) => b.inspect(channel)));
+      await work.progress();
+      if (fault === "crash") cluster.start(leader);
+      else cluster.signal(leader, "SIGCONT");
+      await cluster.wait();
+      history.healed();
+    }
+  }));
+
+// The clients are given only the founders' addresses. No fault is recorded, so none excuses anything.
+test("the promises hold while all nodes are replaced", () =>
+  judge([1, 2, 4, 5], async ({ cluster, work, a, b }) => {
+    await using quiet = await a.attach("quiet");
+    for (const old of [1, 2, 3]) {
+      await work.progress();
+      const node = await cluster.join();
+      await until(async () => (await a.admin.describe()).lastNode === node);
+      await cluster.remove(old);
+    }
+    // A hold that was idle all along has moved too.
+    const position = await b.send("quiet", "hello");
+    deepEqual((await quiet.next({ signal: AbortSignal.timeout(PATIENCE_MS) })).position, position);
+    for (const client of work.clients) {
+      await until(async () => (await client.ready()).members.map(({ id }) => id).join() === "4,5,6");
+    }
+  }));
