@@ -4,14 +4,18 @@ from __future__ import annotations
 
 import asyncio
 import math
+import re
 from collections.abc import Awaitable
 from datetime import datetime, timedelta, timezone
+from pathlib import Path
+from typing import Any
 
 import pytest
 from cluster import Cluster, free_ports, until
 
 import runnel
 from runnel import Client, Code, Held, HoldLost, Position, Refused
+from runnel.history import History
 
 
 async def refusal(call: Awaitable[object]) -> Code:
@@ -113,7 +117,40 @@ async def test_topics_and_nodes(cluster: Cluster, client: Client) -> None:
     await admin.undrain_node(1)
     assert (await runnel.node_status(cluster.servers[1])).node == 2
     assert (await runnel.vouch(cluster.servers[0])).state == runnel.NodeStatus.SERVING
+    assert await refusal(runnel.salvage(cluster.servers[0], runnel.Salvage(cluster_id=1))) != Code.UNAVAILABLE
     assert await refusal(runnel.vouch(f"127.0.0.1:{free_ports(1)[0]}")) == Code.UNAVAILABLE
+
+
+async def test_only_what_is_unread_or_in_one_shard_can_be_listed(cluster: Cluster, client: Client) -> None:
+    async def names(**options: Any) -> list[str]:
+        return sorted([info.name async for info in client.channels(topic="census", **options)])
+
+    await client.admin.create_topic("census", groups=["agents", "audit"])
+    await asyncio.gather(*(client.send(name, bytes(1000), topic="census") for name in "abcdef"))
+    async with client.attach("a", topic="census", group="agents") as hold:
+        await hold.commit(message := await hold.next())
+    assert await names(unread=True, group="agents") == list("bcdef")
+    assert await names(unread=True, group="audit") == await names() == list("abcdef")
+    homes = {info.name: info.location.shard async for info in client.channels(topic="census")}
+    neighbours = sorted(name for name in homes if homes[name] == homes["a"])
+    assert await names(shard=homes["a"]) == neighbours != await names()
+    assert await refusal(names(shard=0)) == await refusal(names(shard=-1)) == Code.WRONG_SHARD
+
+    info = await client.inspect("a", topic="census")
+    assert info.unread_bytes >= 1000 and 0 < info.unread_since_ms <= message.time_ms
+
+    async def is_counted() -> bool:
+        statuses = await asyncio.gather(*map(runnel.node_status, cluster.servers))
+        return sum(it.unread_channels for node in statuses for it in node.topics if it.topic == "census") == 6
+
+    await until(is_counted)
+
+
+async def test_a_history_numbers_bodies_as_documented(cluster: Cluster, tmp_path: Path) -> None:
+    with History(tmp_path / "history") as history:
+        async with Client(cluster.servers, history=history) as client:
+            await client.send("digest", "hello")
+    assert re.search(r'"body": ?49419197767600\b', (tmp_path / "history").read_text())
 
 
 async def test_bad_input_is_refused_and_costs_nothing(client: Client) -> None:

@@ -284,3 +284,15 @@ async def test_cancelling_run_cancels_its_handlers_and_gives_their_loans_back(st
     assert (await passed(stage.a)).leave
     assert (await stage.a.call("detach")).token == TOKEN
     await asyncio.wait([run])
+
+
+async def test_a_refused_extend_can_be_the_first_news_of_an_overrun(stage: Stage) -> None:
+    _, pool = await joined(stage)
+    offer(stage.a, b"job")
+    stage.a.grant(await stage.a.call("attach"))
+    loan = await anext(pool)
+    stage.a.deliver(1)
+    extended = loan.extend(9)
+    stage.a.answer(await stage.a.call("extend"), refused=error(Code.LOAN_OVERRUN))
+    assert await failure(extended) == (runnel.Refused, Code.LOAN_OVERRUN)
+    assert await failure(loan.next()) == (runnel.HoldLost, Code.LOAN_OVERRUN)

@@ -214,15 +214,19 @@ export class Client implements AsyncDisposable {
 
   /**
    * Lists a topic's channels, shard by shard and by name within each. It is not a snapshot. With `unread`,
-   * only those in which `group` has something unread, and the others cost nothing.
+   * only those in which `group` has something unread, and the others cost nothing. With `shard`, only that
+   * shard's.
    */
   async *channels(
     prefix = "",
-    options: ChannelOptions & { group?: string; unread?: boolean } = {},
+    options: ChannelOptions & { group?: string; unread?: boolean; shard?: number } = {},
   ): AsyncGenerator<ChannelInfo, void> {
     const subject = limits.inTopic(options.topic, options.group);
     const list = { prefix: limits.name("a prefix", prefix, 0), limit: 0, unread: !!options.unread };
-    for (const shard of (await this.#engine.ready(options)).dataShards) {
+    const { dataShards } = await this.#engine.ready(options);
+    if (options.shard !== undefined && !dataShards.includes(options.shard))
+      throw new Refused("WRONG_SHARD", "the cluster has no such shard of channels");
+    for (const shard of options.shard === undefined ? dataShards : [options.shard]) {
       let after: Uint8Array = limits.NOTHING;
       do {
         const call = new Call(subject, { $case: "list", value: { ...list, after } });

@@ -128,6 +128,10 @@ export interface ChannelInfo {
   readonly last: Position | undefined;
   /** The latest send, commit or attach. */
   readonly activeAtMs: number;
+  /** About the size of the messages that some group has not committed. */
+  readonly unreadBytes: number;
+  /** None of those was sent before this. */
+  readonly unreadSinceMs: number;
   readonly groups: ReadonlyMap<string, GroupInfo>;
   readonly location: Location;
 }
@@ -180,6 +184,8 @@ export function channelFrom(info: wire.ChannelInfo): ChannelInfo {
     first: info.first && positionFrom(info.first),
     last: info.last && positionFrom(info.last),
     activeAtMs: Number(info.activeAt),
+    unreadBytes: Number(info.unreadBytes),
+    unreadSinceMs: Number(info.unreadSince),
     groups: new Map(groups),
     location: { shard: info.shard, leader: info.leader || undefined, nodes: info.nodes },
   };

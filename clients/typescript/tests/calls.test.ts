@@ -1,10 +1,12 @@
 /** Every call, against a real cluster. */
 
-import { deepEqual, equal, ok, rejects } from "node:assert/strict";
+import { deepEqual, equal, match, ok, rejects } from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { join } from "node:path";
 import { after, test } from "node:test";
 
-import { Position, connect, nodeStatus, salvage, vouch } from "../dist/index.js";
-import { Cluster, run } from "./cluster.js";
+import { History, Position, connect, nodeStatus, salvage, vouch } from "../dist/index.js";
+import { Cluster, run, until } from "./cluster.js";
 
 const cluster = await Cluster.start();
 const client = cluster.client({ name: "tester" });
@@ -93,6 +95,42 @@ test("operators' calls reach the cluster", async () => {
   await rejects(salvage(cluster.servers[0]!, { clusterId: 1n, clusterVersion: 1n, lost: [], sources: [] }), {
     name: "Refused",
   });
+});
+
+test("only what is unread, or in one shard, can be listed", async () => {
+  const topic = "census";
+  const names = async (options = {}) =>
+    (await all(client.channels("", { topic, ...options })))
+      .map(({ name }) => name)
+      .sort()
+      .join("");
+  await client.admin.createTopic(topic, { groups: ["agents", "audit"] });
+  await Promise.all([..."abcdef"].map((name) => client.send(name, Buffer.alloc(1000), { topic })));
+  await using hold = await client.attach("a", { topic, group: "agents" });
+  const message = await hold.next();
+  await hold.commit(message);
+  equal(await names({ unread: true, group: "agents" }), "bcdef");
+  equal(await names({ unread: true, group: "audit" }), "abcdef");
+  const { location, unreadBytes, unreadSinceMs } = await client.inspect("a", { topic });
+  ok(unreadBytes >= 1000 && unreadSinceMs > 0 && unreadSinceMs <= message.timeMs);
+  const neighbours = [..."abcdef"].filter((name) => client.locate(name, { topic })?.shard === location.shard);
+  ok(neighbours.length < 6);
+  equal(await names({ shard: location.shard }), neighbours.join(""));
+  await rejects(names({ shard: 0 }), { name: "Refused", code: "WRONG_SHARD" });
+
+  await until(async () => {
+    const statuses = await Promise.all(cluster.servers.map((server) => nodeStatus(server)));
+    const counts = statuses.flatMap(({ topics }) => topics).filter((census) => census.topic === topic);
+    return counts.reduce((sum, census) => sum + census.unreadChannels, 0n) === 6n;
+  });
+});
+
+test("a history numbers bodies as documented", async () => {
+  const path = join(cluster.folder, "history.jsonl");
+  using history = new History(path);
+  await using sender = cluster.client({ history });
+  await sender.send("digest", "hello");
+  match(readFileSync(path, "utf8"), /"body":49419197767600\b/);
 });
 
 test("bad input is refused, and costs nothing else", async () => {

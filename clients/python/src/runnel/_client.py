@@ -214,18 +214,33 @@ class Client:
         """Removes a channel with whatever it holds. Refused while anything is unread, unless forced."""
         return self._ask(pb.Call(delete=pb.Delete(force=force)), DONE, channel, topic, None, timeout)
 
-    async def channels(self, prefix: str = "", *, topic: str = DEFAULT) -> AsyncIterator[ChannelInfo]:
-        """Lists a topic's channels, shard by shard and by name within each. It is not a snapshot."""
-        for shard in (await self.ready()).shards[1:]:
+    async def channels(
+        self,
+        prefix: str = "",
+        *,
+        topic: str = DEFAULT,
+        unread: bool = False,
+        group: str | None = None,
+        shard: int | None = None,
+        timeout: float | None = None,
+    ) -> AsyncIterator[ChannelInfo]:
+        """Lists a topic's channels, shard by shard and by name within each. It is not a snapshot.
+
+        With `unread`, only those in which `group` has something unread, and the others cost nothing. With
+        `shard`, only that shard's. The timeout is for each page.
+        """
+        shards = [each.id for each in (await self.ready(timeout=timeout)).shards[1:]]
+        if shard is not None and shard not in shards:
+            raise Refused(Code.WRONG_SHARD, "the cluster has no such shard of channels")
+        for each in shards if shard is None else [shard]:
             after = b""
             while True:
-                wire = limits.call_in(topic)
-                wire.shard, wire.list.prefix, wire.list.after = (
-                    shard.id,
-                    limits.text("a prefix", prefix, 0),
-                    after,
+                wire = limits.call_in(topic, group)
+                wire.shard = each
+                wire.list.CopyFrom(
+                    pb.List(prefix=limits.text("a prefix", prefix, 0), after=after, unread=unread)
                 )
-                channels, after = await self._engine.ask(Call(wire, LISTING), None)
+                channels, after = await self._engine.ask(Call(wire, LISTING), timeout)
                 for channel in channels:
                     yield channel
                 if not after:

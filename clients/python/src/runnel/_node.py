@@ -11,6 +11,7 @@ from ._connection import Connection, Dialer
 from ._errors import Refused, Unknown
 from ._tls import Tls, TlsOption
 from .wire import runnel_pb2 as pb
+from .wire.cluster_pb2 import Salvage
 from .wire.codes import Code
 
 
@@ -33,6 +34,16 @@ async def vouch(
     return await _Question(Dialer(tls=Tls.of(tls, tls_name)), pb.Request(vouch=pb.Empty())).ask(
         address, timeout
     )
+
+
+async def salvage(
+    address: str, order: Salvage, *, timeout: float = 10.0, tls: TlsOption = None, tls_name: str | None = None
+) -> pb.NodeStatus:
+    """Orders a node to have its cluster go on without majorities that are lost, and returns its status.
+
+    This can lose acknowledged messages. `runnel cluster salvage` works out such an order.
+    """
+    return await _Question(Dialer(tls=Tls.of(tls, tls_name)), pb.Request(salvage=order)).ask(address, timeout)
 
 
 class _Question:
@@ -64,6 +75,6 @@ class _Question:
     def handle_disconnected(self, connection: Connection, cause: Refused) -> None:
         if not self._answer.done():
             has_no_answer = cause.code in (Code.UNAVAILABLE, Code.BAD_FRAME)
-            is_unknown = has_no_answer and self._is_sent and self._request.HasField("vouch")
+            is_unknown = has_no_answer and self._is_sent and not self._request.HasField("status")
             failure = Unknown if is_unknown else Refused
             self._answer.set_exception(failure(cause.code, f"{connection.address}: {cause.message}"))

@@ -129,6 +129,9 @@ class ChannelInfo:
     last: Position | None
     # The latest send, commit or attach.
     active_at_ms: int
+    # About the size of the messages that some group has not committed, and a time before which none was sent.
+    unread_bytes: int
+    unread_since_ms: int
     groups: dict[str, GroupInfo]
     location: Location
 
@@ -171,6 +174,8 @@ def channel_from(wire: pb.ChannelInfo) -> ChannelInfo:
         first=position_from(wire.first) if wire.HasField("first") else None,
         last=position_from(wire.last) if wire.HasField("last") else None,
         active_at_ms=wire.active_at,
+        unread_bytes=wire.unread_bytes,
+        unread_since_ms=wire.unread_since,
         groups=groups,
         location=Location(wire.shard, wire.leader or None, tuple(wire.nodes)),
     )

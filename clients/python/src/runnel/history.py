@@ -45,7 +45,7 @@ class History:
     """A file of events. Give it to any number of clients as `history=`, and each process its own.
 
     The arguments are the header's tolerances and patience, in seconds. If one process has all the clients,
-    make `clock_tolerance` 0: a gap that is followed by a commit within the tolerance goes unseen.
+    make `clock_tolerance` 0, which is stricter.
     """
 
     def __init__(
@@ -205,7 +205,7 @@ class Tape:
 
 
 def _digest(body: bytes) -> int:
-    return int.from_bytes(hashlib.blake2b(body, digest_size=6).digest(), "big")
+    return int.from_bytes(hashlib.sha256(body).digest()[:6], "big")
 
 
 def _position(position: pb.Position) -> str:
