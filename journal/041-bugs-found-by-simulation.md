@@ -102,3 +102,6 @@ At fe29e0a, when the first 100,000 had all passed.
 
 Seed 1000129: a leader read an entry back for a new learner from a place in its log that was not written yet, and took its own
 healthy disk for damaged. Reads of messages had always waited for the sync; reads of entries now do too.
+
+Its script is in `found_here.rs`. Only entries that have been carried forward can be out of memory and not yet written, and the read
+must fall in a segment that exists: in one that does not, it counts as reclaimed and is made again. Our first script missed the bug for that reason.

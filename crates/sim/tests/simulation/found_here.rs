@@ -229,3 +229,37 @@ fn a_node_returns_to_its_peers_while_clients_still_cannot_reach_it() {
         world.run_until("A leads again", seconds(10), |world| world.leader(SHARD) == Some(A));
     });
 }
+
+#[test]
+fn a_follower_needs_entries_that_the_leader_has_carried_forward_and_not_yet_written() {
+    let setup = |seed| {
+        let mut setup = Setup::plain(3, seed);
+        setup.config.checkpoint_bytes = 64 << 10;
+        // A place in a segment that does not exist yet would pass for one that has been reclaimed.
+        setup.options.segment_bytes = 16 << 20;
+        setup
+    };
+    play_on(setup, |world, client| {
+        let carried = |world: &World| world.status(A).unwrap().counters["entries_carried"];
+        world.sent(client);
+        world.cut(B, A);
+        world.cut(A, C);
+        // More than a leader keeps in memory for a follower that lags.
+        let sends = [(); 3].map(|()| world.send(client, &chat(), 800 << 10));
+        world.run_for(Duration::from_millis(100));
+        // Each of these sets off a checkpoint, and the second of those finds the entries stuck.
+        world.send(client, &chat(), 64 << 10);
+        world.run_for(Duration::from_millis(50));
+        let before = carried(world);
+        world.hang_disk(A);
+        world.send(client, &chat(), 64 << 10);
+        world.run_until("A carries them forward", seconds(1), |world| carried(world) > before);
+
+        // They are durable where they lay, so A applies them and keeps only their new place.
+        world.mend(B, A);
+        sends.into_iter().for_each(|send| _ = world.outcome(send).unwrap());
+        world.mend(A, C);
+        world.run_for(Duration::from_millis(600));
+        assert_eq!(world.leader(SHARD), Some(A));
+    });
+}
