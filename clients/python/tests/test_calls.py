@@ -131,6 +131,7 @@ async def test_only_what_is_unread_or_in_one_shard_can_be_listed(cluster: Cluste
         await hold.commit(message := await hold.next())
     assert await names(unread=True, group="agents") == list("bcdef")
     assert await names(unread=True, group="audit") == await names() == list("abcdef")
+    assert await names(after="d") == list("ef")
     homes = {info.name: info.location.shard async for info in client.channels(topic="census")}
     neighbours = sorted(name for name in homes if homes[name] == homes["a"])
     assert await names(shard=homes["a"]) == neighbours != await names()

@@ -215,11 +215,11 @@ export class Client implements AsyncDisposable {
   /**
    * Lists a topic's channels, shard by shard and by name within each. It is not a snapshot. With `unread`,
    * only those in which `group` has something unread, and the others cost nothing. With `shard`, only that
-   * shard's.
+   * shard's, and with `after`, only the names above that.
    */
   async *channels(
     prefix = "",
-    options: ChannelOptions & { group?: string; unread?: boolean; shard?: number } = {},
+    options: ChannelOptions & { group?: string; unread?: boolean; shard?: number; after?: string } = {},
   ): AsyncGenerator<ChannelInfo, void> {
     const subject = limits.inTopic(options.topic, options.group);
     const list = { prefix: limits.name("a prefix", prefix, 0), limit: 0, unread: !!options.unread };
@@ -227,7 +227,7 @@ export class Client implements AsyncDisposable {
     if (options.shard !== undefined && !dataShards.includes(options.shard))
       throw new Refused("WRONG_SHARD", "the cluster has no such shard of channels");
     for (const shard of options.shard === undefined ? dataShards : [options.shard]) {
-      let after: Uint8Array = limits.NOTHING;
+      let after: Uint8Array = limits.name("a name", options.after ?? "", 0);
       do {
         const call = new Call(subject, { $case: "list", value: { ...list, after } });
         call.wire.shard = shard;

@@ -111,6 +111,7 @@ test("only what is unread, or in one shard, can be listed", async () => {
   await hold.commit(message);
   equal(await names({ unread: true, group: "agents" }), "bcdef");
   equal(await names({ unread: true, group: "audit" }), "abcdef");
+  equal(await names({ after: "d" }), "ef");
   const { location, unreadBytes, unreadSinceMs } = await client.inspect("a", { topic });
   ok(unreadBytes >= 1000 && unreadSinceMs > 0 && unreadSinceMs <= message.timeMs);
   const neighbours = [..."abcdef"].filter((name) => client.locate(name, { topic })?.shard === location.shard);

@@ -222,28 +222,29 @@ class Client:
         unread: bool = False,
         group: str | None = None,
         shard: int | None = None,
+        after: str = "",
         timeout: float | None = None,
     ) -> AsyncIterator[ChannelInfo]:
         """Lists a topic's channels, shard by shard and by name within each. It is not a snapshot.
 
         With `unread`, only those in which `group` has something unread, and the others cost nothing. With
-        `shard`, only that shard's. The timeout is for each page.
+        `shard`, only that shard's, and with `after`, only the names above that. The timeout is for each page.
         """
         shards = [each.id for each in (await self.ready(timeout=timeout)).shards[1:]]
         if shard is not None and shard not in shards:
             raise Refused(Code.WRONG_SHARD, "the cluster has no such shard of channels")
         for each in shards if shard is None else [shard]:
-            after = b""
+            cursor = limits.text("a name", after, 0)
             while True:
                 wire = limits.call_in(topic, group)
                 wire.shard = each
                 wire.list.CopyFrom(
-                    pb.List(prefix=limits.text("a prefix", prefix, 0), after=after, unread=unread)
+                    pb.List(prefix=limits.text("a prefix", prefix, 0), after=cursor, unread=unread)
                 )
-                channels, after = await self._engine.ask(Call(wire, LISTING), timeout)
+                channels, cursor = await self._engine.ask(Call(wire, LISTING), timeout)
                 for channel in channels:
                     yield channel
-                if not after:
+                if not cursor:
                     break
 
     def locate(self, channel: str, *, topic: str = DEFAULT) -> Location | None:
