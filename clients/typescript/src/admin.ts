@@ -4,34 +4,8 @@ import { Call, type CallOptions } from "./calls.js";
 import type { Engine } from "./engine.js";
 import { Refused, attempt, handled, ignore } from "./errors.js";
 import { MAX_MESSAGE_BYTES, MAX_UINT32, NO_SUBJECT, integer, label, millisOrNever } from "./limits.js";
-import { millisFrom } from "./values.js";
+import { type Topic, type TopicSettings, millisFrom } from "./values.js";
 import * as wire from "./wire/cluster.js";
-
-/** Durations are milliseconds. */
-export interface TopicSettings {
-  /** A channel with nothing unread goes after this long without a send, commit or attach, or `Infinity`. */
-  idle: number;
-  /** A message that has been read stays replayable for this long after it was sent, or `Infinity`. */
-  history: number;
-  /** A channel is parked after this many `fail`s in a row. 0 means no limit. */
-  maxAttempts: number;
-  /** The back-off after the first `fail`. It doubles with each further one, up to `maxBackoff`. */
-  backoff: number;
-  maxBackoff: number;
-  maxMessageBytes: number;
-  /** Sends to a channel are refused while it has this many unread messages. 0 means no limit. */
-  maxUnreadMessages: number;
-  /** Or while its unread messages have this many bytes, with names and headers. 0 means no limit. */
-  maxUnreadBytes: number;
-  /** These two are for the whole topic, and may be passed by what is sent in about two seconds. 0 means no limit. */
-  maxChannels: number;
-  maxTopicUnreadBytes: number;
-}
-
-export interface Topic extends TopicSettings {
-  name: string;
-  groups: string[];
-}
 
 export interface NewTopic extends Partial<TopicSettings> {
   /** Without any it gets the group `default`. */

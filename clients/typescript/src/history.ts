@@ -6,7 +6,7 @@
 
 import { closeSync, openSync, writeFileSync } from "node:fs";
 
-import type { Topic } from "./admin.js";
+import type { Topic } from "./values.js";
 
 const FORMAT = 1;
 

@@ -3,7 +3,7 @@
 
 /** The client of Runnel. Start with `connect`. */
 
-export { Admin, type NewTopic, type Topic, type TopicChange, type TopicSettings } from "./admin.js";
+export { Admin, type NewTopic, type TopicChange } from "./admin.js";
 export type { CallOptions } from "./calls.js";
 export { Client, connect } from "./client.js";
 export type {
@@ -23,6 +23,6 @@ export { nodeStatus, salvage, vouch } from "./node.js";
 export { Loan, Pool, type RunOptions } from "./pool.js";
 export type { TlsOptions } from "./tls.js";
 export { Message, Position } from "./values.js";
-export type { ChannelInfo, GroupInfo, Held, Location, Page, Paused } from "./values.js";
+export type { ChannelInfo, GroupInfo, Held, Location, Page, Paused, Topic, TopicSettings } from "./values.js";
 export type { Cluster, Salvage } from "./wire/cluster.js";
 export { Code, type NodeStatus } from "./wire/runnel.js";

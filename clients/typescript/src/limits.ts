@@ -36,6 +36,13 @@ export type CallOf<K extends CallKind["$case"]> = Extract<CallKind, { $case: K }
 /** What a call is about. */
 export type Subject = Pick<wire.Call, "topic" | "channel" | "group" | "token">;
 
+/** What a member of a pool joins with. */
+export interface Terms extends wire.Loan {
+  readonly subject: Subject;
+  readonly prefix: Uint8Array;
+  readonly room: number;
+}
+
 export const NO_SUBJECT: Subject = { topic: NOTHING, channel: NOTHING, group: NOTHING, token: 0n };
 
 export function integer(what: string, value: number, least = 0, most = Number.MAX_SAFE_INTEGER): number {

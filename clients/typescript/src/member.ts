@@ -12,7 +12,7 @@ import type { Engine } from "./engine.js";
 import { Refused, RunnelError } from "./errors.js";
 import { now } from "./history.js";
 import { Attach, type Holding } from "./holding.js";
-import { DEFAULT, NOTHING, type Subject } from "./limits.js";
+import { DEFAULT, NOTHING, type Terms } from "./limits.js";
 import type { Session, SessionMember } from "./session.js";
 import { textFrom } from "./values.js";
 import type * as wire from "./wire/runnel.js";
@@ -22,12 +22,6 @@ import type * as wire from "./wire/runnel.js";
  * whose leader has died would keep the member from all the others.
  */
 const PATIENCE_MS = 500;
-
-export interface Terms extends wire.Loan {
-  readonly subject: Subject;
-  readonly prefix: Uint8Array;
-  readonly room: number;
-}
 
 export class Member implements SessionMember {
   hasLeft = false;

@@ -5,8 +5,7 @@ import { createHash } from "node:crypto";
 import type { AnswerKind, Call, Ending } from "./calls.js";
 import { Refused, RunnelError } from "./errors.js";
 import { type History, now } from "./history.js";
-import { DEFAULT, type Subject } from "./limits.js";
-import type { Terms } from "./member.js";
+import { DEFAULT, type Subject, type Terms } from "./limits.js";
 import { type Held, type Message, type Position, textFrom } from "./values.js";
 import type * as wire from "./wire/runnel.js";
 

@@ -136,6 +136,32 @@ export interface ChannelInfo {
   readonly location: Location;
 }
 
+/** Durations are milliseconds. */
+export interface TopicSettings {
+  /** A channel with nothing unread goes after this long without a send, commit or attach, or `Infinity`. */
+  idle: number;
+  /** A message that has been read stays replayable for this long after it was sent, or `Infinity`. */
+  history: number;
+  /** A channel is parked after this many `fail`s in a row. 0 means no limit. */
+  maxAttempts: number;
+  /** The back-off after the first `fail`. It doubles with each further one, up to `maxBackoff`. */
+  backoff: number;
+  maxBackoff: number;
+  maxMessageBytes: number;
+  /** Sends to a channel are refused while it has this many unread messages. 0 means no limit. */
+  maxUnreadMessages: number;
+  /** Or while its unread messages have this many bytes, with names and headers. 0 means no limit. */
+  maxUnreadBytes: number;
+  /** These two are for the whole topic, and may be passed by what is sent in about two seconds. 0 means no limit. */
+  maxChannels: number;
+  maxTopicUnreadBytes: number;
+}
+
+export interface Topic extends TopicSettings {
+  name: string;
+  groups: string[];
+}
+
 /** The wire's one number beyond 2^53 means never. */
 export function millisFrom(millis = 0n): number {
   return millis > Number.MAX_SAFE_INTEGER ? Infinity : Number(millis);
