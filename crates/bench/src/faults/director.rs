@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
@@ -19,8 +20,7 @@ use runnel_client::{NodeId, NodeState, ReplicaRole, ShardId};
 use super::changes::Changes;
 use super::disturbance::Disturbance;
 use super::errand::Errand;
-use super::harm::Undo;
-use super::network::Network;
+use super::network::{Cut, Network};
 use super::placement::{CpuReading, Moves, Placement};
 use super::plan::Record;
 use crate::cluster::LocalCluster;
@@ -39,6 +39,18 @@ const LAST_STRETCH: Duration = Duration::from_secs(10);
 const WAIT: &str = "cluster wait --timeout 15s";
 /// The exit status of a node that has been removed.
 const REMOVED: i32 = 5;
+
+/// What ends a fault.
+#[derive(Debug)]
+pub(super) enum Undo {
+    Start,
+    /// The node has been asked to stop, and is started once it has.
+    StartWhenEnded,
+    Resume,
+    Mend(Cut),
+    RestartFrom(PathBuf),
+    Nothing,
+}
 
 #[derive(Debug)]
 pub(super) struct Active {

@@ -2,15 +2,14 @@
 
 use std::fs;
 use std::net::{IpAddr, Ipv4Addr};
-use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
 use rand::seq::IndexedRandom;
 use runnel_client::NodeId;
 
-use super::director::{Active, Director, Starting};
-use super::network::{Cut, Link};
+use super::director::{Active, Director, Starting, Undo};
+use super::network::Link;
 use crate::cluster::disk;
 use crate::scenario::{Fault, FaultKind, Target};
 
@@ -18,18 +17,6 @@ use crate::scenario::{Fault, FaultKind, Target};
 const CLIENTS: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
 /// A disk that is rolled back by less than a second may go unnoticed, and that is documented.
 const MIN_DISK_AGE: Duration = Duration::from_secs(2);
-
-/// What ends a fault.
-#[derive(Debug)]
-pub enum Undo {
-    Start,
-    /// The node has been asked to stop, and is started once it has.
-    StartWhenEnded,
-    Resume,
-    Mend(Cut),
-    RestartFrom(PathBuf),
-    Nothing,
-}
 
 impl Director {
     /// Returns how long the fault is to last, and what ends it. `node` is one of `hit`.

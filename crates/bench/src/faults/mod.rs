@@ -6,6 +6,7 @@ mod disturbance;
 mod errand;
 mod harm;
 pub mod network;
+mod operator;
 pub mod outside;
 mod placement;
 mod plan;
