@@ -3,32 +3,16 @@
 //! A pool may lend a channel to any of its members, but only this worker knows the channel. So each worker
 //! has a pool of its own, for the prefix that its names share.
 
-use foldhash::HashMap;
 use runnel_check::Promise;
 use runnel_check::history::{HoldEndReason, HoldId};
-use runnel_client::{Error, Loan, Pool, Token};
+use runnel_client::{Error, Loan, Pool};
 
 use super::agents::AgentId;
-use super::state::{ChannelId, Hold, HoldSlot, HoldState, Step};
+use super::state::{Hold, HoldSlot, HoldState, Step};
 use super::worker::{End, PREFIX_BYTES, Worker};
-use crate::audit::body;
 use crate::measure::ClassId;
 use crate::scenario::Span;
 use crate::time::Moment;
-
-#[derive(Debug, Default)]
-pub struct Loans {
-    /// Each with its number in the history.
-    members: HashMap<(AgentId, ClassId), (u64, runnel_client::Worker)>,
-    /// The channels of pooled classes by their keys, each with the newest token that has been seen.
-    channels: HashMap<u64, (ChannelId, Token)>,
-}
-
-impl Loans {
-    pub fn add_channel(&mut self, key: body::Key, channel: ChannelId) {
-        self.channels.insert(key.0, (channel, Token(0)));
-    }
-}
 
 impl Worker {
     /// Makes agents members of every pool.

@@ -2,12 +2,13 @@
 
 use std::ops::{Index, IndexMut};
 
+use foldhash::HashMap;
 use runnel_check::history::{HoldId, SuspendEnd};
-use runnel_client::{Holder, Position, ShardId};
+use runnel_client::{Holder, Position, ShardId, Token};
 use slab::Slab;
 
 use super::agents::AgentId;
-use crate::audit::{self, Before, Ledger, SendNumber};
+use crate::audit::{self, Before, Ledger, SendNumber, body};
 use crate::measure::ClassId;
 use crate::time::Moment;
 
@@ -244,4 +245,19 @@ pub struct Talk {
     pub source: usize,
     pub turns: u32,
     pub ending: Ending,
+}
+
+/// A worker's part in its pools.
+#[derive(Debug, Default)]
+pub struct Loans {
+    /// Each with its number in the history.
+    pub members: HashMap<(AgentId, ClassId), (u64, runnel_client::Worker)>,
+    /// The channels of pooled classes by their keys, each with the newest token that has been seen.
+    pub channels: HashMap<u64, (ChannelId, Token)>,
+}
+
+impl Loans {
+    pub fn add_channel(&mut self, key: body::Key, channel: ChannelId) {
+        self.channels.insert(key.0, (channel, Token(0)));
+    }
 }

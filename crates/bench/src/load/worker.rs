@@ -17,9 +17,8 @@ use runnel_client::{Code, Holder};
 use slab::Slab;
 
 use super::agents::Agents;
-use super::loans::Loans;
 use super::share::Share;
-use super::state::{Asked, Backlog, Channel, ChannelId, Chore, Hold, HoldState, Pause, Step};
+use super::state::{Asked, Backlog, Channel, ChannelId, Chore, Hold, HoldState, Loans, Pause, Step};
 use crate::audit::{self, Ledger, Rules, Verdict, body};
 use crate::faults::{Disturbance, Plan};
 use crate::measure::{ClassId, Tally};
