@@ -9,8 +9,10 @@
 
 mod facts;
 mod files;
+mod flaw;
 pub mod history;
 mod judge;
+mod ledger;
 mod promise;
 mod report;
 mod rules;

@@ -6,16 +6,11 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
+use crate::flaw::Flaw;
 use crate::history::{Event, Time};
+use crate::ledger::Ledger;
 use crate::promise::Promise;
 use crate::report::{Report, Status, Verdict, Violation};
-use crate::rules::Ledger;
-
-/// A breach of the rules of recording, after which any verdict might be a false alarm.
-pub struct Flaw<'a> {
-    pub what: &'static str,
-    pub events: Vec<&'a Event>,
-}
 
 /// A rule's promise, or none for a rule of recording, and the words for its breach.
 type Rule = (Option<Promise>, &'static str);

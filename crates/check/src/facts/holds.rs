@@ -6,8 +6,8 @@ use runnel_proto::{Code, Position};
 use super::members::Member;
 use super::run::{Run, Settings};
 use super::steps::{Ending, Step};
+use crate::flaw::Flaw;
 use crate::history::{Attached, Body, Event, HoldEndReason, HoldId, Operation, Outcome};
-use crate::tally::Flaw;
 use crate::timeline::{Mark, Micros, Span, moment};
 
 pub struct Hold<'a> {

@@ -10,8 +10,8 @@ use runnel_proto::Position;
 
 use super::holds::Hold;
 use super::steps::{Ending, Step};
+use crate::flaw::Flaw;
 use crate::history::{Body, Event, Operation, Outcome};
-use crate::tally::Flaw;
 use crate::timeline::{Highest, Mark, Micros, Span, Spans};
 
 pub struct Log<'a> {

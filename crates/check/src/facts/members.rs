@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use foldhash::HashMap;
 
+use crate::flaw::Flaw;
 use crate::history::{Event, Join, Name};
-use crate::tally::Flaw;
 use crate::timeline::{FOREVER, Micros, Span, moment};
 
 pub struct Member {

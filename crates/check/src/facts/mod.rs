@@ -23,8 +23,8 @@ pub use pauses::Pause;
 pub use run::{Retry, Run, Settings};
 pub use steps::{Ending, Step};
 
+use crate::flaw::Flaw;
 use crate::history::Event;
-use crate::tally::Flaw;
 use crate::timeline::{Mark, Span};
 
 /// Everything that is known of one channel.

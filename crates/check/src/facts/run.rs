@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use foldhash::HashMap;
 
 use super::members::Members;
+use crate::flaw::Flaw;
 use crate::history::{Event, FORMAT, FaultKind, Header, Name, Stall, Time, Topic};
-use crate::tally::Flaw;
 use crate::timeline::{FOREVER, Micros, Span, Spans, micros, millis, moment};
 
 /// The cluster counts whole milliseconds.

@@ -3,8 +3,8 @@
 use runnel_proto::Code;
 
 use super::run::Run;
+use crate::flaw::Flaw;
 use crate::history::{Actor, Call, Event, HoldId, Operation, Outcome};
-use crate::tally::Flaw;
 use crate::timeline::{FOREVER, Mark, Span, moment};
 
 #[derive(Clone, Copy)]

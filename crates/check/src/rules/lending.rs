@@ -6,40 +6,11 @@
 
 use runnel_proto::Position;
 
-use crate::facts::{Channel, Group, Hold, Member, Pause, Run, Step};
-use crate::history::{Event, Name};
+use crate::facts::{Channel, Group, Member, Pause, Run, Step};
+use crate::ledger::{Ledger, Wait};
 use crate::promise::Promise;
 use crate::tally::Tally;
 use crate::timeline::{Micros, Span, Spans, moment};
-
-#[derive(Default)]
-pub struct Ledger {
-    /// Each with its member's place, from when the application got it until it let go.
-    loans: Vec<(u32, Span)>,
-    waits: Vec<Wait>,
-}
-
-/// A channel that could have been lent for longer than patience, on a healed cluster.
-struct Wait {
-    group: Name,
-    /// What shows its unread message.
-    witness: Event,
-    span: Span,
-}
-
-impl Ledger {
-    pub fn note_loan(&mut self, run: &Run, member: &Member, hold: &Hold<'_>) {
-        self.loans.push((member.place, Span::new(moment(hold.attach.call.end), hold.let_go_at(run))));
-    }
-
-    pub fn merge(&mut self, mut other: Ledger) {
-        if self.loans.len() < other.loans.len() {
-            std::mem::swap(self, &mut other);
-        }
-        self.loans.extend(other.loans);
-        self.waits.extend(other.waits);
-    }
-}
 
 pub fn note_waits<'a>(channel: &Channel<'a>, group: &Group<'a>, tally: &mut Tally) {
     let (run, Some(end)) = (channel.run, channel.run.end) else { return };

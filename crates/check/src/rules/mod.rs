@@ -15,7 +15,7 @@ mod positions;
 mod progress;
 mod replays;
 
-pub use lending::{Ledger, conclude};
+pub use lending::conclude;
 
 use crate::facts::Channel;
 use crate::tally::Tally;
