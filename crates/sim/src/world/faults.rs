@@ -11,7 +11,7 @@ use super::World;
 use super::clients::HoldId;
 use super::connections::Direction;
 use super::links::Weather;
-use super::members::Presence;
+use super::nodes::Presence;
 use super::storage::Trap;
 use crate::record;
 use crate::setup::PROMPT;

@@ -9,7 +9,7 @@ use runnel_check::history::{self, FaultKind};
 use runnel_proto::NodeId;
 use runnel_proto::wire::{Cluster, Member};
 
-use super::nodes::{Input, Node};
+use super::nodes::{Input, Node, Presence};
 use super::{Event, News, World};
 use crate::agenda::millis;
 
@@ -17,21 +17,6 @@ use crate::agenda::millis;
 pub const ANY_ADDRESS: &str = "any:0";
 /// A joiner repeats its request after at most this long.
 const ASKING: Duration = millis(500);
-
-/// Whether there is a machine for a member.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Presence {
-    /// None has started as this member yet.
-    Awaited,
-    /// It runs, or is started again by whoever stopped it.
-    Present,
-    /// It stays off until it is brought back, or the world is healed.
-    Away,
-    /// It has learnt that it was removed, and has stopped. It still has its disk.
-    Retired,
-    /// For good, and its disk with it.
-    Gone,
-}
 
 /// A machine that wants to be a member, and does not know yet which.
 #[derive(Clone)]

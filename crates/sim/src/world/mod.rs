@@ -33,8 +33,7 @@ pub use calls::Ticket;
 pub use clients::{Hold, HoldId};
 pub use harm::Damage;
 pub use links::Weather;
-pub use members::Presence;
-pub use nodes::REBUILD;
+pub use nodes::{Presence, REBUILD};
 pub use storage::{Trap, Work};
 pub use workers::{Terms, Worker, WorkerId};
 

@@ -15,7 +15,6 @@ use runnel_proto::{NodeId, ShardId, frame, id};
 use runnel_store::memory::Drive;
 use runnel_store::{Error, Opened};
 
-use super::members::Presence;
 use super::past::Past;
 use super::storage::{Storage, Trap, Work};
 use super::{Event, News, World};
@@ -34,6 +33,21 @@ pub const REBUILD: Duration = Duration::from_secs(40);
 id! {
     /// One start of a node.
     ProcessId(u64)
+}
+
+/// Whether there is a machine for a member.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Presence {
+    /// None has started as this member yet.
+    Awaited,
+    /// It runs, or is started again by whoever stopped it.
+    Present,
+    /// It stays off until it is brought back, or the world is healed.
+    Away,
+    /// It has learnt that it was removed, and has stopped. It still has its disk.
+    Retired,
+    /// For good, and its disk with it.
+    Gone,
 }
 
 pub struct Node {
