@@ -12,7 +12,6 @@ mod timeline;
 use runnel_proto::wire::{Topic, TopicCensus};
 use runnel_proto::{Code, NEVER};
 
-use crate::channel::Record;
 use crate::ids::LogTime;
 use timeline::{Blur, Timeline};
 
@@ -67,33 +66,12 @@ impl Full {
 /// What one channel adds to its topic's census. Time alone does not change it, but to take it out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Entry {
-    is_unread: bool,
+    pub(crate) is_unread: bool,
     /// When it will die or, if it is unread, since when.
-    time: LogTime,
-    unread_bytes: u64,
-    suspended_until: LogTime,
-    is_parked: bool,
-}
-
-impl Entry {
-    /// That of a settled record, if the census has one.
-    #[inline]
-    pub fn of(record: &Record, topic: &Topic) -> Option<Entry> {
-        if !record.exists() || record.is_uncounted {
-            return None;
-        }
-        let suspended_until = record.cursors.iter().map(|cursor| cursor.suspended_until).max().unwrap_or(0);
-        let is_unread = record.read_by_all() < record.last;
-        let dies_at = record.active_at.saturating_add(topic.idle).max(suspended_until);
-        Some(Entry {
-            is_unread,
-            time: if is_unread { record.backlog.since().unwrap_or(record.active_at) } else { dies_at },
-            unread_bytes: record.backlog.bytes(),
-            suspended_until,
-            // One with nothing unread holds nothing up, and will die unseen.
-            is_parked: is_unread && record.cursors.iter().any(|cursor| cursor.parked),
-        })
-    }
+    pub(crate) time: LogTime,
+    pub(crate) unread_bytes: u64,
+    pub(crate) suspended_until: LogTime,
+    pub(crate) is_parked: bool,
 }
 
 impl Census {

@@ -10,6 +10,7 @@ mod rules;
 #[cfg(test)]
 mod tests;
 
+use runnel_proto::wire::Topic;
 use runnel_proto::{Position, Token, wire};
 use smallvec::SmallVec;
 
@@ -17,6 +18,7 @@ pub use backlog::Backlog;
 pub use encoding::{decode_run, encode_run};
 pub use eras::{Era, Eras};
 
+use crate::census::Entry;
 use crate::ids::{GroupId, LogTime, SessionId, TopicId};
 use crate::message::Location;
 
@@ -139,6 +141,25 @@ impl Record {
     /// Whether any group has a token.
     pub fn is_held(&self) -> bool {
         self.cursors.iter().any(|cursor| cursor.token != Token(0))
+    }
+
+    /// What a settled record adds to its topic's census, if it is counted.
+    #[inline]
+    pub fn census_entry(&self, topic: &Topic) -> Option<Entry> {
+        if !self.exists() || self.is_uncounted {
+            return None;
+        }
+        let suspended_until = self.cursors.iter().map(|cursor| cursor.suspended_until).max().unwrap_or(0);
+        let is_unread = self.read_by_all() < self.last;
+        let dies_at = self.active_at.saturating_add(topic.idle).max(suspended_until);
+        Some(Entry {
+            is_unread,
+            time: if is_unread { self.backlog.since().unwrap_or(self.active_at) } else { dies_at },
+            unread_bytes: self.backlog.bytes(),
+            suspended_until,
+            // One with nothing unread holds nothing up, and will die unseen.
+            is_parked: is_unread && self.cursors.iter().any(|cursor| cursor.parked),
+        })
     }
 
     /// A group's cursor.

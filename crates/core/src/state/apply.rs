@@ -229,7 +229,7 @@ impl State {
     #[inline]
     fn counted(&self, slot: SlotId, record: &Record) -> (TopicId, Option<Entry>) {
         let topic = self.table.get(slot).0.topic;
-        (topic, self.summary.eras(topic).and_then(|eras| Entry::of(record, eras.topic())))
+        (topic, self.summary.eras(topic).and_then(|eras| record.census_entry(eras.topic())))
     }
 
     #[inline]
@@ -237,7 +237,7 @@ impl State {
         let now = self.summary.time;
         record.is_uncounted = false;
         if let Some(eras) = self.summary.eras_mut(topic) {
-            let after = Entry::of(record, eras.topic());
+            let after = record.census_entry(eras.topic());
             eras.census.replace(before, after, now);
         }
         self.table.put(slot, record);
