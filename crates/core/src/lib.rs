@@ -3,14 +3,16 @@
 //! [`Broker`] is a whole node. The `runnel-node` crate drives it with threads and sockets, and the
 //! simulator with a seed. From the bottom up:
 //!
+//! - [`placement`] and [`control`]: the cluster's description, and how it changes.
+//! - [`census`]: how many channels a topic has in a shard.
 //! - [`channel`]: one channel's record and rules.
 //! - `state`: a shard's replicated state, with its channel table and sessions.
 //! - `consensus`: Raft, and the order of writing and sending.
-//! - `leader`: calls, holds and deliveries.
+//! - `leader`: calls, holds, deliveries and pools.
 //! - `replica`: those three together, with elections, members and transfers.
 //! - `broker`: all replicas of a node, with beats, witnesses and checkpoints.
 //!
-//! Apart from these, [`placement`] plans which nodes have which shards.
+//! [`storage`] is what all this asks of a disk, and [`peer`] what nodes say to each other.
 
 mod broker;
 pub mod census;

@@ -1,4 +1,4 @@
-//! A topic's settings through time, as one shard's log has seen them.
+//! A topic's settings through time, as one shard's log has seen them, and its census under the present ones.
 //!
 //! A change of settings touches no record. A record is instead walked through the eras that it has
 //! missed when it is next looked at, so that what had gone by the time of a change stays gone.

@@ -1,4 +1,4 @@
-//! What only a shard's leader has: calls on their way into the log, open sessions, and holds.
+//! What only a shard's leader has: calls on their way into the log, open sessions, holds and pools.
 //!
 //! None of it is replicated. It is made when a replica wins a term and dropped when it stops
 //! leading, and clients then rebuild it on the next leader from their sessions and tokens.

@@ -47,7 +47,7 @@ impl States {
     }
 }
 
-/// The index lists exactly the channels that each group has to read. Of a late group it may lack some.
+/// The index lists exactly the channels that each group has to read. Of a group just added it may lack some.
 fn assert_unread_listed(
     (node, store): (NodeId, &Store),
     space: SpaceId,
