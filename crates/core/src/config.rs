@@ -29,6 +29,23 @@ pub const UNWITNESSED: Duration = millis(900);
 /// A connection that has been silent this long is closed.
 pub const CLIENT_SILENCE: Duration = millis(60_000);
 
+/// What one client's connection may ask of a node.
+#[derive(Clone, Copy, Debug)]
+pub struct PerConnection {
+    /// Holds and loans.
+    pub holds: usize,
+    /// Calls that wait behind the log. Sends and commits don't count, unless they are retries.
+    pub waiting: usize,
+    /// How many times a second it may have the cluster described or a pool begun. A status or a renewal counts ten times.
+    pub questions: u32,
+}
+
+impl Default for PerConnection {
+    fn default() -> PerConnection {
+        PerConnection { holds: 1 << 20, waiting: 1 << 18, questions: 1_000 }
+    }
+}
+
 /// Sizes and patience.
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -63,6 +80,10 @@ pub struct Config {
     pub absence: Duration,
     /// Replicas are evened out only when no node has come or gone for this long.
     pub calm: Duration,
+    /// Clients must show an access token, or a node's certificate.
+    pub needs_tokens: bool,
+    /// What each of them may ask.
+    pub per_connection: PerConnection,
 }
 
 impl Default for Config {
@@ -83,6 +104,8 @@ impl Default for Config {
             pool_bytes: 256 << 10,
             absence: Duration::from_secs(3),
             calm: Duration::from_secs(3),
+            needs_tokens: false,
+            per_connection: PerConnection::default(),
         }
     }
 }

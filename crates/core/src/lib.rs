@@ -36,5 +36,5 @@ pub mod storage;
 pub mod summary;
 mod witness;
 
-pub use broker::{Broker, Start};
+pub use broker::{Broker, Credential, Start, Verified};
 pub use replica::Chore;

@@ -36,6 +36,8 @@ const COUNTERS: &[(&str, &str)] = &[
     ("overruns", "Loans recalled at their deadlines."),
     ("repeats", "Retries that were answered with their first outcome."),
     ("shed", "Calls refused for overload or a full disk."),
+    ("refused_tokens", "Connections and renewals refused for a missing, bad or expired access token."),
+    ("forbidden", "Calls that an access token did not grant."),
     ("elections", "Elections won, other than by a handover."),
     ("handovers", "Leaderships offered to another replica."),
     ("transfers", "Shards received whole."),

@@ -4,6 +4,8 @@ use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use runnel_auth::Verifier;
+use runnel_core::config::PerConnection;
 use runnel_core::control::{self, MAX_MEMBERS, MAX_SHARDS};
 use runnel_tls::Credentials;
 
@@ -41,6 +43,10 @@ pub struct Config {
     pub insecure: bool,
     /// What connections may take up.
     pub limits: Limits,
+    /// With these it lets in only clients that have an access token, or a node's certificate.
+    pub token_keys: Option<Arc<Verifier>>,
+    /// What each client may ask.
+    pub per_connection: PerConnection,
 }
 
 impl Config {
@@ -58,7 +64,8 @@ impl Config {
     pub(crate) fn is_exposed(&self) -> bool {
         // A name that does not resolve can't be listened on either.
         let mut addresses = self.listen.to_socket_addrs().into_iter().flatten();
-        self.tls.is_none() && addresses.any(|address| !address.ip().to_canonical().is_loopback())
+        (self.tls.is_none() || self.token_keys.is_none())
+            && addresses.any(|address| !address.ip().to_canonical().is_loopback())
     }
 
     pub(crate) fn check(&self) -> Result<(), Error> {
@@ -82,6 +89,12 @@ impl Config {
             format!("--shards must be 1 to {MAX_SHARDS}")
         } else if self.move_rate.is_some_and(|rate| rate < LEAST_MOVE_RATE) {
             format!("--move-rate must be {}KiB or more", LEAST_MOVE_RATE >> 10)
+        } else if self.per_connection.holds == 0 || self.per_connection.questions == 0 {
+            "--max-attachments and --max-questions must be at least 1".into()
+        } else if self.per_connection.waiting < MAX_SHARDS as usize {
+            format!(
+                "--max-waiting-calls must be at least {MAX_SHARDS}, so that a client can open every shard"
+            )
         } else if let Some(problem) = self.limits.problem() {
             problem.into()
         } else if let Err(error) = control::check_applicant(address, &self.zone) {

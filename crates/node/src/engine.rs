@@ -23,6 +23,7 @@ use crate::door::{Admitted, Door};
 use crate::membership::Membership;
 use crate::network::{Dialled, Network};
 use crate::pace::Pace;
+use crate::sentry::{Finding, Sentry};
 use crate::{Config, Error, Vitals};
 
 const WAKER: Token = Token(usize::MAX);
@@ -35,6 +36,7 @@ enum News {
     Synced(Result<Done, runnel_store::Error>, Duration),
     Dialled(Dialled),
     Admitted(Admitted),
+    Found(Finding),
 }
 
 /// How other threads reach the engine.
@@ -54,6 +56,7 @@ struct Engine<'a> {
     broker: Broker,
     network: Network,
     disk: Disk,
+    sentry: Option<Sentry>,
     store: Arc<Store>,
     folder: &'a Folder,
     buffer: LogBuffer,
@@ -84,6 +87,7 @@ pub fn run(
     let mut limits = runnel_core::config::Config::default();
     limits.cache_bytes = config.cache_bytes.unwrap_or(limits.cache_bytes);
     limits.move_bytes_per_second = config.move_rate.unwrap_or(limits.move_bytes_per_second);
+    (limits.needs_tokens, limits.per_connection) = (config.token_keys.is_some(), config.per_connection);
     let start =
         Start { config: limits, cluster, node, disk: disk_id, seed: rand::random(), now: started.elapsed() };
     let broker = Broker::start(start, recovered).map_err(runnel_store::Error::Damaged)?;
@@ -96,6 +100,9 @@ pub fn run(
     let admit = move |admitted| porter.post(News::Admitted(admitted));
     let open = |credentials| Door::open(listener.try_clone()?, credentials, config.limits, admit);
     let _door = config.tls.clone().map(open).transpose()?;
+    let runner = mailbox.clone();
+    let post = |keys| Sentry::post(keys, move |finding| runner.post(News::Found(finding)));
+    let sentry = config.token_keys.clone().map(post).transpose()?;
     let network = Network::new(poll.registry().try_clone()?, listener, node, config)?;
     std::thread::scope(|scope| {
         let (reporter, syncer) = (mailbox.clone(), mailbox.clone());
@@ -111,6 +118,7 @@ pub fn run(
             broker,
             network,
             disk,
+            sentry,
             store,
             folder,
             buffer,
@@ -193,6 +201,10 @@ impl Engine<'_> {
             match news {
                 News::Dialled(dialled) => self.network.handle_dialled(dialled, &mut self.broker),
                 News::Admitted(admitted) => self.network.handle_admitted(admitted, &mut self.broker),
+                News::Found(Finding::Verdict(id, verdict)) => {
+                    self.network.handle_verdict(id, verdict, &mut self.broker)
+                }
+                News::Found(Finding::Keys(keys)) => self.broker.handle_keys(&keys),
                 News::Disk(result) => self.broker.handle_done(result?),
                 News::Synced(result, took) => {
                     // After a failed sync nobody knows what the disk holds, so that ends the node.
@@ -203,6 +215,7 @@ impl Engine<'_> {
                 }
             }
         }
+        self.sentry.iter().for_each(|sentry| sentry.take(&mut self.broker));
         Ok(())
     }
 

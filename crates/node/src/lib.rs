@@ -19,6 +19,7 @@ mod network;
 mod overload;
 mod pace;
 mod scribes;
+mod sentry;
 mod versions;
 mod vitals;
 

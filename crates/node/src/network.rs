@@ -314,6 +314,9 @@ impl Network {
                         let id = ConnectionId(self.clients_so_far << KEY_BITS | key as u64);
                         connection.party = Party::Client(id);
                         broker.handle_connected(id);
+                        if connection.link.is_node {
+                            broker.handle_node_certificate(id);
+                        }
                     }
                     caller?;
                 }

@@ -9,6 +9,7 @@ mod dev;
 mod exit;
 mod output;
 mod serve;
+mod token;
 mod units;
 
 use std::process::ExitCode;
@@ -29,6 +30,8 @@ enum Command {
     Serve(serve::Args),
     /// Make and renew a cluster's TLS certificates
     Certs(certs::Args),
+    /// Make access tokens, and the keys that sign them
+    Token(token::Args),
     #[command(flatten)]
     Call(calls::Command),
     /// Put a cluster under a scenario's load and faults, check every answer, and measure
@@ -52,6 +55,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Dev(args) => dev::run(args)?,
         Command::Serve(args) => serve::run(args)?,
         Command::Certs(args) => certs::run(args)?,
+        Command::Token(args) => token::run(args)?,
         Command::Call(command) => calls::run(command)?,
         Command::Bench(args) => return runnel_bench::run(args),
         Command::Check(args) => return check::run(args),

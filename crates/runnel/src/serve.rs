@@ -13,7 +13,9 @@ use std::{env, fs};
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use clap::builder::FalseyValueParser;
+use runnel_auth::Verifier;
 use runnel_client::{Client, Tls};
+use runnel_core::config::PerConnection;
 use runnel_node::Limits;
 use runnel_tls::{Credentials, Files, NODE_NAME};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -98,6 +100,9 @@ pub struct Settings {
     /// Listen beyond loopback without TLS and tokens
     #[arg(long, env = "RUNNEL_INSECURE", help_heading = "Security", value_parser = FalseyValueParser::new())]
     pub insecure: bool,
+    /// Let in only clients with an access token that one of these keys has signed. Read again when it changes
+    #[arg(long, env = "RUNNEL_TOKEN_KEYS", value_name = "FILE", value_parser = any_path, help_heading = "Security")]
+    pub token_keys: Option<PathBuf>,
     /// The most clients [default: 50000]
     #[arg(long, env = "RUNNEL_MAX_CONNECTIONS", value_name = "N", help_heading = "Limits")]
     pub max_connections: Option<usize>,
@@ -118,6 +123,15 @@ pub struct Settings {
     /// The most in all frames that have arrived in part [default: 256MiB]
     #[arg(long, env = "RUNNEL_MAX_HALF_SENT_BYTES", value_name = "SIZE", help_heading = "Limits")]
     pub max_half_sent_bytes: Option<ByteSize>,
+    /// The most holds and loans on one connection [default: 1048576]
+    #[arg(long, env = "RUNNEL_MAX_ATTACHMENTS", value_name = "N", help_heading = "Limits")]
+    pub max_attachments: Option<usize>,
+    /// The most calls of one connection that wait behind the log, sends and commits aside [default: 262144]
+    #[arg(long, env = "RUNNEL_MAX_WAITING_CALLS", value_name = "N", help_heading = "Limits")]
+    pub max_waiting_calls: Option<usize>,
+    /// The most descriptions and new pools a second for one connection. A status or a renewal counts ten times [default: 1000]
+    #[arg(long, env = "RUNNEL_MAX_QUESTIONS", value_name = "N", help_heading = "Limits")]
+    pub max_questions: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, Default, clap::ValueEnum, Deserialize, Serialize)]
@@ -138,7 +152,13 @@ impl Settings {
         let mut settings: Settings = toml::from_str(&fs::read_to_string(file)?)?;
         // The file must mean the same folder from wherever the node is started.
         settings.data = settings.data.map(|data| file.with_file_name("").join(data));
-        for path in [&mut settings.tls, &mut settings.tls_cert, &mut settings.tls_key, &mut settings.tls_ca] {
+        for path in [
+            &mut settings.tls,
+            &mut settings.tls_cert,
+            &mut settings.tls_key,
+            &mut settings.tls_ca,
+            &mut settings.token_keys,
+        ] {
             *path = path.take().map(|path| file.with_file_name("").join(path));
         }
         Ok(settings)
@@ -161,6 +181,20 @@ impl Settings {
                 Ok(Some(Credentials::follow(Files { certificate, key, authority, node_name })?))
             }
             _ => anyhow::bail!("TLS needs --tls DIR, or all of --tls-cert, --tls-key and --tls-ca"),
+        }
+    }
+
+    fn verifier(&self) -> Result<Option<Arc<Verifier>>> {
+        let file = self.token_keys.as_ref().filter(|path| !path.as_os_str().is_empty());
+        Ok(file.map(Verifier::open).transpose().context("reading --token-keys")?.map(Arc::new))
+    }
+
+    fn per_connection(&self) -> PerConnection {
+        let usual = PerConnection::default();
+        PerConnection {
+            holds: self.max_attachments.unwrap_or(usual.holds),
+            waiting: self.max_waiting_calls.unwrap_or(usual.waiting),
+            questions: self.max_questions.unwrap_or(usual.questions),
         }
     }
 
@@ -197,6 +231,10 @@ impl Settings {
             tls_key: self.tls_key.or(fallback.tls_key),
             tls_ca: self.tls_ca.or(fallback.tls_ca),
             tls_node_name: self.tls_node_name.or(fallback.tls_node_name),
+            token_keys: self.token_keys.or(fallback.token_keys),
+            max_attachments: self.max_attachments.or(fallback.max_attachments),
+            max_waiting_calls: self.max_waiting_calls.or(fallback.max_waiting_calls),
+            max_questions: self.max_questions.or(fallback.max_questions),
             max_connections: self.max_connections.or(fallback.max_connections),
             max_unauthenticated: self.max_unauthenticated.or(fallback.max_unauthenticated),
             handshake_time: self.handshake_time.or(fallback.handshake_time),
@@ -240,7 +278,7 @@ fn serve_http(settings: Settings, node: &runnel_node::Config) -> Result<()> {
         vitals: node.vitals.clone(),
         data: node.data.clone(),
         client,
-        token_keys: None,
+        token_keys: node.token_keys.clone(),
         open_metrics: settings.open_metrics,
         tls: node.tls.as_ref().map(Credentials::web_server_config),
     };
@@ -262,6 +300,8 @@ fn configure(settings: Settings) -> Result<runnel_node::Config> {
         tls: settings.credentials()?,
         insecure: settings.insecure,
         limits: settings.limits(),
+        token_keys: settings.verifier()?,
+        per_connection: settings.per_connection(),
         listen: settings.listen.unwrap_or_else(|| DEFAULT_LISTEN.into()),
         data: settings
             .data

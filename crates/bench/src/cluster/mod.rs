@@ -25,8 +25,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use runnel_proto::NodeId;
-use runnel_tls::Tls;
 use runnel_tls::authority::{AUTHORITY_LIFE, Authority};
+use runnel_tls::{Credentials, Files, Tls};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 
 use crate::machine;
@@ -58,6 +58,8 @@ pub struct Options {
     pub cores: Vec<usize>,
     /// The nodes speak TLS, with certificates that are made for them.
     pub tls: bool,
+    /// With TLS, this process reaches them with a node's certificate, and so needs no access token.
+    pub as_node: bool,
 }
 
 impl Options {
@@ -73,6 +75,7 @@ impl Options {
             serve_args: vec![],
             cores: vec![],
             tls: false,
+            as_node: false,
         })
     }
 }
@@ -149,7 +152,11 @@ impl LocalCluster {
         if !self.certificates_of(node).exists() {
             authority.add(&[self.address(node).ip().to_string()], AUTHORITY_LIFE)?;
         }
-        secured::set(self.address(node), Some(Tls::with_authority(authority.certificate_file())?));
+        let tls = match self.options.as_node {
+            true => Tls::of_node(Credentials::follow(Files::in_folder(&self.certificates_of(node)))?),
+            false => Tls::with_authority(authority.certificate_file())?,
+        };
+        secured::set(self.address(node), Some(tls));
         Ok(())
     }
 

@@ -62,6 +62,8 @@ pub enum Output {
     /// A member may have a loan to [take](super::Machine::take_loan), or has been ended. It is repeated
     /// as `Readable` is.
     Lent(MemberId),
+    /// Get an access token, and pass it to [`Machine::handle_token`](super::Machine::handle_token).
+    TokenWanted,
     /// The machine has closed. It has no connections, live holds or timers, and refuses every call.
     Closed,
 }

@@ -3,6 +3,25 @@
 use runnel_proto::limits::{DEFAULT_WINDOW, MAX_NAME_BYTES, MAX_WINDOW};
 use runnel_proto::{Code, Error};
 
+/// An access token, which debugging output leaves out.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub struct Secret(pub String);
+
+impl std::fmt::Debug for Secret {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.write_str("Secret")
+    }
+}
+
+/// What the client shows to be let in.
+#[derive(Clone, Debug)]
+pub enum Access {
+    /// Always this, which may be empty.
+    Token(Secret),
+    /// What the driver answers to [`Output::TokenWanted`](super::Output::TokenWanted).
+    Provider,
+}
+
 /// The settings of a [`Machine`](super::Machine).
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -10,6 +29,8 @@ pub struct Config {
     pub servers: Vec<String>,
     /// Shown by `inspect` as the holder's name.
     pub name: String,
+    /// Its access token.
+    pub access: Access,
     /// How many bytes may be on their way to each hold, or buffered for it.
     pub window: u32,
     /// With this many calls unanswered, new ones are refused with `OVERLOADED`.
@@ -23,6 +44,7 @@ impl Default for Config {
         Config {
             servers: Vec::new(),
             name: String::new(),
+            access: Access::Token(Secret::default()),
             window: DEFAULT_WINDOW,
             max_queued_calls: 1 << 18,
             max_queued_bytes: 128 << 20,

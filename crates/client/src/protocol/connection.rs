@@ -47,6 +47,10 @@ pub(super) struct Connection {
     pub address: String,
     pub welcomed: bool,
     pub preamble_sent: bool,
+    pub is_established: bool,
+    /// Which of the client's access tokens was in its `Hello`, and which it was given last.
+    pub first_edition: u64,
+    pub edition: u64,
     /// Set before each sweep if the node owes an answer.
     pub awaited: bool,
     /// The version of the description that the node has offered, until it is asked for.
@@ -71,6 +75,9 @@ impl Connection {
             address,
             welcomed: false,
             preamble_sent: false,
+            is_established: false,
+            first_edition: 0,
+            edition: 0,
             awaited: false,
             offered: 0,
             received: BytesMut::new(),

@@ -87,6 +87,10 @@ impl Connections {
         }
     }
 
+    pub fn established(&self) -> Vec<ConnectionId> {
+        self.all.iter().filter(|(_, connection)| connection.is_established).map(|(&id, _)| id).collect()
+    }
+
     /// Whether any node has welcomed the client, and is still connected.
     pub fn is_connected(&self) -> bool {
         self.all.values().any(|connection| connection.welcomed)

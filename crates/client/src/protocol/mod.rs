@@ -34,6 +34,6 @@ mod session;
 mod tokens;
 
 pub use agenda::{CallId, ConnectionId, Ending, HoldId, MemberId, Output};
-pub use config::Config;
+pub use config::{Access, Config, Secret};
 pub use machine::{Location, Machine};
 pub use operation::{HoldOperation, Operation, Suspension};

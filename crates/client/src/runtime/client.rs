@@ -16,6 +16,7 @@ use super::inbox::Inbox;
 use super::listing::Listing;
 use super::pending::{CLUSTER, DONE, Finish, PAUSED, Pending};
 use super::pool::Worker;
+use super::provider::Provider;
 use super::shared::Shared;
 use crate::channel::Channel;
 use crate::message::{Page, Start};
@@ -41,7 +42,8 @@ const TOPICS: Finish<Vec<Topic>> =
 #[derive(Clone, Debug)]
 #[must_use]
 pub struct Builder {
-    config: Config,
+    pub(super) config: Config,
+    pub(super) provider: Option<Provider>,
     pub(super) deadline: Duration,
     pub(super) tls: Option<Tls>,
 }
@@ -98,7 +100,7 @@ impl Builder {
     /// Outside a tokio runtime. Once it is built, the client can be used from any thread.
     pub fn build(self) -> Result<Client, Error> {
         let shared = Arc::new(Shared::new(Machine::new(self.config, rand::random(), now())?));
-        driver::spawn(shared.clone(), self.tls);
+        driver::spawn(shared.clone(), self.tls, self.provider);
         let patience = Patience::new(self.deadline);
         Ok(Client { handle: Handle::new(shared, patience), patience })
     }
@@ -124,7 +126,7 @@ pub struct Client {
 impl Client {
     /// Starts from the default settings.
     pub fn builder() -> Builder {
-        Builder { config: Config::default(), deadline: DEFAULT_DEADLINE, tls: None }
+        Builder { config: Config::default(), deadline: DEFAULT_DEADLINE, tls: None, provider: None }
     }
 
     /// Connects with the default settings, given `host:port` of one or more nodes.

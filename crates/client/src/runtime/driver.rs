@@ -11,6 +11,7 @@ use runnel_tls::Tls;
 use tokio::task::AbortHandle;
 
 use super::clock::now;
+use super::provider::Provider;
 use super::shared::{Order, Shared};
 use super::socket;
 use crate::protocol::ConnectionId;
@@ -18,11 +19,12 @@ use crate::protocol::ConnectionId;
 struct Driver {
     shared: Arc<Shared>,
     tls: Option<Tls>,
+    provider: Option<Provider>,
     sockets: BTreeMap<ConnectionId, AbortHandle>,
 }
 
-pub(super) fn spawn(shared: Arc<Shared>, tls: Option<Tls>) {
-    let mut driver = Driver { shared, tls, sockets: BTreeMap::new() };
+pub(super) fn spawn(shared: Arc<Shared>, tls: Option<Tls>, provider: Option<Provider>) {
+    let mut driver = Driver { shared, tls, provider, sockets: BTreeMap::new() };
     tokio::spawn(std::future::poll_fn(move |context| driver.poll(context)));
 }
 
@@ -49,6 +51,13 @@ impl Driver {
             Order::Connect(id, address) => {
                 let task = tokio::spawn(socket::run(self.shared.clone(), id, address, self.tls.clone()));
                 self.sockets.insert(id, task.abort_handle());
+            }
+            Order::AskProvider => {
+                let (shared, provider) = (self.shared.clone(), self.provider.clone());
+                tokio::spawn(async move {
+                    let token = provider.expect("only a machine with a provider asks").ask().await;
+                    shared.turn(|state| state.machine.handle_token(now(), token));
+                });
             }
             Order::Disconnect(id) => {
                 if let Some(task) = self.sockets.remove(&id) {

@@ -14,6 +14,7 @@ mod listing;
 mod node;
 mod pending;
 mod pool;
+mod provider;
 mod shared;
 mod socket;
 mod stream;

@@ -67,24 +67,31 @@ async fn exchange(
     question: request::Kind,
     is_sent: &mut bool,
 ) -> std::io::Result<Outcome<NodeStatus>> {
+    let access_token = match settings.present_token().await {
+        Ok(token) => token,
+        Err(why) => {
+            let why = format!("no access token was provided: {why}");
+            return Ok(Err(Failure::Refused(Error::new(Code::Unauthenticated, why))));
+        }
+    };
     let client = Bytes::copy_from_slice(&rand::random::<[u8; 16]>());
     // It claims the newest description, so as not to be sent one: at 200 nodes that is far longer than the answer.
-    let hello = Hello { client, cluster_version: (1 << 53) - 1, ..Hello::default() };
-    let (mut writer, mut bytes) = (frame::Writer::default(), frame::Caller::Client.preamble().to_vec());
-    // In two frames, since the first must be small.
-    for kind in [request::Kind::Hello(hello), question] {
-        writer.push(&Request { kind: Some(kind) });
-        bytes.extend(writer.take());
-    }
+    let hello = Hello { client, access_token, cluster_version: (1 << 53) - 1, ..Hello::default() };
+    let hello = framed(request::Kind::Hello(hello));
     let mut stream = Stream::connect(address, settings.tls.as_ref()).await?;
-    *is_sent = true;
-    stream.write_all(&bytes).await?;
+    stream.write_all(&[&frame::Caller::Client.preamble()[..], &hello].concat()).await?;
     stream.flush().await?;
     let mut received = BytesMut::new();
     loop {
         while let Some(frame) = frame::split(&mut received).map_err(std::io::Error::other)? {
             for event in frame::items::<Event>(frame) {
                 match event.map_err(std::io::Error::other)?.kind {
+                    // Only now, since a node takes little before it knows who is asking.
+                    Some(event::Kind::Welcome(_)) => {
+                        *is_sent = true;
+                        stream.write_all(&framed(question.clone())).await?;
+                        stream.flush().await?;
+                    }
                     Some(event::Kind::Status(status)) => return Ok(Ok(status)),
                     Some(event::Kind::Fatal(error)) => return Ok(Err(Failure::Refused(error))),
                     _ => {}
@@ -96,4 +103,10 @@ async fn exchange(
             return Err(socket::closed_by_node());
         }
     }
+}
+
+fn framed(kind: request::Kind) -> Vec<u8> {
+    let mut writer = frame::Writer::default();
+    writer.push(&Request { kind: Some(kind) });
+    writer.take()
 }

@@ -23,6 +23,7 @@ type Woken = SmallVec<[Waker; 8]>;
 pub(super) enum Order {
     Connect(ConnectionId, String),
     Disconnect(ConnectionId),
+    AskProvider,
 }
 
 pub(super) struct State {
@@ -126,6 +127,10 @@ impl State {
             }
             Output::Disconnect(connection) => {
                 self.orders.push(Order::Disconnect(connection));
+                true
+            }
+            Output::TokenWanted => {
+                self.orders.push(Order::AskProvider);
                 true
             }
             Output::Closed => {

@@ -256,6 +256,7 @@ impl Stage {
                 Output::Readable(hold) => self.readable.push(hold),
                 Output::Lent(member) => self.lent.push(member),
                 Output::Closed => self.is_closed = true,
+                Output::TokenWanted => panic!("it has no provider"),
             }
         }
     }

@@ -9,6 +9,7 @@ mod beats;
 mod checkpoint;
 mod description;
 mod disk;
+mod guard;
 mod recovery;
 mod requests;
 mod salvage;
@@ -24,6 +25,7 @@ use std::time::Duration;
 use runnel_proto::wire::Cluster;
 use runnel_proto::{Code, Error, NodeId, ShardId};
 
+pub use guard::{Credential, Verified};
 pub use recovery::Start;
 
 use crate::config::{CLIENT_SILENCE, Instant, TICK};
@@ -133,6 +135,10 @@ pub struct Broker {
     slowness: Slowness,
     stopping: Option<Stopping>,
     clients_checked_at: Instant,
+    /// Access tokens for the driver to verify.
+    credentials: VecDeque<Credential>,
+    /// No connection's token expires before this time of day.
+    next_expiry: u64,
     driver_counters: Vec<(&'static str, u64)>,
 }
 
@@ -147,6 +153,7 @@ impl Broker {
         self.host.clock.read_wall(wall, now);
         if is_new {
             self.check_time();
+            self.dismiss_expired();
         }
     }
 

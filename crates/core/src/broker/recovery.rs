@@ -112,6 +112,8 @@ impl Broker {
             sends_at_tick: 0,
             slowness: Default::default(),
             stopping: None,
+            credentials: Default::default(),
+            next_expiry: u64::MAX,
             clients_checked_at: host.now,
             driver_counters: Vec::new(),
             host,

@@ -2,17 +2,29 @@
 
 use std::time::Duration;
 
+use runnel_proto::grants::Grants;
 use runnel_proto::limits::MAX_NAME_BYTES;
 use runnel_proto::wire::{
     Empty, Hello, NodeStatus, ReplicaStatus, Request, Route, Welcome, event, node_status, request,
 };
 use runnel_proto::{Code, Error, ShardId};
 
-use super::Broker;
+use super::{Broker, guard};
+use crate::command::ClientId;
 use crate::host::Connection;
 use crate::ids::ConnectionId;
 use crate::leader::Leading;
 use crate::replica::Replica;
+
+/// Of a status or a renewal, in a connection's questions.
+const HEAVY_QUESTION: u32 = 10;
+
+pub(super) fn client_of(hello: &Hello) -> Result<ClientId, Error> {
+    let client = hello.client[..].try_into().ok().filter(|_| hello.name.len() <= MAX_NAME_BYTES);
+    client.ok_or_else(|| {
+        Error::new(Code::BadRequest, "`Hello` needs 16 bytes of id, and a name of 255 at most")
+    })
+}
 
 impl Broker {
     /// A client has connected, and sent its preamble.
@@ -63,6 +75,21 @@ impl Broker {
         };
         connection.heard_at = self.host.now;
         let is_greeted = connection.client.is_some();
+        if self.host.config.needs_tokens && !is_greeted {
+            return self.challenge(id, request).unwrap_or_else(|error| self.dismiss(id, error));
+        }
+        if let (Some(grants), Some(kind)) = (&connection.grants, &request.kind)
+            && let Err(error) = guard::check_request(grants, kind)
+        {
+            self.host.clients.forbidden += 1;
+            return self.dismiss(id, error);
+        }
+        use request::Kind::{Renew, Salvage, Status, Vouch};
+        if matches!(request.kind, Some(Status(_) | Vouch(_) | Salvage(_) | Renew(_)))
+            && let Err(error) = self.host.charge(id, HEAVY_QUESTION)
+        {
+            return self.dismiss(id, error);
+        }
         match request.kind {
             Some(request::Kind::Ping(_)) => self.host.clients.send(id, event::Kind::Pong(Empty {})),
             Some(request::Kind::Status(_)) => self.host.clients.send(id, event::Kind::Status(self.status())),
@@ -78,11 +105,12 @@ impl Broker {
                 Err(error) => self.dismiss(id, error),
             },
             Some(request::Kind::Hello(hello)) if !is_greeted => {
-                self.greet(id, hello).unwrap_or_else(|error| self.dismiss(id, error));
+                self.greet(id, hello, None).unwrap_or_else(|error| self.dismiss(id, error));
             }
             Some(request::Kind::Call(call)) if is_greeted => {
                 self.lead(call.shard, |mut leading| leading.call(id, &call))
             }
+            Some(request::Kind::Renew(token)) if is_greeted => self.renew(id, token),
             Some(request::Kind::Cluster(_)) if is_greeted => self.describe_to(id),
             Some(request::Kind::Credit(credit)) if is_greeted => {
                 self.lead(credit.shard, |mut leading| leading.credit(id, &credit))
@@ -120,23 +148,27 @@ impl Broker {
         }
     }
 
-    fn greet(&mut self, id: ConnectionId, hello: Hello) -> Result<(), Error> {
-        let client = hello.client[..].try_into().ok().filter(|_| hello.name.len() <= MAX_NAME_BYTES);
-        let client = client.ok_or_else(|| {
-            Error::new(Code::BadRequest, "`Hello` needs 16 bytes of id, and a name of 255 at most")
-        })?;
+    pub(super) fn greet(
+        &mut self,
+        id: ConnectionId,
+        hello: Hello,
+        grants: Option<Grants>,
+    ) -> Result<(), Error> {
+        let client = client_of(&hello)?;
+        let expires_in = grants.as_ref().map_or(0, |grants| self.watch_expiry(grants.expires_at));
         let cluster = &self.host.cluster;
         if hello.cluster_id != 0 && hello.cluster_id != cluster.id {
             return Err(Code::WrongCluster.into());
         }
         let welcome = Welcome {
-            expires_in: 0,
+            expires_in,
             node: self.host.node.0,
             cluster: (hello.cluster_version < cluster.version).then(|| cluster.clone()),
             routes: self.replicas.iter().map(Replica::route).filter(|route| route.leader != 0).collect(),
         };
         if let Some(connection) = self.host.clients.all.get_mut(&id) {
             (connection.client, connection.name) = (Some(client), hello.name);
+            connection.grants = grants.map(Box::new);
             connection.cluster_version = hello.cluster_version.max(cluster.version);
         }
         self.host.clients.send(id, event::Kind::Welcome(welcome));
@@ -176,6 +208,8 @@ impl Broker {
             ("cached_bytes", sum(|replica| replica.state.table.bytes() as usize)),
             ("holds", sum(|replica| replica.leader().map_or(0, |leader| leader.hold_count()))),
             ("disk_nearly_full", self.host.health.nearly_full.into()),
+            ("refused_tokens", self.host.clients.refused_tokens),
+            ("forbidden", self.host.clients.forbidden),
             ("connections", self.host.clients.all.len() as u64),
         ];
         let counters =

@@ -7,7 +7,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use runnel_proto::wire::{Event, event};
+use runnel_proto::grants::Grants;
+use runnel_proto::wire::{Event, Hello, Request, event};
 use runnel_proto::{Code, Error, ShardId, frame};
 
 use crate::command::ClientId;
@@ -33,11 +34,30 @@ pub enum Turn {
     Page,
 }
 
+/// What waits for the verdict on an access token.
+pub enum Verifying {
+    /// With the requests that have come since, and their size.
+    Hello { hello: Hello, early: Vec<Request>, bytes: usize },
+    /// With the newest token that has come since.
+    Renewal { next: Option<String> },
+}
+
 #[derive(Default)]
 pub struct Connection {
     /// Set by its `Hello`.
     pub client: Option<ClientId>,
     pub name: String,
+    /// What it may do, once it has been welcomed, unless that is everything.
+    pub grants: Option<Box<Grants>>,
+    pub verifying: Option<Box<Verifying>>,
+    /// It has shown a node's certificate.
+    pub is_node: bool,
+    /// In all shards: its holds, its queries that wait, and how many of those may become holds.
+    pub holds: usize,
+    pub waiting: usize,
+    pub attaching: usize,
+    /// The second in which it last asked something costly, and how much it has asked in that.
+    asked: (u64, u32),
     /// Of the newest description that it has.
     pub cluster_version: u64,
     /// A newer one, which is offered in the next packet that it gets anyway.
@@ -56,6 +76,10 @@ pub struct Connection {
 
 pub struct Clients {
     pub all: Map<ConnectionId, Connection>,
+    /// Connections and renewals that were refused for a missing, bad or expired access token.
+    pub refused_tokens: u64,
+    /// Calls and requests that an access token did not grant.
+    pub forbidden: u64,
     room: usize,
     with_output: Vec<ConnectionId>,
     /// Those whose ready sets may be worth serving.
@@ -64,7 +88,14 @@ pub struct Clients {
 
 impl Clients {
     pub fn new(room: usize) -> Clients {
-        Clients { all: Map::default(), room, with_output: Vec::new(), to_serve: VecDeque::new() }
+        Clients {
+            all: Map::default(),
+            refused_tokens: 0,
+            forbidden: 0,
+            room,
+            with_output: Vec::new(),
+            to_serve: VecDeque::new(),
+        }
     }
 
     #[inline]
@@ -95,6 +126,25 @@ impl Clients {
         self.send(id, event::Kind::Fatal(why));
         if let Some(connection) = self.all.get_mut(&id) {
             connection.closing = true;
+        }
+    }
+
+    /// Counts something that costs the node much more than its sender, unless that is too much for this second.
+    pub fn charge(&mut self, id: ConnectionId, cost: u32, most: u32, now: Instant) -> Result<(), Error> {
+        let Some(Connection { asked, .. }) = self.all.get_mut(&id) else { return Ok(()) };
+        let before = if asked.0 == now.as_secs() { asked.1 } else { 0 };
+        if before >= most {
+            let why =
+                "the connection has asked too many costly questions; slow down, or raise --max-questions";
+            return Err(Error::new(Code::Overloaded, why));
+        }
+        *asked = (now.as_secs(), before.saturating_add(cost));
+        Ok(())
+    }
+
+    pub fn count_holds(&mut self, id: ConnectionId, change: isize) {
+        if let Some(connection) = self.all.get_mut(&id) {
+            connection.holds = connection.holds.strict_add_signed(change);
         }
     }
 

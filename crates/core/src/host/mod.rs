@@ -5,17 +5,17 @@ mod clock;
 mod jobs;
 mod peers;
 
-use runnel_proto::NodeId;
 use runnel_proto::wire::{Cluster, Timings};
+use runnel_proto::{Error, NodeId};
 
-pub use clients::{Clients, Connection, Turn};
+pub use clients::{Clients, Connection, Turn, Verifying};
 pub use clock::{Clock, Reading, drift};
 pub use jobs::{Jobs, Purpose};
 pub use peers::{Peer, Peers};
 
 use crate::config::{Config, Instant, TICK};
 use crate::counters::Counters;
-use crate::ids::SpaceId;
+use crate::ids::{ConnectionId, SpaceId};
 use crate::peer::Health;
 
 /// How far behind the node's disk and state machines are.
@@ -119,6 +119,11 @@ impl Host {
         // A pull that is due waits for the next tick, which must not count against it.
         self.moves_paid_at = self.moves_paid_at.max(self.now.saturating_sub(2 * TICK)) + cost;
         self.moves_paid_at
+    }
+
+    /// Counts against a connection's questions.
+    pub fn charge(&mut self, id: ConnectionId, cost: u32) -> Result<(), Error> {
+        self.clients.charge(id, cost, self.config.per_connection.questions, self.now)
     }
 
     /// The next number of the seeded sequence (SplitMix64).

@@ -52,7 +52,7 @@ impl Leading<'_> {
                 self.repeat(asker, call, kind);
                 Ok(())
             }
-            Some(kind) => self.admit(asker, call, kind),
+            Some(kind) => self.permit(asker, call, kind).and_then(|()| self.admit(asker, call, kind)),
             None => Err(Error::new(Code::BadRequest, "this node does not know that kind of call")),
         };
         if let Some(call::Kind::Attach(Attach { loan: Some(loan), .. })) =
@@ -87,6 +87,29 @@ impl Leading<'_> {
                 }
             }
         }
+    }
+
+    #[inline]
+    fn permit(&mut self, asker: Asker, call: &Call, kind: &call::Kind) -> Result<(), Error> {
+        if let Err(error) = self.check_rights(asker.connection, call, kind)
+            && !self.lets_go(asker, call, kind)
+        {
+            self.host.clients.forbidden += 1;
+            return Err(error);
+        }
+        self.check_room(asker.connection, kind)
+    }
+
+    /// Whether it detaches a hold from the days of a wider access token, which pools would otherwise wait for.
+    /// No other detach gets by, since its refusal would tell whether the channel has a holder.
+    fn lets_go(&self, asker: Asker, call: &Call, kind: &call::Kind) -> bool {
+        let is_its_own = |target: Target| {
+            let slot = self.state.table.peek(target.key).filter(|&slot| self.state.table.is_loaded(slot));
+            slot.is_some_and(|slot| {
+                self.state.record(slot).held(target.group, Token(call.token), asker.session).is_ok()
+            })
+        };
+        matches!(kind, call::Kind::Detach(_)) && self.target(call, kind).is_ok_and(is_its_own)
     }
 
     fn admit(&mut self, asker: Asker, call: &Call, kind: &call::Kind) -> Result<(), Error> {
@@ -212,13 +235,15 @@ impl Leading<'_> {
             call::Kind::Admin(_) => Condition::Spread,
             _ => Condition::None,
         };
-        let target = self.target(call, kind).ok().filter(|_| matches!(kind, call::Kind::Attach(_)));
+        let may_hold =
+            matches!(kind, call::Kind::Attach(_)) && self.check_rights(asker.connection, call, kind).is_ok();
+        let target = self.target(call, kind).ok().filter(|_| may_hold);
         let wanted = target.map(|target| self.want(target, kind));
         self.await_outcome(asker, condition, wanted);
     }
 
     fn await_outcome(&mut self, asker: Asker, condition: Condition, wanted: Option<Wanted>) {
-        self.leader.batches.wait(Query::Outcome { asker, condition, wanted }, self.host.now);
+        self.wait(Query::Outcome { asker, condition, wanted });
     }
 
     fn want(&mut self, target: Target, kind: &call::Kind) -> Wanted {
@@ -251,7 +276,8 @@ impl Leading<'_> {
         if self.leader.pools.has(&scope) {
             self.join(asker, scope, member, room);
         } else {
-            self.leader.batches.wait(Query::Join { asker, scope, member, room }, self.host.now);
+            self.host.charge(asker.connection, 1)?;
+            self.wait(Query::Join { asker, scope, member, room });
         }
         Ok(())
     }
@@ -264,7 +290,7 @@ impl Leading<'_> {
             let (wanted, taken) = (self.want(target, kind), reattach.taken.unwrap_or_default());
             let query =
                 Query::Reattach { asker, wanted, token: Token(call.token), round: reattach.round, taken };
-            self.leader.batches.wait(query, self.host.now);
+            self.wait(query);
             return Ok(());
         }
         if self.host.load == Load::Extreme {
@@ -277,7 +303,11 @@ impl Leading<'_> {
                 wanted: self.want(self.target(call, kind)?, kind),
                 token: Token(call.token),
             },
-            call::Kind::Describe(_) => self.check_control().map(|()| Query::Describe(asker))?,
+            call::Kind::Describe(_) => {
+                self.check_control()?;
+                self.host.charge(asker.connection, 1)?;
+                Query::Describe(asker)
+            }
             call::Kind::List(list) => {
                 let topic = self.topic(call)?;
                 let group =
@@ -294,7 +324,7 @@ impl Leading<'_> {
         // Only an entry that is proposed after the call came, and is committed, shows that this is
         // still the leader. It brings the log's time up to date as well.
         self.leader.batches.hurry(self.host.now);
-        self.leader.batches.wait(query, self.host.now);
+        self.wait(query);
         Ok(())
     }
 

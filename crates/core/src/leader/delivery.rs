@@ -43,6 +43,7 @@ impl Leading<'_> {
             let list = &mut self.leader.bindings.of(asker.connection).expect("it is bound").1.holds;
             holds[id].place = list.len() as u32;
             list.push(id);
+            self.host.clients.count_holds(asker.connection, 1);
             id
         });
         let hold = &mut holds[id];
@@ -70,6 +71,7 @@ impl Leading<'_> {
     /// Ends a hold, and tells its holder why unless it asked for that.
     pub(super) fn end_hold(&mut self, id: HoldId, why: Option<Code>) {
         let hold = self.leader.holds.remove(id, &mut self.state.table);
+        self.host.clients.count_holds(hold.connection, -1);
         let list =
             &mut self.leader.bindings.of(hold.connection).expect("a hold ends with its binding").1.holds;
         list.swap_remove(hold.place as usize);

@@ -18,6 +18,7 @@ mod pages;
 mod pools;
 mod queries;
 mod recount;
+mod rights;
 mod sessions;
 mod stopwatch;
 mod sweep;

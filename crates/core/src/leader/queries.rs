@@ -62,6 +62,17 @@ impl Query {
         }
     }
 
+    pub(super) fn connection(&self) -> ConnectionId {
+        match *self {
+            Query::Open { connection, .. } => connection,
+            _ => self.asker().expect("all others have one").connection,
+        }
+    }
+
+    pub(super) fn is_attach(&self) -> bool {
+        matches!(self, Query::Outcome { wanted: Some(_), .. })
+    }
+
     fn asker(&self) -> Option<Asker> {
         match *self {
             Query::Open { .. } => None,
@@ -94,6 +105,7 @@ impl Leading<'_> {
 
     /// Drops a query that will not be answered here.
     pub(super) fn abandon(&mut self, query: Query, successor: Route) {
+        self.waited(query.connection(), query.is_attach());
         if let Query::Open { connection, .. } = query {
             self.host.clients.send(connection, event::Kind::Closed(successor));
         }
@@ -102,6 +114,7 @@ impl Leading<'_> {
 
     fn run(&mut self, query: Query, held_since: Option<Duration>) {
         let (slot, since) = (query.slot(), held_since.unwrap_or(self.host.now));
+        let (connection, is_attach) = (query.connection(), query.is_attach());
         let superseded = |asker: Asker| {
             self.leader
                 .bindings
@@ -121,6 +134,12 @@ impl Leading<'_> {
             Query::Reattach { asker, wanted, token, round, taken } => {
                 let mut record = self.state.record(wanted.slot);
                 match record.held(wanted.group, token, asker.session).map(|cursor| cursor.round) {
+                    Ok(_)
+                        if self.leader.holds.find(&self.state.table, wanted.slot, wanted.group).is_none()
+                            && let Err(error) = self.check_room_to_return(connection) =>
+                    {
+                        self.refuse(connection, asker.number, error)
+                    }
                     Ok(present) => self.grant(
                         asker,
                         wanted,
@@ -139,8 +158,12 @@ impl Leading<'_> {
                     self.state.summary.cluster.clone().expect("the control group has the description");
                 self.answer(asker.connection, asker.number, answer::Kind::Cluster(cluster));
             }
-            Query::Page(page) => return self.queue_page(page),
+            Query::Page(page) => {
+                self.waited(connection, is_attach);
+                return self.queue_page(page);
+            }
         }
+        self.waited(connection, is_attach);
         slot.into_iter().for_each(|slot| self.state.table.unpin(slot));
     }
 

@@ -83,7 +83,7 @@ impl Leading<'_> {
         if open.term > self.leader.term {
             self.close(connection);
         } else {
-            self.leader.batches.wait(Query::Open { connection, attempt: open.attempt }, self.host.now);
+            self.wait(Query::Open { connection, attempt: open.attempt });
         }
     }
 
@@ -105,7 +105,7 @@ impl Leading<'_> {
                 return self.close(connection);
             }
             self.leader.batches.push(Command::Open(client), self.host.now);
-            return self.leader.batches.wait(Query::Open { connection, attempt }, self.host.now);
+            return self.wait(Query::Open { connection, attempt });
         };
         match bindings.get(&session).and_then(|binding| binding.connection) {
             Some(other) if other != connection => self.close(other),
@@ -148,6 +148,7 @@ impl Leading<'_> {
         let (holds, pages) = (std::mem::take(&mut binding.holds), std::mem::take(&mut binding.pages));
         self.leader.pools.remove_members(binding.members.drain(..).map(|member| (connection, member)));
         self.leader.bindings.by_connection.remove(&connection);
+        self.host.clients.count_holds(connection, -(holds.len() as isize));
         for hold in holds {
             let slot = self.leader.holds.remove(hold, &mut self.state.table).slot;
             if !self.leader.pools.is_empty() {

@@ -6,13 +6,14 @@
 use std::io;
 
 use mio::net::TcpStream;
-use runnel_core::Broker;
 use runnel_core::ids::ConnectionId;
+use runnel_core::{Broker, Verified};
 use runnel_proto::{Code, Error, frame};
 
 use super::{Network, Party};
 use crate::door::Admitted;
 use crate::greeting::{self, Greeting, NOT_A_NODE};
+use crate::limits::KEY_BITS;
 use crate::link::Link;
 
 /// So that a flood of connections can't make a turn long: how many one accepts, and how many a sweep refuses.
@@ -71,22 +72,58 @@ impl Network {
             Error::new(error.code(), format!("before `Welcome`, {}; see --max-hello-bytes", error.message))
         })?;
         let Some(frame) = frame else { return Ok(false) };
+        if self.refuse_if_full(key, broker) {
+            return Ok(false);
+        }
+        frame::items(frame)
+            .try_for_each(|request| request.map(|request| broker.handle_request(id, request)))?;
+        self.note_welcome(key, id, broker);
+        Ok(true)
+    }
+
+    /// Passes on what the sentry has made of an access token.
+    pub fn handle_verdict(
+        &mut self,
+        id: ConnectionId,
+        verdict: Result<Verified, Error>,
+        broker: &mut Broker,
+    ) {
+        let key = (id.0 & ((1 << KEY_BITS) - 1)) as usize;
+        let Some(connection) = self.connections.get(key).filter(|it| it.party == Party::Client(id)) else {
+            return;
+        };
+        let is_renewal = connection.is_welcomed;
+        if let Err(error) = &verdict
+            && self.refusals.is_due(&error.message, self.now)
+        {
+            tracing::warn!(from = self.remote(key), "refused a client: {}", error.message);
+        }
+        if is_renewal {
+            broker.handle_verified(id, verdict);
+        } else if !self.refuse_if_full(key, broker) {
+            broker.handle_verified(id, verdict);
+            self.note_welcome(key, id, broker);
+        }
+    }
+
+    fn refuse_if_full(&mut self, key: usize, broker: &mut Broker) -> bool {
         // So that an operator with a node's certificate can always get in.
-        if self.welcomed >= self.room.clients && !link.is_node {
+        let is_full = self.welcomed >= self.room.clients && !self.connections[key].link.is_node;
+        if is_full {
             let most = self.room.clients;
             let remedy =
                 if most < self.limits.connections { "its limit on open files" } else { "--max-connections" };
             let why = format!("the node has all the {most} clients that it may; raise {remedy}");
             self.refuse(key, Error::new(Code::Overloaded, why), broker);
-            return Ok(false);
         }
-        frame::items(frame)
-            .try_for_each(|request| request.map(|request| broker.handle_request(id, request)))?;
+        is_full
+    }
+
+    fn note_welcome(&mut self, key: usize, id: ConnectionId, broker: &Broker) {
         if broker.is_welcomed(id) {
             (self.connections[key].is_welcomed, self.welcomed) = (true, self.welcomed + 1);
             self.leave_lobby(key);
         }
-        Ok(true)
     }
 
     /// Ends a connection that says it is a node's, and has no certificate for that.

@@ -5,6 +5,7 @@ use std::sync::OnceLock;
 use std::time::Duration;
 
 use anyhow::Result;
+use runnel_client::protocol::Secret;
 use runnel_client::{Builder, Channel, Client, Code, Error, Failure, Tls, TlsError};
 use runnel_proto::name::DEFAULT;
 use runnel_tls::{Credentials, Files};
@@ -38,8 +39,23 @@ pub struct Connection {
     /// Connect by TLS with a node's own folder of certificates, and so with its rights
     #[arg(long, global = true, env = "RUNNEL_TLS", value_name = "DIR")]
     tls: Option<String>,
+    /// The access token. Other users of this machine can see a flag, so prefer the variable
+    #[arg(long, global = true, env = "RUNNEL_TOKEN", hide_env_values = true, value_parser = secret)]
+    token: Option<Secret>,
+    /// A file with the access token, which is read again before that expires. It wins over --token
+    #[arg(long, global = true, env = "RUNNEL_TOKEN_FILE", value_name = "FILE")]
+    token_file: Option<String>,
     #[arg(skip)]
     trust: OnceLock<Result<Option<Tls>, Error>>,
+}
+
+/// Whether it is for the access token, so that neither waiting nor another node would help.
+pub fn is_denial(failure: &Failure) -> bool {
+    matches!(failure.error().code(), Code::Unauthenticated | Code::TokenExpired | Code::Forbidden)
+}
+
+fn secret(token: &str) -> Result<Secret> {
+    Ok(Secret(token.into()))
 }
 
 impl Connection {
@@ -60,7 +76,12 @@ impl Connection {
         let name = format!("runnel command, pid {}", std::process::id());
         let read = || self.read_tls().map_err(|error| Error::new(Code::BadRequest, error.to_string()));
         let tls = self.trust.get_or_init(read).clone().map_err(Failure::Refused)?;
-        Ok(Client::builder().servers(&self.servers).name(name).deadline(self.deadline).tls(tls))
+        let builder = Client::builder().servers(&self.servers).name(name).deadline(self.deadline).tls(tls);
+        Ok(match (self.token_file.as_ref().filter(|file| !file.is_empty()), &self.token) {
+            (Some(file), _) => builder.token_file(file),
+            (None, Some(token)) => builder.token(&token.0),
+            (None, None) => builder,
+        })
     }
 
     fn read_tls(&self) -> Result<Option<Tls>, TlsError> {

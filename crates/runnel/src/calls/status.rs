@@ -12,7 +12,7 @@ use runnel_client::{
 };
 use serde_json::{Value, json};
 
-use super::connection::Connection;
+use super::connection::{Connection, is_denial};
 use super::json;
 use crate::output::{self, printable, say};
 use crate::units;
@@ -48,6 +48,11 @@ pub async fn status(every_shard: bool, connection: &Connection) -> Result<()> {
         cluster = Some(newer);
     }
     if nodes.iter().all(|node| node.status.is_err()) {
+        if let Some(denial) =
+            nodes.iter().filter_map(|node| node.status.as_ref().err()).find(|it| is_denial(it))
+        {
+            return Err(denial.clone().into());
+        }
         let addresses = nodes.iter().map(|node| node.address.as_str()).collect::<Vec<_>>().join(", ");
         let cause = nodes.first().and_then(|node| node.status.as_ref().err());
         let message = format!(

@@ -10,7 +10,7 @@ use futures_util::future::join_all;
 use runnel_client::{Cluster, NodeState, NodeStatus, ReplicaRole, ReplicaStatus, Shard};
 use serde_json::json;
 
-use super::connection::Connection;
+use super::connection::{Connection, is_denial};
 use crate::output::{note, printable};
 
 /// Also how far a replica may be behind its leader. A quiet one hears of a commit with the next beat.
@@ -68,17 +68,22 @@ pub async fn wait(Args { timeout }: Args, connection: &Connection) -> Result<()>
 
 /// The inner error says what is in the way, and may pass.
 async fn look(connection: &Connection) -> Result<Result<Look, String>> {
-    let Ok(cluster) = connection.client()?.with_deadline(NODE_PATIENCE).ready().await else {
-        return Ok(Err(format!("no node serves at {}", connection.servers.join(", "))));
+    let cluster = match connection.client()?.with_deadline(NODE_PATIENCE).ready().await {
+        Ok(cluster) => cluster,
+        Err(failure) if is_denial(&failure) => return Err(failure.into()),
+        Err(_) => return Ok(Err(format!("no node serves at {}", connection.servers.join(", ")))),
     };
     let asker = connection.builder()?.deadline(NODE_PATIENCE);
     let living = cluster.members.iter().filter(|member| !member.dead);
     let statuses = join_all(living.map(async |member| {
         let status = asker.node_status(&member.address).await;
-        status.map_err(|_| format!("node {} at {} does not answer", member.id, member.address))
+        status.map_err(|failure| (member, failure))
     }));
-    let statuses: Result<Vec<_>, _> = statuses.await.into_iter().collect();
-    Ok(statuses.and_then(|statuses| Look::new(&cluster, &statuses)))
+    match statuses.await.into_iter().collect::<Result<Vec<_>, _>>() {
+        Ok(statuses) => Ok(Look::new(&cluster, &statuses)),
+        Err((_, failure)) if is_denial(&failure) => Err(failure.into()),
+        Err((member, _)) => Ok(Err(format!("node {} at {} does not answer", member.id, member.address))),
+    }
 }
 
 impl Look {

@@ -21,6 +21,7 @@ mod documents;
 mod draining;
 mod expiry;
 mod failover;
+mod floods;
 mod flow;
 #[cfg(target_os = "linux")]
 mod full_disk;
@@ -36,9 +37,11 @@ mod pauses;
 #[cfg(target_os = "linux")]
 mod pods;
 mod pools;
+mod rights;
 mod scenarios;
 mod serve;
 mod stopping;
 mod tls;
+mod tokens;
 mod topics;
 mod versions;

@@ -184,7 +184,7 @@ impl World {
                     }
                 }
                 Output::Lent(member) => self.borrow_soon(id, Some(member)),
-                Output::Closed => {}
+                Output::Closed | Output::TokenWanted => {}
             }
         }
         let (origin, client) = (self.origin, self.client(id));

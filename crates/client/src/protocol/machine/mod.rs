@@ -2,8 +2,10 @@
 //!
 //! Its other methods are grouped by what they concern: `transport` turns bytes into events and requests
 //! into bytes, `routing` keeps each session open at its shard's leader, `calls` sees each call to its
-//! one ending, `holds` looks after deliveries, and `pools` after members and their loans.
+//! one ending, `holds` looks after deliveries, `pools` after members and their loans, and `bearer`
+//! after the access token.
 
+mod bearer;
 mod calls;
 mod holds;
 mod pools;
@@ -18,6 +20,7 @@ use runnel_proto::wire::Cluster;
 use runnel_proto::{Code, Error, NodeId, ShardId};
 use slab::Slab;
 
+use self::bearer::Bearer;
 use super::agenda::{Agenda, CallId, HoldId, MemberId, Output, Timer};
 use super::call::Call;
 use super::config::Config;
@@ -64,6 +67,7 @@ struct Queued {
 pub struct Machine {
     config: Config,
     client: [u8; 16],
+    bearer: Bearer,
     phase: Phase,
     agenda: Agenda,
     connections: Connections,
@@ -97,6 +101,7 @@ impl Machine {
         let seed = u128::from_le_bytes(client);
         let mut machine = Machine {
             connections: Connections::new(config.servers.clone(), (seed ^ (seed >> 64)) as u64),
+            bearer: Bearer::new(&config.access, now),
             config,
             client,
             phase: Phase::Running,
@@ -115,6 +120,7 @@ impl Machine {
             last_member: 0,
             loans: BTreeMap::new(),
         };
+        machine.ask_for_token(now);
         machine.connections.explore(None, &mut machine.agenda);
         machine.agenda.set(now + SWEEP, Timer::Sweep);
         Ok(machine)

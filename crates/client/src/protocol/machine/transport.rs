@@ -24,12 +24,15 @@ impl Machine {
     /// A connection has been established.
     pub fn handle_connected(&mut self, id: ConnectionId) {
         let Some(connection) = self.connections.get_mut(id) else { return };
+        connection.is_established = true;
+        let Some(token) = &self.bearer.token else { return };
+        (connection.first_edition, connection.edition) = (self.bearer.edition, self.bearer.edition);
         let hello = wire::Hello {
             client: Bytes::copy_from_slice(&self.client),
             name: self.config.name.clone(),
             cluster_id: self.cluster.as_ref().map_or(0, |cluster| cluster.id),
             cluster_version: self.cluster.as_ref().map_or(0, |cluster| cluster.version),
-            access_token: String::new(),
+            access_token: token.0.clone(),
         };
         connection.send(request::Kind::Hello(hello), &mut self.agenda);
     }
@@ -68,7 +71,7 @@ impl Machine {
         connection.heard();
         let Some(event) = event.kind else { return };
         match (connection.node(), event) {
-            (_, event::Kind::Fatal(error)) => self.handle_disconnected(now, id, &error.to_string()),
+            (_, event::Kind::Fatal(error)) => self.handle_fatal(now, id, error),
             (None, event::Kind::Welcome(welcome)) => self.handle_welcome(now, id, welcome),
             (Some(node), event) => self.handle_node_event(now, id, node, event),
             (None, _) => {}
@@ -136,6 +139,7 @@ impl Machine {
             self.connections.explore(self.cluster.as_deref(), &mut self.agenda);
         }
         self.sweep_members(now);
+        self.ask_for_token(now);
         self.has_asked = false;
         self.take_up_offer();
         self.agenda.set(now + SWEEP, Timer::Sweep);
@@ -176,6 +180,7 @@ impl Machine {
             return self.handle_disconnected(now, id, REMOVED);
         }
         self.trouble = None;
+        self.bearer.welcomed(now, welcome.expires_in);
         self.connections.welcome(now, id, node, &mut self.agenda);
         if let Some(cluster) = welcome.cluster {
             self.learn_cluster(now, cluster.into());
@@ -206,6 +211,7 @@ impl Machine {
             event::Kind::Opened(opened) => self.handle_opened(now, id, node, opened),
             event::Kind::Closed(route) => self.handle_closed(now, id, route),
             event::Kind::Route(route) => self.handle_route(now, route),
+            event::Kind::Renewed(renewed) => self.bearer.renewed(now, renewed),
             event::Kind::Placed(placed) => self.handle_placed(&placed),
             event::Kind::Newest(version) => {
                 self.connections.get_mut(id).into_iter().for_each(|connection| connection.offered = version);

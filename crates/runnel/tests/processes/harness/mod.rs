@@ -3,6 +3,7 @@
 //! Tests run on a multi-threaded runtime, so their clients go on while the test's own thread blocks.
 
 mod cluster;
+pub mod guarded;
 #[cfg(target_os = "linux")]
 pub mod isolation;
 mod ledger;

@@ -101,6 +101,17 @@ impl Running {
         printed
     }
 
+    /// The same for standard error.
+    #[track_caller]
+    pub fn read_errors_until(&mut self, words: &str) -> String {
+        let mut printed = String::new();
+        while !printed.lines().next_back().is_some_and(|line| line.contains(words)) {
+            printed +=
+                &self.stderr.recv_timeout(PATIENCE).unwrap_or_else(|_| panic!("no {words:?} in:\n{printed}"));
+        }
+        printed
+    }
+
     pub fn pid(&self) -> Pid {
         Pid::from_child(&self.child)
     }

@@ -39,7 +39,10 @@ impl Traffic {
     }
 
     async fn with_channels(cluster: &Cluster, per_shard: usize) -> Traffic {
-        let (sender, receiver) = (cluster.client().await, cluster.client().await);
+        Traffic::between(cluster.client().await, cluster.client().await, per_shard).await
+    }
+
+    pub async fn between(sender: Client, receiver: Client, per_shard: usize) -> Traffic {
         let mut traffic = Traffic { stop: Arc::default(), progress: vec![], conversations: JoinSet::new() };
         let prefix = format!("traffic-{}", rand::random::<u32>());
         for shard in shards(&sender).await {

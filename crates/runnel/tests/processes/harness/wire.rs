@@ -79,6 +79,12 @@ impl Socket {
         self.events.drain(..).collect()
     }
 
+    /// Everything that arrives until the node closes the connection.
+    pub fn drain_to_end(mut self) -> Vec<event::Kind> {
+        while self.receive(PATIENCE) {}
+        self.events.into()
+    }
+
     /// The node must give this reason, and then hang up.
     #[track_caller]
     pub fn expect_fatal(mut self, code: Code) -> Error {
@@ -126,6 +132,12 @@ impl Session {
     pub async fn open(cluster: &Cluster, shard: ShardId, topic: &'static str) -> Session {
         let hello = hello();
         let (socket, id) = open_at_leader(cluster, shard, &hello).await;
+        Session { socket, last_number: 0, id, hello, shard, topic: topic.into() }
+    }
+
+    /// On a connection that has greeted the shard's leader.
+    pub fn over(mut socket: Socket, hello: Hello, shard: ShardId, topic: &'static str) -> Session {
+        let id = open_on(&mut socket, shard).expect("the node leads the shard");
         Session { socket, last_number: 0, id, hello, shard, topic: topic.into() }
     }
 
@@ -207,15 +219,19 @@ impl Session {
 async fn open_at_leader(cluster: &Cluster, shard: ShardId, hello: &Hello) -> (Socket, u64) {
     let attempt = async || {
         let mut socket = Socket::greet(cluster.address(cluster.leader(shard).await), hello.clone());
-        socket.request(request::Kind::Open(Open { shard: shard.0, term: 0, attempt: 1 }));
-        let id = socket.expect(|event| match event {
-            event::Kind::Opened(opened) => Some(Some(opened.session)),
-            event::Kind::Closed(_) => Some(None),
-            _ => None,
-        })?;
+        let id = open_on(&mut socket, shard)?;
         Some((socket, id))
     };
     until_some("the shard opens", attempt).await
+}
+
+fn open_on(socket: &mut Socket, shard: ShardId) -> Option<u64> {
+    socket.request(request::Kind::Open(Open { shard: shard.0, term: 0, attempt: 1 }));
+    socket.expect(|event| match event {
+        event::Kind::Opened(opened) => Some(Some(opened.session)),
+        event::Kind::Closed(_) => Some(None),
+        _ => None,
+    })
 }
 
 pub fn send(body: impl Into<Bytes>) -> call::Kind {

@@ -1,0 +1,186 @@
+//! Who is at the other end of a connection, for a node that asks for access tokens.
+//!
+//! Nothing but a `Hello` is heeded before the driver has verified its token, which it does on another thread.
+//! A connection's rights then never shrink: whatever would take one away closes it instead. So deliveries,
+//! offers and waiting calls need no second look.
+
+use prost::Message;
+use runnel_proto::grants::{Action, Grants, Scope};
+use runnel_proto::wire::{Hello, Renewed, Request, event, request};
+use runnel_proto::{Code, Error};
+
+use super::Broker;
+use super::requests::client_of;
+use crate::command::ClientId;
+use crate::host::Verifying;
+use crate::ids::ConnectionId;
+
+/// How much may follow a `Hello` that is still being verified.
+const MAX_EARLY_BYTES: usize = 16 << 10;
+
+/// A token for the driver to verify. Each connection has one under way at most.
+pub struct Credential {
+    pub connection: ConnectionId,
+    pub token: String,
+    /// The id from the connection's `Hello`, unless this is a renewal.
+    pub client: Option<ClientId>,
+}
+
+/// What the driver has made of a good one.
+pub struct Verified {
+    pub grants: Grants,
+    /// For a `Hello`: an id that is made of the client's and the token's subject, and can't be another subject's.
+    pub client: Option<ClientId>,
+}
+
+/// Whether a request is for operators of the whole cluster. Each call is checked by its shard's leader.
+pub(super) fn check_request(grants: &Grants, kind: &request::Kind) -> Result<(), Error> {
+    use request::Kind::{Call, Cluster, Credit, Hello, Open, Pass, Ping, Renew, Salvage, Status, Vouch};
+    match kind {
+        Status(_) | Vouch(_) | Salvage(_) => grants.check(Action::Admin, Scope::Cluster),
+        // These touch only the connection's own session, holds and members.
+        Call(_) | Cluster(_) | Credit(_) | Hello(_) | Open(_) | Pass(_) | Ping(_) | Renew(_) => Ok(()),
+    }
+}
+
+impl Broker {
+    /// A client has shown a node's certificate. With no token it then has every right.
+    pub fn handle_node_certificate(&mut self, id: ConnectionId) {
+        self.host.clients.all.get_mut(&id).into_iter().for_each(|connection| connection.is_node = true);
+    }
+
+    /// A token to verify. The driver answers with [`Broker::handle_verified`].
+    pub fn poll_credential(&mut self) -> Option<Credential> {
+        self.credentials.pop_front()
+    }
+
+    /// Takes a request from a connection that has yet to prove anything.
+    pub(super) fn challenge(&mut self, id: ConnectionId, request: Request) -> Result<(), Error> {
+        let connection = self.host.clients.all.get_mut(&id).expect("the caller has just seen it");
+        if let Some(Verifying::Hello { early, bytes, .. }) = connection.verifying.as_deref_mut() {
+            *bytes += request.encoded_len() + size_of::<Request>();
+            early.push(request);
+            let why = || Error::new(Code::BadRequest, "too much was sent without waiting for `Welcome`");
+            return if *bytes > MAX_EARLY_BYTES { Err(why()) } else { Ok(()) };
+        }
+        match request.kind {
+            Some(request::Kind::Hello(mut hello)) if !hello.access_token.is_empty() => {
+                let (token, client) = (std::mem::take(&mut hello.access_token), Some(client_of(&hello)?));
+                connection.verifying =
+                    Some(Box::new(Verifying::Hello { hello, early: Vec::new(), bytes: 0 }));
+                self.credentials.push_back(Credential { connection: id, token, client });
+                Ok(())
+            }
+            Some(request::Kind::Hello(hello)) if connection.is_node => self.greet(id, hello, None),
+            _ => {
+                self.host.clients.refused_tokens += 1;
+                Err(Code::Unauthenticated.into())
+            }
+        }
+    }
+
+    pub(super) fn renew(&mut self, id: ConnectionId, token: String) {
+        let Some(connection) = self.host.clients.all.get_mut(&id) else { return };
+        if connection.grants.is_none() {
+            return self.host.clients.send(id, event::Kind::Renewed(Renewed::default()));
+        }
+        let next = match connection.verifying {
+            Some(_) => Some(token),
+            None => {
+                self.credentials.push_back(Credential { connection: id, token, client: None });
+                None
+            }
+        };
+        connection.verifying = Some(Box::new(Verifying::Renewal { next }));
+    }
+
+    /// Takes the verdict on a connection's token.
+    pub fn handle_verified(&mut self, id: ConnectionId, verdict: Result<Verified, Error>) {
+        let connection = self.host.clients.all.get_mut(&id).filter(|connection| !connection.closing);
+        let Some(verifying) = connection.and_then(|connection| connection.verifying.take()) else { return };
+        let verdict = verdict.and_then(|verified| match self.wall() < verified.grants.expires_at {
+            true => Ok(verified),
+            false => Err(Code::TokenExpired.into()),
+        });
+        self.host.clients.refused_tokens += u64::from(verdict.is_err());
+        let result = match *verifying {
+            Verifying::Hello { hello, early, .. } => {
+                verdict.and_then(|verified| self.admit(id, hello, verified, early))
+            }
+            Verifying::Renewal { next } => self
+                .finish_renewal(id, verdict)
+                .map(|()| next.into_iter().for_each(|token| self.renew(id, token))),
+        };
+        result.unwrap_or_else(|error| self.dismiss(id, error));
+    }
+
+    fn admit(
+        &mut self,
+        id: ConnectionId,
+        hello: Hello,
+        Verified { grants, client }: Verified,
+        early: Vec<Request>,
+    ) -> Result<(), Error> {
+        let client = client.expect("it was asked about a `Hello`").to_vec().into();
+        self.greet(id, Hello { client, ..hello }, Some(grants))?;
+        early.into_iter().for_each(|request| self.handle_request(id, request));
+        Ok(())
+    }
+
+    fn finish_renewal(&mut self, id: ConnectionId, verdict: Result<Verified, Error>) -> Result<(), Error> {
+        let connection = self.host.clients.all.get_mut(&id).expect("the caller has just seen it");
+        let present = connection.grants.as_deref_mut().expect("only a token is renewed");
+        let refused = match verdict.map(|verified| verified.grants) {
+            Ok(new) if new.subject != present.subject || !new.include(present) => {
+                let why = "the new access token has another subject or fewer rights; connect again with it";
+                return Err(Error::new(Code::Unavailable, why));
+            }
+            Ok(new) => {
+                *present = new;
+                None
+            }
+            Err(error) => Some(error),
+        };
+        let expires_at = present.expires_at;
+        let expires_in = self.watch_expiry(expires_at);
+        self.host.clients.send(id, event::Kind::Renewed(Renewed { expires_in, refused }));
+        Ok(())
+    }
+
+    /// Sees to it that connections are looked over then, and says in how many milliseconds that is.
+    pub(super) fn watch_expiry(&mut self, expires_at: u64) -> u64 {
+        self.next_expiry = self.next_expiry.min(expires_at);
+        // The wire's numbers stay below 2^53, and its 0 means never.
+        expires_at.saturating_sub(self.wall()).clamp(1, (1 << 53) - 1)
+    }
+
+    /// This comes first in a turn, so nothing is taken from a connection or sent to it past its time.
+    pub(super) fn dismiss_expired(&mut self) {
+        let wall = self.wall();
+        if wall >= self.next_expiry {
+            self.dismiss_where(|grants| wall >= grants.expires_at, &Code::TokenExpired.into());
+            let grants = self.host.clients.all.values().filter_map(|connection| connection.grants.as_deref());
+            let expiries = grants.map(|grants| grants.expires_at);
+            self.next_expiry = expiries.filter(|&at| wall < at).min().unwrap_or(u64::MAX);
+        }
+    }
+
+    /// The keys have changed to those with these thumbprints. No verdict that rests on another may follow.
+    pub fn handle_keys(&mut self, keys: &[String]) {
+        let why = Error::new(Code::Unauthenticated, "the access token's key has been withdrawn");
+        self.dismiss_where(|grants| !keys.contains(&grants.key), &why);
+    }
+
+    fn dismiss_where(&mut self, is_void: impl Fn(&Grants) -> bool, why: &Error) {
+        let all = self.host.clients.all.iter();
+        let void = all.filter(|(_, it)| !it.closing && it.grants.as_deref().is_some_and(&is_void));
+        for id in void.map(|(id, _)| *id).collect::<Vec<_>>() {
+            self.dismiss(id, why.clone());
+        }
+    }
+
+    /// The node's own time of day. The cluster's may be unknown just when an operator needs to get in.
+    fn wall(&self) -> u64 {
+        self.host.clock.wall().0
+    }
+}

@@ -1,0 +1,118 @@
+//! What a connection may ask of a shard: which calls, by its access token, and how many.
+//!
+//! A refusal says that a call has had no effect, so a retry of one that is in the log is never refused here.
+//! It learns its own outcome, whatever its token has become since, and nothing more.
+
+use runnel_proto::grants::{Action, Grants, Scope};
+use runnel_proto::wire::{Call, admin, call};
+use runnel_proto::{Code, Error};
+
+use super::Leading;
+use super::queries::Query;
+use crate::ids::ConnectionId;
+
+/// When nodes fail, one may lead all of a client's shards. It takes over this many times a connection's holds.
+const FAILOVER_SLACK: usize = 4;
+
+fn check(grants: &Grants, call: &Call, kind: &call::Kind) -> Result<(), Error> {
+    use call::Kind::*;
+    let channel = Scope::Channel(&call.topic, &call.channel);
+    let (action, scope) = match kind {
+        Send(_) => (Action::Send, channel),
+        Suspend(_) | Resume(_) if call.token == 0 => (Action::Admin, channel),
+        Delete(_) => (Action::Admin, channel),
+        Attach(_) | Reattach(_) | Commit(_) | Detach(_) | Suspend(_) | Resume(_) | Fail(_) | Extend(_)
+        | Read(_) | Inspect(_) => (Action::Consume, channel),
+        List(list) => (Action::Consume, Scope::Prefix(&call.topic, &list.prefix)),
+        Join(join) => (Action::Consume, Scope::Prefix(&call.topic, &join.prefix)),
+        Admin(admin) => (Action::Admin, scope_of(admin.kind.as_ref())),
+        // Every client has been given the description.
+        Describe(_) => return Ok(()),
+    };
+    grants.check(action, scope)
+}
+
+fn scope_of(change: Option<&admin::Kind>) -> Scope<'_> {
+    use admin::Kind::*;
+    match change {
+        Some(CreateTopic(topic) | SetTopic(topic)) => Scope::Prefix(topic.name.as_bytes(), b""),
+        Some(DeleteTopic(name)) => Scope::Prefix(name.as_bytes(), b""),
+        Some(DrainNode(_) | UndrainNode(_) | RemoveNode(_) | HealAfter(_)) | None => Scope::Cluster,
+    }
+}
+
+impl Leading<'_> {
+    #[inline]
+    pub(super) fn check_rights(
+        &self,
+        from: ConnectionId,
+        call: &Call,
+        kind: &call::Kind,
+    ) -> Result<(), Error> {
+        if !self.host.config.needs_tokens {
+            return Ok(());
+        }
+        let connection = self.host.clients.all.get(&from).ok_or(Code::Unauthenticated)?;
+        connection.grants.as_deref().map_or(Ok(()), |grants| check(grants, call, kind))
+    }
+
+    /// For a new call. Sends and commits wait in the log, which has bounds of its own.
+    #[inline]
+    pub(super) fn check_room(&self, from: ConnectionId, kind: &call::Kind) -> Result<(), Error> {
+        if matches!(kind, call::Kind::Send(_) | call::Kind::Commit(_) | call::Kind::Detach(_)) {
+            return Ok(());
+        }
+        let (Some(connection), limits) = (self.host.clients.all.get(&from), self.host.config.per_connection)
+        else {
+            return Ok(());
+        };
+        if matches!(kind, call::Kind::Attach(_)) && connection.holds + connection.attaching >= limits.holds {
+            return Err(too_many_holds(limits.holds));
+        }
+        if connection.waiting >= limits.waiting {
+            return Err(too_many_calls(limits.waiting));
+        }
+        Ok(())
+    }
+
+    /// For a hold that comes back to this node.
+    pub(super) fn check_room_to_return(&self, to: ConnectionId) -> Result<(), Error> {
+        let most = self.host.config.per_connection.holds.saturating_mul(FAILOVER_SLACK);
+        let is_full = self.host.clients.all.get(&to).is_some_and(|connection| connection.holds >= most);
+        if is_full { Err(too_many_holds(most)) } else { Ok(()) }
+    }
+
+    /// Has a query run once everything before it has been applied. It counts until [`Self::waited`].
+    pub(super) fn wait(&mut self, query: Query) {
+        let (id, most) = (query.connection(), self.host.config.per_connection.waiting);
+        if let Some(connection) = self.host.clients.all.get_mut(&id) {
+            connection.waiting += 1;
+            connection.attaching += usize::from(query.is_attach());
+            // Only retries and `Open`s get this far, which can't be refused.
+            if connection.waiting > most.saturating_mul(2) {
+                self.host.clients.dismiss(id, too_many_calls(most));
+            }
+        }
+        self.leader.batches.wait(query, self.host.now);
+    }
+
+    pub(super) fn waited(&mut self, id: ConnectionId, is_attach: bool) {
+        if let Some(connection) = self.host.clients.all.get_mut(&id) {
+            connection.waiting -= 1;
+            connection.attaching -= usize::from(is_attach);
+        }
+    }
+}
+
+#[cold]
+fn too_many_holds(most: usize) -> Error {
+    let why =
+        format!("the connection has the {most} holds that it may; detach some, or raise --max-attachments");
+    Error::new(Code::LimitReached, why)
+}
+
+#[cold]
+fn too_many_calls(most: usize) -> Error {
+    let why = format!("the connection has {most} calls waiting; await some, or raise --max-waiting-calls");
+    Error::new(Code::Overloaded, why)
+}

@@ -1,0 +1,178 @@
+//! `runnel token`: keys, and the access tokens that they sign. It works on files, and needs no cluster.
+
+use std::fs;
+use std::io::{ErrorKind, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use runnel_auth::{Action, Grant, KeySet, Names, Signer};
+use runnel_proto::name::DEFAULT;
+
+use crate::output::say;
+
+#[derive(Debug, clap::Args)]
+#[command(after_help = "\
+Examples:
+  runnel token add-key
+  runnel token create ops --admin --topic '*'
+  runnel token create alice --send --consume --topic chat --prefix alice/")]
+pub struct Args {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Debug, clap::Subcommand)]
+enum Command {
+    /// Make a private key, unless it exists, and add its public half to the nodes' file of keys
+    AddKey {
+        #[command(flatten)]
+        private: Private,
+        #[command(flatten)]
+        public: Public,
+    },
+    /// Take a key out of the nodes' file, which ends every token that it signed
+    RemoveKey {
+        /// What `add-key` printed, and `keys` lists
+        id: String,
+        #[command(flatten)]
+        public: Public,
+    },
+    /// Check the nodes' file of keys, and list their ids
+    Keys(Public),
+    /// Print a new access token
+    Create(Create),
+}
+
+#[derive(Debug, clap::Args)]
+struct Private {
+    /// The private key. Keep it off the nodes
+    #[arg(long, env = "RUNNEL_SIGNING_KEY", value_name = "FILE", default_value = "signing-key.pem")]
+    signing_key: PathBuf,
+}
+
+#[derive(Debug, clap::Args)]
+struct Public {
+    /// The public keys, for `runnel serve --token-keys`
+    #[arg(long, env = "RUNNEL_TOKEN_KEYS", value_name = "FILE", default_value = "token-keys.json")]
+    token_keys: PathBuf,
+}
+
+#[derive(Debug, clap::Args)]
+#[command(group = clap::ArgGroup::new("actions").required(true).multiple(true))]
+struct Create {
+    /// Whom it is for. Give each user or service a name of its own, and keep it when you renew
+    subject: String,
+    /// Let it send
+    #[arg(long, group = "actions")]
+    send: bool,
+    /// Let it hold, borrow, read, inspect and list
+    #[arg(long, group = "actions")]
+    consume: bool,
+    /// Let it do both, and what operators do. For all of a topic that includes its settings, and for '*' the nodes
+    #[arg(long, group = "actions")]
+    admin: bool,
+    /// In this topic, or in all with '*'. May be repeated
+    #[arg(long, short, default_value = DEFAULT)]
+    topic: Vec<String>,
+    /// Only on the channels whose names start so. May be repeated
+    #[arg(long)]
+    prefix: Vec<String>,
+    /// Only on this channel. May be repeated
+    #[arg(long)]
+    channel: Vec<String>,
+    /// How long it is good for
+    #[arg(long, value_name = "DURATION", default_value = "1h", value_parser = humantime::parse_duration)]
+    expires: Duration,
+    #[command(flatten)]
+    private: Private,
+}
+
+pub fn run(Args { command }: Args) -> Result<()> {
+    match command {
+        Command::AddKey { private, public } => {
+            let mut keys = if public.token_keys.exists() { public.read()? } else { KeySet::default() };
+            let signer = private.make().and_then(|()| private.read())?;
+            keys.add(&signer);
+            public.write(&keys)?;
+            say!("{}", signer.id())
+        }
+        Command::RemoveKey { id, public } => {
+            let mut keys = public.read()?;
+            ensure!(keys.remove(&id), "there is no key {id}; there are: {}", keys.ids().join(", "));
+            public.write(&keys)
+        }
+        Command::Keys(public) => public.read()?.ids().into_iter().try_for_each(|id| say!("{id}")),
+        Command::Create(create) => {
+            // An unset variable in a script must not turn one user's token into everyone's.
+            ensure!(
+                !create.prefix.contains(&String::new()),
+                "--prefix is empty; leave it out for all channels"
+            );
+            let expires_at =
+                SystemTime::now().checked_add(create.expires).context("--expires is too long")?;
+            let token = create.private.read()?.sign(&create.subject, expires_at, &create.grants());
+            say!("{}", token.context("making the token")?)
+        }
+    }
+}
+
+impl Create {
+    fn grants(&self) -> Vec<Grant> {
+        let (prefixes, channels) = (self.prefix.iter().cloned(), self.channel.iter().cloned());
+        let mut names: Vec<Names> = prefixes.map(Names::Prefix).chain(channels.map(Names::Channel)).collect();
+        names.extend(names.is_empty().then(|| Names::Prefix(String::new())));
+        let actions =
+            [(self.send, Action::Send), (self.consume, Action::Consume), (self.admin, Action::Admin)];
+        let mut grants = Vec::new();
+        for (_, action) in actions.into_iter().filter(|(is_given, _)| *is_given) {
+            for topic in &self.topic {
+                grants.extend(names.iter().cloned().map(|names| Grant {
+                    action,
+                    topic: topic.clone(),
+                    names,
+                }));
+            }
+        }
+        grants
+    }
+}
+
+impl Private {
+    fn make(&self) -> Result<()> {
+        let file = fs::File::options().write(true).create_new(true).mode(0o600).open(&self.signing_key);
+        match file.and_then(|file| fill(file, &Signer::generate().to_pem())) {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
+            made => made.with_context(|| format!("writing {}", self.signing_key.display())),
+        }
+    }
+
+    fn read(&self) -> Result<Signer> {
+        let text =
+            fs::read(&self.signing_key).map_err(|error| anyhow!("{error}; see `runnel token add-key`"));
+        let signer = text.and_then(|text| Ok(Signer::from_pem(&text)?));
+        signer.with_context(|| format!("reading {}", self.signing_key.display()))
+    }
+}
+
+impl Public {
+    fn read(&self) -> Result<KeySet> {
+        let read = |path: &Path| anyhow::Ok(KeySet::parse(&fs::read(path)?)?);
+        read(&self.token_keys).with_context(|| format!("reading {}", self.token_keys.display()))
+    }
+
+    /// In one step, since nodes may be reading it.
+    fn write(&self, keys: &KeySet) -> Result<()> {
+        let draft = self.token_keys.with_added_extension("new");
+        let written = fs::File::create(&draft).and_then(|file| fill(file, &keys.to_json()));
+        written
+            .and_then(|()| fs::rename(&draft, &self.token_keys))
+            .with_context(|| format!("writing {}", self.token_keys.display()))
+    }
+}
+
+fn fill(mut file: fs::File, text: &str) -> std::io::Result<()> {
+    file.write_all(text.as_bytes())?;
+    file.sync_all()
+}

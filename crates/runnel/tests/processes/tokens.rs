@@ -1,0 +1,203 @@
+//! Access tokens over time: expiry, renewal, the rotation of keys, and what the logs keep of them.
+
+use std::fs;
+use std::process::Command;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, SystemTime};
+
+use runnel_auth::Signer;
+use runnel_client::{Code, NodeId, Pool};
+use runnel_proto::wire::{Renewed, event, request};
+
+use crate::harness::guarded::{Guarded, LONG, SHARD, hello_with, sign, talk};
+use crate::harness::program::{Running, run, runnel};
+use crate::harness::wire::{Socket, send};
+use crate::harness::*;
+
+/// Long enough to connect on a busy machine.
+const SHORT: Duration = Duration::from_secs(5);
+
+fn renew(socket: &mut Socket, token: String) -> Renewed {
+    socket.request(request::Kind::Renew(token));
+    socket
+        .expect(|event| if let event::Kind::Renewed(renewed) = event { Some(renewed.clone()) } else { None })
+}
+
+/// In the folder with the keys, where it finds them by their usual names.
+fn command(guarded: &Guarded, words: &str) -> Command {
+    let mut command = runnel(words);
+    command.current_dir(&guarded.folder).env("RUNNEL_SERVERS", guarded.cluster.servers());
+    guarded.cluster.introduce_to(&mut command);
+    command
+}
+
+async fn until_logged(guarded: &Guarded, words: &str, times: usize) {
+    let count = |node| fs::read_to_string(guarded.cluster.log(node)).unwrap().matches(words).count();
+    until(words, async || guarded.cluster.nodes().all(|node| count(node) >= times)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_open_connection_ends_with_its_token_unless_that_is_renewed() {
+    let guarded = Guarded::start(1, &[]);
+    let (started, short) = (SystemTime::now(), sign(&guarded.signer, "alice", SHORT, &talk("a")));
+    let [mut idle, mut mistaken, mut renewed] =
+        [(); 3].map(|()| guarded.session(&hello_with(&short), SHARD, ""));
+    let token = renewed.attach("a", 0);
+    let answer = renew(&mut renewed.socket, guarded.token("alice", &talk("")));
+    assert!(answer.refused.is_none() && answer.expires_in > millis(LONG / 2));
+    let answer = renew(&mut mistaken.socket, sign(&Signer::generate(), "alice", LONG, &talk("")));
+    assert!(answer.refused.unwrap().code() == Code::Unauthenticated && answer.expires_in < millis(2 * SHORT));
+    idle.attach("a-idle", 0);
+
+    mistaken.socket.expect_fatal(Code::TokenExpired);
+    assert!(started.elapsed().unwrap() >= SHORT);
+    assert_eq!(group(&guarded.cluster.client().await, "a-idle").await.holder, None);
+    idle.socket.expect_fatal(Code::TokenExpired);
+    renewed.call("b", 0, send("")).unwrap();
+    renewed.call("a", 0, send("still held")).unwrap();
+    assert_eq!(renewed.delivery(token).body, "still held");
+
+    renewed.socket.request(request::Kind::Renew(guarded.token("bob", &talk(""))));
+    renewed.socket.expect_fatal(Code::Unavailable);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn holds_and_pools_end_when_a_token_that_is_not_renewed_expires() {
+    let guarded = Guarded::start(3, &[]);
+    let client = guarded.client(&sign(&guarded.signer, "alice", SHORT, &talk(""))).await;
+    let (mut hold, mut worker) = (client.attach("a").await.unwrap(), client.join(Pool::new()).unwrap());
+    assert_eq!(in_time("the hold's end", hold.next()).await.unwrap_err().code(), Code::TokenExpired);
+    assert_eq!(in_time("the member's end", worker.next()).await.unwrap_err().code(), Code::TokenExpired);
+    assert_refused(client.send("a", "").await, Code::TokenExpired);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_provider_keeps_conversations_going_through_expiries_and_a_failover() {
+    let mut guarded = Guarded::start(3, &[]);
+    let (signer, asked) =
+        (Signer::from_pem(guarded.signer.to_pem().as_bytes()).unwrap(), Arc::new(AtomicU64::new(0)));
+    let count = asked.clone();
+    let provide = move || {
+        // Once, the issuer is down.
+        let is_down = count.fetch_add(1, Ordering::Relaxed) == 1;
+        std::future::ready(if is_down { Err("down") } else { Ok(sign(&signer, "alice", SHORT, &talk(""))) })
+    };
+    let client = guarded.stranger().token_provider(provide).connect().await.unwrap();
+    let mut traffic = Traffic::between(client.clone(), client, 8).await;
+    throughout(SHORT + QUIET, async || traffic.until_moving().await).await;
+    guarded.cluster.kill(NodeId(1)).unwrap();
+    throughout(SHORT + QUIET, async || traffic.until_moving().await).await;
+    traffic.finish().await;
+    assert!(asked.load(Ordering::Relaxed) >= 4);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn keys_rotate_under_traffic() {
+    let guarded = Guarded::start(3, &[]);
+    let file = guarded.folder.path().join("token");
+    let issue = async |flags: &str| {
+        let token =
+            run(&mut command(&guarded, &format!("token create alice --send --consume {flags}"))).await.ok();
+        fs::write(file.with_extension("new"), &token).unwrap();
+        fs::rename(file.with_extension("new"), &file).unwrap();
+        token.trim().to_owned()
+    };
+    let old = issue("").await;
+    let client = guarded.stranger().token_file(&file).connect().await.unwrap();
+    let mut traffic = Traffic::between(client.clone(), client, 8).await;
+    let mut stale = guarded.client(&old).await.attach("stale").await.unwrap();
+
+    let keys = fs::read(guarded.keys_file()).unwrap();
+    fs::write(guarded.keys_file(), &keys[..keys.len() / 2]).unwrap();
+    until_logged(&guarded, "keeping the old token keys", 1).await;
+    guarded.client(&old).await.send("stale", "still good").await.unwrap();
+    assert_eq!(next(&mut stale).await.body, "still good");
+    fs::write(guarded.keys_file(), keys).unwrap();
+
+    let new = run(&mut command(&guarded, "token add-key --signing-key next.pem")).await.ok();
+    until_logged(&guarded, new.trim(), 1).await;
+    issue("--signing-key next.pem").await;
+    traffic.until_moving().await;
+    run(&mut command(&guarded, &format!("token remove-key {}", guarded.signer.id()))).await.ok();
+    assert_eq!(run(&mut command(&guarded, "token keys")).await.ok(), new);
+
+    assert_eq!(in_time("the hold's end", stale.next()).await.unwrap_err().code(), Code::Unauthenticated);
+    assert_eq!(guarded.stranger().token(old).connect().await.unwrap_err().code(), Code::Unauthenticated);
+    traffic.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn commands_take_a_token_from_a_flag_a_variable_or_a_file() {
+    let guarded = Guarded::start(1, &[]);
+    let of = |words: &str| command(&guarded, words);
+    let alice = run(&mut of("token create alice --send --consume --prefix alice/")).await.ok();
+    let ops = run(&mut of("token create ops --admin --topic '*'")).await.ok();
+    fs::write(guarded.folder.path().join("ops"), ops).unwrap();
+    run(&mut of(&format!("send alice/1 hi --token {alice}"))).await.ok();
+    assert!(run(of("read alice/1").env("RUNNEL_TOKEN", &alice)).await.ok().contains("hi"));
+    run(&mut of("send alice/1 hi")).await.failed(3, "UNAUTHENTICATED");
+    run(of("send bob/1 hi").env("RUNNEL_TOKEN", &alice))
+        .await
+        .failed(3, "does not grant send on the channel");
+    let status = format!("node status {}", guarded.cluster.servers());
+    run(of(&status).env("RUNNEL_TOKEN", &alice)).await.failed(3, "FORBIDDEN");
+    run(of("cluster status").env("RUNNEL_TOKEN", &alice)).await.failed(3, "FORBIDDEN");
+    run(of("cluster wait").env("RUNNEL_TOKEN", &alice)).await.failed(3, "FORBIDDEN");
+    run(of(&status).env("RUNNEL_TOKEN_FILE", "ops")).await.ok();
+    run(&mut of("cluster status --token-file ops")).await.ok();
+    assert!(!run(of("send --help").env("RUNNEL_TOKEN", &alice)).await.ok().contains(alice.trim()));
+    run(&mut of("token create alice --send --prefix ''")).await.failed(1, "--prefix is empty");
+    run(&mut of("serve --data never --token-keys signing-key.pem")).await.failed(1, "not a JSON Web Key Set");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_most_verbose_logs_have_no_token_key_or_message() {
+    const BODY: &str = "the-body-is-private";
+    let mut guarded = Guarded::start(3, &[]);
+    guarded.cluster.kill(NodeId(1)).unwrap();
+    let node = Running::start(guarded.cluster.command(NodeId(1)).env("RUNNEL_LOG", "trace"));
+    let (good, short) =
+        (guarded.token("alice", &talk("a")), sign(&guarded.signer, "alice", SHORT, &talk("a")));
+    let forged = sign(&Signer::generate(), "alice", LONG, &talk("a"));
+    let leads = async || {
+        guarded.cluster.status(NodeId(1)).await.replicas.iter().any(|it| it.shard != 0 && it.leader == 1)
+    };
+    let mut expiring = until_some("the node takes clients", async || {
+        guarded.cluster.status(NodeId(1)).await;
+        Some(guarded.greet(&hello_with(&short)))
+    })
+    .await;
+    renew(&mut expiring, forged.clone());
+    until("the node leads a shard", leads).await;
+
+    let client = guarded.client(&good).await;
+    for name in (0..20).map(|number| format!("a-{number}")) {
+        let header = runnel_client::Header { name: "h".into(), value: BODY.into() };
+        client.send_with_headers(&name, BODY, vec![header]).await.unwrap();
+        assert_eq!(next(&mut client.attach(&name).await.unwrap()).await.body, BODY);
+        assert_refused(client.send(format!("b{name}"), BODY).await, Code::Forbidden);
+    }
+    assert!(!format!("{client:?} {:?}", guarded.stranger().token(&good)).contains(&good));
+    guarded.greet(&hello_with(&forged)).expect_fatal(Code::Unauthenticated);
+    let mut garbled = guarded.greet(&hello_with(&good));
+    garbled.write(&[&[0, 0, 1, 0][..], format!("{BODY}{good}").as_bytes()].concat());
+    garbled.expect_fatal(Code::BadFrame);
+    expiring.expect_fatal(Code::TokenExpired);
+    let private = guarded.signer.to_pem();
+    fs::write(guarded.keys_file(), format!("{private:?}")).unwrap();
+    let mut node = node;
+    let mut log = node.read_errors_until("keeping the old token keys");
+    node.signal(rustix::process::Signal::TERM);
+    log += &node.end().await.stderr;
+
+    assert!(log.contains("DEBUG") && log.contains("refused a client"), "{log}");
+    let secrets = [&good, &short, &forged].into_iter().flat_map(|token| token.split('.').skip(1));
+    for secret in secrets.chain([BODY, private.lines().nth(1).unwrap()]) {
+        let (start, bytes) = (&secret[..BODY.len()], &secret.as_bytes()[..BODY.len()]);
+        let in_hex: String = bytes.iter().map(|byte| format!("{byte:02x}")).collect();
+        for form in [start, &in_hex, format!("{bytes:?}").trim_matches(['[', ']'])] {
+            assert!(!log.contains(form), "{form} is in:\n{log}");
+        }
+    }
+}
