@@ -1,0 +1,43 @@
+# A second review of changed tests
+
+## The problem
+
+As in [055](055-review-of-changed-tests.md): when an author changes a test that has failed, the change may hide a bug. Someone who had
+written none of them read every change to a fault test, to the simulator's judgements and to the checker since `ad085bd`, whether or
+not its author had pointed it out. **Wherever a test was changed after failing, it had been wrong.** Four tests had become looser than they had
+to be, or had been so from the start.
+
+## The verdicts
+
+| Commit | Change | Was the test wrong? | Is the replacement as strict? |
+|---|---|---|---|
+| `d8f24ec` | A full window's round trips don't count against a hold's 10 s | Yes: [no broker could pass](071-a-backlog-through-a-small-window.md). | Yes. The time from a credit to the next delivery still counts. |
+| `0aa6a74` | The throttle's time doesn't count against a move's 40 s | Yes: the seed's own rate forbade it. | **It was not.** It allowed for every chunk to every node, though rebuilds are not throttled and each node has the rate to itself. Now it is the most that one node got for shards that are joining it (`595d29f`). |
+| `223dd5a` | Audits and faults follow changing members | Nothing had failed. | **Nearly.** A node without channels was excused from reclaiming its last file in every run, and had not been before. Now only once members have changed (`595d29f`). |
+| `9576846` | The bench's "whole" tolerates moves | Nothing had failed. | **It was not.** Only runs with changes must also come to rest, so any other could end with a move that never does. Those have the old check again (`595d29f`). |
+| `6068052` | A destroyed voter leaves a cluster short | Yes: it went on to harm a second replica. | Yes. It asks for more before it calls a cluster whole. |
+| `e176368` | An emptied, removed witness is a bad disk | Yes: that made two. | Yes, and the guarantees list the case. A removed node may now distrust an emptied disk, which costs nobody anything. |
+| `6a0523c` | Three mistakes of the simulated operator | Yes: a copy that stayed full, a vouch withheld from a stranded node, and a drain that is rightly refused. | Yes. No assertion changed. |
+| `78834d2`, `23d6200`, `9e66a3b` | Draws: fast clocks, returning nodes, offered descriptions | Nothing had failed. | Yes. Like any change of timing they change what an old seed does, so only a script keeps a bug fixed. |
+| `39410dc` | The clock's two unit tests went with its interface | | Yes. Five took their place. |
+| `03fb524`, `fe21c02` | The checker excuses unrecorded loans, and its model has no pools | Nothing had failed. | Yes. The excuses need a member whose pool covers the channel, loans have rules of their own, and the simulator must exercise those. |
+| `239f69b` | `chaos` is longer, and `chaos-short` destroys its node later | Nothing had failed. | Yes. Healing still has 12 s of load. |
+| `41ae177` | Python: many planted gaps, and no clock tolerance | Yes: its one gap had another explanation. | Stricter. |
+| `d9a3651` | TypeScript: suspensions of 2 s | Yes: none was long enough to be judged. | Stricter, **but it had the tolerance that hid Python's gap.** That is now 0, and it passes. |
+| `ee5b72f` | The census counts a parked channel only while it has something unread | The system was changed, and its new audit with it. | Yes. The allowance for late groups is now exact, where it had let a key be there or not. |
+| `27342ca` | The audit judges an `inspect` during which the hold was attached | Yes: between a handover and the `reattach` there is no holder. | Yes. After 60 s it is judged regardless. |
+| `a20e7c0` | The audit's new rules excuse a salvaged leader's tail, `LOAN_OVERRUN` as a refusal, and any cause behind a repeated borrow | They held the broker to pages that had left these out. The pages now say them. | Yes. Each excuse needs a retry, or is judged by another rule. |
+| `a20e7c0` | It excuses nodes without half of their witnesses while the control group is down | WITNESSED |
+
+## Broken brokers
+
+Where a judgement had been relaxed, the broker was broken in that very place, and run against the simulator as it is now.
+
+| The broker | Seeds | Failed |
+|---|---|---|
+| does not wake a hold on credit | `0..60` | 15 |
+| moves shards at a hundredth of the rate that is set | `1000000..1000100` | 1; most moves there carry few bytes |
+| takes no witness's word that its disk is old | `0..100`, `1000000..1000100` | 9, 13 |
+
+With the stricter checks the sound broker passes `0..2000`, `1000000..1001500` and `2000000..2004000`. One of those seeds first found
+[a real fault](116-what-a-loan-costs.md#a-seed-that-failed).
