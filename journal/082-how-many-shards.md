@@ -50,3 +50,5 @@ In the third round, 960 shards delivered only 46,500 of the 60,000 messages a se
 240 was the first choice, since nothing makes up for too few shards and another node makes up for CPU. But every small cluster
 would pay a quarter more CPU and 50 MB a node for a size that few reach. Someone who expects more than 40 nodes should ask for
 four times the most that they expect.
+
+On a quiet machine 120 were not nearly free, and the default became [60](117-sixty-shards.md).

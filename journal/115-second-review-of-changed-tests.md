@@ -27,7 +27,7 @@ to be, or had been so from the start.
 | `ee5b72f` | The census counts a parked channel only while it has something unread | The system was changed, and its new audit with it. | Yes. The allowance for late groups is now exact, where it had let a key be there or not. |
 | `27342ca` | The audit judges an `inspect` during which the hold was attached | Yes: between a handover and the `reattach` there is no holder. | Yes. After 60 s it is judged regardless. |
 | `a20e7c0` | The audit's new rules excuse a salvaged leader's tail, `LOAN_OVERRUN` as a refusal, and any cause behind a repeated borrow | They held the broker to pages that had left these out. The pages now say them. | Yes. Each excuse needs a retry, or is judged by another rule. |
-| `a20e7c0` | It excuses nodes without half of their witnesses while the control group is down | WITNESSED |
+| `a20e7c0` | It excuses nodes without half of their witnesses while the control group is down | Yes: such a node must stop. | Only since the guarantees state that condition, as they now do. With just the seats down, nothing is excused. |
 
 ## Broken brokers
 
