@@ -4,8 +4,8 @@
 
 As in [055](055-review-of-changed-tests.md): when an author changes a test that has failed, the change may hide a bug. Someone who had
 written none of them read every change to a fault test, to the simulator's judgements and to the checker since `ad085bd`, whether or
-not its author had pointed it out. **Wherever a test was changed after failing, it had been wrong.** Four tests had become looser than they had
-to be, or had been so from the start.
+not its author had pointed it out. **Wherever a test was changed after failing, it had been wrong.** Five tests were looser than they had
+to be, and four have been made stricter.
 
 ## The verdicts
 
@@ -28,6 +28,11 @@ to be, or had been so from the start.
 | `27342ca` | The audit judges an `inspect` during which the hold was attached | Yes: between a handover and the `reattach` there is no holder. | Yes. After 60 s it is judged regardless. |
 | `a20e7c0` | The audit's new rules excuse a salvaged leader's tail, `LOAN_OVERRUN` as a refusal, and any cause behind a repeated borrow | They held the broker to pages that had left these out. The pages now say them. | Yes. Each excuse needs a retry, or is judged by another rule. |
 | `a20e7c0` | It excuses nodes without half of their witnesses while the control group is down | Yes: such a node must stop. | Only since the guarantees state that condition, as they now do. With just the seats down, nothing is excused. |
+| `9f938cf` | `chaos` sends no SIGTERM to a node that has yet to serve | Yes: it signalled one before any program could have a handler. | **Nearly, and not mended.** It spares all of a recovery, where the first moment would do. |
+| `92eaa80` | It doesn't drain a zone's last node | Yes: that is rightly refused. | Yes. Nothing changes without zones. |
+| `7595357` | Rest needs witnesses that are spread over the zones | Yes: it took a pause in a change for its end. | Yes. A cluster that never spreads them now fails. |
+| `0db257d`, `bde242e` | A client's own later commit explains no gap; the clients' tests share their set-up | Nothing had failed. | Stricter; the old tests' faults and limits are the same. |
+| `6eeda7a`, `df6dfef` | The pods' test uses the HTTP probes; five seats need nine nodes | The system was changed. | Yes. |
 
 ## Broken brokers
 
