@@ -105,3 +105,8 @@ healthy disk for damaged. Reads of messages had always waited for the sync; read
 
 Its script is in `found_here.rs`. Only entries that have been carried forward can be out of memory and not yet written, and the read
 must fall in a segment that exists: in one that does not, it counts as reclaimed and is made again. Our first script missed the bug for that reason.
+
+## A leader that had not heard of a topic
+
+Seed 1104093: a node was elected before the description with a new topic had reached it. It looked names up only there, so it answered a
+retried attach with position 0-0, and called a good hold lost. Its own log had the topic all along, and a leader now goes by the newer of the two.

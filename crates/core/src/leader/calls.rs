@@ -337,7 +337,7 @@ impl Leading<'_> {
 
     #[inline]
     fn topic(&self, call: &Call) -> Result<&Topic, Error> {
-        self.host.cluster.topic(&call.topic).ok_or_else(|| {
+        self.topic_named(&call.topic).ok_or_else(|| {
             let topic = name::or_default(&call.topic);
             let unknown = format!(
                 "there is no topic `{}`; create it with `runnel topic create`",

@@ -205,7 +205,7 @@ impl Leading<'_> {
     }
 
     pub fn credit(&mut self, connection: ConnectionId, credit: &Credit) {
-        let Some(topic) = self.host.cluster.topic(&credit.topic) else { return };
+        let Some(topic) = self.topic_named(&credit.topic) else { return };
         let Some(slot) = self.state.table.peek(Key { topic: TopicId(topic.id), name: &credit.channel })
         else {
             return;

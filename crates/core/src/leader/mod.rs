@@ -271,6 +271,18 @@ impl Leading<'_> {
         }
     }
 
+    /// A topic as of the description or of the log, whichever is newer. A node may be elected before it has
+    /// heard of a topic in which its predecessor has already given out holds.
+    #[inline]
+    fn topic_named(&self, name: &[u8]) -> Option<&Topic> {
+        let summary = &self.state.summary;
+        if summary.topics_version <= self.host.cluster.version {
+            return self.host.cluster.topic(name);
+        }
+        let mut topics = summary.topics.iter().map(|eras| eras.topic());
+        topics.find(|topic| topic.name.as_bytes() == runnel_proto::name::or_default(name))
+    }
+
     /// Settings reach the state machine only through its log, ahead of any call that relies on them.
     #[inline]
     fn propose_topics(&mut self) {

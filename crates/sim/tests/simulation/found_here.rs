@@ -263,3 +263,31 @@ fn a_follower_needs_entries_that_the_leader_has_carried_forward_and_not_yet_writ
         assert_eq!(world.leader(SHARD), Some(A));
     });
 }
+
+#[test]
+fn a_hold_outlasts_the_election_of_a_node_that_has_not_heard_of_its_topic() {
+    play_on(
+        |seed| Setup { shards: 4, ..Setup::plain(4, seed) },
+        |world, client| {
+            // D has no seat, so it hears of topics only from other nodes.
+            world.withhold_descriptions(D);
+            let topic = runnel_client::TopicChange { name: "late".into(), ..Default::default() };
+            world.ask(client, Operation::CreateTopic(topic)).unwrap();
+            let mut subjects = (0..).map(|number| Subject::new("late", &format!("chat-{number}")));
+            let is_next_on_d = |subject: &Subject| {
+                let shard = world.cluster().shard_of(b"late", subject.channel.as_bytes()).unwrap();
+                world.cluster().shard(shard).unwrap().nodes[..2] == [C.0, D.0]
+            };
+            let subject = subjects.find(is_next_on_d).unwrap();
+            let (attach, hold) = world.attach(client, &subject, GROUP);
+            world.outcome(attach).unwrap();
+
+            world.kill(C);
+            let send = world.send(client, &subject, 10);
+            let Ok(runnel_client::Reply::Sent(position)) = world.outcome(send) else {
+                panic!("the send failed")
+            };
+            world.await_message(hold, position);
+        },
+    );
+}
