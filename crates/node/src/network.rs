@@ -6,7 +6,7 @@
 mod admission;
 mod nodes;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::net::IpAddr;
 use std::os::fd::AsRawFd;
@@ -80,8 +80,6 @@ struct Connection {
     /// The socket may have bytes, and whether it is in the queue of those.
     readable: bool,
     queued: bool,
-    /// When its last write was due, or its next one is.
-    write_at: Instant,
 }
 
 impl Connection {
@@ -130,9 +128,6 @@ pub struct Network {
     complaints: Complaints,
     overload: Overload,
     scribes: Scribes,
-    /// The least time between two small writes to one client, and the writes that wait for it.
-    spacing: Duration,
-    spaced: BTreeSet<(Instant, usize)>,
     scratch: Vec<u8>,
     now: Instant,
 }
@@ -171,10 +166,6 @@ impl Network {
             complaints: Complaints::default(),
             overload: Overload::default(),
             scribes: Scribes::start()?,
-            spacing: Duration::from_millis(
-                std::env::var("RUNNEL_TRIAL_SPACING_MS").map_or(0, |millis| millis.parse().unwrap_or(0)),
-            ),
-            spaced: BTreeSet::new(),
             scratch: vec![0; READ_BYTES],
             now: Instant::now(),
         })
@@ -229,7 +220,6 @@ impl Network {
             half_sent_at: self.now,
             readable,
             queued: false,
-            write_at: self.now,
         });
         self.queue(key);
         Ok(key)
@@ -380,13 +370,7 @@ impl Network {
             // Nobody reports back on these, so the broker goes on counting them. They are too few to matter.
             if connection.unsent < SMALL_WRITE_BYTES && !is_last {
                 broker.handle_backlog(id, connection.unsent);
-                if connection.write_at <= self.now {
-                    connection.write_at = self.now.max(connection.write_at + self.spacing);
-                    match connection.write_at > self.now {
-                        true => drop(self.spaced.insert((connection.write_at, key))),
-                        false => outlets.push(connection.link.outlet.clone()),
-                    }
-                }
+                outlets.push(connection.link.outlet.clone());
                 continue;
             }
             self.flush(key, broker);
@@ -395,10 +379,6 @@ impl Network {
                 connection.link.outlet.finish();
                 broker.handle_disconnected(id);
             }
-        }
-        while let Some(&(_, key)) = self.spaced.first().filter(|(due, _)| *due <= self.now) {
-            self.spaced.pop_first();
-            outlets.extend(self.connections.get(key).map(|connection| connection.link.outlet.clone()));
         }
         self.scribes.flush(outlets);
     }

@@ -8,11 +8,9 @@ use std::mem::MaybeUninit;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
 
 use runnel_tls::Tls;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::time::Sleep;
 
 use super::clock::now;
 use super::shared::Shared;
@@ -21,15 +19,12 @@ use crate::protocol::ConnectionId;
 
 /// The most that one read takes, and so the most that is decoded in one turn of the lock.
 const READ_BYTES: usize = 64 << 10;
-/// By this long after the last bytes came, TCP has given up waiting for a reply and acknowledged them.
-const ACKNOWLEDGED: Duration = Duration::from_millis(60);
 
 /// Runs until the connection fails. The driver aborts it if the machine gives the connection up first.
 pub(super) async fn run(shared: Arc<Shared>, id: ConnectionId, address: String, tls: Option<Tls>) {
     let cause = match Stream::connect(&address, tls.as_ref()).await {
         Ok(stream) => {
-            let mut socket =
-                Socket { shared: &shared, id, stream, outgoing: Vec::new(), written: 0, lull: None };
+            let mut socket = Socket { shared: &shared, id, stream, outgoing: Vec::new(), written: 0 };
             socket.serve().await
         }
         Err(error) => error,
@@ -47,8 +42,6 @@ struct Socket<'a> {
     stream: Stream,
     outgoing: Vec<u8>,
     written: usize,
-    /// Ends when nothing has come for [`ACKNOWLEDGED`].
-    lull: Option<Pin<Box<Sleep>>>,
 }
 
 impl Drop for Socket<'_> {
@@ -73,17 +66,10 @@ impl Socket<'_> {
         loop {
             match (self.poll_read(context), self.poll_write(context)) {
                 (Poll::Ready(Err(error)), _) | (_, Poll::Ready(Err(error))) => return Poll::Ready(error),
-                (Poll::Pending, Poll::Pending) => break,
+                (Poll::Pending, Poll::Pending) => return Poll::Pending,
                 _ => {}
             }
         }
-        if self.lull.take_if(|lull| lull.as_mut().poll(context).is_ready()).is_some() {
-            // After a lull Linux acknowledges the next bytes at once, in a packet of their own. If they are
-            // a delivery, its commit could have carried that.
-            #[cfg(target_os = "linux")]
-            let _ = self.stream.tcp().set_quickack(false);
-        }
-        Poll::Pending
     }
 
     fn poll_read(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
@@ -94,14 +80,6 @@ impl Socket<'_> {
             return Poll::Ready(Err(closed_by_node()));
         }
         self.shared.turn(|state| state.machine.handle_bytes(now(), self.id, buffer.filled()));
-        static TRIAL: std::sync::LazyLock<bool> =
-            std::sync::LazyLock::new(|| std::env::var_os("RUNNEL_TRIAL_LATE_ACK").is_some());
-        let end = (now() + ACKNOWLEDGED).into();
-        match &mut self.lull {
-            Some(lull) => lull.as_mut().reset(end),
-            None if *TRIAL => self.lull = Some(Box::pin(tokio::time::sleep_until(end))),
-            None => {}
-        }
         Poll::Ready(Ok(()))
     }
 

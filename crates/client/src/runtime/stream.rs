@@ -26,14 +26,6 @@ impl Stream {
         let stream = TlsConnector::from(config).connect(name, stream).await.map_err(runnel_tls::explain)?;
         Ok(Stream::Tls(Box::new(stream)))
     }
-
-    #[cfg(target_os = "linux")]
-    pub fn tcp(&self) -> &TcpStream {
-        match self {
-            Stream::Plain(stream) => stream,
-            Stream::Tls(stream) => stream.get_ref().0,
-        }
-    }
 }
 
 impl AsyncRead for Stream {
