@@ -1,6 +1,7 @@
 /** The client, and how one is set up. */
 
 import { Admin } from "./admin.js";
+import { type TokenOptions, sourceOf } from "./bearer.js";
 import { type AnswerTo, Call, type CallOptions } from "./calls.js";
 import { Dialer, splitAddress } from "./dialer.js";
 import { Engine } from "./engine.js";
@@ -23,7 +24,7 @@ const DEFAULT_SERVERS = "127.0.0.1:7400";
 /** `host:port` of one or more nodes, as a list or with commas. The client learns the rest. */
 export type Servers = string | readonly string[];
 
-export interface ClientOptions extends TlsOptions {
+export interface ClientOptions extends TlsOptions, TokenOptions {
   /** What `inspect` shows for the channels that this client holds. */
   name?: string;
   /** How many milliseconds a call may take, unless it is given its own. Default 10,000. */
@@ -106,16 +107,19 @@ export class Client implements AsyncDisposable {
     addresses.forEach(splitAddress);
     limits.name("a client's name", name, 0);
     const dialer = new Dialer(name, Tls.of(options));
-    this.#engine = new Engine({
-      servers: addresses,
-      dialer,
-      timeout: limits.timeout(options.timeout ?? limits.DEFAULT_TIMEOUT_MS),
-      window: limits.integer("window", options.window ?? limits.DEFAULT_WINDOW, 1, limits.MAX_WINDOW),
-      maxQueuedCalls: limits.integer("maxQueuedCalls", options.maxQueuedCalls ?? 1 << 18, 1),
-      maxQueuedBytes: limits.integer("maxQueuedBytes", options.maxQueuedBytes ?? 128 << 20, 1),
-      recorder:
-        history && new Recorder(history, `${name || "client"}-${dialer.client.toString("hex", 0, 6)}`),
-    });
+    this.#engine = new Engine(
+      {
+        servers: addresses,
+        dialer,
+        timeout: limits.timeout(options.timeout ?? limits.DEFAULT_TIMEOUT_MS),
+        window: limits.integer("window", options.window ?? limits.DEFAULT_WINDOW, 1, limits.MAX_WINDOW),
+        maxQueuedCalls: limits.integer("maxQueuedCalls", options.maxQueuedCalls ?? 1 << 18, 1),
+        maxQueuedBytes: limits.integer("maxQueuedBytes", options.maxQueuedBytes ?? 128 << 20, 1),
+        recorder:
+          history && new Recorder(history, `${name || "client"}-${dialer.client.toString("hex", 0, 6)}`),
+      },
+      sourceOf(options),
+    );
     this.admin = new Admin(this.#engine);
   }
 

@@ -46,6 +46,7 @@ export interface Source {
 }
 
 export class Connection {
+  isEstablished = false;
   isWelcomed = false;
   isClosed = false;
   /** Set before each sweep if the node owes an answer. */
@@ -75,6 +76,7 @@ export class Connection {
     try {
       const greet = () => {
         this.#socket?.write(PREAMBLE);
+        this.isEstablished = true;
         owner.handleConnected(this);
       };
       this.#socket = dialer
@@ -90,11 +92,6 @@ export class Connection {
   send(kind: RequestKind): void {
     this.#requests.push({ kind });
     this.#flushSoon();
-  }
-
-  /** What is sent after this goes in another frame. */
-  endFrame(): void {
-    this.#flush();
   }
 
   /** Notes that a session has something to send. */

@@ -40,14 +40,14 @@ export class Dialer {
     return connectSecurely({ ...options, ...this.tls.towards(options.host) }, onReady).setNoDelay();
   }
 
-  hello(cluster: Cluster | undefined): Hello {
+  hello(cluster: Cluster | undefined, accessToken: string): Hello {
     const { client, name } = this;
     return {
       client,
       name,
       clusterId: cluster?.id ?? 0n,
       clusterVersion: cluster?.version ?? 0n,
-      accessToken: "",
+      accessToken,
     };
   }
 }

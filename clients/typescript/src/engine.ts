@@ -8,7 +8,8 @@
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { Waiters, onAbort } from "./aborts.js";
-import { type AnswerTo, type Call, type CallOptions, Detach } from "./calls.js";
+import { Bearer, type TokenSource } from "./bearer.js";
+import { type AnswerTo, Call, type CallOptions, Detach } from "./calls.js";
 import { type Connection, type EventKind, type Owner, SWEEP_MS } from "./connection.js";
 import type { Description } from "./description.js";
 import type { Dialer } from "./dialer.js";
@@ -41,7 +42,7 @@ export function abortedUnsent(signal: AbortSignal): Refused {
 
 export class Engine implements Owner {
   readonly nodes: Nodes;
-  readonly pools = new Set<{ learn(description: Description): void; leave(): void }>();
+  readonly pools = new Set<{ learn(description: Description): void; leave(failure?: Refused): void }>();
   isRunning = true;
   lastMember = 0n;
   readonly #sessions = new Map<number, Session>();
@@ -49,6 +50,11 @@ export class Engine implements Owner {
   readonly #unrouted = new Set<Call>();
   readonly #started = new Waiters();
   readonly #sweeper = setInterval(() => this.#sweep(), SWEEP_MS);
+  readonly #bearer: Bearer;
+  /** The access token that was in each connection's `Hello`, and the one that it was given last. */
+  readonly #shown = new WeakMap<Connection, { first: string; last: string }>();
+  /** Why no node would have the client, when that last happened. */
+  #shutOut: Refused | undefined;
   #isClosed = false;
   #queuedCalls = 0;
   #queuedBytes = 0;
@@ -56,7 +62,12 @@ export class Engine implements Owner {
   /** A node has been asked for a newer description since the last sweep. */
   #hasAsked = false;
 
-  constructor(readonly settings: Settings) {
+  constructor(
+    readonly settings: Settings,
+    token: TokenSource,
+  ) {
+    this.#bearer = new Bearer(token, () => this.#showToken());
+    this.#bearer.askIfDue();
     this.nodes = new Nodes(this, settings.dialer, settings.servers);
     this.nodes.explore();
   }
@@ -102,20 +113,27 @@ export class Engine implements Owner {
   }
 
   async ready({ timeout = this.settings.timeout, signal }: CallOptions): Promise<Description> {
+    const shutOut = this.#shutOut;
     if (this.isRunning && !this.nodes.description && !signal?.aborted) {
       let isLate = false;
       const timer = setTimeout(() => {
         isLate = true;
         this.#started.wake();
       }, limits.timeout(timeout));
-      while (!(this.#isClosed || this.nodes.description || signal?.aborted || isLate)) {
+      while (!(
+        this.#isClosed ||
+        this.nodes.description ||
+        signal?.aborted ||
+        isLate ||
+        this.#shutOut !== shutOut
+      )) {
         await this.#started.wait(signal);
       }
       clearTimeout(timer);
     }
     if (signal?.aborted) throw abortedUnsent(signal);
     if (!this.isRunning) throw new Refused("CLOSED");
-    if (!this.nodes.description) throw this.nodes.unavailable();
+    if (!this.nodes.description) throw this.#shutOut ?? this.nodes.unavailable();
     return this.nodes.description;
   }
 
@@ -153,13 +171,25 @@ export class Engine implements Owner {
   }
 
   handleConnected(connection: Connection): void {
-    connection.send({ $case: "hello", value: this.settings.dialer.hello(this.nodes.description?.cluster) });
+    const token = this.#bearer.token;
+    if (token === undefined) return;
+    this.#shown.set(connection, { first: token, last: token });
+    const hello = this.settings.dialer.hello(this.nodes.description?.cluster, token);
+    connection.send({ $case: "hello", value: hello });
   }
 
   handleDisconnected(connection: Connection, cause: Refused): void {
     if (this.#isClosed) return;
     this.nodes.forget(connection, cause);
     for (const session of this.#sessions.values()) if (session.connection === connection) session.seek();
+    if ((cause.code !== "UNAUTHENTICATED" && cause.code !== "TOKEN_EXPIRED") || !this.#bearer.refused())
+      return;
+    const { token, failure } = this.#bearer;
+    if (!connection.isWelcomed && this.#shown.get(connection)?.first === token && !this.nodes.isConnected()) {
+      this.#endEverything(
+        new Refused(cause.code, cause.message + (failure && `; the provider failed: ${failure}`)),
+      );
+    }
   }
 
   handleEvent(connection: Connection, { $case, value }: EventKind): void {
@@ -198,6 +228,8 @@ export class Engine implements Owner {
         return this.#handleRoute(value);
       case "placed":
         return value.nodes.forEach((node) => this.nodes.want(node));
+      case "renewed":
+        return this.#bearer.renewed(value.expiresIn);
       case "cluster":
         return this.learnCluster(value);
       case "newest":
@@ -205,6 +237,30 @@ export class Engine implements Owner {
         // Every node tells of the same, so one is asked, and another only after a sweep.
         this.#hasAsked ||= this.nodes.askForNewest();
     }
+  }
+
+  #showToken(): void {
+    const token = this.#bearer.token!;
+    for (const connection of this.nodes.connections) {
+      const shown = this.#shown.get(connection);
+      if (!shown && connection.isEstablished) this.handleConnected(connection);
+      else if (shown && shown.last !== token)
+        connection.send({ $case: "renew", value: (shown.last = token) });
+    }
+  }
+
+  /** The client goes on trying even so, and keeps its detaches for when it is let in again. */
+  #endEverything(why: Refused): void {
+    const end = (call: Call) => call.expire(why, new Unknown(why.code, why.message));
+    for (const pool of this.pools) pool.leave(why);
+    for (const session of this.#sessions.values()) {
+      for (const hold of session.holds.values()) hold.giveUp(new HoldLost(why.code, why.message));
+      for (const call of [...session.calls.values()]) if (call instanceof Call && call.onEnd) end(call);
+    }
+    this.#unrouted.forEach(end);
+    this.#unrouted.clear();
+    this.#shutOut = why;
+    this.#started.wake();
   }
 
   /** Whatever another connection says about a shard is from before the session moved. */
@@ -215,6 +271,7 @@ export class Engine implements Owner {
 
   #handleWelcome(connection: Connection, welcome: wire.Welcome): void {
     if (!this.nodes.welcome(connection, welcome)) return;
+    this.#bearer.welcomed(welcome.expiresIn);
     if (welcome.cluster) this.learnCluster(welcome.cluster);
     for (const route of welcome.routes) this.#learnRoute(route);
     for (const session of this.#sessions.values()) {
@@ -272,6 +329,7 @@ export class Engine implements Owner {
   }
 
   #sweep(): void {
+    this.#bearer.askIfDue();
     let isStuck = false;
     for (const session of this.#sessions.values()) {
       if (session.connection && (session.calls.size || !session.isOpen)) session.connection.isAwaited = true;

@@ -4,6 +4,7 @@
 /** The client of Runnel. Start with `connect`. */
 
 export { Admin, type NewTopic, type TopicChange } from "./admin.js";
+export type { TokenOptions } from "./bearer.js";
 export type { CallOptions } from "./calls.js";
 export { Client, connect } from "./client.js";
 export type {

@@ -5,6 +5,7 @@
  */
 
 import { onAbort } from "./aborts.js";
+import { type TokenOptions, provide, sourceOf } from "./bearer.js";
 import type { CallOptions } from "./calls.js";
 import { Connection, type Owner, type RequestKind } from "./connection.js";
 import { Dialer, splitAddress } from "./dialer.js";
@@ -15,8 +16,10 @@ import { Tls, type TlsOptions } from "./tls.js";
 import { Salvage } from "./wire/cluster.js";
 import type { NodeStatus } from "./wire/runnel.js";
 
+type NodeOptions = CallOptions & TlsOptions & TokenOptions;
+
 /** Asks the node at `address` for its state, its replicas and its counters. */
-export function nodeStatus(address: string, options: CallOptions & TlsOptions = {}): Promise<NodeStatus> {
+export function nodeStatus(address: string, options: NodeOptions = {}): Promise<NodeStatus> {
   return ask(address, { $case: "status", value: {} }, options);
 }
 
@@ -24,7 +27,7 @@ export function nodeStatus(address: string, options: CallOptions & TlsOptions = 
  * Gives a waiting node an operator's word that its disk is current, and returns its status. Vouching for a
  * disk that was rolled back can lose acknowledged messages.
  */
-export function vouch(address: string, options: CallOptions & TlsOptions = {}): Promise<NodeStatus> {
+export function vouch(address: string, options: NodeOptions = {}): Promise<NodeStatus> {
   return ask(address, { $case: "vouch", value: {} }, options);
 }
 
@@ -35,13 +38,16 @@ export function vouch(address: string, options: CallOptions & TlsOptions = {}): 
 export async function salvage(
   address: string,
   order: Salvage,
-  options: CallOptions & TlsOptions = {},
+  options: NodeOptions = {},
 ): Promise<NodeStatus> {
   // An order that can't be encoded must fail here, and not when the socket is ready.
   return ask(address, { $case: "salvage", value: Salvage.decode(Salvage.encode(order).finish()) }, options);
 }
 
-function ask(address: string, question: RequestKind, options: CallOptions & TlsOptions): Promise<NodeStatus> {
+async function ask(address: string, question: RequestKind, options: NodeOptions): Promise<NodeStatus> {
+  const token = await provide(sourceOf(options)).catch((cause: unknown) => {
+    throw new Refused("UNAUTHENTICATED", `no access token was provided: ${cause}`, { cause });
+  });
   return new Promise((resolve, reject) => {
     const { timeout = limits.DEFAULT_TIMEOUT_MS, signal } = options;
     const delay = limits.timeout(timeout);
@@ -51,13 +57,14 @@ function ask(address: string, question: RequestKind, options: CallOptions & TlsO
     let isSent = false;
     const owner: Owner = {
       handleConnected() {
-        isSent = true;
-        connection.send({ $case: "hello", value: dialer.hello(undefined) });
-        // The first frame must be small.
-        connection.endFrame();
-        connection.send(question);
+        connection.send({ $case: "hello", value: dialer.hello(undefined, token) });
       },
       handleEvent(_, event) {
+        // Only now, since a node takes little before it knows who is asking.
+        if (event.$case === "welcome") {
+          isSent = true;
+          connection.send(question);
+        }
         if (event.$case !== "status") return;
         resolve(event.value);
         connection.close("the question has been answered");

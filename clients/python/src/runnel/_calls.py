@@ -99,9 +99,12 @@ class Call(Generic[T]):
         else:
             self.fail(Refused(Code.UNAVAILABLE, nodes.unavailable()))
 
-    def give_up(self, code: Code) -> None:
+    def is_awaited(self) -> bool:
+        return self._caller is not None
+
+    def give_up(self, code: Code, message: str = "") -> None:
         """Ends a call that will never be sent again."""
-        self.fail(Unknown(code) if self.may_have_taken_effect() else Refused(code))
+        self.fail(Unknown(code, message) if self.may_have_taken_effect() else Refused(code, message))
 
     def succeed(self, answer: pb.Answer) -> None:
         if future := self._end(answer):

@@ -12,6 +12,7 @@ from typing import Any, TypeVar
 
 from . import _limits as limits
 from ._admin import Admin
+from ._bearer import TokenOption, source_of
 from ._calls import CHANNEL, DONE, LISTING, PAGE, PAUSED, SENT, Budget, Call, Reply
 from ._connection import Dialer, split_address
 from ._engine import Engine, Settings
@@ -49,6 +50,9 @@ class Client:
         tls: The file of the authorities to trust, whose changes new connections follow. `True` trusts the
             system's, and `False` connects without TLS. The default is `$RUNNEL_TLS_CA`, or else no TLS.
         tls_name: The name to expect in nodes' certificates, if not `$RUNNEL_TLS_NAME` or the dialled host.
+        token: The access token, or a `Path` to read it from, or a function that gives it and may be async.
+            Those two are asked again when half of a token's time is left, and after a refusal. The default
+            is the file `$RUNNEL_TOKEN_FILE`, or else `$RUNNEL_TOKEN`.
         timeout: How many seconds a call may take, unless it is given its own.
         window: How many bytes may be on their way to each hold, or buffered for it. One message always may.
         max_queued_calls: With this many calls unanswered, new ones are refused with `OVERLOADED`.
@@ -63,6 +67,7 @@ class Client:
         name: str = "",
         tls: TlsOption = None,
         tls_name: str | None = None,
+        token: TokenOption = None,
         timeout: float = 10.0,
         window: int = limits.DEFAULT_WINDOW,
         max_queued_calls: int = 1 << 18,
@@ -81,7 +86,7 @@ class Client:
             raise Refused(Code.BAD_REQUEST, f"a window must be 1 to {limits.MAX_WINDOW} bytes")
         dialer, budget = Dialer(name, Tls.of(tls, tls_name)), Budget(max_queued_calls, max_queued_bytes)
         recorder = history.recorder(f"{name}-{dialer.client.hex()[:12]}".lstrip("-")) if history else None
-        self._engine = Engine(Settings(servers, dialer, timeout, window, budget, recorder))
+        self._engine = Engine(Settings(servers, dialer, timeout, window, budget, recorder, source_of(token)))
         self.admin = Admin(self._engine)
 
     def send(
@@ -266,6 +271,8 @@ class Client:
         if not engine.is_running:
             raise Refused(Code.CLOSED)
         if engine.nodes.description is None:
+            if engine.shut_out is not None:
+                raise Refused(engine.shut_out.code, engine.shut_out.message)
             raise Refused(Code.UNAVAILABLE, engine.nodes.unavailable())
         return copy.deepcopy(engine.nodes.description.cluster)
 

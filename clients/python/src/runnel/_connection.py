@@ -61,8 +61,8 @@ class Dialer:
             lambda: protocol, *split_address(address), ssl=context, server_hostname=name
         )
 
-    def hello(self, cluster: Cluster | None) -> pb.Hello:
-        hello = pb.Hello(client=self.client, name=self.name)
+    def hello(self, cluster: Cluster | None, token: str) -> pb.Hello:
+        hello = pb.Hello(client=self.client, name=self.name, access_token=token)
         if cluster is not None:
             hello.cluster_id, hello.cluster_version = cluster.id, cluster.version
         return hello
@@ -88,6 +88,10 @@ class Connection(asyncio.BufferedProtocol):
         self.address = address
         # Whom it is meant to reach, if anyone in particular. Once it is welcomed, whom it has reached.
         self.node = node
+        self.is_established = False
+        # The access token that was in its `Hello`, and the one that it was given last.
+        self.first_token: str | None = None
+        self.token: str | None = None
         self.is_welcomed = False
         self.is_closed = False
         # Set before each sweep if the node owes an answer.
@@ -152,6 +156,7 @@ class Connection(asyncio.BufferedProtocol):
             self._transport.abort()
         else:
             self._transport.write(PREAMBLE)
+            self.is_established = True
             self._owner.handle_connected(self)
 
     def connection_lost(self, exc: Exception | None) -> None:

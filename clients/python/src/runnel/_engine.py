@@ -7,10 +7,11 @@ from __future__ import annotations
 
 import asyncio
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import TypeVar
 
-from ._calls import AnyCall, Budget, Call
+from ._bearer import Bearer, Provider
+from ._calls import AnyCall, Budget, Call, Detach
 from ._connection import SWEEP, Connection, Dialer
 from ._errors import Error, Refused, refusal
 from ._nodes import Description, Nodes
@@ -36,6 +37,7 @@ class Settings:
     window: int
     budget: Budget
     recorder: Recorder | None
+    token: str | Provider = field(default="", repr=False)
 
 
 class Engine:
@@ -47,8 +49,12 @@ class Engine:
         # Set once the description has come, or never will.
         self.has_started = asyncio.Event()
         # Each pool that has been joined, as two callbacks: for a new description, and for the client's end.
-        self.pools: dict[int, tuple[Callable[[Description], None], Callable[[], None]]] = {}
+        self.pools: dict[int, tuple[Callable[[Description], None], Callable[[Error | None], None]]] = {}
         self.last_member = 0
+        # Why no node would have the client, when that last happened.
+        self.shut_out: Error | None = None
+        self._bearer = Bearer(settings.token, self._show_token)
+        self._bearer.ask_if_due()
         self._is_closed = False
         self._sessions: dict[int, Session] = {}
         # Calls that wait for the description.
@@ -118,6 +124,7 @@ class Engine:
         self._is_closed = True
         self._stop()
         self._sweeper.cancel()
+        self._bearer.close()
         self.nodes.close()
         for call in self._unrouted:
             call.give_up(Code.CLOSED)
@@ -140,10 +147,11 @@ class Engine:
             learn(description)
 
     def handle_connected(self, connection: Connection) -> None:
-        description = self.nodes.description
-        connection.send(
-            pb.Request(hello=self.settings.dialer.hello(description.cluster if description else None))
-        )
+        description, token = self.nodes.description, self._bearer.token
+        if token is not None:
+            connection.first_token = connection.token = token
+            hello = self.settings.dialer.hello(description.cluster if description else None, token)
+            connection.send(pb.Request(hello=hello))
 
     def handle_disconnected(self, connection: Connection, cause: Refused) -> None:
         if self._is_closed:
@@ -151,6 +159,11 @@ class Engine:
         self.nodes.forget(connection, cause)
         for session in [session for session in self._sessions.values() if session.connection is connection]:
             session.seek()
+        if cause.code in (Code.UNAUTHENTICATED, Code.TOKEN_EXPIRED) and self._bearer.refused():
+            is_verdict = not connection.is_welcomed and connection.first_token == self._bearer.token
+            if is_verdict and not self.nodes.is_connected():
+                failure = self._bearer.failure and f"; the provider failed: {self._bearer.failure}"
+                self._end_everything(Error(cause.code, cause.message + failure))
 
     def handle_event(self, connection: Connection, kind: str | None, event: pb.Event) -> None:
         if not connection.is_welcomed:
@@ -186,12 +199,42 @@ class Engine:
             # A node that the description lacks comes with the newer one.
             for node in event.placed.nodes:
                 self.nodes.want(node)
+        elif kind == "renewed":
+            self._bearer.renewed(event.renewed)
         elif kind == "cluster":
             self.learn_cluster(event.cluster)
         elif kind == "newest":
             connection.newest = event.newest
             # Every node tells of the same, so one is asked, and another only after a sweep.
             self._has_asked = self._has_asked or self.nodes.ask_for_newest()
+
+    def _show_token(self) -> None:
+        for connection in filter(lambda connection: connection.is_established, self.nodes.connections):
+            if connection.token is None:
+                self.handle_connected(connection)
+            elif connection.token != self._bearer.token:
+                connection.token = self._bearer.token
+                connection.send(pb.Request(renew=connection.token))
+
+    def _end_everything(self, why: Error) -> None:
+        """The client goes on trying even so, and keeps its detaches for when it is let in again."""
+        for _, leave in list(self.pools.values()):
+            leave(Refused(why.code, why.message))
+        for session in self._sessions.values():
+            for hold in list(session.holds.values()):
+                hold.give_up(why)
+            for call in list(session.calls.values()):
+                if isinstance(call, Call) and call.is_awaited() and not isinstance(call, Detach):
+                    session.withdraw(call.number)
+                    call.give_up(why.code, why.message)
+        unrouted, self._unrouted = self._unrouted, {}
+        for call in unrouted:
+            call.give_up(why.code, why.message)
+        self.shut_out = why
+        if not self.has_started.is_set():
+            # This wakes those who wait now, and no later ones.
+            self.has_started.set()
+            self.has_started.clear()
 
     def _open_on(self, connection: Connection, shard: int) -> Session | None:
         """Whatever another connection says about a shard is from before the session moved."""
@@ -201,6 +244,7 @@ class Engine:
     def _handle_welcome(self, connection: Connection, welcome: pb.Welcome) -> None:
         if not self.nodes.welcome(connection, welcome):
             return
+        self._bearer.welcomed(welcome.expires_in)
         if welcome.HasField("cluster"):
             self.learn_cluster(welcome.cluster)
         for route in welcome.routes:
@@ -269,6 +313,7 @@ class Engine:
 
     def _sweep(self) -> None:
         self._sweeper = self.loop.call_later(SWEEP, self._sweep)
+        self._bearer.ask_if_due()
         is_stuck = False
         for session in self._sessions.values():
             if session.connection and (session.calls or not session.is_open):
@@ -287,7 +332,7 @@ class Engine:
             self.settings.recorder.gone()
         self.is_running = False
         for _, leave in list(self.pools.values()):
-            leave()
+            leave(None)
 
     def _is_settled(self) -> bool:
         """Detaches for a shard that can't be reached are not waited for: it will forget the session."""

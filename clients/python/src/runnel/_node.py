@@ -7,6 +7,7 @@ from __future__ import annotations
 
 import asyncio
 
+from ._bearer import TokenOption, provide, source_of
 from ._connection import Connection, Dialer
 from ._errors import Refused, Unknown
 from ._tls import Tls, TlsOption
@@ -16,43 +17,66 @@ from .wire.codes import Code
 
 
 async def node_status(
-    address: str, *, timeout: float = 10.0, tls: TlsOption = None, tls_name: str | None = None
+    address: str,
+    *,
+    timeout: float = 10.0,
+    tls: TlsOption = None,
+    tls_name: str | None = None,
+    token: TokenOption = None,
 ) -> pb.NodeStatus:
     """Asks the node at `address` for its state, its replicas and its counters."""
     return await _Question(Dialer(tls=Tls.of(tls, tls_name)), pb.Request(status=pb.Empty())).ask(
-        address, timeout
+        address, timeout, token
     )
 
 
 async def vouch(
-    address: str, *, timeout: float = 10.0, tls: TlsOption = None, tls_name: str | None = None
+    address: str,
+    *,
+    timeout: float = 10.0,
+    tls: TlsOption = None,
+    tls_name: str | None = None,
+    token: TokenOption = None,
 ) -> pb.NodeStatus:
     """Gives a waiting node an operator's word that its disk is current, and returns its status.
 
     Vouching for a disk that was rolled back can lose acknowledged messages.
     """
     return await _Question(Dialer(tls=Tls.of(tls, tls_name)), pb.Request(vouch=pb.Empty())).ask(
-        address, timeout
+        address, timeout, token
     )
 
 
 async def salvage(
-    address: str, order: Salvage, *, timeout: float = 10.0, tls: TlsOption = None, tls_name: str | None = None
+    address: str,
+    order: Salvage,
+    *,
+    timeout: float = 10.0,
+    tls: TlsOption = None,
+    tls_name: str | None = None,
+    token: TokenOption = None,
 ) -> pb.NodeStatus:
     """Orders a node to have its cluster go on without majorities that are lost, and returns its status.
 
     This can lose acknowledged messages. `runnel cluster salvage` works out such an order.
     """
-    return await _Question(Dialer(tls=Tls.of(tls, tls_name)), pb.Request(salvage=order)).ask(address, timeout)
+    return await _Question(Dialer(tls=Tls.of(tls, tls_name)), pb.Request(salvage=order)).ask(
+        address, timeout, token
+    )
 
 
 class _Question:
     def __init__(self, dialer: Dialer, request: pb.Request) -> None:
         self._dialer, self._request = dialer, request
         self._is_sent = False
+        self._token = ""
         self._answer: asyncio.Future[pb.NodeStatus] = asyncio.get_running_loop().create_future()
 
-    async def ask(self, address: str, timeout: float) -> pb.NodeStatus:
+    async def ask(self, address: str, timeout: float, token: TokenOption) -> pb.NodeStatus:
+        try:
+            self._token = await asyncio.wait_for(provide(source_of(token)), timeout)
+        except Exception as error:
+            raise Refused(Code.UNAUTHENTICATED, f"no access token was provided: {error}") from error
         connection = Connection(self, self._dialer, address, None)
         timer = self._answer.get_loop().call_later(
             timeout, connection.close, "no answer came by the deadline"
@@ -64,12 +88,14 @@ class _Question:
             connection.close("the question has been answered")
 
     def handle_connected(self, connection: Connection) -> None:
-        self._is_sent = True
-        connection.send(pb.Request(hello=self._dialer.hello(None)))
-        connection.send(self._request)
+        connection.send(pb.Request(hello=self._dialer.hello(None, self._token)))
 
     def handle_event(self, connection: Connection, kind: str | None, event: pb.Event) -> None:
-        if kind == "status" and not self._answer.done():
+        if kind == "welcome":
+            # Only now, since a node takes little before it knows who is asking.
+            self._is_sent = True
+            connection.send(self._request)
+        elif kind == "status" and not self._answer.done():
             self._answer.set_result(event.status)
 
     def handle_disconnected(self, connection: Connection, cause: Refused) -> None:

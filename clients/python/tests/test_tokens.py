@@ -1,0 +1,72 @@
+"""Access tokens against real nodes, over TLS."""
+
+from __future__ import annotations
+
+import asyncio
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from cluster import PATIENCE, PROGRAM, Cluster
+
+import runnel
+from runnel import Code
+
+# Long enough to connect on a busy machine.
+SHORT = "5s"
+
+
+def command(words: str) -> str:
+    return subprocess.run([PROGRAM, *words.split()], check=True, stdout=subprocess.PIPE, text=True).stdout
+
+
+@pytest.fixture
+def guarded(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[Cluster]:
+    monkeypatch.chdir(tmp_path)
+    command("certs create 127.0.0.1 --dir certs")
+    command("token add-key")
+    # For the nodes and `runnel cluster wait`. The client reads neither.
+    monkeypatch.setenv("RUNNEL_TLS", "certs/127.0.0.1")
+    monkeypatch.setenv("RUNNEL_TOKEN_KEYS", "token-keys.json")
+    with Cluster(tmp_path) as cluster:
+        monkeypatch.setenv("RUNNEL_TLS_CA", "certs/ca.pem")
+        yield cluster
+
+
+async def test_a_hold_outlasts_its_token_only_with_a_provider(guarded: Cluster, clean_loop: None) -> None:
+    asked = 0
+
+    async def provide() -> str:
+        nonlocal asked
+        if (asked := asked + 1) == 2:
+            raise OSError("the issuer is down")
+        return await asyncio.to_thread(
+            command, f"token create alice --send --consume --prefix a/ --expires {SHORT}"
+        )
+
+    async with runnel.Client(guarded.servers, token=provide, timeout=PATIENCE) as client:
+        hold = await client.attach("a/1")
+        fixed = command(f"token create bob --consume --expires {SHORT}")
+        async with runnel.Client(guarded.servers, token=fixed, timeout=PATIENCE) as stale:
+            with pytest.raises(runnel.HoldLost) as lost:
+                await asyncio.wait_for(anext(aiter(await stale.attach("b"))), PATIENCE)
+            assert lost.value.code == Code.TOKEN_EXPIRED
+            with pytest.raises(runnel.Refused, match="TOKEN_EXPIRED"):
+                await stale.inspect("b")
+        for name in ("a/1", "a/2"):
+            await client.send(name, "later")
+        message = await anext(aiter(hold))
+        await hold.commit(message.position)
+        assert [channel.name async for channel in client.channels("a/", unread=True)] == ["a/2"]
+        with pytest.raises(runnel.Refused, match="FORBIDDEN"):
+            await client.send("b", "")
+
+    # Their timeouts are longer than the test waits.
+    for token, words in [("", "UNAUTHENTICATED"), (fixed, "TOKEN_EXPIRED"), (Path("absent"), "absent")]:
+        with pytest.raises(runnel.Refused, match=words):
+            await asyncio.wait_for(runnel.Client(guarded.servers, token=token, timeout=3600), PATIENCE)  # type: ignore[arg-type]
+    Path("ops").write_text(command("token create ops --admin --topic *"))
+    assert (await runnel.node_status(guarded.servers[0], token=Path("ops"))).node == 1
+    with pytest.raises(runnel.Refused, match="FORBIDDEN"):
+        await runnel.node_status(guarded.servers[0], token=provide)
