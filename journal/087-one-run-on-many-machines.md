@@ -13,3 +13,10 @@ So the scenario names the nodes and the times beforehand. A fault that comes a f
 **What failed.** The first rehearsal with 200 nodes never began. Each part first waited for a whole cluster, and two of 40 never saw one, since
 the others were preloading already: 280 threads with up to 8,192 channels each, on cores that builds had too. Leaders lost their majorities
 623 times. That wait is gone, and `at_once` bounds the preloading of all parts together.
+
+The next crawled, because all 40 parts had pinned themselves to one core. Two more, with 3,000 agents and a twentieth of the rate, had about a
+third of a machine that others were using. Both got through preloading or nearly, and neither to a report: 200 nodes cost about four cores at 600 messages
+a second. What taught us something was smaller: six nodes with 3,000 agents, which is exactly one node's share, and 200 nodes with 100.
+
+On separate machines the generator's limit was its tunnel's one thread, at about 12,000 messages a second, while `generator_lag_p99_ms` showed nothing.
+More and smaller machines cured that.
