@@ -6,11 +6,11 @@
 
 use prost::Message;
 use runnel_proto::grants::{Action, Grants, Scope};
+use runnel_proto::limits::MAX_NAME_BYTES;
 use runnel_proto::wire::{Hello, Renewed, Request, event, request};
 use runnel_proto::{Code, Error};
 
 use super::Broker;
-use super::requests::client_of;
 use crate::command::ClientId;
 use crate::host::Verifying;
 use crate::ids::ConnectionId;
@@ -31,6 +31,13 @@ pub struct Verified {
     pub grants: Grants,
     /// For a `Hello`: an id that is made of the client's and the token's subject, and can't be another subject's.
     pub client: Option<ClientId>,
+}
+
+pub(super) fn client_of(hello: &Hello) -> Result<ClientId, Error> {
+    let client = hello.client[..].try_into().ok().filter(|_| hello.name.len() <= MAX_NAME_BYTES);
+    client.ok_or_else(|| {
+        Error::new(Code::BadRequest, "`Hello` needs 16 bytes of id, and a name of 255 at most")
+    })
 }
 
 /// Whether a request is for operators of the whole cluster. Each call is checked by its shard's leader.

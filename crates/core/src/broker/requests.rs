@@ -3,14 +3,12 @@
 use std::time::Duration;
 
 use runnel_proto::grants::Grants;
-use runnel_proto::limits::MAX_NAME_BYTES;
 use runnel_proto::wire::{
     Empty, Hello, NodeStatus, ReplicaStatus, Request, Route, Welcome, event, node_status, request,
 };
 use runnel_proto::{Code, Error, ShardId};
 
 use super::{Broker, guard};
-use crate::command::ClientId;
 use crate::host::Connection;
 use crate::ids::ConnectionId;
 use crate::leader::Leading;
@@ -18,13 +16,6 @@ use crate::replica::Replica;
 
 /// Of a status or a renewal, in a connection's questions.
 const HEAVY_QUESTION: u32 = 10;
-
-pub(super) fn client_of(hello: &Hello) -> Result<ClientId, Error> {
-    let client = hello.client[..].try_into().ok().filter(|_| hello.name.len() <= MAX_NAME_BYTES);
-    client.ok_or_else(|| {
-        Error::new(Code::BadRequest, "`Hello` needs 16 bytes of id, and a name of 255 at most")
-    })
-}
 
 impl Broker {
     /// A client has connected, and sent its preamble.
@@ -154,7 +145,7 @@ impl Broker {
         hello: Hello,
         grants: Option<Grants>,
     ) -> Result<(), Error> {
-        let client = client_of(&hello)?;
+        let client = guard::client_of(&hello)?;
         let expires_in = grants.as_ref().map_or(0, |grants| self.watch_expiry(grants.expires_at));
         let cluster = &self.host.cluster;
         if hello.cluster_id != 0 && hello.cluster_id != cluster.id {

@@ -1,4 +1,4 @@
-//! A node's part in a [salvage](crate::control::salvage): taking the operator's word, and acting on the
+//! A node's part in a [`salvage`]: taking the operator's word, and acting on the
 //! description that comes of it.
 //!
 //! A node acts in the very batch of its log that notes the description, so it does so just once.

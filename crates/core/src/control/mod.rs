@@ -1,7 +1,7 @@
 //! The control group's state machine, which is the cluster's description, and how one is founded.
 //!
 //! A description changes in three ways: by an operator's call, which is applied from the log, by the
-//! leader's [`review`] of what it hears from the nodes, and by a [`salvage`], which needs no majority. All
+//! leader's `review` of what it hears from the nodes, and by a [`salvage`], which needs no majority. All
 //! of it is a function of its arguments.
 
 mod members;
