@@ -35,3 +35,7 @@ unread has no byte more than before.
 A share for each shard would refuse the second of 100 channels, if it hashed to the same one of 120 shards. Asking the control group
 would put it on a birth's path. So nodes report their sums in beats, and a leader writes "full" or "not full" into its log. The price is
 that a limit is passed by up to two seconds of traffic.
+
+At first each node reported one sum for the shards that it led, and a silent node's was dropped. The audit showed what I had waved away:
+every change of leader opened the topic for a moment, and a limit of 25 had let in 47 by the end. Now every replica reports for itself, and
+the seats keep each shard's newest count for as long as they have no newer.

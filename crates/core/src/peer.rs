@@ -105,12 +105,12 @@ pub struct Beat {
     /// For the control group: the moves that are over in the shards which the sender leads.
     #[prost(message, repeated, tag = "16")]
     pub moved: Vec<Moved>,
-    /// For the control group: what the shards that the sender leads hold of each topic that has a limit.
+    /// For the control group: what each of the sender's replicas holds of each topic that has a limit.
     #[prost(message, repeated, tag = "20")]
     pub usage: Vec<Usage>,
-    /// From the control group: the same for all nodes but the receiver.
+    /// From the control group: the sums over all shards.
     #[prost(message, repeated, tag = "21")]
-    pub others_usage: Vec<Usage>,
+    pub sums: Vec<Usage>,
 }
 
 /// What counts against a topic's limits.
@@ -125,6 +125,12 @@ pub struct Usage {
     /// Their unread bytes.
     #[prost(uint64, tag = "3")]
     pub unread_bytes: u64,
+    /// The shard, or 0 in a sum.
+    #[prost(uint32, tag = "4")]
+    pub shard: u32,
+    /// The last entry that the replica has applied.
+    #[prost(uint64, tag = "5")]
+    pub index: u64,
 }
 
 /// A move that is over.

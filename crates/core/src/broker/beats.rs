@@ -120,7 +120,7 @@ impl Broker {
             (beat.health, beat.cluster_version, beat.close);
         (peer.needs_beats, peer.witnessed_version, peer.moved) =
             (beat.needed, beat.witnessed_version, beat.moved);
-        (peer.usage, peer.others_usage) = (beat.usage, beat.others_usage);
+        peer.sums = beat.sums;
         peer.run = if beat.health.serving { beat.mark.run } else { peer.run };
         if is_back {
             self.host.peers.beat_soon(from);
@@ -131,6 +131,7 @@ impl Broker {
         }
         self.check_time();
         self.witnesses_changed();
+        self.usage_arrived(&beat.usage);
 
         if self.host.health.serving {
             // The sender will give up its replica of a shard when it hears that the shard was salvaged.
@@ -255,10 +256,10 @@ impl Broker {
             host.health.serving && (is_placed || replica.member_nodes().any(|member| member == node))
         };
         let has_seat = host.cluster.shard(ShardId::CONTROL).is_some_and(|control| control.is_on(node));
-        let (usage, others_usage) = self.usage_for(node);
+        let (usage, sums) = self.usage_for(node);
         Beat {
             usage,
-            others_usage,
+            sums,
             needed: peer.needed,
             witnessed_version: self.witnessing.witnessed_version(),
             moved: if has_seat { self.finished_moves() } else { Vec::new() },

@@ -33,7 +33,6 @@ use crate::counters::Counters;
 use crate::host::{Host, Load, Turn};
 use crate::ids::ConnectionId;
 use crate::message::Address;
-use crate::peer::Usage;
 use crate::replica::{Chore, Replica};
 use crate::state::Eviction;
 use crate::storage::{Job, Log, Mark};
@@ -43,6 +42,7 @@ use slowness::Slowness;
 use steward::Steward;
 use stopping::Stopping;
 use tally::Tally;
+use usage::Usages;
 
 /// A gap between turns as long as this means that the process was paused or starved.
 const PAUSE: Duration = Duration::from_millis(400);
@@ -107,8 +107,7 @@ pub struct Broker {
     replicas: Replicas,
     witnessing: Witnessing,
     steward: Steward,
-    /// What the shards that it leads hold of each topic that has a limit, as of the last tick.
-    usage: Vec<Usage>,
+    usages: Usages,
     tally: Tally,
     checkpoints: Checkpoints,
     /// Names this start, so that an echo of an earlier one is not taken for one of its own.

@@ -94,7 +94,7 @@ impl Broker {
         let mut broker = Broker {
             witnessing: Witnessing::new(recovered.mark, is_blank, marks),
             steward: Default::default(),
-            usage: Vec::new(),
+            usages: Default::default(),
             replicas,
             tally: Default::default(),
             checkpoints: Default::default(),

@@ -1,8 +1,8 @@
 //! The limits that a topic has in the whole cluster, though no send waits for another shard.
 //!
-//! Each node tells the control group's seats what the shards that it leads hold, and is told what all other
-//! nodes do. So a limit may be passed by what is sent in about two seconds. With every seat away, a node
-//! goes by its own shards alone.
+//! Each node tells the control group's seats what its replicas hold, and the seats tell it the sums. So a
+//! limit may be passed by what is sent in about two seconds. A count stands until a newer one replaces it,
+//! and no limit is lifted on a sum that lacks a shard, so a failure lets nothing more through.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -12,26 +12,46 @@ use runnel_proto::{NodeId, ShardId};
 
 use super::Broker;
 use crate::census::Full;
-use crate::config::SLOW_BEAT;
+use crate::config::{BEAT, Instant, SLOW_BEAT};
 use crate::ids::TopicId;
 use crate::peer::Usage;
 use crate::replica::Replica;
 
-/// What a silent node has said counts no longer than this, since others soon lead its shards.
-const BELIEVED: Duration = SLOW_BEAT.saturating_mul(2);
+/// For this long a shard's count gives way only to one of a later entry. A salvage may leave no such entry.
+const PREFERRED: Duration = SLOW_BEAT.saturating_mul(3);
+
+#[derive(Default)]
+pub struct Usages {
+    /// Of this node's replicas, for each topic that has a limit.
+    own: Vec<Usage>,
+    /// On a seat: the newest count by topic and shard, and when it came.
+    shards: BTreeMap<(u32, u32), (Usage, Instant)>,
+    /// The sums that have every shard in them, by topic.
+    sums: BTreeMap<u32, Usage>,
+    summed_at: Instant,
+}
+
+impl Usages {
+    fn hear(&mut self, usage: Usage, now: Instant) {
+        let known = self.shards.entry((usage.topic, usage.shard)).or_insert((usage, now));
+        if usage.index >= known.0.index || now >= known.1 + PREFERRED {
+            *known = (usage, now);
+        }
+    }
+}
 
 fn is_limited(topic: &&Topic) -> bool {
     topic.max_channels != 0 || topic.max_topic_unread_bytes != 0
 }
 
-fn sum<'a>(usages: impl Iterator<Item = &'a Usage>) -> BTreeMap<u32, Usage> {
-    let mut sums = BTreeMap::new();
-    for &Usage { topic, channels, unread_bytes } in usages {
-        let sum = sums.entry(topic).or_insert(Usage { topic, ..Usage::default() });
-        sum.channels = sum.channels.saturating_add(channels);
-        sum.unread_bytes = sum.unread_bytes.saturating_add(unread_bytes);
-    }
-    sums
+fn sum<'a>(topic: u32, usages: impl Iterator<Item = &'a Usage>) -> Usage {
+    usages.filter(|usage| usage.topic == topic).fold(Usage { topic, ..Usage::default() }, |sum, usage| {
+        Usage {
+            channels: sum.channels.saturating_add(usage.channels),
+            unread_bytes: sum.unread_bytes.saturating_add(usage.unread_bytes),
+            ..sum
+        }
+    })
 }
 
 impl Broker {
@@ -58,46 +78,90 @@ impl Broker {
         self.host.cluster.shard(ShardId::CONTROL).is_some_and(|control| control.is_on(node))
     }
 
-    /// For a beat to `node`: this one's usage if that has a seat, and all but its own if this one has.
+    /// For a beat to `node`: this one's counts if that has a seat, and else the sums if this one has.
     pub(super) fn usage_for(&self, node: NodeId) -> (Vec<Usage>, Vec<Usage>) {
-        let own = if self.has_seat(node) { self.usage.clone() } else { Vec::new() };
-        let is_asked = !self.usage.is_empty() && self.has_seat(self.host.node) && !self.has_seat(node);
-        let others = is_asked.then(|| sum(self.reported_but_by(node).chain(&self.usage)));
-        (own, others.unwrap_or_default().into_values().collect())
+        match (self.has_seat(node), self.has_seat(self.host.node)) {
+            (true, _) => (self.usages.own.clone(), Vec::new()),
+            (false, true) => (Vec::new(), self.usages.sums.values().copied().collect()),
+            (false, false) => Default::default(),
+        }
     }
 
-    fn reported_but_by(&self, left_out: NodeId) -> impl Iterator<Item = &Usage> {
-        let heard = self.host.peers.all.iter().filter(|(_, peer)| peer.heard_within(self.host.now, BELIEVED));
-        heard.filter(move |(node, _)| **node != left_out).flat_map(|(_, peer)| &peer.usage)
+    pub(super) fn usage_arrived(&mut self, usages: &[Usage]) {
+        let is_known = |usage: &&Usage| {
+            let cluster = &self.host.cluster;
+            (1..cluster.shards.len() as u32).contains(&usage.shard)
+                && cluster.topics.iter().filter(is_limited).any(|topic| topic.id == usage.topic)
+        };
+        usages.iter().filter(is_known).for_each(|&usage| self.usages.hear(usage, self.host.now));
     }
 
     /// Has the leaders refuse what their topics have no room for, or take it again.
     pub(super) fn tick_usage(&mut self) {
-        let own = self.host.cluster.topics.iter().filter(is_limited).map(|topic| {
-            let TopicCensus { channels, unread_bytes, .. } = self.census(topic, self.led());
-            Usage { topic: topic.id, channels, unread_bytes }
-        });
-        self.usage = own.collect();
-        if self.usage.is_empty() {
+        if self.host.now < self.usages.summed_at + BEAT {
             return;
         }
-        let all = if self.has_seat(self.host.node) {
-            sum(self.reported_but_by(self.host.node).chain(&self.usage))
-        } else {
-            // A seat that is cut off from some nodes tells too little, so the most that any tells counts.
-            let heard =
-                self.host.peers.all.values().filter(|peer| peer.heard_within(self.host.now, BELIEVED));
-            let most = heard
-                .map(|peer| &peer.others_usage)
-                .max_by_key(|usages| usages.first().map(|it| it.channels));
-            sum(most.into_iter().flatten().chain(&self.usage))
+        let limited: Vec<Topic> = self.host.cluster.topics.iter().filter(is_limited).cloned().collect();
+        let is_kept = |id: u32| limited.iter().any(|topic| topic.id == id);
+        let has_seat = self.has_seat(self.host.node);
+        self.usages.shards.retain(|&(topic, _), _| has_seat && is_kept(topic));
+        self.usages.sums.retain(|&topic, _| is_kept(topic));
+        self.usages.summed_at = self.host.now;
+        self.usages.own = limited.iter().flat_map(|topic| self.own_usage(topic)).collect();
+        if has_seat {
+            self.usage_arrived(&self.usages.own.clone());
+        }
+        for topic in &limited {
+            let whole = if has_seat { self.sum_of_shards(topic.id) } else { self.sum_from_seats(topic.id) };
+            self.usages.sums.extend(whole.map(|sum| (topic.id, sum)));
+            let (own, whole) = (sum(topic.id, self.usages.own.iter()), self.usages.sums.get(&topic.id));
+            let all = most(own, whole.unwrap_or(&own));
+            let (full, is_sure) = (Full::at(topic, all.channels, all.unread_bytes), whole.is_some());
+            self.replicas.touch_all(|replica| {
+                let leading = replica.leading(&mut self.host);
+                leading
+                    .into_iter()
+                    .for_each(|mut leading| leading.set_full(TopicId(topic.id), full, is_sure));
+            });
+        }
+    }
+
+    fn own_usage(&self, topic: &Topic) -> Vec<Usage> {
+        let usage = |replica: &Replica| {
+            let TopicCensus { channels, unread_bytes, .. } = self.census(topic, [replica].into_iter());
+            Usage {
+                topic: topic.id,
+                channels,
+                unread_bytes,
+                shard: replica.shard.0,
+                index: replica.state.summary.index,
+            }
         };
-        let full = self.host.cluster.topics.iter().filter(is_limited).map(|topic| {
-            (TopicId(topic.id), Full::at(topic, all[&topic.id].channels, all[&topic.id].unread_bytes))
-        });
-        let full: Vec<_> = full.collect();
-        self.replicas.touch_all(|replica| {
-            replica.leading(&mut self.host).into_iter().for_each(|mut leading| leading.set_full(&full));
-        });
+        self.replicas
+            .iter()
+            .filter(|replica| replica.shard != ShardId::CONTROL && replica.is_rebuilt())
+            .map(usage)
+            .collect()
+    }
+
+    fn sum_of_shards(&self, topic: u32) -> Option<Usage> {
+        let counts = || self.usages.shards.range((topic, 0)..=(topic, u32::MAX)).map(|(_, (usage, _))| usage);
+        (counts().count() + 1 == self.host.cluster.shards.len()).then(|| sum(topic, counts()))
+    }
+
+    /// A seat that is cut off from some nodes has old counts of them, so the most that any tells is taken.
+    fn sum_from_seats(&self, topic: u32) -> Option<Usage> {
+        let heard =
+            self.host.peers.all.values().filter(|peer| peer.heard_within(self.host.now, 2 * SLOW_BEAT));
+        let told = heard.flat_map(|peer| &peer.sums).filter(|sum| sum.topic == topic);
+        told.copied().reduce(|sum, other| most(sum, &other))
+    }
+}
+
+fn most(one: Usage, other: &Usage) -> Usage {
+    Usage {
+        channels: one.channels.max(other.channels),
+        unread_bytes: one.unread_bytes.max(other.unread_bytes),
+        ..one
     }
 }

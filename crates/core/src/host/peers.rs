@@ -24,8 +24,7 @@ pub struct Peer {
     pub cluster_version: u64,
     pub witnessed_version: u64,
     pub moved: Vec<Moved>,
-    pub usage: Vec<Usage>,
-    pub others_usage: Vec<Usage>,
+    pub sums: Vec<Usage>,
     /// It asks for beats, and for frequent ones.
     pub needs_beats: bool,
     pub wants_beats: bool,

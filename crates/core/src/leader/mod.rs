@@ -261,13 +261,14 @@ impl Leading<'_> {
         }
     }
 
-    /// Says in the log which limits these topics have reached, where that is news.
-    pub fn set_full(&mut self, topics: &[(TopicId, Full)]) {
-        for &(topic, full) in topics.iter().filter(|_| self.leader.announced) {
-            let Some(eras) = self.state.summary.eras(topic) else { continue };
-            if self.leader.full.insert(topic, full).unwrap_or(eras.census.full) != full {
-                self.leader.batches.push(Command::Full(topic, full), self.host.now);
-            }
+    /// Says in the log which limits a topic has reached, if that is news. Unless it `is_sure`, none is lifted.
+    pub fn set_full(&mut self, topic: TopicId, mut full: Full, is_sure: bool) {
+        let Some(eras) = self.state.summary.eras(topic).filter(|_| self.leader.announced) else { return };
+        let said = self.leader.full.entry(topic).or_insert(eras.census.full);
+        full.of_channels |= said.of_channels && !is_sure;
+        full.of_bytes |= said.of_bytes && !is_sure;
+        if std::mem::replace(said, full) != full {
+            self.leader.batches.push(Command::Full(topic, full), self.host.now);
         }
     }
 

@@ -59,7 +59,7 @@ async fn the_census_follows_every_state_through_a_failover_and_new_settings() {
 /// On five nodes, so that some hear the sum only from the control group.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_topic_with_all_its_channels_refuses_births_until_some_expire() {
-    let cluster = Cluster::start(5);
+    let mut cluster = Cluster::start(5);
     let client = cluster.client().await;
     let brief = topic_with_idle("few", Duration::from_secs(1));
     client.create_topic(TopicChange { max_channels: Some(30), ..brief }).await.unwrap();
@@ -80,6 +80,21 @@ async fn a_topic_with_all_its_channels_refuses_births_until_some_expire() {
         assert_eq!(refused.await.code(), Code::TooManyChannels);
     }
     assert!(sent.len() < 60, "each shard has been left to its own count");
+    // The limit may take this long to reach every shard.
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    for node in cluster.nodes().collect::<Vec<_>>() {
+        cluster.kill(node).unwrap();
+        let mut names = (0..).map(|number| format!("late-{number}"));
+        throughout(Duration::from_secs(1), async || {
+            assert_refused(
+                client.send(("few", &*names.next().unwrap()), "hello").await,
+                Code::TooManyChannels,
+            );
+        })
+        .await;
+        cluster.start_node(node).unwrap();
+        cluster.until_whole();
+    }
     sent[0].0 = client.send(("few", "old-0"), "more").await.unwrap();
 
     for (position, name) in &sent {
