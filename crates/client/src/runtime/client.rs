@@ -1,5 +1,7 @@
 //! The client, and how one is set up.
 
+use std::fmt::Display;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -22,7 +24,7 @@ use crate::channel::Channel;
 use crate::message::{Page, Start};
 use crate::outcome::Reply;
 use crate::pool::Pool;
-use crate::protocol::{Config, Location, Machine, Operation, Suspension};
+use crate::protocol::{Access, Config, Location, Machine, Operation, Secret, Suspension};
 
 /// Long enough to sit out several elections.
 const DEFAULT_DEADLINE: Duration = Duration::from_secs(10);
@@ -42,8 +44,8 @@ const TOPICS: Finish<Vec<Topic>> =
 #[derive(Clone, Debug)]
 #[must_use]
 pub struct Builder {
-    pub(super) config: Config,
-    pub(super) provider: Option<Provider>,
+    config: Config,
+    provider: Option<Provider>,
     pub(super) deadline: Duration,
     pub(super) tls: Option<Tls>,
 }
@@ -59,6 +61,43 @@ impl Builder {
     pub fn tls(mut self, tls: impl Into<Option<Tls>>) -> Builder {
         self.tls = tls.into();
         self
+    }
+
+    /// The access token to show. When it expires, calls and holds end with `TOKEN_EXPIRED`.
+    pub fn token(mut self, token: impl AsRef<str>) -> Builder {
+        (self.config.access, self.provider) = (Access::Token(Secret(token.as_ref().trim().into())), None);
+        self
+    }
+
+    /// Gets access tokens from `provide`: at the start, when half of a token's time is left, and after a
+    /// refusal. Holds go on through a renewal as long as the subject stays the same.
+    pub fn token_provider<F, E>(mut self, provide: impl Fn() -> F + Send + Sync + 'static) -> Builder
+    where
+        F: Future<Output = Result<String, E>> + Send + 'static,
+        E: Display,
+    {
+        (self.config.access, self.provider) = (Access::Provider, Some(Provider::new(provide)));
+        self
+    }
+
+    /// A [provider](Self::token_provider) that reads a file, which something else keeps fresh.
+    pub fn token_file(self, path: impl Into<PathBuf>) -> Builder {
+        let path = path.into();
+        self.token_provider(move || {
+            let path = path.clone();
+            async move {
+                tokio::fs::read_to_string(&path).await.map_err(|error| format!("{}: {error}", path.display()))
+            }
+        })
+    }
+
+    /// For a connection that is made once.
+    pub(super) async fn present_token(&self) -> Result<String, String> {
+        match (&self.provider, &self.config.access) {
+            (Some(provider), _) => provider.clone().ask().await,
+            (None, Access::Token(token)) => Ok(token.0.clone()),
+            (None, Access::Provider) => unreachable!("the two are set together"),
+        }
     }
 
     /// The name that `inspect` shows for the channels that this client holds.
