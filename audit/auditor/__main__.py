@@ -13,19 +13,22 @@ import sys
 import tempfile
 from pathlib import Path
 
-from . import cases, judge, operations, planted_more, workers
+from . import cases, judge, operations, planted_more, planted_rights, rights, workers
 from .channel import Tally
 from .cluster import Cluster, become_whole
 from .command_line import CommandLine
 from .disaster import Disaster
+from .intruders import Intruded
 from .members import Members
 from .pool import Pools
 from .record import Record, load
+from .secured import Secured
 from .workload import Workload
 
 # Each act has a cluster of its own.
-ACTS = {"faults": Cluster, "members": Members, "salvage": Disaster}
+ACTS = {"faults": Cluster, "members": Members, "salvage": Disaster, "secured": Secured}
 RECORDERS = {"r0": [], "r1": [], "p0": ["--pools"]}
+SECURED_RECORDERS = {"r0": [], "x0": ["--intruders"], "p0": ["--pools"]}
 # How long recorders may take to start, and to settle and read back.
 RECORDER_TIMEOUT = 300
 
@@ -36,7 +39,7 @@ async def record(options):
     gc.disable()
     addresses, out = options.servers.split(","), Record(options.out)
     await become_whole(addresses)
-    workload = (Pools if options.pools else Workload)(
+    workload = (Pools if options.pools else Intruded if options.intruders else Workload)(
         addresses, options.name, out, random.Random(f"{options.seed}{options.name}")
     )
     await workload.prepare()
@@ -74,8 +77,9 @@ async def harm(options, act, folder):
             *("--name", name, "--out", folder / f"record-{name}.jsonl", *flags),
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
+            env=os.environ | cluster.environment,
         )
-        for name, flags in RECORDERS.items()
+        for name, flags in (SECURED_RECORDERS if act == "secured" else RECORDERS).items()
     ]
     try:
         await asyncio.wait_for(asyncio.gather(*(r.stdout.readline() for r in recorders)), RECORDER_TIMEOUT)
@@ -83,7 +87,9 @@ async def harm(options, act, folder):
         for recorder in recorders:
             recorder.stdin.close()
         await asyncio.wait_for(asyncio.gather(*(r.wait() for r in recorders)), RECORDER_TIMEOUT)
+        await cluster.conclude()
     finally:
+        os.environ.pop("AUDIT_KEYS", None)
         for node in cluster.nodes:
             node.stop()
         for recorder in recorders:
@@ -103,7 +109,11 @@ def examine(path, harms):
         counts["deliveries"] += event["kind"] == "delivery"
         counts["loans"] += "loan" in event and event["outcome"] == "ok"
     counts["events"] += len(events)
-    return tally, counts, {} if tally.broken else planted_more.caught(events, harms)
+    return (
+        tally,
+        counts,
+        {} if tally.broken else planted_more.caught(events, harms) | planted_rights.caught(events, harms),
+    )
 
 
 def verdict(paths, verbose):
@@ -111,6 +121,7 @@ def verdict(paths, verbose):
     harms = [event for path in paths if path.name == "faults.jsonl" for event in load(path)]
     judge.expectations(harms, tally.require)
     operations.judge(harms, tally.require)
+    rights.judge(harms, [], tally.require)
     records = [path for path in paths if path.name != "faults.jsonl"]
     with concurrent.futures.ProcessPoolExecutor(len(records)) as pool:
         for own, numbers, plants in pool.map(examine, records, [harms] * len(records)):
@@ -122,7 +133,9 @@ def verdict(paths, verbose):
     counts["faults within moves"] = sum(bool(fault.get("moving")) for fault in faults)
     print(f"\n{len(faults)} faults, " + ", ".join(f"{count} {name}" for name, count in counts.items() if count) + "\n")
     # An act that got nowhere has recorded what it gave up on.
-    passed = judge.report(tally, verbose, unaimed=["members", "salvage"] + ["pools"] * (not harms))
+    secured = any(path.name == "record-x0.jsonl" for path in paths)
+    unaimed = ["members", "salvage"] + ["pools"] * (not harms) + judge.SECURED * (not secured)
+    passed = judge.report(tally, verbose, unaimed)
     if passed:
         # None says that a record had no place for the plant, which another record then must have.
         missed = [name for name, found in caught.items() if False in found or True not in found]
@@ -155,12 +168,13 @@ def main():
         command.add_argument("--verbose", action="store_true", help="count the checks of each rule")
     running.add_argument("--nodes", type=int, default=5, choices=range(3, 10))
     running.add_argument("--shards", help="fewer than the default make moves, and so a run, shorter")
-    running.add_argument("--act", choices=ACTS, action="append", help="only this act, and not all three")
+    running.add_argument("--act", choices=ACTS, action="append", help="only this act, and not all four")
     running.add_argument("--no-zones", dest="zones", action="store_false", help="change members without zones")
     running.add_argument("--keep", action="store_true", help="keep the records of a run that passes too")
     recording.add_argument("--servers", required=True, help="every node's address, with commas between")
     recording.add_argument("--name", default="r0", help="different for each recorder that a cluster ever has")
     recording.add_argument("--pools", action="store_true", help="the load of pools, and not of conversations")
+    recording.add_argument("--intruders", action="store_true", help="only in the act `secured`")
     recording.add_argument("--no-command-line", action="store_true", help="leave out the Rust client")
     recording.add_argument("--out", required=True)
     judging.add_argument("records", nargs="+", type=Path)

@@ -6,7 +6,7 @@ import collections
 import itertools
 import os
 
-from . import wire
+from . import credentials, wire
 from .link import Link
 from .record import digest, now, summary
 
@@ -201,7 +201,8 @@ class Client:
         host, port = address.rsplit(":", 1)
         while self.alive and (self.stubborn or address in self.addresses()):
             try:
-                connecting = asyncio.get_running_loop().create_connection(lambda: Link(self), host, port)
+                loop = asyncio.get_running_loop()
+                connecting = loop.create_connection(lambda: Link(self), host, port, ssl=credentials.tls())
                 _, link = await asyncio.wait_for(connecting, 1)
             except (OSError, asyncio.TimeoutError):
                 await asyncio.sleep(0.1)
@@ -223,6 +224,8 @@ class Client:
         while True:
             await asyncio.sleep(TICK)
             time = now()
+            for link in self.connections:
+                link.renew(time)
             for link in () if self.frozen else self.connections:
                 if time - link.heard > GIVE_UP_AFTER:
                     link.transport.abort()
@@ -264,6 +267,8 @@ class Client:
                 self.handle(link, "route", route)
         elif kind == "fatal":
             self.record.expect("calls", "no node finds fault with a correct client", None, event)
+        elif kind == "renewed":
+            self.record.expect("access", "a good token renews a connection", None, event.get("refused"))
         elif kind == "cluster":
             self.on_cluster(event)
         elif kind == "newest":

@@ -4,6 +4,7 @@ One disk is bad at a time. Damage can lie undiscovered, so it comes after the ot
 """
 
 import asyncio
+import os
 import shutil
 import signal
 import subprocess
@@ -48,7 +49,7 @@ async def become_whole(addresses):
 
 class Node:
     def __init__(self, cluster, number, options):
-        self.number, self.options = number, options
+        self.number, self.options, self.environment = number, options, {}
         self.cluster, self.host = cluster, f"127.0.0.{10 + number}"
         self.address, self.data = self.host + ":7400", cluster.folder / f"data-{number}"
         self.log, self.process = cluster.folder / f"node-{number}.log", None
@@ -58,7 +59,9 @@ class Node:
         with open(self.log, "a") as log:
             # In its own session, or a paused node gets SIGHUP when the shell that started the run ends.
             streams = {"stdin": subprocess.DEVNULL, "stdout": log, "stderr": log}
-            self.process = subprocess.Popen(command, start_new_session=True, **streams)
+            self.process = subprocess.Popen(
+                command, start_new_session=True, env=os.environ | self.environment, **streams
+            )
 
     def stop(self, how=signal.SIGKILL):
         self.cluster.record.expect("nodes", f"{self.host} does not end by itself", None, self.process.poll())
@@ -70,6 +73,9 @@ class Node:
 
 
 class Cluster:
+    # What the recorders need besides their own.
+    environment = {}
+
     def __init__(self, options, folder, record, random):
         self.runnel, self.folder, self.record, self.random = options.runnel, folder, record, random
         self.nodes = [Node(self, number + 1, []) for number in range(options.nodes)]
@@ -108,6 +114,9 @@ class Cluster:
             if not recovered:
                 return
             await asyncio.sleep(self.random.uniform(0.3, 1.2))
+
+    async def conclude(self):
+        """Runs once the recorders have ended, while the nodes are still up."""
 
     def drop(self, pairs):
         """Silently drops the packets from each first host to each second, and no others."""

@@ -3,7 +3,7 @@
 import collections
 import json
 
-from . import command_line, holds, loans, messages, operations, salvage, workers
+from . import command_line, holds, loans, messages, operations, rights, salvage, workers
 from .channel import Channel, ok
 
 PROMISES = {
@@ -25,7 +25,12 @@ PROMISES = {
     "pools": "Pools lend as they say",
     "members": "Members change; outages stop nothing",
     "salvage": "A salvage loses only what it says",
+    "access": "Nothing without the right to it",
+    "limits": "Limits refuse, and spare good clients",
+    "metrics": "Metrics agree with the record",
+    "logs": "Logs keep no secret",
 }
+SECURED = ["access", "limits", "metrics", "logs"]
 DISK_FAULTS = ("wipe", "roll_back", "ambush_empty", "ambush_old", "truncate", "flip_bits")
 DISK_FAULTS += ("heal_rolled_back", "heal_empty", "heal_or_wipe", "move_and_wipe", "move_and_roll_back")
 EXAMPLES = 2
@@ -93,6 +98,7 @@ def judge(events, harms, tally):
     bystanders(events, tally.require)
     command_line.judge(events, tally.require)
     workers.judge(events, tally.require)
+    rights.judge(events, harms, tally.require)
 
     healed = next((event["at"] for event in events if event["kind"] == "healed"), float("inf"))
     sends = [event for event in events if event.get("operation") == "send" and event["topic"] == "kept"]

@@ -3,7 +3,7 @@
 import asyncio
 import os
 
-from . import wire
+from . import credentials, wire
 from .record import now
 
 REQUESTS_PER_FRAME = 3  # of up to 1 MiB each, where a frame holds 4
@@ -13,9 +13,10 @@ async def ask_node(address, request):
     """Greets a node and returns its first `welcome` or `status`, or None if it gives none."""
 
     async def converse():
-        reader, writer = await asyncio.open_connection(*address.rsplit(":", 1))
+        reader, writer = await asyncio.open_connection(*address.rsplit(":", 1), ssl=credentials.tls())
         try:
-            writer.write(wire.MAGIC + wire.frame([{"hello": {"client": os.urandom(16)}}, {"status": {}}]))
+            hello = {"client": os.urandom(16), **credentials.hello("operator")}
+            writer.write(wire.MAGIC + wire.frame([{"hello": hello}, {"status": {}}]))
             while True:
                 size = int.from_bytes(await reader.readexactly(4), "big")
                 for event in wire.decode("ServerFrame", await reader.readexactly(size)).get("events", ()):
@@ -36,13 +37,18 @@ class Link(asyncio.Protocol):
     def __init__(self, client):
         self.client, self.node = client, None
         self.received, self.waiting = bytearray(), []
-        self.heard = self.pinged = now()
+        self.heard = self.pinged = self.renewed = now()
         self.closed = asyncio.Event()
 
     def connection_made(self, transport):
         self.transport = transport
         hello = {"client": self.client.id, "name": self.client.name, "cluster_id": self.client.cluster["id"]}
-        transport.write(wire.MAGIC + wire.frame([{"hello": hello}]))
+        transport.write(wire.MAGIC + wire.frame([{"hello": hello | credentials.hello(self.client.name)}]))
+
+    def renew(self, time):
+        if self.node and credentials.folder() and time - self.renewed > credentials.RENEW_AFTER:
+            self.renewed = time
+            self.send({"renew": credentials.token(self.client.name)})
 
     def send(self, request):
         if not self.waiting:

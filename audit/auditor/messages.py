@@ -5,6 +5,13 @@ import collections
 from .channel import CLOCK_ERROR, Highest, ok, possible
 from .wire import NEVER
 
+LIMITS = {
+    "max_unread_messages": "LIMIT_REACHED",
+    "max_unread_bytes": "LIMIT_REACHED",
+    "max_channels": "TOO_MANY_CHANNELS",
+    "max_topic_unread_bytes": "TOPIC_FULL",
+}
+
 
 def identity(channel, require):
     by_position = {}
@@ -125,7 +132,7 @@ def refusals(channel, require):
     # Whether the loan had cause to end is a matter for loans.py.
     stale = ("DISPLACED", "HOLD_LOST") + ("LOAN_OVERRUN", "LOAN_ENDED") * ("pooled" in channel.topic)
     causes = {
-        "send": ("LIMIT_REACHED",) if "max_unread_messages" in channel.topic else (),
+        "send": [code for setting, code in LIMITS.items() if setting in channel.topic],
         "read": ("NO_SUCH_CHANNEL", "NOT_HELD"),
         "delete": ("NO_SUCH_CHANNEL", "UNREAD"),
         "attach": ("NOT_AVAILABLE",) if "pooled" in channel.topic else (),

@@ -63,4 +63,5 @@ def outages(events, windows, require):
             done = send["end"] if send["outcome"] == "ok" else math.inf
             if "/steady-" in send["channel"]:
                 done = max(done, *(arrivals.get((send["digest"], group), math.inf) for group in ("default", "second")))
-            require("members", window["rule"], done - send["start"] <= FAILOVER, send, done - send["start"], window)
+            promise = window.get("promise", "members")
+            require(promise, window["rule"], done - send["start"] <= FAILOVER, send, done - send["start"], window)
