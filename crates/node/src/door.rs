@@ -1,6 +1,6 @@
 //! Threads that accept connections and do their TLS handshakes, for a node that has certificates.
 //!
-//! A handshake costs as much as dozens of messages, and anyone can ask for one. So the engine sees a connection
+//! A handshake costs as much as several messages, and anyone can ask for one. So the engine sees a connection
 //! only when that is over, and a storm of them can take no more than these threads.
 
 use std::io;
@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use runnel_proto::frame::{Caller, PREAMBLE_BYTES};
 use runnel_proto::{Code, Error};
 use runnel_tls::Credentials;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Runtime;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -128,6 +128,10 @@ impl Keeper {
         if stream.peek(&mut first).await? == 1 && first != [HANDSHAKE_RECORD] {
             refuse_plain(stream).await?;
             return Err(io::Error::new(io::ErrorKind::InvalidData, "the caller does not speak TLS"));
+        }
+        // In a long storm most of the queue has given up, and answering those would keep it going.
+        if stream.ready(Interest::READABLE).await?.is_read_closed() {
+            return Ok(());
         }
         let (stream, session) =
             TlsAcceptor::from(self.credentials.server_config()).accept(stream).await?.into_inner();

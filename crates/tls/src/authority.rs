@@ -31,6 +31,8 @@ const BACKDATED: Duration = Duration::from_hours(24);
 const END_OF_CERTIFICATE: &str = "-----END CERTIFICATE-----\n";
 /// So that a node can be asked about itself from its own machine.
 const OWN_MACHINE: [&str; 2] = ["localhost", "127.0.0.1"];
+/// The library's default, P-384, makes a handshake cost several times as much.
+const CURVE: &rcgen::SignatureAlgorithm = &rcgen::PKCS_ECDSA_P256_SHA256;
 const SECRET: u32 = 0o600;
 const PUBLIC: u32 = 0o644;
 
@@ -60,7 +62,8 @@ impl Authority {
 
     fn ahead_of(folder: &Path, older: &str) -> Result<Authority, Error> {
         let failed = |error| Error::new(folder, error);
-        let authority = Authority { folder: folder.to_owned(), key: KeyPair::generate().map_err(failed)? };
+        let authority =
+            Authority { folder: folder.to_owned(), key: KeyPair::generate_for(CURVE).map_err(failed)? };
         let certificate = authority.own_parameters().self_signed(&authority.key).map_err(failed)?;
         // In this order, whichever key a crash leaves is one that is trusted.
         authority.trust(&(certificate.pem() + older))?;
@@ -119,7 +122,7 @@ impl Authority {
         parameters.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
         parameters.use_authority_key_identifier_extension = true;
-        let key = KeyPair::generate().map_err(failed)?;
+        let key = KeyPair::generate_for(CURVE).map_err(failed)?;
         let certificate = parameters.signed_by(&key, &Issuer::new(self.own_parameters(), &self.key));
         Ok((certificate.map_err(failed)?.pem(), key.serialize_pem()))
     }
