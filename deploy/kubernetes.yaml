@@ -86,6 +86,11 @@ spec:
               value: 0.0.0.0:7480
             - name: RUNNEL_LOG_FORMAT
               value: json
+            # Commands under `kubectl exec` use the node's certificate too.
+            - name: RUNNEL_TLS
+              value: /etc/runnel
+            - name: RUNNEL_TOKEN_KEYS
+              value: /etc/runnel/token-keys.json
             - name: POD
               valueFrom:
                 fieldRef:
@@ -106,20 +111,20 @@ spec:
               containerPort: 7400
             - name: http
               containerPort: 7480
-          # This passes while the node looks for its cluster and replays its log. With TLS, give each probe `scheme: HTTPS`.
+          # This passes while the node looks for its cluster and replays its log.
           startupProbe:
-            httpGet: { path: /healthz, port: http }
+            httpGet: { path: /healthz, port: http, scheme: HTTPS }
             periodSeconds: 2
             timeoutSeconds: 5
             failureThreshold: 30
           # A node that waits for others is alive, and they may need it as their witness.
           livenessProbe:
-            httpGet: { path: /healthz, port: http }
+            httpGet: { path: /healthz, port: http, scheme: HTTPS }
             periodSeconds: 10
             timeoutSeconds: 5
             failureThreshold: 6
           readinessProbe:
-            httpGet: { path: /readyz, port: http }
+            httpGet: { path: /readyz, port: http, scheme: HTTPS }
             periodSeconds: 5
             timeoutSeconds: 5
             failureThreshold: 2
@@ -138,6 +143,16 @@ spec:
           volumeMounts:
             - name: data
               mountPath: /var/lib/runnel
+            # Whole, since a subPath would not follow changes to the secret.
+            - name: credentials
+              mountPath: /etc/runnel
+              readOnly: true
+      volumes:
+        - name: credentials
+          secret:
+            secretName: runnel
+            # 0440
+            defaultMode: 288
   volumeClaimTemplates:
     - metadata:
         name: data

@@ -19,7 +19,8 @@ pub trait Stream: Read + Write + Send {}
 
 impl<T: Read + Write + Send> Stream for T {}
 
-pub(super) fn set(address: SocketAddr, tls: Option<Tls>) {
+/// Notes how an address is to be reached from now on.
+pub fn set(address: SocketAddr, tls: Option<Tls>) {
     let mut known = KNOWN.lock().expect("nothing panics under this lock");
     match tls {
         Some(tls) => known.insert(address, tls),

@@ -1,10 +1,11 @@
 //! Asks a node's HTTP server, in as few words as will do. A test can make it say what a library would not.
 
-use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+
+use super::secured;
 
 const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -26,8 +27,9 @@ pub fn request(address: SocketAddr, route: &str, headers: &[(&str, &str)], body:
         head += &format!("Host: {address}\r\n");
     }
     headers.iter().for_each(|(name, value)| head += &format!("{name}: {value}\r\n"));
-    let (mut stream, mut answer) = (TcpStream::connect_timeout(&address, PATIENCE)?, String::new());
+    let (stream, mut answer) = (TcpStream::connect_timeout(&address, PATIENCE)?, String::new());
     stream.set_read_timeout(Some(PATIENCE))?;
+    let mut stream = secured::wrap(stream, secured::tls_of(address).as_ref())?;
     stream.write_all(format!("{head}\r\n{body}").as_bytes())?;
     stream.read_to_string(&mut answer)?;
     let (head, body) = answer.split_once("\r\n\r\n").context("the answer has no head")?;

@@ -6,8 +6,8 @@ use std::path::Path;
 use std::process::Command;
 use std::{env, fs};
 
-use runnel_bench::cluster::disk;
-use runnel_client::Client;
+use runnel_bench::cluster::{disk, secured};
+use runnel_client::{Client, Tls};
 use rustix::process::Signal;
 
 use crate::harness::isolation::isolated;
@@ -25,6 +25,11 @@ fn http(pod: usize) -> SocketAddr {
     format!("{}:7480", ip(pod)).parse().unwrap()
 }
 
+/// What the secret holds.
+fn secret(root: &Path) -> std::path::PathBuf {
+    root.join("certs").join(SERVICE)
+}
+
 fn start(root: &Path, pod: usize, founders: usize) -> Running {
     let path = format!("{}:{}", Path::new(RUNNEL).parent().unwrap().display(), env::var("PATH").unwrap());
     let mut command = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/start-pod"));
@@ -38,6 +43,7 @@ fn start(root: &Path, pod: usize, founders: usize) -> Running {
         // The last is on a machine that has no zone.
         ("RUNNEL_ZONE", ["a", "b", "c", ""][pod].into()),
     ]);
+    command.env("RUNNEL_TLS", secret(root)).env("RUNNEL_TOKEN_KEYS", root.join("token-keys.json"));
     Running::start(&mut command)
 }
 
@@ -45,6 +51,7 @@ fn start(root: &Path, pod: usize, founders: usize) -> Running {
 async fn passes(kind: &str, pod: usize) -> bool {
     let (_, probe) = MANIFEST.split_once(&format!("{kind}Probe:")).unwrap();
     let path = probe.split_once("path: ").unwrap().1.split_once(',').unwrap().0;
+    assert!(probe.split_once('}').unwrap().0.contains("scheme: HTTPS"));
     web::probe(http(pod), path).is_some_and(|(status, _)| status == 200)
 }
 
@@ -62,13 +69,21 @@ async fn pods_found_a_cluster_and_it_is_scaled_up_rolled_and_scaled_down() {
             (0..4).map(|pod| format!("{} runnel-{pod}.{SERVICE} {SERVICE}\n", ip(pod))).collect();
         fs::write(root.path().join("hosts"), hosts).unwrap();
         namespaces.use_hosts(&root.path().join("hosts"));
-        let operate = async |words: &str| run(&mut runnel(&format!("{words} -s {SERVICE}:7400"))).await;
+        let prepare = async |words: &str| run(runnel(words).current_dir(&root)).await.ok();
+        prepare(&format!("certs create '*.{SERVICE}' --also {SERVICE}")).await;
+        prepare("token add-key").await;
+        let token = prepare("token create test --admin --topic '*'").await;
+        let tls = Tls::with_authority(root.path().join("certs/ca.pem")).unwrap();
+        (0..4).for_each(|pod| secured::set(http(pod), Some(tls.clone().expecting(SERVICE))));
+        let operate = async |words: &str| {
+            run(runnel(&format!("{words} -s {SERVICE}:7400")).env("RUNNEL_TLS", secret(root.path()))).await
+        };
 
         assert!(!passes("startup", 0).await && !passes("liveness", 0).await);
         let mut pods: Vec<Running> = (0..3).map(|pod| start(root.path(), pod, 3)).collect();
         until_ready(0..3).await;
         let client = Client::builder().servers([format!("{SERVICE}:7400")]).deadline(PATIENCE);
-        let client = client.connect().await.unwrap();
+        let client = client.tls(tls).token(token.trim()).connect().await.unwrap();
         let mut ledger = Ledger::new(&client, "chat").await;
         ledger.write(&client).await;
 
