@@ -23,7 +23,7 @@ use crate::Limits;
 use crate::greeting::{self, Greeting};
 use crate::link::Session;
 use crate::lobby::Lobby;
-use crate::versions::Complaints;
+use crate::versions::{Complaints, gist};
 
 const MAX_THREADS: usize = 4;
 const CORES_PER_THREAD: usize = 4;
@@ -147,7 +147,7 @@ impl Keeper {
     }
 
     fn complain(&self, from: IpAddr, why: &str) {
-        if self.complaints.lock().is_due(why, Instant::now()) {
+        if self.complaints.lock().is_due(&gist(why), Instant::now()) {
             tracing::warn!(%from, "gave up a TLS handshake: {why}");
         }
     }

@@ -21,6 +21,11 @@ pub fn check(whom: impl std::fmt::Display, theirs: Versions) -> Result<(), Strin
     ))
 }
 
+/// What makes two troubles with TLS the same. That of an expired certificate tells the time, for one.
+pub fn gist(trouble: &str) -> String {
+    trouble.replace(|letter: char| letter.is_ascii_digit(), "")
+}
+
 /// Those that have been logged lately.
 #[derive(Default)]
 pub struct Complaints(Vec<(String, Instant)>);

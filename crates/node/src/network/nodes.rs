@@ -130,9 +130,8 @@ impl Network {
     }
 
     fn complain_of(&mut self, node: NodeId, why: &str) {
-        let complaint = format!("can't connect to node {node}: {why}");
-        if self.complaints.is_due(&complaint, self.now) {
-            tracing::error!("{complaint}");
+        if self.complaints.is_due(&format!("{node} {}", versions::gist(why)), self.now) {
+            tracing::error!("can't connect to node {node}: {why}");
         }
     }
 

@@ -107,7 +107,7 @@ async fn only_a_node_s_certificate_makes_a_node() {
         (issue(&ours, &address.ip().to_string(), DAY), "no node's certificate"),
         (issue(&ours, "*.invalid", DAY), "no node's certificate"),
         (issue(&theirs, NODE_NAME, DAY), "UnknownCA"),
-        (expired, "CertificateExpired"),
+        (expired.clone(), "CertificateExpired"),
     ];
     for (shown, words) in &impostors {
         let answer = ask(shown.clone());
@@ -116,6 +116,8 @@ async fn only_a_node_s_certificate_makes_a_node() {
     let answer = greet_as_node(TcpStream::connect(address).unwrap());
     assert!(answer.contains("only TLS") && !answer.contains(&member), "{answer}");
     assert!(log(&cluster, NODE).contains("refused a connection as a node"));
+    throughout(2 * QUIET, async || drop(ask(expired.clone()))).await;
+    assert_eq!(log(&cluster, NODE).matches("certificate expired").count(), 1);
 
     // Nor does a node believe one that it has dialled, just for being at a member's address.
     let (gone, ip) = (NodeId(3), cluster.address(NodeId(3)).ip().to_string());
