@@ -92,7 +92,9 @@ function cell(label, [tone, words], name, pick) {
 
 function nodes({ nodes }, picked) {
   const cells = nodes.map((node) => cell(node.id, nodeState(node), `Node ${node.id}`, () => picked.pick("node", node.id)));
-  const rows = new Set([...nodes.filter((node) => node.id === picked.node), ...worstFirst(nodes, nodeState)]);
+  const p99 = (node) => (nodes.length > FEW_NODES && node.latest?.acknowledgment_p99) || 0;
+  const slowestFirst = [...nodes].sort((a, b) => p99(b) - p99(a));
+  const rows = new Set([...nodes.filter((node) => node.id === picked.node), ...worstFirst(slowestFirst, nodeState)]);
   return card("Nodes", tally(nodes, nodeState), nodes.length > FEW_NODES && h(".cells", cells), table([
     ["Node", "", (node) => [h("b", node.id), " ", h("span.note.wide", [node.address, node.zone].filter(Boolean).join(" · "))]],
     ["State", "", (node) => pill(nodeState(node))],
@@ -139,8 +141,9 @@ export function overview(main) {
   function show(picture) {
     const [isFirst, width] = [!latest, main.querySelector(".plot")?.clientWidth || 600];
     latest = picture;
-    const [left, right] = [[lagging(picture), topics(picture)], [nodes(picture, picked), shards(picture, picked)]];
-    fill(main, troubles(picture), figures(picture), plots(picture, width), h(".columns", h(".stack", left), h(".stack", right)));
+    const [channels, machines] = [[lagging(picture), topics(picture)], [nodes(picture, picked), shards(picture, picked)]];
+    const columns = picture.nodes.length > FEW_NODES ? [channels, machines] : [h(".stack", channels), h(".stack", machines)];
+    fill(main, troubles(picture), figures(picture), plots(picture, width), h(".columns", columns));
     // Only now is it known how wide the plots are.
     if (isFirst) show(picture);
   }
