@@ -282,6 +282,15 @@ fn serve_http(settings: Settings, node: &runnel_node::Config) -> Result<()> {
         open_metrics: settings.open_metrics,
         tls: node.tls.as_ref().map(Credentials::web_server_config),
     };
+    let is_guarded = config.tls.is_some() && config.token_keys.is_some();
+    if !is_guarded && !listener.local_addr()?.ip().to_canonical().is_loopback() {
+        let danger = format!("whoever reaches {address} could read every message in the console");
+        anyhow::ensure!(
+            node.insecure,
+            "{danger}. Give --tls and --token-keys, or --insecure on a network that you trust"
+        );
+        tracing::warn!("{danger}");
+    }
     tracing::info!(address = %listener.local_addr()?, "serving metrics, probes and the console");
     Ok(runnel_http::start(listener, config)?)
 }

@@ -19,8 +19,10 @@ use crate::access::Subject;
 const MESSAGES: u32 = 20;
 const SHOWN_BODY_BYTES: usize = 2 << 10;
 const SHOWN_HEADER_BYTES: usize = 256;
-/// One step of a search takes so many names from each of so many shards.
-const SEARCH_STEP: (usize, usize) = (20, 16);
+const NAMES_PER_SHARD: usize = 20;
+/// One step of a search is of so many shards for each node, so that it ends soon even if they are all slow.
+const STEP_PER_NODE: usize = 4;
+const MAX_STEP: usize = 32;
 
 #[derive(Debug, Deserialize)]
 pub struct Named {
@@ -91,12 +93,15 @@ pub async fn search(
             let listing = own.client.list(&named.topic, &named.name);
             own.paced(shard, |_| listing.page(ShardId(shard), Bytes::new())).await.ok()
         };
-        let step: Vec<u32> = shards.by_ref().take(SEARCH_STEP.1).collect();
+        let step: Vec<u32> = shards
+            .by_ref()
+            .take(MAX_STEP.min(STEP_PER_NODE * picture.health.cluster.members.len()))
+            .collect();
         let pages = join_all(step.into_iter().map(list)).await;
-        let channels = pages.iter().flatten().flat_map(|(channels, _)| channels.iter().take(SEARCH_STEP.0));
+        let channels = pages.iter().flatten().flat_map(|(channels, _)| channels.iter().take(NAMES_PER_SHARD));
         Ok(Written::of(&json!({
             "channels": channels.map(|channel| describe(&named.topic, channel)).collect::<Value>(),
-            "has_more": pages.iter().flatten().any(|(channels, next)| channels.len() > SEARCH_STEP.0 || !next.is_empty()),
+            "has_more": pages.iter().flatten().any(|(channels, next)| channels.len() > NAMES_PER_SHARD || !next.is_empty()),
             "silent_shards": pages.iter().filter(|page| page.is_none()).count(),
             "next_shard": shards.next(),
             "shards": all.len() - 1,

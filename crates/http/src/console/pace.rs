@@ -10,7 +10,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-const RESTS: (Duration, Duration) = (Duration::from_millis(20), Duration::from_secs(2));
+const RESTS: (Duration, Duration) = (Duration::from_millis(20), Duration::from_secs(1));
 /// The time taken includes a round of Raft and any reading from disk, so the engine's own share is far below 1 in this.
 const REST_FACTOR: u32 = 25;
 

@@ -138,6 +138,7 @@ async fn beyond_loopback_a_node_must_be_secured_or_be_told_that_it_need_not() {
         for no in ["", "0", "false"] {
             run(serve("--listen 0.0.0.0:7400").env("RUNNEL_INSECURE", no)).await.failed(1, "--insecure");
         }
+        run(&mut serve("--http 0.0.0.0:7480")).await.failed(1, "--insecure");
         run(&mut serve("--tls-cert node.pem")).await.failed(1, "--tls-key");
         assert!(!root.path().join("node").exists());
 
