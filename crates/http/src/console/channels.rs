@@ -7,18 +7,16 @@ use axum::extract::{Query, State};
 use axum::http::StatusCode;
 use axum::{Extension, Json};
 use futures_util::future::join_all;
-use runnel_client::{Channel, ChannelInfo, GroupInfo, Message, Position, ShardId, Start};
+use runnel_client::{Channel, Position, ShardId, Start};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::lookout::Lookout;
-use super::{Lookouts, Written};
+use super::lookout::{Lookout, Lookouts};
+use super::shapes::{Written, describe, message};
 use crate::Problem;
 use crate::access::Subject;
 
 const MESSAGES: u32 = 20;
-const SHOWN_BODY_BYTES: usize = 2 << 10;
-const SHOWN_HEADER_BYTES: usize = 256;
 const NAMES_PER_SHARD: usize = 20;
 /// One step of a search is of so many shards for each node, so that it ends soon even if they are all slow.
 const STEP_PER_NODE: usize = 4;
@@ -143,67 +141,4 @@ async fn changed(
         lookout.lagging.lock().note(topic, [channel]);
     }
     Ok(Written::of(&json!({})))
-}
-
-pub fn describe(topic: &str, channel: &ChannelInfo) -> Value {
-    let group = |group: &GroupInfo| {
-        let paused = group.paused.unwrap_or_default();
-        json!({
-            "name": group.name,
-            "committed": group.committed.map(position),
-            "unread": group.unread,
-            "holder": group.holder,
-            "suspended_until": paused.suspended_until,
-            "retry_at": paused.retry_at,
-            "attempts": paused.attempts,
-            "parked": paused.parked,
-        })
-    };
-    json!({
-        "topic": topic,
-        "name": String::from_utf8_lossy(&channel.name),
-        "exists": channel.exists,
-        "first": channel.first.map(position),
-        "last": channel.last.map(position),
-        "active_at": channel.active_at,
-        "unread_bytes": channel.unread_bytes,
-        "unread_since": channel.unread_since,
-        "shard": channel.shard,
-        "leader": channel.leader,
-        "nodes": channel.nodes,
-        "groups": channel.groups.iter().map(group).collect::<Value>(),
-    })
-}
-
-fn position(position: Position) -> Value {
-    json!({ "life": position.life, "seq": position.seq })
-}
-
-fn message(message: &Message) -> Value {
-    let headers =
-        message.headers.iter().map(|header| json!([header.name, excerpt(&header.value, SHOWN_HEADER_BYTES)]));
-    json!({
-        "position": position(message.position),
-        "time": message.time,
-        "headers": headers.collect::<Value>(),
-        "body": excerpt(&message.body, SHOWN_BODY_BYTES),
-    })
-}
-
-/// The start of some bytes, as text if they are, and otherwise in hexadecimal.
-fn excerpt(bytes: &[u8], most: usize) -> Value {
-    let (text, shown) = match str::from_utf8(bytes) {
-        Ok(text) => {
-            let end = text.floor_char_boundary(most);
-            (Ok(&text[..end]), end)
-        }
-        Err(_) => (Err(()), bytes.len().min(most / 8)),
-    };
-    let hex = || bytes[..shown].iter().map(|byte| format!("{byte:02x}")).collect::<Vec<_>>().join(" ");
-    json!({
-        "text": text.map_or_else(|()| hex(), str::to_owned),
-        "is_binary": text.is_err(),
-        "is_cut": shown < bytes.len(),
-        "bytes": bytes.len(),
-    })
 }

@@ -9,7 +9,6 @@ use runnel_proto::wire::TopicCensus;
 use serde_json::{Value, json};
 use tokio::time::Instant;
 
-use super::history::History;
 use crate::probes;
 
 pub struct Report {
@@ -56,7 +55,7 @@ impl Health {
         replicas.flat_map(|replica| replica.unread_topics.iter().map(|topic| (replica.shard, topic)))
     }
 
-    pub fn nodes(&self, history: &History) -> Value {
+    pub fn nodes(&self, latest: impl Fn(u32) -> Value) -> Value {
         let (mut leads, mut lags) = (HashMap::<u32, u32>::new(), HashMap::<u32, u64>::new());
         for (node, replica) in self.leaders.values() {
             *leads.entry(*node).or_default() += 1;
@@ -79,7 +78,7 @@ impl Health {
                 "replicas": status.ok().map(|status| status.replicas.len()),
                 "leads": leads.get(&member.id).unwrap_or(&0),
                 "lag": lags.get(&member.id),
-                "latest": history.latest_of(member.id),
+                "latest": latest(member.id),
             })
         };
         self.cluster.members.iter().zip(&self.reports).map(describe).collect()

@@ -6,36 +6,30 @@
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Bytes;
-use runnel_client::{Channel, ChannelInfo, Paused, ShardId};
+use runnel_client::{ChannelInfo, Paused};
 use serde_json::{Value, json};
 use tokio::time::Instant;
 
-use super::channels::describe;
 use super::health::Health;
-use super::lookout::Lookout;
+use super::shapes::describe;
 
 /// What has been unread for fewer milliseconds than this is on its way, and not lagging.
 const LEAST_AGE: u64 = 3_000;
-/// Between two calls, in the whole cluster.
-const PAUSE: Duration = Duration::from_millis(250);
 /// A place is gone through no more often than this, nor is a channel that is shown looked at again.
 const FRESH: Duration = Duration::from_secs(4);
-/// The search rests once nobody has looked for so long.
-const UNWATCHED: Duration = Duration::from_secs(10);
 /// Of each kind: suspended channels lag on purpose, and must not crowd out the others.
 const SHOWN: usize = 10;
 const KEPT: usize = 10 * SHOWN;
 
 /// One group's unread channels in one shard.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-struct Place {
-    shard: u32,
-    topic: String,
-    group: String,
+pub struct Place {
+    pub shard: u32,
+    pub topic: String,
+    pub group: String,
 }
 
 struct Walk {
@@ -60,36 +54,6 @@ pub struct Lagging {
     found: Vec<Found>,
 }
 
-pub async fn search(lookout: Arc<Lookout>) {
-    loop {
-        tokio::time::sleep(PAUSE).await;
-        let Ok(picture) = lookout.picture().await else { continue };
-        if lookout.unvisited() > UNWATCHED {
-            continue;
-        }
-        lookout.lagging.lock().follow(&picture.health);
-
-        let next = lookout.lagging.lock().next_page();
-        if let Some((place, after)) = next {
-            let listing = lookout.client.list(&place.topic, "").unread_by(&place.group);
-            let listed = lookout.paced(place.shard, |_| listing.page(ShardId(place.shard), after.clone()));
-            if let Ok((channels, next)) = listed.await {
-                lookout.lagging.lock().listed(&place, &after, channels, next);
-            }
-            tokio::time::sleep(PAUSE).await;
-        }
-
-        // A long walk would otherwise go on showing a channel that has long caught up.
-        let stalest = lookout.lagging.lock().next_check(&picture.health);
-        if let Some((shard, topic, name)) = stalest {
-            let channel = Channel::new(name).in_topic(topic.clone());
-            if let Ok(channel) = lookout.paced(shard, |client| client.inspect(channel)).await {
-                lookout.lagging.lock().note(&topic, [channel]);
-            }
-        }
-    }
-}
-
 /// In the order in which they are shown.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Kind {
@@ -112,7 +76,7 @@ impl Found {
 
 impl Lagging {
     /// Takes from the census where there is anything to find. What was found in a shard that has lost its leader stays.
-    fn follow(&mut self, health: &Health) {
+    pub fn follow(&mut self, health: &Health) {
         let mut walks = HashMap::new();
         for (shard, census) in health.unread().filter(|(_, census)| census.oldest_unread_age >= LEAST_AGE) {
             for group in
@@ -131,7 +95,7 @@ impl Lagging {
         self.walks = walks;
     }
 
-    fn next_page(&mut self) -> Option<(Place, Bytes)> {
+    pub fn next_page(&mut self) -> Option<(Place, Bytes)> {
         let is_due =
             |walk: &Walk| !walk.after.is_empty() || walk.turn_at.is_none_or(|at| at.elapsed() >= FRESH);
         self.favours_oldest = !self.favours_oldest;
@@ -145,7 +109,7 @@ impl Lagging {
         Some((place.clone(), walk.after.clone()))
     }
 
-    fn listed(&mut self, place: &Place, after: &Bytes, channels: Vec<ChannelInfo>, next: Bytes) {
+    pub fn listed(&mut self, place: &Place, after: &Bytes, channels: Vec<ChannelInfo>, next: Bytes) {
         // Whatever the page should have had, and has not, this group has caught up with.
         for Found { channel, .. } in self.found.iter_mut().filter(|found| found.topic == place.topic) {
             if channel.shard == place.shard
@@ -181,7 +145,7 @@ impl Lagging {
         self.found.retain(|found| first(found));
     }
 
-    fn next_check(&mut self, health: &Health) -> Option<(u32, String, Bytes)> {
+    pub fn next_check(&mut self, health: &Health) -> Option<(u32, String, Bytes)> {
         let mut first = first_of_each_kind(SHOWN);
         let shown = self.found.iter_mut().filter(|found| first(found));
         let stale = shown.filter(|found| {
@@ -264,7 +228,7 @@ mod tests {
         let (mut lagging, mut turns) = (Lagging { walks, ..Lagging::default() }, vec![]);
         for _ in 0..6 {
             turns.push(lagging.next_page().unwrap().0.shard);
-            tokio::time::advance(PAUSE).await;
+            tokio::time::advance(Duration::from_secs(1)).await;
         }
         assert_eq!(turns, [2, 3, 2, 1, 2, 3]);
     }

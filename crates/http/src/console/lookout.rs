@@ -6,17 +6,17 @@ use std::time::{Duration, SystemTime};
 
 use futures_util::future::join_all;
 use parking_lot::Mutex;
-use runnel_client::{Builder, Client, Cluster, Failure};
+use runnel_client::{Builder, Channel, Client, Cluster, Failure, ShardId};
 use serde_json::json;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
-use super::Written;
 use super::health::{Health, Report};
 use super::history::History;
-use super::lagging::{self, Lagging};
+use super::lagging::Lagging;
 use super::pace::Pace;
 use super::recent::Recent;
+use super::shapes::Written;
 use crate::Problem;
 
 /// A round takes a second, and this much more for each node.
@@ -26,6 +26,10 @@ const NODE_PATIENCE: Duration = Duration::from_secs(2);
 const CALL_PATIENCE: Duration = Duration::from_secs(5);
 /// The rounds go on so long after a visit, for the plots to have no hole after a look at another tab.
 const LINGER: Duration = Duration::from_secs(300);
+/// Between two calls of the search for lagging channels, in the whole cluster.
+const PAUSE: Duration = Duration::from_millis(250);
+/// The search rests once nobody has looked for so long.
+const UNWATCHED: Duration = Duration::from_secs(10);
 
 /// The node's lookout, if it has one just now.
 #[derive(Clone)]
@@ -76,7 +80,7 @@ impl Lookouts {
     }
 
     async fn keep(self, lookout: Arc<Lookout>) {
-        let search = tokio::spawn(lagging::search(lookout.clone()));
+        let search = tokio::spawn(look_for_lagging(lookout.clone()));
         let mut history = History::default();
         while lookout.unvisited() < LINGER {
             let mut next = Instant::now() + Duration::from_secs(1);
@@ -130,12 +134,42 @@ impl Lookout {
         let written = Written::of(&json!({
             "now": now,
             "cluster": format!("{:016x}", health.cluster.id),
-            "nodes": health.nodes(history),
+            "nodes": health.nodes(|node| json!(history.latest_of(node))),
             "shards": health.shards(),
             "topics": health.topics(),
             "history": history.points(),
             "lagging": self.lagging.lock().shown(),
         }));
         self.picture.send_replace(Some(Arc::new(Picture { health, written })));
+    }
+}
+
+async fn look_for_lagging(lookout: Arc<Lookout>) {
+    loop {
+        tokio::time::sleep(PAUSE).await;
+        let Ok(picture) = lookout.picture().await else { continue };
+        if lookout.unvisited() > UNWATCHED {
+            continue;
+        }
+        lookout.lagging.lock().follow(&picture.health);
+
+        let next = lookout.lagging.lock().next_page();
+        if let Some((place, after)) = next {
+            let listing = lookout.client.list(&place.topic, "").unread_by(&place.group);
+            let listed = lookout.paced(place.shard, |_| listing.page(ShardId(place.shard), after.clone()));
+            if let Ok((channels, next)) = listed.await {
+                lookout.lagging.lock().listed(&place, &after, channels, next);
+            }
+            tokio::time::sleep(PAUSE).await;
+        }
+
+        // A long walk would otherwise go on showing a channel that has long caught up.
+        let stalest = lookout.lagging.lock().next_check(&picture.health);
+        if let Some((shard, topic, name)) = stalest {
+            let channel = Channel::new(name).in_topic(topic.clone());
+            if let Ok(channel) = lookout.paced(shard, |client| client.inspect(channel)).await {
+                lookout.lagging.lock().note(&topic, [channel]);
+            }
+        }
     }
 }

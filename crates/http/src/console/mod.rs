@@ -11,18 +11,17 @@ mod lookout;
 mod pace;
 mod page;
 mod recent;
+mod shapes;
 
 use axum::Router;
-use axum::body::Bytes;
 use axum::extract::State;
-use axum::http::header;
-use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 
 pub use lookout::Lookouts;
 pub use page::files;
 
 use crate::Problem;
+use shapes::Written;
 
 pub fn api(lookouts: Lookouts) -> Router {
     Router::new()
@@ -33,22 +32,6 @@ pub fn api(lookouts: Lookouts) -> Router {
         .route("/api/suspend", post(channels::suspend))
         .route("/api/resume", post(channels::resume))
         .with_state(lookouts)
-}
-
-/// JSON that is written once, however many get it.
-#[derive(Clone)]
-struct Written(Bytes);
-
-impl Written {
-    fn of(value: &serde_json::Value) -> Written {
-        Written(value.to_string().into())
-    }
-}
-
-impl IntoResponse for Written {
-    fn into_response(self) -> Response {
-        ([(header::CONTENT_TYPE, "application/json")], self.0).into_response()
-    }
 }
 
 async fn cluster(State(lookouts): State<Lookouts>) -> Result<Written, Problem> {

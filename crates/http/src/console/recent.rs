@@ -9,7 +9,7 @@ use futures_util::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::Written;
+use super::shapes::Written;
 use crate::Problem;
 
 const FRESH: Duration = Duration::from_secs(1);
