@@ -1,4 +1,4 @@
-"""Every HTTP route of a node with TLS and tokens, asked with every kind of token, and signing in to the console."""
+"""Every HTTP route of a node with TLS, asked with every kind of token, and signing in to the console."""
 
 from __future__ import annotations
 
@@ -50,7 +50,8 @@ class Node:
             return ask(connection, route, token)
 
     def is_suspended(self) -> bool:
-        return bool(json.loads(self.call("channel inspect alice/chat --json"))["groups"][0]["suspended_until"])
+        group = json.loads(self.call("channel inspect alice/chat --json"))["groups"][0]
+        return group["paused"]["suspended_until"] is not None
 
     @contextlib.asynccontextmanager
     async def running(self, *flags: str) -> AsyncIterator[Node]:
