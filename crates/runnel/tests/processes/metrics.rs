@@ -4,7 +4,7 @@ use std::net::TcpStream;
 use std::time::Duration;
 
 use runnel_bench::cluster::free_addresses;
-use runnel_client::{NodeId, TopicChange};
+use runnel_client::{NodeId, ShardId, TopicChange};
 use rustix::process::Signal;
 use serde_json::Value;
 
@@ -16,6 +16,13 @@ use crate::harness::*;
 async fn metrics_count_what_clients_did_and_name_no_channel() {
     let (cluster, http) = watched_cluster(3);
     let client = cluster.builder().connect().await.unwrap();
+    // Nodes are scraped one after another, so a shard that is changing hands would be counted twice or not at all.
+    let shards = &client.describe().await.unwrap().shards;
+    until("each shard has its preferred leader", async || {
+        let survey = cluster.survey();
+        shards.iter().all(|shard| survey.leader(ShardId(shard.id)) == Some(NodeId(shard.nodes[0])))
+    })
+    .await;
     let strict = TopicChange { name: "default".into(), max_attempts: Some(1), ..TopicChange::default() };
     client.set_topic(strict).await.unwrap();
 
