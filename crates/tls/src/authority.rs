@@ -31,7 +31,7 @@ const BACKDATED: Duration = Duration::from_hours(24);
 const END_OF_CERTIFICATE: &str = "-----END CERTIFICATE-----\n";
 /// So that a node can be asked about itself from its own machine.
 const OWN_MACHINE: [&str; 2] = ["localhost", "127.0.0.1"];
-/// The library's default, P-384, makes a handshake cost several times as much.
+/// The library's default, P-384, costs a node more at each handshake.
 const CURVE: &rcgen::SignatureAlgorithm = &rcgen::PKCS_ECDSA_P256_SHA256;
 const SECRET: u32 = 0o600;
 const PUBLIC: u32 = 0o644;

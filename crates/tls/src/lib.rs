@@ -17,6 +17,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use rustls::crypto::CryptoProvider;
+use rustls::crypto::aws_lc_rs::{default_provider, kx_group};
 use rustls::{AlertDescription, CertificateError, InvalidMessage};
 
 pub use credentials::{Credentials, Files};
@@ -40,7 +41,9 @@ impl Error {
 }
 
 fn provider() -> Arc<CryptoProvider> {
-    Arc::new(rustls::crypto::aws_lc_rs::default_provider())
+    // Without P-384, which callers with an older OpenSSL would get, and which any caller could make a node pay for.
+    let kx_groups = vec![kx_group::X25519MLKEM768, kx_group::X25519, kx_group::SECP256R1];
+    Arc::new(CryptoProvider { kx_groups, ..default_provider() })
 }
 
 /// Says what to do about a handshake that has failed at the end that dialled.
