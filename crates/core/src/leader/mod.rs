@@ -241,7 +241,9 @@ impl Leading<'_> {
         self.recall_overruns();
         self.tick_pools();
         self.tick_recount();
-        self.count_deaths();
+        if self.leader.deaths.is_none_or(|(_, at)| self.host.now >= at + SLOW_BEAT) {
+            self.count_deaths();
+        }
         self.forget_absent_sessions();
         let Leader { active_at, proposed_at, .. } = *self.leader;
         let quiet =
@@ -253,12 +255,10 @@ impl Leading<'_> {
     }
 
     fn count_deaths(&mut self) {
-        if self.leader.deaths.is_none_or(|(_, at)| self.host.now >= at + SLOW_BEAT) {
-            let time = self.time();
-            let deaths = self.state.summary.topics.iter().map(|eras| eras.census.deaths(time)).sum();
-            let before = self.leader.deaths.replace((deaths, self.host.now));
-            self.host.counters.deaths += before.map_or(0, |(before, _)| deaths.saturating_sub(before));
-        }
+        let time = self.time();
+        let deaths = self.state.summary.topics.iter().map(|eras| eras.census.deaths(time)).sum();
+        let before = self.leader.deaths.replace((deaths, self.host.now));
+        self.host.counters.deaths += before.map_or(0, |(before, _)| deaths.saturating_sub(before));
     }
 
     /// Says in the log which limits a topic has reached, if that is news. Unless it `is_sure`, none is lifted.

@@ -105,6 +105,9 @@ impl Leading<'_> {
                     u64::from(commits || matches!(change, Change::SuspendFor(_) | Change::SuspendUntil(_)));
                 counters.loans += u64::from(matches!(change, Change::Borrow { .. }));
                 counters.failures += u64::from(change == Change::Fail);
+                if matches!(change, Change::Delete { .. }) {
+                    self.count_deaths();
+                }
                 self.changed(subject, (change != Change::Detach).then_some(Code::LoanEnded));
             }
             Action::Admin(_) => {}
