@@ -43,8 +43,6 @@ async fn metrics_count_what_clients_did_and_name_no_channel() {
     client.delete("secret-deleted", true).await.unwrap();
 
     until("the oldest has aged", async || Scrape::of(&http).sum("oldest_unread_age_seconds") >= 2.0).await;
-    // Leaders count deaths only once a second.
-    until("the death is counted", async || Scrape::of(&http).sum("deaths_total") > 0.0).await;
     let scrape = Scrape::of(&http);
     for (name, expected) in [
         ("sends_total", 9),
