@@ -46,3 +46,20 @@ Where a judgement had been relaxed, the broker was broken in that very place, an
 
 With the stricter checks the sound broker passes `0..2000`, `1000000..1001500` and `2000000..2004000`. One of those seeds first found
 [a real fault](116-what-a-loan-costs.md#a-seed-that-failed).
+
+## From `175b7c8` to `8e72ca0`
+
+Another reader, who had written none of these either, went on to the last change of code. No limit, workload or seed of a fault test
+was changed, and the simulator and the checker were not touched but for one new script.
+
+| Commit | Change | Was the test wrong? | Is the replacement as strict? |
+|---|---|---|---|
+| `4fd8091` | The test of metrics waits for a death to be counted | **Not clearly.** Leaders counted once a second, but no page said so until this commit. | **It was not:** any delay passed. `8e72ca0` made the broker count a deletion at once, so the wait is gone again (`9164ec7`). 24 copies at once on 2 cores pass, where 8 had failed. |
+| `e0137d3` | It waits for the preferred leaders before it begins | Yes: nodes that are scraped in turn can't give an exact sum during a handover. | Yes. All 18 figures are still exact, and are read once. |
+| `3e629d1` | The console's test finds a suspension under `paused` | Yes: `inspect` has no such field where it looked, so it could never pass. | Yes. It needs both answers, no before an admin's call and yes after it. |
+| `7c10d48`, `1c7986c` | A full topic stays full through kills; an expired certificate is logged once | No. The system was mended, and the tests gained a check each. | Stricter. |
+| `e335c7d` | The pods' test runs with TLS and tokens | The manifest was changed. | Yes. The same steps, and the probes must be HTTPS. |
+| `74ef63b` | The audit accepts the three new limits' refusals | Nothing had failed. | Yes. Only for topics with those settings, which no older act has, and a new rule judges each refusal that comes before the healing. |
+| `74ef63b` | [Five mistakes](052-audit-of-security.md#the-audits-own-mistakes), mended before the first commit | All but one, as they are told. **The fourth can't be shown:** its record doesn't say whether a certificate was missing or wrong. | The rules as committed fit the pages, with 2.2 s for "two seconds". A missing certificate and a wrong one both still fail. The first drafts are not there to compare. |
+
+`9f938cf`, above, is still not mended.
