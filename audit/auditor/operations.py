@@ -19,8 +19,9 @@ def at_rest(rest, require):
         if whole and len(zones) >= 3:
             apart = len({nodes[id]["zone"] for id in shard}) == 3
             require("members", "a shard's replicas lie in different zones", apart, shard, rest)
-    seats = 5 if len(sharing) >= 7 else 3
-    require("members", "the control group has its seats", len(control) >= seats, control, rest)
+    # docs/operations.md: "three seats, or five from nine nodes on". It does not say whether a drained node counts.
+    seats = {5 if len(counted) >= 9 else 3 for counted in (sharing, nodes)}
+    require("members", "the control group has its seats", len(set(control)) in seats, control, rest)
     for node in nodes.values():
         require("members", "after `cluster wait` every node serves", node["serving"], node)
     for node in sharing:
