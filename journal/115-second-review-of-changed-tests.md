@@ -63,3 +63,16 @@ was changed, and the simulator and the checker were not touched but for one new 
 | `74ef63b` | [Five mistakes](052-audit-of-security.md#the-audits-own-mistakes), mended before the first commit | All but one, as they are told. **The fourth can't be shown:** its record doesn't say whether a certificate was missing or wrong. | The rules as committed fit the pages, with 2.2 s for "two seconds". A missing certificate and a wrong one both still fail. The first drafts are not there to compare. |
 
 `9f938cf`, above, is still not mended.
+
+## The audit's count of seats, `0a8564b`
+
+A third reader, who wrote neither this nor `df6dfef`. **The old rule was wrong.** It wanted five seats from seven nodes on, as the
+operations page did until the system was [mended](084-witnesses-that-change.md); the contract names no number, and the design says only three or five.
+In the two failed records it fails at 26 of 53 rests, each with seven nodes and three seats. The new rule passes all 53, and all 26 with ten nodes have five seats.
+
+**The new rule is as strict, but for one case.** It wants an exact count of distinct seats, where the old took any more. But with nine or more
+members, of which only seven or eight are not drained, it takes three or five. At eight, a broker that gave up two seats too soon would pass.
+
+The page and the rule both leave out three things that `seats.rs` does: drained nodes don't count, five seats are kept down to eight nodes, and three or more
+zones that can't hold five, at two to a zone, have three. So a cluster that shrinks to eight would fail the rule wrongly. Neither record has any of these
+cases at the threshold. Not mended: the page should state them, and the rule then ask for one number.
