@@ -68,7 +68,7 @@ was changed, and the simulator and the checker were not touched but for one new 
 
 A third reader, who wrote neither this nor `df6dfef`. **The old rule was wrong.** It wanted five seats from seven nodes on, as the
 operations page did until the system was [mended](084-witnesses-that-change.md); the contract names no number, and the design says only three or five.
-In the two failed records it fails at 26 of 53 rests, each with seven nodes and three seats. The new rule passes all 53, and all 26 with ten nodes have five seats.
+In the two failed records it fails at 25 of 53 rests, each with seven nodes and three seats. The new rule passes all 53, and all 26 with ten nodes have five seats.
 
 **The new rule is as strict, but for one case.** It wants an exact count of distinct seats, where the old took any more. But with nine or more
 members, of which only seven or eight are not drained, it takes three or five. At eight, a broker that gave up two seats too soon would pass.
