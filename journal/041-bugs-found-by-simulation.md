@@ -110,3 +110,14 @@ must fall in a segment that exists: in one that does not, it counts as reclaimed
 
 Seed 1104093: a node was elected before the description with a new topic had reached it. It looked names up only there, so it answered a
 retried attach with position 0-0, and called a good hold lost. Its own log had the topic all along, and a leader now goes by the newer of the two.
+
+## Two in the last 120,000
+
+At 8e72ca0.
+
+- **1030058: a send was acknowledged with one copy,** just after a single node had written its second voter's promotion. Members change when
+  an entry is applied, so what followed the promotion in the same sync was still committed alone. A lone voter now proposes nothing until then.
+  It has no script of its own.
+- **2020228 still fails:** a loan with a deadline of 4 s lasted 14 s. Its shard was handed over four times in 7 s, and each new leader began the
+  deadline afresh. Nothing is lost or doubled, but a stuck member keeps its channel for as long as handovers go on. The mend is for `reattach` to say
+  how much is left, in all three clients. The test is unchanged.

@@ -73,6 +73,10 @@ impl Batches {
         }
     }
 
+    pub fn postpone(&mut self, until: Instant) {
+        self.open.iter_mut().for_each(|batch| batch.due = batch.due.max(until));
+    }
+
     pub fn due(&self) -> Option<Instant> {
         self.open.front().map(|batch| batch.due)
     }

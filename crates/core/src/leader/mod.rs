@@ -152,6 +152,11 @@ impl Leader {
         !self.pools.is_empty()
     }
 
+    /// Proposes nothing before then, unless more comes that is in a hurry.
+    pub fn postpone(&mut self, until: Instant) {
+        self.batches.postpone(until);
+    }
+
     /// When commands that are waiting for company must be proposed without it.
     pub fn batch_due(&self) -> Option<Instant> {
         self.batches.due()

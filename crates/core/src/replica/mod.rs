@@ -9,6 +9,8 @@ mod members;
 mod recovery;
 mod transfer;
 
+use std::time::Duration;
+
 use runnel_proto::wire::{Lag, ReplicaStatus, Route, replica_status::Role};
 use runnel_proto::{NodeId, ShardId};
 
@@ -24,6 +26,7 @@ use crate::notes::{Identity, Note};
 use crate::peer::{Kind, RaftMessage};
 use crate::state::State;
 use crate::storage::{Job, Log};
+use crate::summary::Summary;
 use election::Vigil;
 use followers::Followers;
 use transfer::Transfer;
@@ -31,6 +34,9 @@ use transfer::Transfer;
 /// How many times as many entries are kept for a member that is catching up as for one that is away.
 /// Its transfer is in vain if the log has moved on by the time that it ends.
 const FEEDING: u64 = 8;
+
+/// How often a lone voter that is gaining a second looks whether it may propose again.
+const GROWING_PAUSE: Duration = Duration::from_millis(1);
 
 pub struct Replica {
     pub shard: ShardId,
@@ -206,8 +212,15 @@ impl Replica {
     pub fn advance(&mut self, host: &mut Host, log: &mut impl Log) {
         self.track_role(host);
         loop {
+            // Until a promotion is applied, a lone voter would commit what follows it with one copy.
+            let Summary { voters, learners, .. } = &self.state.summary;
+            let is_growing =
+                voters.len() == 1 && !learners.is_empty() && !self.consensus.members_are_settled();
             if let Some(leader) = &mut self.leader {
-                Leading { leader, state: &mut self.state, host }.propose(&mut self.consensus);
+                match is_growing {
+                    true => leader.postpone(host.now + GROWING_PAUSE),
+                    false => Leading { leader, state: &mut self.state, host }.propose(&mut self.consensus),
+                }
             }
             self.write(host, log);
             if self.consensus.leads() {
