@@ -28,6 +28,20 @@ The two runs had three seats on seven nodes, 24 times and once, and broke no oth
 Since 0a8564b the rule wants exactly the number that the documents give. The two records were judged again, not run again; their plants
 were tried only then. The run of six nodes had passed and its record was gone, so it was repeated under the new rule, and held with 700,862 sends.
 
+## Repeated after one more fix
+
+Five runs side by side at **2bf604f**, each made once, with no change to the audit. **No promise was broken.**
+
+| `audit/run` | Faults and steps | Sends | Loans | Plants caught | Result |
+|---|---|---|---|---|---|
+| `--act members --nodes 4 --seed 4 --shards 48` | 34 | 690,431 | 61,216 | 51 of 51 | held |
+| `--act secured --nodes 5 --seed 1` | 12 | 205,138 | 20,060 | 73 of 73 | held |
+| `--act faults --nodes 3 --seed 2` | 21 | 162,145 | 13,501 | 39 of 39 | held |
+| `--act faults --nodes 5 --seed 1` | 21 | 154,343 | 13,630 | 39 of 39 | held |
+| `--act salvage --nodes 3 --seed 2` | 6 | 136,032 | 12,326 | 12 of 12 | held |
+
+`members` tried one plant fewer than before; why was not looked into. Its runs of six and seven nodes were not repeated.
+
 ## What it does not show
 
 No power was cut, all clocks were one, and members changed only without TLS and tokens. The audit's page lists
