@@ -18,5 +18,8 @@ The next crawled, because all 40 parts had pinned themselves to one core. Two mo
 third of a machine that others were using. Both got through preloading or nearly, and neither to a report: 200 nodes cost about four cores at 600 messages
 a second. What taught us something was smaller: six nodes with 3,000 agents, which is exactly one node's share, and 200 nodes with 100.
 
+So the real run came before a whole rehearsal, which is the wrong order. With the machine to itself the rehearsal then ran through at the first try, in under three minutes
+(`results/rehearsal.json`), and found nothing new.
+
 On separate machines the generator's limit was its tunnel's one thread, at about 12,000 messages a second, while `generator_lag_p99_ms` showed nothing.
 More and smaller machines cured that.
