@@ -77,6 +77,7 @@ spec:
           image: registry.example.com/runnel:0.1.0
           command: [start-pod]
           env:
+            # Set it to "0" once the cluster exists, and never back.
             - name: FOUNDERS
               value: "3"
             # Fixed at founding: four for each node that the cluster may ever have.

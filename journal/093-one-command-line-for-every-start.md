@@ -27,7 +27,7 @@ The first node of a cluster that grew from one names nobody. Emptied, it can't t
 node listens for 500 ms before it founds anything, which every new cluster pays once. Its neighbours beat every 100 ms.
 In 40 starts with an emptied disk, after 0.2 to 4.4 s away and on a machine with a load average of 50 to 240, it was called
 in time in all 40. If it is not, as when it is cut off, it founds a second cluster, which a new client could write to, and stops when two
-members of the first call. `--join` removes the risk, and the docs say so.
+members of the first call. `--join` removes the risk, and the docs say so. A cluster now [insists on it](130-founding-only-once.md) before it grows.
 
 ## What the tests found
 

@@ -68,6 +68,8 @@ async def harm(options, act, folder):
     cluster = ACTS[act](options, folder, out, random.Random(options.seed))
     for node in cluster.nodes:
         node.start()
+    if isinstance(cluster, Members):
+        await cluster.prepare_to_grow()
     common = ["--runnel", options.runnel, "--servers", ",".join(cluster.addresses), "--seed", str(options.seed)]
     # Its rules take for granted that no line is lost.
     common += ["--no-command-line"] * (act == "salvage")

@@ -38,6 +38,14 @@ class Members(Cluster):
         node.zone = zone
         node.options += ["--move-rate", MOVE_RATE] + ["--zone", zone] * bool(zone)
 
+    async def prepare_to_grow(self):
+        """Before the load begins, the founders are restarted with --join."""
+        for node in self.nodes:
+            await self.whole()
+            node.stop(signal.SIGTERM)
+            node.options += ["--join", ",".join(self.addresses)]
+            node.start()
+
     def plan(self):
         steps = [self.drain_and_undrain, self.remove, self.remove_while_down, self.remove_and_restore]
         steps += [self.heal_old, self.heal_rolled_back, self.heal_empty, self.roll, self.lose_control]

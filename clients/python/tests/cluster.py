@@ -49,17 +49,25 @@ class Cluster:
         self.servers = [f"127.0.0.1:{port}" for port in free_ports(FOUNDERS)]
         self._folder, self._shards = folder, shards
         self._processes: dict[int, subprocess.Popen[bytes]] = {}
+        self._founding = set(range(1, FOUNDERS + 1))
 
     def start(self, node: int) -> None:
         command = [PROGRAM, "serve", "--listen", self.servers[node - 1]]
         command += ["--data", str(self._folder / f"node-{node}")]
-        if node <= FOUNDERS:
+        if node in self._founding:
             command += ["--peers", ",".join(self.servers[:FOUNDERS])]
             command += ["--shards", str(self._shards)] if self._shards else []
         else:
             command += ["--join", ",".join(self.servers[: node - 1])]
         with open(self._folder / f"node-{node}.log", "ab") as log:
             self._processes[node] = subprocess.Popen(command, stdout=log, stderr=log)
+
+    def prepare_to_grow(self) -> None:
+        """Restarts the last founder with --join, without which only one node would be admitted."""
+        self.kill(FOUNDERS)
+        self._founding.remove(FOUNDERS)
+        self.start(FOUNDERS)
+        self.wait()
 
     def join(self) -> int:
         """Starts a new node at an address that no node has had, and gives its id."""

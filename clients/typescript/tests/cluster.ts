@@ -47,6 +47,7 @@ export class Cluster implements AsyncDisposable {
   readonly folder = mkdtempSync(join(tmpdir(), "runnel-"));
   readonly servers: string[] = [];
   readonly #processes = new Map<number, ChildProcess>();
+  #lastFounding = FOUNDERS;
 
   private constructor(private readonly flags: string[]) {
     process.on("exit", () => this.#processes.forEach((node) => node.kill("SIGKILL")));
@@ -75,8 +76,16 @@ export class Cluster implements AsyncDisposable {
     const place = ["--listen", this.servers[node - 1]!, "--data", join(this.folder, `node-${node}`)];
     const founding = ["--peers", this.servers.slice(0, FOUNDERS).join(), ...this.flags];
     const joining = ["--join", this.servers.slice(0, node - 1).join()];
-    const command = ["serve", ...place, ...(node <= FOUNDERS ? founding : joining)];
+    const command = ["serve", ...place, ...(node <= this.#lastFounding ? founding : joining)];
     this.#processes.set(node, spawn(PROGRAM, command, { stdio: "ignore" }));
+  }
+
+  /** Restarts the last founder with --join, without which only one node would be admitted. */
+  async prepareToGrow(): Promise<void> {
+    await this.kill(FOUNDERS);
+    this.#lastFounding = FOUNDERS - 1;
+    this.start(FOUNDERS);
+    await this.wait();
   }
 
   /** Starts a new node at an address that no node has had, and gives its id. */

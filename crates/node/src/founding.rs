@@ -5,6 +5,7 @@
 //! any other, sees that its disk is not the one named, and can never found it a second time.
 //!
 //! A cluster also calls on its members. So a wiped node is found even if all that it names have gone.
+//! [`growth`] sees to it that the founders are not all wiped and able to found while the cluster lives on.
 
 use std::io;
 use std::net::{IpAddr, TcpListener, ToSocketAddrs};
@@ -21,7 +22,7 @@ use crate::config::is_wildcard;
 use crate::door::{Admitted, Door};
 use crate::greeting::{Greeting, PATIENCE};
 use crate::link::Line;
-use crate::{Config, Error, versions};
+use crate::{Config, Error, growth, versions};
 
 const PAUSE: Duration = Duration::from_millis(20);
 /// Every founder asks the first, which is thus asked about once in this long however many they are.
@@ -235,6 +236,9 @@ impl Search<'_> {
         }
         self.trouble =
             format!("waiting for the control group of cluster {:016x} to admit this node", cluster.id);
+        if let Some(remedy) = growth::remedy(&cluster, self.config.address()) {
+            self.trouble += &format!(". {remedy}");
+        }
         self.newest = Some(cluster);
         Ok(None)
     }

@@ -11,6 +11,7 @@ mod door;
 mod engine;
 mod founding;
 mod greeting;
+mod growth;
 mod limits;
 mod link;
 mod lobby;
@@ -138,12 +139,17 @@ struct Process<'a> {
 impl Process<'_> {
     /// One life of the broker.
     fn serve(&mut self) -> Result<(), Error> {
-        let Some(identity) = self.identify()? else { return Ok(()) };
+        let Some(mut identity) = self.identify()? else { return Ok(()) };
         let cluster = identity.cluster.clone().expect("it has been identified");
         let node = member_at(&cluster, self.config.address())
             .filter(|_| identity.address == *self.config.address())
             .ok_or_else(|| Error::Foreign(format!("it was made for the node at {}", identity.address)))?;
         let latest = identity.latest.clone().unwrap_or_else(|| cluster.clone());
+        growth::check_command_line(self.config, &latest, node, identity.had_join)?;
+        if !identity.had_join && !self.config.join.is_empty() {
+            identity.had_join = true;
+            self.folder.save_identity(&identity)?;
+        }
         if latest.members.len() == 1 {
             tracing::warn!(
                 "this is a single node, which keeps one copy of the data: if its disk is lost, so is everything"
@@ -185,8 +191,12 @@ impl Process<'_> {
             Some(identity) => identity,
             None => {
                 let cluster = self.known.clone().filter(|known| member_at(known, address).is_some());
-                let identity =
-                    Identity { disk: rand::random(), address: address.clone(), cluster, latest: None };
+                let identity = Identity {
+                    disk: rand::random(),
+                    address: address.clone(),
+                    cluster,
+                    ..Identity::default()
+                };
                 self.folder.save_identity(&identity)?;
                 identity
             }

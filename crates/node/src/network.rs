@@ -117,6 +117,8 @@ pub struct Network {
     half_sent: usize,
     own_ip: IpAddr,
     node: NodeId,
+    /// It has been started with `--join`.
+    never_founds: bool,
     connections: Slab<Connection>,
     /// Connections that may have bytes to read: those yet to prove who they are, clients, and nodes.
     strangers_to_read: VecDeque<usize>,
@@ -156,6 +158,7 @@ impl Network {
             half_sent: 0,
             own_ip,
             node,
+            never_founds: !config.join.is_empty(),
             connections: Slab::new(),
             strangers_to_read: VecDeque::new(),
             clients_to_read: VecDeque::new(),

@@ -55,7 +55,8 @@ pub struct Settings {
     /// the node is a cluster of one
     #[arg(long, env = "RUNNEL_PEERS", value_name = "A,B,C", value_delimiter = ',')]
     pub peers: Vec<String>,
-    /// One or more nodes of a running cluster, of which this one is to be a member. It never founds one
+    /// One or more nodes of a running cluster, of which this one is to be a member. It never founds one.
+    /// A founder must be restarted with this before the cluster can outgrow its founders
     #[arg(long, env = "RUNNEL_JOIN", value_name = "A,B", value_delimiter = ',')]
     pub join: Vec<String>,
     /// The rack or availability zone. A shard's replicas are kept in different ones

@@ -44,6 +44,9 @@ pub struct Identity {
     /// A later description, from when its members last changed.
     #[prost(message, optional, tag = "4")]
     pub latest: Option<Cluster>,
+    /// The node has run with `--join`, so its cluster may count on its never founding another.
+    #[prost(bool, tag = "5")]
+    pub had_join: bool,
 }
 
 impl Identity {
@@ -207,7 +210,7 @@ mod tests {
     proptest! {
         #[test]
         fn an_identity_round_trips_and_no_flip_or_cut_passes(disk: u64, address: String, at: prop::sample::Index) {
-            let identity = Identity { disk, address, cluster: Some(Cluster { id: 7, ..Cluster::default() }), latest: None };
+            let identity = Identity { disk, address, cluster: Some(Cluster { id: 7, ..Cluster::default() }), ..Identity::default() };
             let mut bytes = identity.to_file(FORMAT);
             prop_assert_eq!(Identity::from_file(&bytes).unwrap(), identity);
 

@@ -86,6 +86,8 @@ pub struct LocalCluster {
     options: Options,
     root: PathBuf,
     founders: usize,
+    /// The founders that are started with `--join` by now.
+    switched: BTreeSet<NodeId>,
     /// Nodes that will never be started again.
     retired: BTreeSet<NodeId>,
     /// `None` for a node that is down.
@@ -105,13 +107,20 @@ impl LocalCluster {
         };
         let keeper = Keeper::start(options.data.is_none().then_some(root.as_path()))?;
         let processes = options.addresses.iter().map(|_| None).collect();
-        let (founders, retired) = (options.addresses.len(), BTreeSet::new());
-        let mut cluster = LocalCluster { options, root, founders, retired, processes, keeper };
+        let (founders, switched, retired) = (options.addresses.len(), BTreeSet::new(), BTreeSet::new());
+        let mut cluster = LocalCluster { options, root, founders, switched, retired, processes, keeper };
         for node in cluster.nodes() {
             cluster.certify(node)?;
             cluster.start_node(node)?;
         }
         Ok(cluster)
+    }
+
+    /// Restarts a founder with `--join`, now and from now on, so that the cluster can grow. Does not wait for it to serve.
+    pub fn switch_to_join(&mut self, node: NodeId, patience: Duration) -> Result<()> {
+        self.stop(node, patience)?;
+        self.switched.insert(node);
+        self.start_node(node)
     }
 
     /// Starts a further node, which asks the others to let it join. Does not wait for that.
@@ -236,13 +245,15 @@ impl LocalCluster {
         self.processes[index(node)].as_ref().map(Child::id)
     }
 
-    /// The command that starts a node, the first time and every later one.
+    /// The command that starts a node. Only [`Self::switch_to_join`] makes it another kind of command.
     pub fn command(&self, node: NodeId) -> Command {
         let mut command = Command::new(&self.options.broker);
         command.args(["serve", "--listen", &self.address(node).to_string()]);
         command.arg("--data").arg(self.folder(node));
         if index(node) >= self.founders {
             command.args(["--join", &self.list(self.nodes().filter(|&other| other != node))]);
+        } else if self.switched.contains(&node) {
+            command.args(["--join", &self.list(self.all_nodes().take(self.founders))]);
         } else if self.founders > 1 {
             command.args(["--peers", &self.list(self.all_nodes().take(self.founders))]);
         }

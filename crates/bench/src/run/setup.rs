@@ -34,6 +34,13 @@ pub fn start_cluster(
         ..cluster::Options::new(binary, scenario.nodes)?
     })?;
     cluster.wait_until_ready(scenario.limits.patience)?;
+    if scenario.all_nodes() > scenario.nodes {
+        // Any of them may be down or gone when the newcomers ask.
+        for founder in cluster.nodes() {
+            cluster.switch_to_join(founder, scenario.limits.patience)?;
+            cluster.wait_until_ready(scenario.limits.patience)?;
+        }
+    }
     if let Some(after) = scenario.heal_after {
         Errand::new(format!("cluster set --heal-after {}ms", after.as_millis()))
             .finish(&cluster, scenario.limits.patience)?;

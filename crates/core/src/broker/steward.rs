@@ -44,6 +44,15 @@ impl Broker {
         self.applicant_arrived(applicant);
     }
 
+    /// The same, but heeded only if it would be the one member that is no founder. Only the control group's
+    /// leader can know that, so the request is not passed on.
+    pub fn handle_first_join(&mut self, address: String, zone: String) {
+        let has_only_founders = self.host.cluster.members.iter().all(|member| member.founding_disk != 0);
+        if has_only_founders && self.steward.applicants.is_empty() && !self.is_describing() {
+            self.applicant_arrived(Applicant { address, zone });
+        }
+    }
+
     pub(super) fn applicant_arrived(&mut self, Applicant { address, zone }: Applicant) {
         let Steward { applicants, leads_since, .. } = &mut self.steward;
         if leads_since.is_some()

@@ -13,6 +13,7 @@ use runnel_proto::{Error, NodeId};
 
 use super::{Dialled, Network, Party};
 use crate::greeting::Greeting;
+use crate::growth::{self, Admission};
 use crate::link::{self, Line, Link};
 use crate::versions;
 
@@ -58,7 +59,7 @@ impl Network {
             self.peers.entry(dialled).or_default().foreign =
                 Some(greeting.cluster_id).filter(|&id| id != cluster.id && id != 0);
         } else if greeting.joins == cluster.id {
-            broker.handle_join(greeting.address, greeting.zone);
+            self.asked_to_admit(greeting.address, greeting.zone, broker);
         } else if cluster.last_node == 1 && greeting.called != 0 && greeting.cluster_id != cluster.id {
             // A node that is alone calls nobody, so only this can show that it has founded a cluster in error.
             self.peers.entry(node).or_default().foreign = Some(greeting.cluster_id);
@@ -80,6 +81,21 @@ impl Network {
         links.insert(if dialled.is_some() == (self.node < node) { 0 } else { links.len() }, key);
         broker.handle_peer_connected(node);
         Ok(())
+    }
+
+    /// A joiner asks every member in turn, so it comes to the one that can let it in.
+    fn asked_to_admit(&mut self, address: String, zone: String, broker: &mut Broker) {
+        let cluster = broker.cluster();
+        let admission = Admission::of(cluster);
+        if admission == Admission::Any || self.never_founds && growth::is_founder(cluster, self.node) {
+            broker.handle_join(address, zone);
+        } else if admission == Admission::One {
+            broker.handle_first_join(address, zone);
+        } else if let Some(remedy) = growth::remedy(cluster, &address)
+            && self.complaints.is_due("a node asks to join", self.now)
+        {
+            tracing::warn!("{address} asks to join. {remedy}");
+        }
     }
 
     fn greeting(&self, broker: &Broker) -> Greeting {

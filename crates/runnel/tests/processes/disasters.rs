@@ -165,6 +165,7 @@ async fn one_of_three_goes_on_with_what_it_had_and_grows_again_and_the_lost_are_
     for returned in [B, C].map(|node| Running::start(&mut cluster.command(node))) {
         returned.end().await.failed(REMOVED, "has been removed");
     }
+    cluster.switch_to_join(A, PATIENCE).unwrap();
     let join = |(at, address)| {
         let mut serve = runnel(&format!("serve --listen {address} --join {}", cluster.address(A)));
         Running::start(serve.arg("--data").arg(cluster.root().join(format!("new-{at}"))))

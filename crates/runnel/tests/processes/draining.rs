@@ -128,6 +128,7 @@ async fn what_would_endanger_data_is_refused() {
 async fn every_founder_is_replaced_under_clients_and_nodes_that_were_told_only_of_founders() {
     let mut cluster = Cluster::start(3);
     let [first, second, third] = [1, 2, 3].map(NodeId);
+    cluster.prepare_to_grow(third);
     let client = cluster.client().await;
     let mut ledger = Ledger::new(&client, "chat").await;
     ledger.write(&client).await;

@@ -12,6 +12,7 @@ use crate::harness::*;
 #[tokio::test(flavor = "multi_thread")]
 async fn one_node_grows_to_three_and_can_then_be_lost() {
     let mut cluster = Cluster::start(1);
+    cluster.prepare_to_grow(NodeId(1));
     let (client, first) = (cluster.client().await, NodeId(1));
     let mut ledger = Ledger::new(&client, "chat").await;
     ledger.write(&client).await;
@@ -40,12 +41,15 @@ async fn one_node_grows_to_three_and_can_then_be_lost() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_first_node_that_is_emptied_and_founds_a_second_cluster_stops_when_the_first_calls() {
     let mut cluster = Cluster::start(1);
+    cluster.prepare_to_grow(NodeId(1));
     let (first, others) = (NodeId(1), [cluster.join().await, cluster.join().await]);
     cluster.until_even(3).await;
     others.iter().for_each(|&node| cluster.pause(node).unwrap());
     cluster.kill(first).unwrap();
     disk::wipe(&cluster.folder(first)).unwrap();
-    let alone = Running::start(&mut cluster.command(first));
+    // An operator has taken its --join away again.
+    let mut as_at_first = runnel(&format!("serve --listen {} --shards 4", cluster.address(first)));
+    let alone = Running::start(as_at_first.arg("--data").arg(cluster.folder(first)));
     until_serving(cluster.address(first)).await;
     others.iter().for_each(|&node| cluster.resume(node).unwrap());
     alone.end().await.failed(1, "another cluster has a member at its address");
@@ -59,6 +63,7 @@ async fn a_first_node_that_is_emptied_and_founds_a_second_cluster_stops_when_the
 #[tokio::test(flavor = "multi_thread")]
 async fn whether_a_damaged_disk_is_rebuilt_goes_by_the_present_cluster() {
     let mut cluster = Cluster::start(1);
+    cluster.prepare_to_grow(NodeId(1));
     let (client, first) = (cluster.client().await, NodeId(1));
     let mut ledger = Ledger::new(&client, "chat").await;
     ledger.write(&client).await;
@@ -84,6 +89,7 @@ async fn whether_a_damaged_disk_is_rebuilt_goes_by_the_present_cluster() {
 #[tokio::test(flavor = "multi_thread")]
 async fn three_nodes_grow_to_twelve_and_move_no_more_than_needed() {
     let mut cluster = Cluster::start_sharded(3, 24, 0);
+    cluster.prepare_to_grow(NodeId(3));
     let client = cluster.client().await;
     let mut ledger = Ledger::new(&client, "chat").await;
     ledger.write(&client).await;
@@ -119,7 +125,10 @@ async fn a_node_that_is_to_join_founds_nothing_and_waits_for_its_cluster() {
     let all = format!("--join {joiner},{other},{founder}");
     let _joiners = [serve(joiner, &all), serve(other, &format!("{all} --peers {other}"))];
     throughout(3 * QUIET, async || assert!(probe(joiner).is_err() && probe(other).is_err())).await;
-    let _founder = serve(founder, "--shards 2");
+    let alone = serve(founder, "--shards 2");
+    until_serving(founder).await;
+    drop(alone);
+    let _founder = serve(founder, &all);
     assert_eq!(until_serving(joiner).await + until_serving(other).await, 2 + 3);
 }
 

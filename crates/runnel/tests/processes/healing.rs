@@ -92,6 +92,7 @@ async fn a_node_that_was_frozen_while_it_led_is_healed_and_wakes() {
 async fn replicas_stay_in_three_zones_and_a_lost_zone_stops_nothing() {
     let mut cluster = Cluster::start_sharded(3, 8, 3);
     assert!(is_in_three_zones(&cluster.description().await), "founders tell each other their zones");
+    cluster.prepare_to_grow(NodeId(3));
     let client = cluster.client().await;
     let mut ledger = Ledger::new(&client, "chat").await;
     ledger.write(&client).await;

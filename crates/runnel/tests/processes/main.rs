@@ -37,6 +37,8 @@ mod pauses;
 #[cfg(target_os = "linux")]
 mod pods;
 mod pools;
+#[cfg(target_os = "linux")]
+mod refounding;
 mod rights;
 mod scenarios;
 mod serve;

@@ -21,7 +21,7 @@ fn hex(bytes: &[u8]) -> String {
 fn the_identity_file() {
     let directory = tempfile::tempdir().unwrap();
     let cluster = Some(wire::Cluster { id: 9, version: 1, ..wire::Cluster::default() });
-    let identity = Identity { disk: 7, address: "a:1".into(), cluster, latest: None };
+    let identity = Identity { disk: 7, address: "a:1".into(), cluster, ..Identity::default() };
     Folder::lock(directory.path()).unwrap().save_identity(&identity).unwrap();
     assert_eq!(
         hex(&fs::read(directory.path().join("identity")).unwrap()),

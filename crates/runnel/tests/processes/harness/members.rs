@@ -37,6 +37,12 @@ impl Cluster {
         until_some("a node answers", async || self.survey_running().cluster().cloned()).await
     }
 
+    /// Restarts a founder with `--join`, without which the cluster would not outgrow its founders.
+    pub fn prepare_to_grow(&mut self, founder: NodeId) {
+        self.switch_to_join(founder, PATIENCE).unwrap();
+        self.until_whole();
+    }
+
     /// Adds a node, and waits until it is a member, so that its id is its number.
     pub async fn join(&mut self) -> NodeId {
         let node = self.add_node().unwrap();

@@ -104,8 +104,13 @@ impl Running {
     /// The same for standard error.
     #[track_caller]
     pub fn read_errors_until(&mut self, words: &str) -> String {
+        self.read_errors_until_any(&[words])
+    }
+
+    #[track_caller]
+    pub fn read_errors_until_any(&mut self, words: &[&str]) -> String {
         let mut printed = String::new();
-        while !printed.lines().next_back().is_some_and(|line| line.contains(words)) {
+        while !printed.lines().next_back().is_some_and(|line| words.iter().any(|it| line.contains(it))) {
             printed +=
                 &self.stderr.recv_timeout(PATIENCE).unwrap_or_else(|_| panic!("no {words:?} in:\n{printed}"));
         }

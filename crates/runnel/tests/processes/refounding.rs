@@ -1,0 +1,210 @@
+//! Founders that have lost their disks and are cut off must not found a second cluster.
+//!
+//! The operator here changes a command line only when a node asks for that, and otherwise goes on using it.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::process::Command;
+
+use runnel_bench::cluster::probe::{Survey, probe};
+use runnel_bench::cluster::{disk, free_addresses};
+use runnel_client::{Client, NodeId};
+
+use crate::harness::isolation::{Namespaces, isolated};
+use crate::harness::program::{Running, run, runnel};
+use crate::harness::*;
+
+/// A node, and the command line in its unit file.
+struct Unit {
+    address: SocketAddr,
+    folder: tempfile::TempDir,
+    flags: String,
+    running: Option<Running>,
+}
+
+impl Unit {
+    fn start(address: SocketAddr, flags: &str) -> Unit {
+        let mut unit =
+            Unit { address, folder: tempfile::tempdir().unwrap(), flags: flags.into(), running: None };
+        unit.restart();
+        unit
+    }
+
+    fn data(&self) -> PathBuf {
+        self.folder.path().join("data")
+    }
+
+    fn command(&self, flags: &str) -> Command {
+        let mut command = runnel(&format!("serve --listen {} --shards 4 {flags}", self.address));
+        command.arg("--data").arg(self.data());
+        command
+    }
+
+    fn restart(&mut self) {
+        self.running = None;
+        self.running = Some(Running::start(&mut self.command(&self.flags)));
+    }
+
+    fn lose_disk(&mut self) {
+        self.running = None;
+        disk::wipe(&self.data()).unwrap();
+        self.restart();
+    }
+
+    /// The flag that it says a founder must be given, if it does so before it has been admitted.
+    fn asks_for(&mut self) -> Option<String> {
+        let said = self.running.as_mut().unwrap().read_errors_until_any(&["recovered", ASKING]);
+        Some(format!("--join {}", said.split_once(ASKING)?.1.split_once('`')?.0))
+    }
+}
+
+const ASKING: &str = "`--join ";
+
+fn list(addresses: &[SocketAddr]) -> String {
+    addresses.iter().map(ToString::to_string).collect::<Vec<_>>().join(",")
+}
+
+async fn connect(addresses: &[SocketAddr]) -> Client {
+    Client::builder()
+        .servers(addresses.iter().map(ToString::to_string))
+        .deadline(PATIENCE)
+        .connect()
+        .await
+        .unwrap()
+}
+
+async fn operate(addresses: &[SocketAddr], words: &str) {
+    run(&mut runnel(&format!("{words} --servers {}", list(addresses)))).await.ok();
+}
+
+/// Starts the joiners one by one. If one asks, the last founder gets the flag that it names.
+async fn grow(founders: &mut [Unit], joiners: &[SocketAddr]) -> Vec<Unit> {
+    let mut joined = vec![];
+    for &address in joiners {
+        let mut joiner = Unit::start(address, &format!("--join {}", founders[0].address));
+        if let Some(flag) = joiner.asks_for() {
+            let founder = founders.last_mut().unwrap();
+            founder.flags += &format!(" {flag}");
+            founder.restart();
+        }
+        until_serving(address).await;
+        joined.push(joiner);
+    }
+    operate(joiners, "cluster wait").await;
+    joined
+}
+
+fn separate(network: &Namespaces, these: &[SocketAddr], those: &[SocketAddr]) {
+    for (this, that) in these.iter().flat_map(|this| those.iter().map(move |that| (this.ip(), that.ip()))) {
+        network.cut(this, that);
+        network.cut(that, this);
+    }
+}
+
+/// A new client that reaches only these gets no send acknowledged.
+async fn assert_nothing_is_acknowledged(addresses: &[SocketAddr]) {
+    let sent =
+        run(&mut runnel(&format!("send lost hello --deadline 5s --servers {}", list(addresses)))).await;
+    assert!(matches!(sent.status, Some(3 | 4)), "a second cluster took it: {sent:?}");
+    assert!(addresses.iter().all(|&address| probe(address).is_err()));
+}
+
+async fn first_of_a_grown_cluster_is_emptied(network: Namespaces, flags: fn(SocketAddr) -> String) {
+    let all = free_addresses(3).unwrap();
+    let mut first = [Unit::start(all[0], &flags(all[0]))];
+    let client = connect(&all[..1]).await;
+    let mut ledger = Ledger::new(&client, "chat").await;
+    ledger.write(&client).await;
+    let _others = grow(&mut first, &all[1..]).await;
+
+    separate(&network, &all[..1], &all[1..]);
+    first[0].lose_disk();
+    assert_nothing_is_acknowledged(&all[..1]).await;
+    ledger.write(&client).await;
+    network.heal();
+    assert_eq!(until_serving(all[0]).await, 1);
+    ledger.verify(&client).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_first_node_of_a_cluster_that_grew_from_one_is_emptied_while_cut_off() {
+    isolated(async |network| first_of_a_grown_cluster_is_emptied(network, |_| String::new()).await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn so_is_one_that_was_its_own_only_peer() {
+    isolated(async |network| {
+        first_of_a_grown_cluster_is_emptied(network, |own| format!("--peers {own}")).await
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn all_three_founders_are_drained_and_then_emptied_while_cut_off() {
+    isolated(async |network| {
+        let all = free_addresses(6).unwrap();
+        let (old, new) = all.split_at(3);
+        let start = |&address| Unit::start(address, &format!("--peers {}", list(old)));
+        let mut founders: Vec<Unit> = old.iter().map(start).collect();
+        let client = connect(old).await;
+        let mut ledger = Ledger::new(&client, "chat").await;
+        ledger.write(&client).await;
+        let _joined = grow(&mut founders, new).await;
+        for node in 1..=3 {
+            operate(new, &format!("node drain {node}")).await;
+        }
+        operate(new, "cluster wait").await;
+
+        separate(&network, old, new);
+        founders.iter_mut().for_each(|founder| founder.running = None);
+        founders.iter_mut().for_each(Unit::lose_disk);
+        assert_nothing_is_acknowledged(old).await;
+        ledger.write(&client).await;
+        network.heal();
+        for (node, &address) in (1..).zip(old) {
+            assert_eq!(until_serving(address).await, node);
+        }
+        ledger.verify(&client).await;
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn of_newcomers_that_ask_at_once_only_one_is_admitted_until_a_founder_has_join() {
+    let mut cluster = Cluster::start(3);
+    for _ in 4..=7 {
+        cluster.add_node().unwrap();
+    }
+    cluster.until_described("one is admitted", |it| it.members.len() > 3).await;
+    let has_said = async || {
+        (1..=3).map(NodeId).all(|node| std::fs::read_to_string(cluster.log(node)).unwrap().contains(ASKING))
+    };
+    until("the founders say what to do", has_said).await;
+    throughout(3 * QUIET, async || assert_eq!(cluster.description().await.members.len(), 4)).await;
+    cluster.switch_to_join(NodeId(2), PATIENCE).unwrap();
+    cluster.until_even(7).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_member_refuses_a_command_line_that_could_found_another_cluster() {
+    let _turn = Turn::wait();
+    let all = free_addresses(3).unwrap();
+    let peers = format!("--peers {}", list(&all));
+    let mut founders: Vec<Unit> = all.iter().map(|&address| Unit::start(address, &peers)).collect();
+    let until_whole = async || until("it is whole", async || Survey::take(&all).unready().is_none()).await;
+    until_whole().await;
+
+    let first = &mut founders[0];
+    first.running = None;
+    for flags in [String::new(), format!("--peers {}", all[0]), format!("--peers {}", list(&all[..2]))] {
+        run(&mut first.command(&flags)).await.failed(1, &format!("{ASKING}{}`", all[1]));
+    }
+    // Others may have been admitted on the strength of this.
+    first.flags = format!("--join {}", all[1]);
+    first.restart();
+    until_whole().await;
+    first.running = None;
+    run(&mut first.command(&peers)).await.failed(1, "has been started with --join before");
+    first.restart();
+    until_whole().await;
+}
