@@ -9,8 +9,7 @@ use runnel_proto::{Code, Error, frame};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::client::{Builder, Client};
-use super::socket;
-use super::stream::Stream;
+use super::stream::{Stream, closed_by_node};
 use crate::outcome::{Failure, Outcome};
 
 /// How much room each read is given.
@@ -100,7 +99,7 @@ async fn exchange(
         }
         received.reserve(READ_BYTES);
         if stream.read_buf(&mut received).await? == 0 {
-            return Err(socket::closed_by_node());
+            return Err(closed_by_node());
         }
     }
 }

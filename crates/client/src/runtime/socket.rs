@@ -14,7 +14,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use super::clock::now;
 use super::shared::Shared;
-use super::stream::Stream;
+use super::stream::{Stream, closed_by_node};
 use crate::protocol::ConnectionId;
 
 /// The most that one read takes, and so the most that is decoded in one turn of the lock.
@@ -30,10 +30,6 @@ pub(super) async fn run(shared: Arc<Shared>, id: ConnectionId, address: String, 
         Err(error) => error,
     };
     shared.turn(|state| state.machine.handle_disconnected(now(), id, &cause.to_string()));
-}
-
-pub(super) fn closed_by_node() -> io::Error {
-    io::Error::new(io::ErrorKind::UnexpectedEof, "the node closed the connection")
 }
 
 struct Socket<'a> {

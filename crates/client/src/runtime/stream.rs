@@ -10,7 +10,9 @@ use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 
-use super::socket::closed_by_node;
+pub(super) fn closed_by_node() -> io::Error {
+    io::Error::new(io::ErrorKind::UnexpectedEof, "the node closed the connection")
+}
 
 pub(super) enum Stream {
     Plain(TcpStream),
