@@ -4,7 +4,7 @@
 //! that nobody has found, no other disk fails. A fault that has to wait holds up those behind it.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::net::SocketAddr;
+use std::net::{SocketAddr, TcpStream};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread;
@@ -215,6 +215,13 @@ impl Director {
         !self.free_nodes().contains(&node) || self.starting.iter().any(|starting| starting.node == node)
     }
 
+    /// No program can catch a signal in the moment after it is started. A node can by the time that it
+    /// listens, which is before it recovers its disk.
+    fn is_just_started(&self, node: NodeId) -> bool {
+        self.starting.iter().any(|starting| starting.node == node)
+            && TcpStream::connect_timeout(&self.cluster.address(node), TICK).is_err()
+    }
+
     /// Whom a fault hits, or `None` if it has to wait.
     fn choose(&mut self, fault: &Fault) -> Option<Vec<NodeId>> {
         if fault.kind.hits_disk() && !self.whole || fault.wait && !self.is_at_rest {
@@ -224,8 +231,7 @@ impl Director {
         let nodes = self.cluster.nodes().count() + self.changes.destroyed();
         let is_at_limit = free.len() < nodes && free.len() <= nodes / 2 + 1;
         free.retain(|&node| !(fault.kind.hits_disk() && self.changes.is_removing(node)));
-        // No program can catch a signal in the moment after it is started.
-        free.retain(|&node| !(fault.kind == FaultKind::Stop && self.is_recovering(node)));
+        free.retain(|&node| !(fault.kind == FaultKind::Stop && self.is_just_started(node)));
         let hit = match (fault.node, self.damaged.filter(|_| fault.kind.hits_disk())) {
             (Target::All, _) => self.cluster.nodes().collect(),
             (Target::Zone(zone), _) => {
