@@ -28,7 +28,7 @@ to be, and four have been made stricter.
 | `27342ca` | The audit judges an `inspect` during which the hold was attached | Yes: between a handover and the `reattach` there is no holder. | Yes. After 60 s it is judged regardless. |
 | `a20e7c0` | The audit's new rules excuse a salvaged leader's tail, `LOAN_OVERRUN` as a refusal, and any cause behind a repeated borrow | They held the broker to pages that had left these out. The pages now say them. | Yes. Each excuse needs a retry, or is judged by another rule. |
 | `a20e7c0` | It excuses nodes without half of their witnesses while the control group is down | Yes: such a node must stop. | Only since the guarantees state that condition, as they now do. With just the seats down, nothing is excused. |
-| `9f938cf` | `chaos` sends no SIGTERM to a node that has yet to serve | Yes: it signalled one before any program could have a handler. | **Nearly, and not mended.** It spares all of a recovery, where the first moment would do. |
+| `9f938cf` | `chaos` sends no SIGTERM to a node that has yet to serve | Yes: it signalled one before any program could have a handler. | **Nearly.** It spared all of a recovery, where the first moment would do. |
 | `92eaa80` | It doesn't drain a zone's last node | Yes: that is rightly refused. | Yes. Nothing changes without zones. |
 | `7595357` | Rest needs witnesses that are spread over the zones | Yes: it took a pause in a change for its end. | Yes. A cluster that never spreads them now fails. |
 | `0db257d`, `bde242e` | A client's own later commit explains no gap; the clients' tests share their set-up | Nothing had failed. | Stricter; the old tests' faults and limits are the same. |
@@ -62,7 +62,7 @@ was changed, and the simulator and the checker were not touched but for one new 
 | `74ef63b` | The audit accepts the three new limits' refusals | Nothing had failed. | Yes. Only for topics with those settings, which no older act has, and a new rule judges each refusal that comes before the healing. |
 | `74ef63b` | [Five mistakes](052-audit-of-security.md#the-audits-own-mistakes), mended before the first commit | All but one, as they are told. **The fourth can't be shown:** its record doesn't say whether a certificate was missing or wrong. | The rules as committed fit the pages, with 2.2 s for "two seconds". A missing certificate and a wrong one both still fail. The first drafts are not there to compare. |
 
-`9f938cf`, above, is still not mended.
+`9f938cf`, above, was mended later: `chaos` spares a node only until it listens, which is before it recovers its disk.
 
 ## The audit's count of seats, `0a8564b`
 
@@ -75,4 +75,4 @@ members, of which only seven or eight are not drained, it takes three or five. A
 
 The page and the rule both leave out three things that `seats.rs` does: drained nodes don't count, five seats are kept down to eight nodes, and three or more
 zones that can't hold five, at two to a zone, have three. So a cluster that shrinks to eight would fail the rule wrongly. Neither record has any of these
-cases at the threshold. Not mended: the page should state them, and the rule then ask for one number.
+cases at the threshold. Since then the page states them, and the rule asks for one number.

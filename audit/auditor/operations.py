@@ -1,5 +1,6 @@
 """The rules for what an operator saw of the members, and what clients saw in an outage that must stop nothing."""
 
+import collections
 import math
 
 # Under the `heal_after` of the run, so that only a failover can meet it. This finds a stop, and not milliseconds.
@@ -9,7 +10,14 @@ LONGEST_STOP = 20
 HEAL_ERROR = 1
 
 
-def at_rest(rest, require):
+def seats_due(sharing, before):
+    """docs/operations.md, "The control group is down". `before` is the number of seats at the last rest."""
+    zones = collections.Counter(node["zone"] or node["id"] for node in sharing)
+    can_spread = len(zones) < 3 or sum(min(count, 2) for count in zones.values()) >= 5
+    return 5 if can_spread and len(sharing) >= (8 if before == 5 else 9) else 3
+
+
+def at_rest(rest, seats_before, require):
     nodes, (control, *shards) = {node["id"]: node for node in rest["nodes"]}, rest["shards"]
     sharing = [node for node in nodes.values() if not node["draining"]]
     zones = {node["zone"] for node in sharing}
@@ -19,9 +27,8 @@ def at_rest(rest, require):
         if whole and len(zones) >= 3:
             apart = len({nodes[id]["zone"] for id in shard}) == 3
             require("members", "a shard's replicas lie in different zones", apart, shard, rest)
-    # docs/operations.md: "three seats, or five from nine nodes on". It does not say whether a drained node counts.
-    seats = {5 if len(counted) >= 9 else 3 for counted in (sharing, nodes)}
-    require("members", "the control group has its seats", len(set(control)) in seats, control, rest)
+    seats = seats_due(sharing, seats_before)
+    require("members", "the control group has its seats", len(set(control)) == seats, seats, control, rest)
     for node in nodes.values():
         require("members", "after `cluster wait` every node serves", node["serving"], node)
     for node in sharing:
@@ -32,9 +39,11 @@ def at_rest(rest, require):
 
 
 def judge(events, require):
+    seats = 3
     for event in events:
         if event["kind"] == "rest":
-            at_rest(event, require)
+            at_rest(event, seats, require)
+            seats = len(set(event["shards"][0]))
         elif event["kind"] == "voters":
             require(
                 "members", "a move never leaves fewer than three voters", len(event["fewest"]["voters"]) >= 3, event
