@@ -122,7 +122,7 @@ def limits(channel, holding, sent, pauses, require):
         elif event["kind"] == "call" and event["start"] > over:
             require("pools", "no call of a loan that is over is ok", event["outcome"] != "ok", loan, event)
     for call in holding.made(*RENEWALS):
-        # A failover or a reconnect may start the deadline afresh.
+        # This client sends no `elapsed`, so a failover or a reconnect starts its deadline afresh.
         if call["opening"] == loan["opening"]:
             earlier = [c for c in possible(holding.made(*RENEWALS, "reattach")) if c["id"] < call["id"]]
             if call["start"] > max(map(over_by, [loan, *earlier])) + terms["deadline"] / 1000 + RECALL_SLACK:

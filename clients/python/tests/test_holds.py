@@ -268,6 +268,34 @@ async def test_a_member_and_its_loan_come_through_a_failover(stage: Stage) -> No
     assert [message async for message in loan] == []
 
 
+async def test_a_reattach_says_how_long_ago_the_loan_was_certainly_last_renewed(stage: Stage) -> None:
+    async def elapsed() -> int:
+        stage.a.push(interrupt=pb.Interrupt(shard=SHARD, token=TOKEN))
+        return (await stage.a.call("reattach")).reattach.elapsed
+
+    async def check_counts_from(earliest: float) -> None:
+        await asyncio.sleep(0.06)
+        assert 50 <= await elapsed() <= (time.monotonic() - earliest) * 1000
+
+    _, pool = await joined(stage)
+    offer(stage.a, b"job")
+    stage.a.grant(await stage.a.call("attach"))
+    granted, loan = time.monotonic(), await anext(pool)
+    await check_counts_from(granted)
+
+    extended, extend = loan.extend(9), await stage.a.call("extend")
+    assert await elapsed() == 0
+    answered = time.monotonic()
+    stage.a.answer(extend)
+    await extended
+    await check_counts_from(answered)
+
+    asked, commit = time.monotonic(), loan.commit(Position(1, 1), timeout=0.2)
+    await stage.a.call("commit")
+    assert await failure(commit) == (Unknown, Code.DEADLINE)
+    await check_counts_from(asked + 0.19)
+
+
 async def test_cancelling_run_cancels_its_handlers_and_gives_their_loans_back(stage: Stage) -> None:
     _, pool = await joined(stage)
     started = asyncio.Event()

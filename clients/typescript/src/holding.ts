@@ -32,6 +32,9 @@ export class Holding implements SessionHold {
   tape: Tape | undefined;
   readonly #engine: Engine;
   readonly #session: Session;
+  /** For a loan, when it was granted or its last commit or extend ended, and how many are awaited. */
+  #renewed = 0;
+  #renewals = 0;
   #round: number;
   /** The last position that the application took in this round. */
   #taken = Position.START;
@@ -50,6 +53,7 @@ export class Holding implements SessionHold {
     this.subject = { topic, channel, group, token: held.token };
     this.held = heldFrom(held);
     this.deadline = attach.kind.value.loan?.deadline ?? 0;
+    if (this.deadline) this.#renewed = performance.now();
     this.#engine = engine;
     this.#session = attach.session!;
     this.#round = this.held.round;
@@ -68,7 +72,16 @@ export class Holding implements SessionHold {
     convert: (answer: AnswerTo<K>) => T,
     options: CallOptions,
   ): Promise<T> {
-    return this.#ask(new HoldCall(this, kind), convert, options);
+    const answer = this.#ask(new HoldCall(this, kind), convert, options);
+    if (this.deadline && (kind.$case === "commit" || kind.$case === "extend")) {
+      this.#renewals++;
+      const end = () => {
+        this.#renewals--;
+        this.#renewed = performance.now();
+      };
+      answer.then(end, end);
+    }
+    return answer;
   }
 
   detach(options: CallOptions): Promise<void> {
@@ -156,6 +169,7 @@ export class Holding implements SessionHold {
       round: BigInt(this.#round),
       taken: limits.position(this.#taken),
       deadline: this.deadline,
+      elapsed: this.#elapsed(),
     };
     const call = new Call(this.subject, { $case: "reattach", value });
     call.onEnd = (ending) => this.#handleReattached(ending);
@@ -171,6 +185,12 @@ export class Holding implements SessionHold {
     if (this.lost) throw new Refused(this.lost.code, this.lost.message);
     call.session = this.#session;
     return this.#engine.ask(call, convert, options, this.tape);
+  }
+
+  /** The milliseconds of a loan's deadline that have certainly passed. */
+  #elapsed(): number {
+    if (!this.deadline || this.#renewals) return 0;
+    return Math.min(Math.floor(performance.now() - this.#renewed), limits.MAX_UINT32);
   }
 
   /** Only the latest reattach is awaited, so this is the ending of that one. */

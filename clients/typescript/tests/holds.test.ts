@@ -3,9 +3,10 @@
 import { deepEqual, equal, ok, rejects } from "node:assert/strict";
 import { once } from "node:events";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import type { EventKind } from "../dist/connection.js";
-import type { Held, Loan } from "../dist/index.js";
+import { type Held, type Loan, Position } from "../dist/index.js";
 import { Topic } from "../dist/wire/cluster.js";
 import { until } from "./cluster.js";
 import { type Node, TOKEN, answer, at, delivery, held, interrupt, refused, route, stage } from "./stage.js";
@@ -192,6 +193,38 @@ test("a loan's reattach has its latest deadline, and its refusal is the ordinary
   s.one.send(refused(reattach, "HOLD_LOST"));
   await s.one.call("join");
   ok((await loan.messages().next()).done);
+});
+
+test("a reattach says how long ago the loan was certainly last renewed", async () => {
+  using s = await stage();
+  const elapsed = async () => {
+    s.one.send(interrupt());
+    return (await s.one.call("reattach")).kind.value.elapsed;
+  };
+  const checkCountsFrom = async (earliest: number) => {
+    await sleep(60);
+    const told = await elapsed();
+    ok(50 <= told && told <= performance.now() - earliest, `${told} ms`);
+  };
+  const pool = s.client.join();
+  const offered = performance.now();
+  await lend(s.one);
+  const loan = (await pool.loans().next()).value!;
+  await checkCountsFrom(offered);
+
+  const extended = loan.extend(9000);
+  const extend = await s.one.call("extend");
+  equal(await elapsed(), 0);
+  const answered = performance.now();
+  s.one.send(answer(extend));
+  await extended;
+  await checkCountsFrom(answered);
+
+  const asked = performance.now();
+  const commit = loan.commit(new Position(1, 1), { timeout: 200 });
+  await s.one.call("commit");
+  await rejects(commit, { name: "Unknown" });
+  await checkCountsFrom(asked + 190);
 });
 
 test("a call's refusal can be the first news of an overrun", async () => {

@@ -15,7 +15,7 @@ from typing import TypeVar
 from ._calls import DONE, OVERLOAD_PAUSE, Call, Detach, Reply
 from ._engine import Engine
 from ._errors import Error, Refused, refusal
-from ._limits import MESSAGE_OVERHEAD
+from ._limits import MAX_UINT32, MESSAGE_OVERHEAD
 from ._nodes import Nodes
 from ._session import Session
 from ._values import Held, Message, Position, held_from, message_from, position_from
@@ -33,7 +33,7 @@ _START = Position()
 class Holding:
     __slots__ = (
         *("engine", "session", "topic", "channel", "group", "held", "tape", "lost", "is_let_go", "deadline"),
-        "on_let_go",
+        *("on_let_go", "_renewed", "_renewals"),
         *("_round", "_taken", "_uncredited", "_messages", "_handed_back", "_reattach", "_waiters"),
     )
 
@@ -45,6 +45,8 @@ class Holding:
         # For a loan: its latest deadline, and what frees its room.
         self.deadline = attach.attach.loan.deadline
         self.on_let_go: Callable[[], None] | None = None
+        # For a loan: when it was granted or its last commit or extend ended, and how many are awaited.
+        self._renewed, self._renewals = engine.loop.time() if self.deadline else 0.0, 0
         self._round = held.round
         # The last position that the application took in this round.
         self._taken = _START
@@ -67,7 +69,11 @@ class Holding:
             return self.engine.refuse(self.lost)
         call = _HoldCall(wire, reply)
         call.session, call.hold = self.session, self
-        return self.engine.ask(call, timeout, tape=self.tape)
+        future = self.engine.ask(call, timeout, tape=self.tape)
+        if self.deadline and not future.done() and wire.WhichOneof("kind") in ("commit", "extend"):
+            self._renewals += 1
+            future.add_done_callback(self._end_renewal)
+        return future
 
     def detach(self, timeout: float | None) -> asyncio.Future[None]:
         if self.lost is not None:
@@ -156,6 +162,8 @@ class Holding:
         reattach = wire.reattach
         reattach.window, reattach.round = self.engine.settings.window, self._round
         reattach.deadline = self.deadline
+        if self.deadline and not self._renewals:
+            reattach.elapsed = min(int((self.engine.loop.time() - self._renewed) * 1000), MAX_UINT32)
         reattach.taken.life, reattach.taken.seq = self._taken
         call = _Reattach(wire, DONE)
         call.hold = self
@@ -187,6 +195,9 @@ class Holding:
             self.lose(Error(Code.LOAN_ENDED))
         else:
             self.lose(Error(error.code, error.message))
+
+    def _end_renewal(self, _: object) -> None:
+        self._renewed, self._renewals = self.engine.loop.time(), self._renewals - 1
 
     def _repeat_reattach(self, refused: int) -> None:
         if self._reattach == refused:

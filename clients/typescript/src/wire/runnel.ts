@@ -447,6 +447,7 @@ export interface Reattach {
   round: bigint;
   taken: Position | undefined;
   deadline: number;
+  elapsed: number;
 }
 
 export interface Held {
@@ -2552,7 +2553,7 @@ export const Attach: MessageFns<Attach> = {
 };
 
 function createBaseReattach(): Reattach {
-  return { window: 0, round: 0n, taken: undefined, deadline: 0 };
+  return { window: 0, round: 0n, taken: undefined, deadline: 0, elapsed: 0 };
 }
 
 export const Reattach: MessageFns<Reattach> = {
@@ -2571,6 +2572,9 @@ export const Reattach: MessageFns<Reattach> = {
     }
     if (message.deadline !== 0) {
       writer.uint32(32).uint32(message.deadline);
+    }
+    if (message.elapsed !== 0) {
+      writer.uint32(40).uint32(message.elapsed);
     }
     return writer;
   },
@@ -2618,6 +2622,14 @@ export const Reattach: MessageFns<Reattach> = {
             }
 
             message.deadline = reader.uint32();
+            continue;
+          }
+          case 5: {
+            if (tag !== 40) {
+              break;
+            }
+
+            message.elapsed = reader.uint32();
             continue;
           }
         }

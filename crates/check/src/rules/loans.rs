@@ -152,7 +152,7 @@ impl<'a> Loan<'_, 'a> {
         if let Some(end) = ending.filter(|end| is_untold(end.span.end)) {
             return self.broken("a loan did not end when it was caught up or paused", [end.event], tally);
         }
-        // A failover starts the deadline afresh, and so does a suspend or fail that is refused.
+        // Any call counts as a renewal, and the time of a disturbance is excused.
         let renewals = hold.calls.iter().map(|step| step.span.end.min(moment(step.call.end) + run.patience));
         let span = Span::new(renewals.fold(hold.attach.span.end, Micros::max), until);
         let longest = hold.calls.iter().filter_map(extension).fold(self.deadline(), Micros::max);

@@ -41,6 +41,10 @@ impl Call {
         matches!(self.wire.kind, Some(Kind::Detach(_)))
     }
 
+    pub fn is_renewal(&self) -> bool {
+        matches!(self.wire.kind, Some(Kind::Commit(_) | Kind::Extend(_)))
+    }
+
     /// What it counts for against the bound on queued bytes.
     pub fn bytes(&self) -> usize {
         match &self.wire.kind {

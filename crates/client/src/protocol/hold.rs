@@ -131,8 +131,8 @@ impl Hold {
     }
 
     /// Drops the buffered messages, and returns the reattach to be sent under `number`. Only a loan has a
-    /// deadline.
-    pub fn restart(&mut self, number: CallNumber, window: u32, deadline: u32) -> wire::Call {
+    /// deadline, of which `elapsed` has passed.
+    pub fn restart(&mut self, number: CallNumber, window: u32, deadline: u32, elapsed: u32) -> wire::Call {
         let activity = self.activity.get_or_insert_default();
         activity.messages = VecDeque::new();
         activity.state = State::Restarting(number);
@@ -142,6 +142,7 @@ impl Hold {
             round: self.round,
             taken: Some(self.taken),
             deadline,
+            elapsed,
         }))
     }
 

@@ -44,6 +44,30 @@ pub(super) struct Terms {
     pub member: MemberId,
     /// In milliseconds, as last asked for.
     pub deadline: u32,
+    /// When it was granted, or its last commit or extend ended, in whatever way.
+    renewed: Instant,
+    /// The commits and extends that are awaited.
+    renewals: u32,
+}
+
+impl Terms {
+    pub fn new(now: Instant, member: MemberId, deadline: u32) -> Terms {
+        Terms { member, deadline, renewed: now, renewals: 0 }
+    }
+
+    pub fn begin_renewal(&mut self) {
+        self.renewals += 1;
+    }
+
+    pub fn end_renewal(&mut self, now: Instant) {
+        (self.renewed, self.renewals) = (now, self.renewals - 1);
+    }
+
+    /// The milliseconds of the deadline that have certainly passed.
+    pub fn elapsed(&self, now: Instant) -> u32 {
+        let since = now.saturating_duration_since(self.renewed).as_millis();
+        if self.renewals > 0 { 0 } else { since.try_into().unwrap_or(u32::MAX) }
+    }
 }
 
 impl Member {

@@ -6,7 +6,7 @@ use runnel_client::protocol::{HoldId, HoldOperation, MemberId};
 use runnel_client::{Code, Pool};
 use runnel_proto::wire::{self, call, event};
 
-use crate::stage::{NOTHING, SESSION, Stage, at, cluster, config, done, held, refused};
+use crate::stage::{DEADLINE_MS, NOTHING, SESSION, Stage, at, cluster, config, done, held, refused};
 
 /// A member with room for one, whose join in the one shard has been answered.
 fn joined() -> (Stage, MemberId) {
@@ -97,6 +97,38 @@ fn a_failover_brings_the_latest_deadline_along_and_a_swallowed_end_is_ordinary()
         stage.answer(2, 5, refused(refusal));
         assert_eq!(stage.take_all(hold), ["loan ended"]);
     }
+}
+
+#[test]
+fn a_reattach_says_how_long_ago_the_loan_was_certainly_last_renewed() {
+    let (mut stage, _, hold) = lent();
+    let mut term = 1;
+    let mut elapsed = |stage: &mut Stage| {
+        term += 1;
+        stage.calls();
+        stage.elect(2, term);
+        stage.calls().into_iter().find_map(|call| match call.kind {
+            Some(call::Kind::Reattach(reattach)) => Some(reattach.elapsed),
+            _ => None,
+        })
+    };
+    stage.wait(300);
+    assert_eq!(elapsed(&mut stage), Some(300));
+    stage.wait(200);
+    assert_eq!(elapsed(&mut stage), Some(500));
+
+    stage.call_hold(hold, HoldOperation::Extend(Duration::from_secs(7)));
+    let extend = stage.calls()[0].number;
+    stage.wait(100);
+    assert_eq!(elapsed(&mut stage), Some(0));
+    stage.answer(2, extend, done());
+    stage.wait(50);
+    assert_eq!(elapsed(&mut stage), Some(50));
+
+    // Its outcome is unknown.
+    stage.call_hold(hold, HoldOperation::Commit(at(1)));
+    stage.wait(DEADLINE_MS + 70);
+    assert_eq!(elapsed(&mut stage), Some(70));
 }
 
 #[test]

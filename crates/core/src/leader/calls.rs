@@ -145,7 +145,7 @@ impl Leading<'_> {
             self.leader.pools.take(target.key, target.group);
         }
         if matches!(change, Change::Commit(_)) {
-            self.renew_for_commit(target.key, target.group, token);
+            self.renew_for_commit(asker.session, target.key, target.group, token);
         } else if change.stops_deliveries() {
             let wanted = matches!(kind, call::Kind::Attach(_)).then(|| self.want(target, kind));
             self.await_outcome(asker, Condition::Fence, wanted);
@@ -290,6 +290,7 @@ impl Leading<'_> {
             let (wanted, taken) = (self.want(target, kind), reattach.taken.unwrap_or_default());
             let query =
                 Query::Reattach { asker, wanted, token: Token(call.token), round: reattach.round, taken };
+            self.leader.holds.loans.claim(asker.session, Token(call.token), reattach.elapsed);
             self.wait(query);
             return Ok(());
         }

@@ -31,8 +31,15 @@ const TURN_MESSAGES: u32 = 512;
 const DUE_PER_TICK: usize = 500;
 
 impl Leading<'_> {
-    /// Starts or restarts the hold whose token the record has, after `taken`.
-    pub(super) fn grant(&mut self, asker: Asker, wanted: Wanted, record: &Record, taken: Position) {
+    /// Starts or restarts the hold whose token the record has, after `taken`. `elapsed` is of a loan's deadline.
+    pub(super) fn grant(
+        &mut self,
+        asker: Asker,
+        wanted: Wanted,
+        record: &Record,
+        taken: Position,
+        elapsed: u32,
+    ) {
         let Wanted { slot, group, window, deadline } = wanted;
         let cursor = record.cursor(group).expect("its token has been checked");
         let holds = &mut self.leader.holds;
@@ -52,7 +59,7 @@ impl Leading<'_> {
         hold.delivered = taken.min(record.position(record.last));
         holds.set_wait(id, Wait::Nothing);
         if cursor.lent_until != 0 {
-            holds.loans.renew(id, deadline, self.host.now);
+            holds.loans.take_up(id, deadline, elapsed, self.host.now);
         }
         self.leader.pools.forget(self.state.table.get(slot).0, group);
 

@@ -1,7 +1,8 @@
 //! The deadlines of loans. A loan is a hold like any other, but that its record says when it is over, and
 //! that the leader recalls it if its member makes no progress.
 //!
-//! Deadlines are not replicated. After a failover each starts afresh, when its token is presented.
+//! Deadlines are not replicated. A member that presents its token says how much of one has passed, which
+//! can only shorten it: the most that a member gets by lying is what an `extend` would give it.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -15,16 +16,22 @@ use super::{Leader, Leading};
 use crate::channel::Key;
 use crate::command::Command;
 use crate::config::{BEAT, Instant};
-use crate::ids::{GroupId, Map};
+use crate::ids::{GroupId, Map, SessionId};
 use crate::state::HoldId;
 
 const DEFAULT_DEADLINE: Duration = Duration::from_secs(30);
+
+fn length_of(millis: u32) -> Duration {
+    if millis == 0 { DEFAULT_DEADLINE } else { Duration::from_millis(millis.into()) }
+}
 
 #[derive(Default)]
 pub struct Loans {
     /// How long each may go without progress, and when that is up. Never, once it has been recalled.
     terms: Map<HoldId, (Duration, Option<Instant>)>,
     due: BTreeSet<(Instant, HoldId)>,
+    /// The milliseconds that each waiting `reattach` says have passed. A commit can overtake it, and voids that.
+    claims: Map<(SessionId, Token), u32>,
 }
 
 impl Loans {
@@ -36,16 +43,34 @@ impl Loans {
     /// Starts a loan's deadline afresh, with a new length in milliseconds if one is given. Says whether
     /// it was in time.
     pub fn renew(&mut self, id: HoldId, millis: Option<u32>, now: Instant) -> bool {
-        let (length, end) = self.terms.entry(id).or_insert((DEFAULT_DEADLINE, Some(now)));
-        let Some(end) = end else { return false };
+        let Some((length, Some(end))) = self.terms.get_mut(&id) else { return false };
         self.due.remove(&(*end, id));
-        *length = match millis {
-            None => *length,
-            Some(0) => DEFAULT_DEADLINE,
-            Some(millis) => Duration::from_millis(millis.into()),
-        };
+        *length = millis.map_or(*length, length_of);
         *end = now + *length;
         self.due.insert((*end, id))
+    }
+
+    /// Takes up a loan's deadline, of which `elapsed` milliseconds have passed by its member's clock. That
+    /// may run a tenth faster than this one. Of a loan that it has already, the leader knows better.
+    pub fn take_up(&mut self, id: HoldId, millis: Option<u32>, elapsed: u32, now: Instant) {
+        if !self.contains(id) {
+            let length = millis.map_or(DEFAULT_DEADLINE, length_of);
+            let end = now + length.saturating_sub(Duration::from_millis(elapsed.into()) * 9 / 10);
+            self.terms.insert(id, (length, Some(end)));
+            self.due.insert((end, id));
+        }
+    }
+
+    pub fn claim(&mut self, session: SessionId, token: Token, elapsed: u32) {
+        match elapsed {
+            0 => self.claims.remove(&(session, token)),
+            _ => self.claims.insert((session, token), elapsed),
+        };
+    }
+
+    #[inline]
+    pub fn take_claim(&mut self, session: SessionId, token: Token) -> u32 {
+        if self.claims.is_empty() { 0 } else { self.claims.remove(&(session, token)).unwrap_or(0) }
     }
 
     pub fn contains(&self, id: HoldId) -> bool {
@@ -87,8 +112,9 @@ impl Leading<'_> {
 
     /// A commit renews its loan as it goes into the log, and again when it is applied.
     #[inline]
-    pub(super) fn renew_for_commit(&mut self, key: Key, group: GroupId, token: Token) {
+    pub(super) fn renew_for_commit(&mut self, session: SessionId, key: Key, group: GroupId, token: Token) {
         let Leading { leader: Leader { holds, .. }, state, host } = self;
+        holds.loans.take_claim(session, token);
         if !holds.loans.is_empty()
             && let Some(id) = state.table.peek(key).and_then(|slot| holds.find(&state.table, slot, group))
             && holds[id].token == token
@@ -124,8 +150,19 @@ mod tests {
     #[test]
     fn a_loan_is_not_recalled_while_its_commit_may_be_in_the_log() {
         let (mut loans, at) = (Loans::default(), Duration::from_millis);
-        loans.renew(HoldId(1), Some(1_000), at(5_000));
+        loans.take_up(HoldId(1), Some(1_000), 0, at(5_000));
         assert_eq!(loans.next_overrun(at(6_500), Some(at(5_005))), None);
         assert_eq!(loans.next_overrun(at(6_500), Some(at(5_500))), Some(HoldId(1)));
+    }
+
+    #[test]
+    fn a_claim_allows_for_a_fast_clock_and_changes_no_deadline_that_the_leader_knows() {
+        let (mut loans, at) = (Loans::default(), Duration::from_millis);
+        loans.take_up(HoldId(1), Some(4_000), 2_000, at(0));
+        loans.take_up(HoldId(1), Some(9_000), 0, at(1_000));
+        loans.take_up(HoldId(2), Some(4_000), u32::MAX, at(1_000));
+        assert_eq!(loans.next_overrun(at(1_000), None), Some(HoldId(2)));
+        assert_eq!(loans.next_overrun(at(2_199), None), None);
+        assert_eq!(loans.next_overrun(at(2_200), None), Some(HoldId(1)));
     }
 }

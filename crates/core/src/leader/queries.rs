@@ -122,6 +122,10 @@ impl Leading<'_> {
                 .get(&asker.session)
                 .is_none_or(|binding| binding.generation != asker.generation)
         };
+        let elapsed = match query {
+            Query::Reattach { asker, token, .. } => self.leader.holds.loans.take_claim(asker.session, token),
+            _ => 0,
+        };
         match query {
             _ if query.asker().is_some_and(superseded) => {}
             Query::Open { connection, attempt } => self.bind(connection, attempt),
@@ -145,6 +149,7 @@ impl Leading<'_> {
                         wanted,
                         &record,
                         if present == round { taken } else { Position::START },
+                        elapsed,
                     ),
                     Err(Code::Displaced) => self.refuse(asker.connection, asker.number, Code::Displaced),
                     Err(_) => self.refuse(asker.connection, asker.number, Code::HoldLost),
@@ -195,7 +200,7 @@ impl Leading<'_> {
         if let (Outcome::Attached(token), Some(wanted)) = (outcome, wanted) {
             let mut record = self.state.record(wanted.slot);
             match record.held(wanted.group, token, session) {
-                Ok(_) => return self.grant(asker, wanted, &record, Position::START),
+                Ok(_) => return self.grant(asker, wanted, &record, Position::START, 0),
                 // An operator has paused or deleted the channel, which is no failure of a loan.
                 Err(Code::HoldLost) if wanted.deadline.is_some() => why_lost = Code::LoanEnded,
                 Err(code) => why_lost = code,

@@ -97,8 +97,8 @@ fn call_kind() -> impl Strategy<Value = call::Kind> {
         3 => (number(), prefix(), small_number())
             .prop_map(|(member, prefix, room)| Kind::Join(wire::Join { member, prefix, room })),
         2 => small_number().prop_map(Kind::Extend),
-        3 => (small_number(), number(), option::of(position()), small_number()).prop_map(|(window, round, taken, deadline)| {
-            Kind::Reattach(wire::Reattach { window, round, taken, deadline })
+        3 => (small_number(), number(), option::of(position()), small_number(), small_number()).prop_map(|(window, round, taken, deadline, elapsed)| {
+            Kind::Reattach(wire::Reattach { window, round, taken, deadline, elapsed })
         }),
         3 => (option::weighted(0.9, end), option::weighted(0.3, position()))
             .prop_map(|(end, commit)| Kind::Suspend(wire::Suspend { end, commit })),

@@ -64,16 +64,57 @@ fn a_loan_and_its_extended_deadline_outlast_a_failover() {
         let loan = borrowed(world, worker, seconds(1));
         let extend = world.call_hold(loan, HoldOperation::Extend(seconds(8)));
         world.outcome(extend).unwrap();
+        let extended = world.now();
         world.kill(A);
-        // If C wins it hands over to B, and each new leader starts the deadline afresh.
         world.run_until("B leads", seconds(5), |world| world.leader(SHARD) == Some(B));
-        world.run_for(Duration::from_millis(7_900));
+        // A tenth of what had passed by then is not counted.
+        let end = extended + seconds(8) + (world.now() - extended) / 10;
+        world.run_for(end - Duration::from_millis(100) - world.now());
         assert_eq!((world.hold(loan).lost, &world.hold(loan).taken[..]), (None, &[position][..]));
         world.run_until("it is recalled", Duration::from_millis(300), |world| {
             world.hold(loan).lost == Some(Code::LoanOverrun)
         });
         world.leave_pool(worker);
     });
+}
+
+#[test]
+fn neither_a_handover_nor_a_reconnect_starts_a_loan_s_deadline_afresh() {
+    play(3, |world, client| {
+        let (_, (member, worker)) = (world.sent(client), join(world, seconds(8)));
+        let loan = borrowed(world, worker, seconds(1));
+        let lent = world.now();
+        world.kill(A);
+        world.run_for(seconds(2));
+        world.start(A);
+        world.run_until("A is handed the shard", seconds(5), |world| world.leader(SHARD) == Some(A));
+        world.run_for(lent + seconds(7) - world.now());
+        world.break_connection(member, A);
+        world.run_for(Duration::from_millis(990));
+        assert_eq!(world.hold(loan).lost, None);
+        world.run_until("it is recalled", seconds(1), |world| {
+            world.hold(loan).lost == Some(Code::LoanOverrun)
+        });
+        world.leave_pool(worker);
+    });
+}
+
+#[test]
+fn a_commit_on_either_side_of_a_reattach_starts_the_deadline_afresh() {
+    // The commit is made before the reconnect, during it, right behind the reattach, or after its answer.
+    for delay in (0..60).map(|step| Duration::from_micros(step * 500)) {
+        play(3, |world, client| {
+            let (positions, (member, worker)) =
+                ([(); 2].map(|()| world.sent(client)), join(world, seconds(2)));
+            let loan = borrowed(world, worker, seconds(1));
+            world.run_for(seconds(1));
+            world.break_connection(member, A);
+            world.run_for(delay);
+            world.committed(loan, positions[0]);
+            world.run_for(Duration::from_millis(1_900));
+            world.committed(loan, positions[1]);
+        });
+    }
 }
 
 #[test]

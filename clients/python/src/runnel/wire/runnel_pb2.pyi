@@ -354,16 +354,18 @@ class Attach(_message.Message):
     def __init__(self, window: _Optional[int] = ..., loan: _Optional[_Union[Loan, _Mapping]] = ...) -> None: ...
 
 class Reattach(_message.Message):
-    __slots__ = ("window", "round", "taken", "deadline")
+    __slots__ = ("window", "round", "taken", "deadline", "elapsed")
     WINDOW_FIELD_NUMBER: _ClassVar[int]
     ROUND_FIELD_NUMBER: _ClassVar[int]
     TAKEN_FIELD_NUMBER: _ClassVar[int]
     DEADLINE_FIELD_NUMBER: _ClassVar[int]
+    ELAPSED_FIELD_NUMBER: _ClassVar[int]
     window: int
     round: int
     taken: Position
     deadline: int
-    def __init__(self, window: _Optional[int] = ..., round: _Optional[int] = ..., taken: _Optional[_Union[Position, _Mapping]] = ..., deadline: _Optional[int] = ...) -> None: ...
+    elapsed: int
+    def __init__(self, window: _Optional[int] = ..., round: _Optional[int] = ..., taken: _Optional[_Union[Position, _Mapping]] = ..., deadline: _Optional[int] = ..., elapsed: _Optional[int] = ...) -> None: ...
 
 class Held(_message.Message):
     __slots__ = ("token", "committed", "round", "paused")

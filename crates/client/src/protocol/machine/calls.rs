@@ -127,6 +127,7 @@ impl Machine {
             }
             (_, answer) => {
                 let outcome = Reply::from_wire(answer);
+                self.note_renewal(now, &call);
                 match &outcome {
                     Ok(Reply::Cluster(cluster)) => self.learn_cluster(now, cluster.clone()),
                     _ if call.wire.token != 0 => self.handle_hold_outcome(now, &call, &outcome),
@@ -138,13 +139,14 @@ impl Machine {
     }
 
     /// A call's deadline has passed.
-    pub(super) fn expire(&mut self, shard: ShardId, number: CallNumber) {
+    pub(super) fn expire(&mut self, now: Instant, shard: ShardId, number: CallNumber) {
         if let Some(detach) = self.session(shard).get_mut(number).filter(|call| call.is_detach()) {
             // The shard keeps the token until it is detached, so the machine goes on trying by itself.
             let for_caller = Call::new(detach.wire.clone(), detach.caller.take());
             return self.fail(&for_caller, Failure::Unknown(Code::Deadline.into()));
         }
         let Some(call) = self.withdraw(shard, number) else { return };
+        self.note_renewal(now, &call);
         let cause = if call.may_have_taken_effect() { Code::Deadline.into() } else { self.unavailable() };
         self.give_up(&call, cause);
         let session = self.session(shard);

@@ -176,8 +176,9 @@ impl Machine {
         let (shard, window) = (self.hold(id).shard, self.config.window);
         self.withdraw_reattach(id);
         let number = self.session(shard).next_number();
-        let deadline = self.loans.get(&id).map_or(0, |terms| terms.deadline);
-        let reattach = self.hold(id).restart(number, window, deadline);
+        let (deadline, elapsed) =
+            self.loans.get(&id).map_or((0, 0), |terms| (terms.deadline, terms.elapsed(now)));
+        let reattach = self.hold(id).restart(number, window, deadline, elapsed);
         self.enqueue(now, shard, Call::new(reattach, None));
     }
 
@@ -207,6 +208,9 @@ impl Machine {
         let wire = hold.lost().cloned().map_or_else(|| Ok(hold.call(kind)), Err);
         match wire.and_then(|wire| self.admit(wire, caller)) {
             Ok(call) => {
+                if let Some(terms) = self.loans.get_mut(&id).filter(|_| call.is_renewal()) {
+                    terms.begin_renewal();
+                }
                 self.enqueue(now, shard, call);
                 true
             }

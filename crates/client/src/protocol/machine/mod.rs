@@ -146,7 +146,7 @@ impl Machine {
     pub fn handle_timeout(&mut self, now: Instant) {
         while let Some(timer) = self.agenda.next_due(now) {
             match timer {
-                Timer::Deadline(shard, number) => self.expire(shard, number),
+                Timer::Deadline(shard, number) => self.expire(now, shard, number),
                 Timer::Unrouted(id) => self.expire_unrouted(id),
                 Timer::Linger(id) => {
                     if let Some(connection) = self.connections.get_mut(id) {

@@ -152,10 +152,21 @@ impl Machine {
                 (member.pool.channel(borrow.wire.channel.clone()), member.pool.deadline);
             member.loans += 1;
             member.waiting.push_back((hold, Lent { channel, held, asked }));
-            self.loans.insert(hold, Terms { member: id, deadline });
+            self.loans.insert(hold, Terms::new(now, id, deadline));
             self.announce_member(id);
         }
         self.tell_of_room(now, id);
+    }
+
+    /// A call has ended, which may have started a loan's deadline afresh.
+    pub(super) fn note_renewal(&mut self, now: Instant, call: &Call) {
+        if call.is_renewal()
+            && !self.loans.is_empty()
+            && let Some(hold) = self.hold_by_token(ShardId(call.wire.shard), call.token())
+            && let Some(terms) = self.loans.get_mut(&hold)
+        {
+            terms.end_renewal(now);
+        }
     }
 
     /// A hold has been let go of, which makes room if it was a loan.
