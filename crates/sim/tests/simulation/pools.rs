@@ -102,7 +102,7 @@ fn neither_a_handover_nor_a_reconnect_starts_a_loan_s_deadline_afresh() {
 #[test]
 fn a_commit_on_either_side_of_a_reattach_starts_the_deadline_afresh() {
     // The commit is made before the reconnect, during it, right behind the reattach, or after its answer.
-    for delay in (0..60).map(|step| Duration::from_micros(step * 500)) {
+    for delay in (0..80).map(|step| Duration::from_micros(step * 500)) {
         play(3, |world, client| {
             let (positions, (member, worker)) =
                 ([(); 2].map(|()| world.sent(client)), join(world, seconds(2)));
@@ -111,6 +111,31 @@ fn a_commit_on_either_side_of_a_reattach_starts_the_deadline_afresh() {
             world.break_connection(member, A);
             world.run_for(delay);
             world.committed(loan, positions[0]);
+            world.run_for(Duration::from_millis(1_900));
+            world.committed(loan, positions[1]);
+        });
+    }
+}
+
+#[test]
+fn a_commit_that_overtakes_a_reattach_starts_the_deadline_afresh() {
+    // If A is paused just after its `Opened`, the reattach waits for one entry with the send and the commit.
+    for delay in (0..60).map(|step| Duration::from_micros(step * 500)) {
+        play(3, |world, client| {
+            let (positions, (member, worker)) =
+                ([(); 2].map(|()| world.sent(client)), join(world, seconds(2)));
+            let loan = borrowed(world, worker, seconds(1));
+            world.run_for(seconds(1));
+            world.break_connection(member, A);
+            world.run_for(Duration::from_millis(10));
+            world.send(member, &chat(), 100);
+            world.run_for(delay);
+            world.pause(A);
+            world.run_for(Duration::from_millis(20));
+            let commit = world.call_hold(loan, HoldOperation::Commit(positions[0]));
+            world.run_for(Duration::from_millis(20));
+            world.unpause(A);
+            world.outcome(commit).unwrap();
             world.run_for(Duration::from_millis(1_900));
             world.committed(loan, positions[1]);
         });
