@@ -88,3 +88,4 @@ No seed could show this, since each heals its faults before it requires rest. It
 While a move has four voters, two of them may be in one zone, and the loss of that zone then stops the shard. Removing the old voter
 first would only put the same moment elsewhere. Raft's joint consensus would close it, at the price of a second way to change members.
 It lasts two entries, and a handover more if the old replica leads; we have not measured how often a zone's loss would meet it.
+It was mended later, in [136](136-exchanging-voters.md).

@@ -265,8 +265,8 @@ pub fn decode_entry(data: &[u8]) -> (LogTime, impl Iterator<Item = Result<Comman
     (time, std::iter::from_fn(move || (!reader.is_empty()).then(|| Command::decode(&mut reader))))
 }
 
-/// The data of an entry that changes the shard's members, one at a time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// The data of an entry that changes the shard's members.
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Membership {
     AddLearner(ReplicaId),
     Promote(ReplicaId),
@@ -275,30 +275,53 @@ pub enum Membership {
     BeginMove(u64),
     /// Makes this the only member, and ends every session. No leader proposes it.
     Salvage(ReplicaId),
+    /// Gives learners a vote, and marks voters to go. Until it ends, the old and the new voters must each
+    /// have a majority, and no other member changes.
+    Exchange {
+        coming: Vec<ReplicaId>,
+        going: Vec<ReplicaId>,
+    },
+    /// Ends an exchange, and removes those that were going.
+    Complete,
+    /// Ends an exchange, and removes those that were coming.
+    Revert,
 }
 
 impl Membership {
-    pub fn encode(self) -> Vec<u8> {
-        let (kind, number) = match self {
-            Membership::AddLearner(replica) => (1, replica.0),
-            Membership::Promote(replica) => (2, replica.0),
-            Membership::Remove(replica) => (3, replica.0),
-            Membership::BeginMove(version) => (4, version),
-            Membership::Salvage(replica) => (5, replica.0),
+    pub fn encode(&self) -> Vec<u8> {
+        let (kind, numbers) = match self {
+            Membership::AddLearner(replica) => (1, vec![replica.0]),
+            Membership::Promote(replica) => (2, vec![replica.0]),
+            Membership::Remove(replica) => (3, vec![replica.0]),
+            Membership::BeginMove(version) => (4, vec![*version]),
+            Membership::Salvage(replica) => (5, vec![replica.0]),
+            Membership::Exchange { coming, going } => {
+                let list = |ids: &[ReplicaId]| [vec![ids.len() as u64], ids.iter().map(|id| id.0).collect()];
+                (6, [list(coming).concat(), list(going).concat()].concat())
+            }
+            Membership::Complete => (7, Vec::new()),
+            Membership::Revert => (8, Vec::new()),
         };
         let mut out = vec![kind];
-        out.number(number);
+        numbers.into_iter().for_each(|number| out.number(number));
         out
     }
 
     pub fn decode(data: &[u8]) -> Result<Membership, Malformed> {
-        let mut reader = Reader(data);
-        match (reader.number::<u8>()?, reader.number()?) {
-            (1, replica) => Ok(Membership::AddLearner(ReplicaId(replica))),
-            (2, replica) => Ok(Membership::Promote(ReplicaId(replica))),
-            (3, replica) => Ok(Membership::Remove(ReplicaId(replica))),
-            (4, version) => Ok(Membership::BeginMove(version)),
-            (5, replica) => Ok(Membership::Salvage(ReplicaId(replica))),
+        let replica = |reader: &mut Reader| reader.number().map(ReplicaId);
+        let list = |reader: &mut Reader| -> Result<Vec<ReplicaId>, Malformed> {
+            (0..reader.number::<u8>()?).map(|_| replica(reader)).collect()
+        };
+        let reader = &mut Reader(data);
+        match reader.number::<u8>()? {
+            1 => Ok(Membership::AddLearner(replica(reader)?)),
+            2 => Ok(Membership::Promote(replica(reader)?)),
+            3 => Ok(Membership::Remove(replica(reader)?)),
+            4 => Ok(Membership::BeginMove(reader.number()?)),
+            5 => Ok(Membership::Salvage(replica(reader)?)),
+            6 => Ok(Membership::Exchange { coming: list(reader)?, going: list(reader)? }),
+            7 => Ok(Membership::Complete),
+            8 => Ok(Membership::Revert),
             _ => Err(Malformed),
         }
     }

@@ -54,6 +54,12 @@ pub struct Summary {
     /// The version of the cluster's description in which the shard's last move began.
     #[prost(uint64, tag = "14")]
     pub moved_version: u64,
+    /// During an exchange, those of `voters` that are not among the old ones,
+    #[prost(uint64, repeated, tag = "15")]
+    pub coming: Vec<u64>,
+    /// and those that are not among the new.
+    #[prost(uint64, repeated, tag = "16")]
+    pub going: Vec<u64>,
 }
 
 /// What has become of some messages, as far as can be told without their channels' records.
@@ -68,6 +74,16 @@ pub enum Fate {
 }
 
 impl Summary {
+    /// Whether an exchange of voters has begun and not ended.
+    pub fn is_exchanging(&self) -> bool {
+        !self.coming.is_empty() || !self.going.is_empty()
+    }
+
+    /// The old voters and the new, each of which must have a majority. They differ only during an exchange.
+    pub fn majorities(&self) -> [impl Iterator<Item = u64> + '_; 2] {
+        [&self.coming, &self.going].map(|other| self.voters.iter().copied().filter(|id| !other.contains(id)))
+    }
+
     /// A topic's settings, unless it has been deleted.
     pub fn eras(&self, topic: TopicId) -> Option<&Eras> {
         let at = self.topics.binary_search_by_key(&topic.0, |eras| eras.topic().id).ok()?;

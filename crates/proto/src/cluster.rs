@@ -1,6 +1,6 @@
 //! Questions that nodes and clients ask of the cluster's description.
 
-use crate::wire::{Cluster, Group, Member, Shard, Topic};
+use crate::wire::{Cluster, Group, Member, ReplicaStatus, Shard, Topic};
 use crate::{NodeId, ShardId, name};
 
 impl Cluster {
@@ -74,6 +74,16 @@ impl Shard {
     /// Whether its voters may be other than its nodes.
     pub fn is_moving(&self) -> bool {
         !self.joining.is_empty() || !self.leaving.is_empty()
+    }
+}
+
+impl ReplicaStatus {
+    /// Whether the voters on the nodes that `counts` picks are enough for the shard to go on.
+    pub fn has_majority(&self, counts: impl Fn(NodeId) -> bool) -> bool {
+        [&self.coming, &self.going].into_iter().all(|other| {
+            let voters = || self.voters.iter().filter(|node| !other.contains(node));
+            voters().filter(|&&node| counts(NodeId(node))).count() > voters().count() / 2
+        })
     }
 }
 

@@ -43,6 +43,7 @@ const OWN: &[&str] = &[
     "witness_changes_audited",
     "moves_audited",
     "moves_overtaken",
+    "moves_audited_for_zones",
     "deletions_audited",
     "rests_checked",
     "zone_losses_endured",

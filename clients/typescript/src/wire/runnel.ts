@@ -670,6 +670,8 @@ export interface ReplicaStatus {
   lastTerm: bigint;
   unreadTopics: TopicCensus[];
   lags: Lag[];
+  coming: number[];
+  going: number[];
 }
 
 export const ReplicaStatus_Role = {
@@ -4736,6 +4738,8 @@ function createBaseReplicaStatus(): ReplicaStatus {
     lastTerm: 0n,
     unreadTopics: [],
     lags: [],
+    coming: [],
+    going: [],
   };
 }
 
@@ -4786,6 +4790,20 @@ export const ReplicaStatus: MessageFns<ReplicaStatus> = {
     }
     for (const v of message.lags) {
       Lag.encode(v!, writer.uint32(82).fork()).join();
+    }
+    if (message.coming.length !== 0) {
+      writer.uint32(90).fork();
+      for (const v of message.coming) {
+        writer.uint32(v);
+      }
+      writer.join();
+    }
+    if (message.going.length !== 0) {
+      writer.uint32(98).fork();
+      for (const v of message.going) {
+        writer.uint32(v);
+      }
+      writer.join();
     }
     return writer;
   },
@@ -4892,6 +4910,42 @@ export const ReplicaStatus: MessageFns<ReplicaStatus> = {
 
             message.lags.push(Lag.decode(reader, reader.uint32()));
             continue;
+          }
+          case 11: {
+            if (tag === 88) {
+              message.coming.push(reader.uint32());
+
+              continue;
+            }
+
+            if (tag === 90) {
+              const end2 = reader.uint32() + reader.pos;
+              while (reader.pos < end2) {
+                message.coming.push(reader.uint32());
+              }
+
+              continue;
+            }
+
+            break;
+          }
+          case 12: {
+            if (tag === 96) {
+              message.going.push(reader.uint32());
+
+              continue;
+            }
+
+            if (tag === 98) {
+              const end2 = reader.uint32() + reader.pos;
+              while (reader.pos < end2) {
+                message.going.push(reader.uint32());
+              }
+
+              continue;
+            }
+
+            break;
           }
         }
         if ((tag & 7) === 4 || tag === 0) {

@@ -61,11 +61,11 @@ impl Broker {
     }
 
     fn is_needed_by(&self, replica: &Replica) -> bool {
-        let serves = |node: &&u32| {
-            let peer = self.host.peers.all.get(&NodeId(**node));
+        let serves = |node: NodeId| {
+            let peer = self.host.peers.all.get(&node);
             peer.is_some_and(|peer| peer.heard_within(self.host.now, SILENCE) && peer.health.serving)
         };
-        let voters = replica.status().voters;
-        voters.contains(&self.host.node.0) && voters.iter().filter(serves).count() <= voters.len() / 2
+        let status = replica.status();
+        status.voters.contains(&self.host.node.0) && !status.has_majority(serves)
     }
 }

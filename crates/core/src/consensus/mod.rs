@@ -5,13 +5,14 @@
 //! shards must cost nothing, so elections and retransmission are driven by beats between nodes.
 
 mod log;
+mod members;
+#[cfg(test)]
+mod tests;
 
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use raft::eraftpb::{
-    ConfChangeSingle, ConfChangeType, ConfChangeV2, ConfState, EntryType, HardState, Message, MessageType,
-};
+use raft::eraftpb::{EntryType, HardState, Message, MessageType};
 use raft::{ProgressState, Raft, StateRole};
 
 pub use log::EntryLog;
@@ -71,7 +72,7 @@ pub struct Consensus {
 impl Consensus {
     /// All of `log` is durable, and `summary` is the state that has been applied.
     pub fn new(id: ReplicaId, mut log: EntryLog, vote: Vote, commit: u64, summary: &Summary) -> Consensus {
-        log.initial.conf_state = ConfState::from((summary.voters.clone(), summary.learners.clone()));
+        log.initial.conf_state = members::conf_state(summary);
         log.initial.hard_state =
             HardState { term: vote.term, vote: vote.for_replica, commit, ..HardState::default() };
         let config = raft::Config {
@@ -221,33 +222,6 @@ impl Consensus {
         }
         self.raft.bcast_append();
         self.last_index()
-    }
-
-    /// Whether every change of members so far has been applied.
-    pub fn members_are_settled(&self) -> bool {
-        !self.raft.has_pending_conf()
-    }
-
-    pub fn change_members(&mut self, change: Membership) {
-        let (change_type, ReplicaId(node_id)) = match change {
-            Membership::AddLearner(replica) => (ConfChangeType::AddLearnerNode, replica),
-            Membership::Promote(replica) => (ConfChangeType::AddNode, replica),
-            Membership::Remove(replica) => (ConfChangeType::RemoveNode, replica),
-            Membership::BeginMove(_) => return,
-            Membership::Salvage(voter) => {
-                self.change_members(Membership::Promote(voter));
-                let others: Vec<u64> = self.raft.prs().iter().map(|(id, _)| *id).collect();
-                let others = others.into_iter().map(ReplicaId).filter(|&id| id != voter);
-                return others.for_each(|id| self.change_members(Membership::Remove(id)));
-            }
-        };
-        // One that is being removed may have been elected first. The crate would let it go on leading.
-        if change == Membership::Remove(self.id()) {
-            self.step_down(0);
-        }
-        let single = ConfChangeSingle { change_type, node_id, ..ConfChangeSingle::default() };
-        let change = ConfChangeV2 { changes: vec![single].into(), ..ConfChangeV2::default() };
-        self.raft.apply_conf_change(&change).expect("a leader proposes only changes that are valid");
     }
 
     /// Commits all that this replica has, and then an entry that makes it the only member, as though a leader

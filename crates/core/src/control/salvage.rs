@@ -65,11 +65,11 @@ fn loss(shard: &Shard, survivors: &[NodeStatus]) -> Option<(u32, Option<Source>)
     let Some((holder, best)) = replicas.iter().max_by_key(|(_, of)| (of.last_term, of.last_index)) else {
         return Some((shard.id, None));
     };
-    let votes = replicas
-        .iter()
-        .filter(|(status, of)| of.role() != Role::Learner && best.voters.contains(&status.node));
+    let votes = |node: NodeId| {
+        replicas.iter().any(|(status, of)| status.node == node.0 && of.role() != Role::Learner)
+    };
     let source = Source { shard: shard.id, node: holder.node, disk: holder.disk };
-    (votes.count() <= best.voters.len() / 2).then_some((shard.id, Some(source)))
+    (!best.has_majority(votes)).then_some((shard.id, Some(source)))
 }
 
 /// The description that follows from a salvage.

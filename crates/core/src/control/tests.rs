@@ -128,3 +128,21 @@ fn no_majority_of_the_seats_takes_a_node_s_witnesses_with_it() {
         }
     }
 }
+
+#[test]
+fn a_shard_in_an_exchange_needs_a_salvage_if_the_old_voters_or_the_new_have_lost_their_majority() {
+    use runnel_proto::wire::{NodeStatus, ReplicaStatus};
+    let mut cluster = founded(&[""; 9]);
+    cluster.shards[0].nodes = vec![1, 2, 3, 4, 5];
+    let replica = ReplicaStatus {
+        last_index: 9,
+        voters: vec![1, 2, 3, 4, 5],
+        coming: vec![4, 5],
+        ..Default::default()
+    };
+    for (survivors, is_lost) in [([1, 2, 4], false), ([1, 4, 5], true)] {
+        let status = |node| NodeStatus { node, replicas: vec![replica.clone()], ..Default::default() };
+        let losses = salvage::Losses::find(&cluster, &survivors.map(status));
+        assert_eq!(losses.shards.iter().any(|(shard, _)| *shard == 0), is_lost);
+    }
+}

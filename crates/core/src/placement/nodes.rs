@@ -109,10 +109,17 @@ impl Nodes {
         row.iter().any(|&other| self.zone[other] == self.zone[node] && !self.is_leaving(other))
     }
 
-    /// Whether `node` may join the replicas that stay.
+    /// Whether the loss of one zone would leave no majority of these nodes.
+    pub fn hangs_on_a_zone(&self, row: &[Node]) -> bool {
+        let with = |node: Node| row.iter().filter(|&&other| self.zone[other] == self.zone[node]).count();
+        row.iter().any(|&node| 2 * with(node) >= row.len())
+    }
+
+    /// Whether `node` may join the replicas that stay. One that is leaving has its vote until its own move.
     pub fn fits(&self, staying: &[Node], node: Node) -> bool {
         self.is_open(node)
             && !staying.contains(&node)
+            && (self.zones < REPLICAS || staying.iter().all(|&other| self.zone[other] != self.zone[node]))
             && (!self.shares_zone(staying, node) || self.clashes(staying) < self.allowed_clashes())
     }
 }

@@ -1,4 +1,4 @@
-//! The control group's seats: spread over the zones, and changed one at a time and only for a reason.
+//! The control group's seats: spread over the zones, and changed only for a reason.
 
 use runnel_proto::NodeId;
 
@@ -24,31 +24,36 @@ pub fn found_control(sites: &[Site]) -> Vec<NodeId> {
     nodes.ids(&seats)
 }
 
-/// The seats after the next change, if one is due: a node is replaced, added, or dropped when the
-/// cluster has become too small for five seats. Ask only when the last change is complete.
+/// The seats after the next change, if one is due: a node is replaced, or seats are added or dropped as the
+/// cluster's size says. Ask only when the last change is complete.
+///
+/// Seats that can bear the loss of any zone stay so while there are three. So they go between three and five
+/// in one change, and wait for a silent node if no other would do.
 pub fn next_control(sites: &[Site], seats: &[NodeId]) -> Option<Vec<NodeId>> {
     let nodes = Nodes::new(sites, seats);
     let seats = nodes.row(seats);
     let wanted = wanted(&nodes, seats.len());
+    let must_spread = nodes.zones >= REPLICAS && !nodes.hangs_on_a_zone(&seats);
+    let is_sound = |next: &Row| !must_spread || !nodes.hangs_on_a_zone(next);
     let replace =
         |from: Node, to: Node| seats.iter().map(|&seat| if seat == from { to } else { seat }).collect();
-    let leaving = seats.iter().copied().find(|&seat| nodes.is_leaving(seat));
-    let most_crowded = || {
-        let open = seats.iter().copied().filter(|&seat| nodes.is_open(seat));
-        open.max_by_key(|&seat| in_zone(&nodes, &seats, seat))
-    };
+    let leaving = || seats.iter().copied().filter(|&seat| nodes.is_leaving(seat));
     let taker = candidate(&nodes, &seats, nodes.open());
+    let with_one_more =
+        |seats: Row| Some(seats.iter().copied().chain([candidate(&nodes, &seats, nodes.open())?]).collect());
 
-    let next: Row = if seats.len() > wanted.max(REPLICAS) {
-        // To drop a node that answers while another is silent could cost the majority.
-        let all_answer = seats.iter().all(|&seat| nodes.is_open(seat));
-        without(&seats, Some(leaving.or_else(|| most_crowded().filter(|_| all_answer))?))
-    } else if let Some(to) = taker.filter(|_| seats.len() < REPLICAS) {
-        seats.iter().copied().chain([to]).collect()
-    } else if let Some(from) = leaving {
+    let is_too_many = seats.len() > wanted.max(REPLICAS);
+    let fewer = (REPLICAS..seats.len()).try_fold(seats.clone(), |seats, _| with_one_fewer(&nodes, &seats));
+    let next: Row = if let Some(fewer) = fewer.filter(|fewer| is_too_many && is_sound(fewer)) {
+        fewer
+    } else if seats.len() < REPLICAS && taker.is_some() {
+        with_one_more(seats.clone())?
+    } else if let Some(first) = leaving().next() {
         match (taker, seats.iter().position(|&seat| nodes.is_open(seat))) {
-            (Some(to), _) => replace(from, to),
-            (None, Some(open)) if from == seats[0] => {
+            (Some(to), _) => {
+                replace(leaving().find(|&from| nodes.zone[from] == nodes.zone[to]).unwrap_or(first), to)
+            }
+            (None, Some(open)) if first == seats[0] => {
                 let mut seats = seats.clone();
                 seats[..=open].rotate_right(1);
                 seats
@@ -56,12 +61,23 @@ pub fn next_control(sites: &[Site], seats: &[NodeId]) -> Option<Vec<NodeId>> {
             (None, _) => return None,
         }
     } else if seats.len() < wanted {
-        seats.iter().copied().chain([taker?]).collect()
+        (seats.len()..wanted).try_fold(seats.clone(), |seats, _| with_one_more(seats))?
     } else {
-        let (from, to) = (most_crowded()?, taker?);
+        let (from, to) = (most_crowded(&nodes, &seats)?, taker?);
         (in_zone(&nodes, &seats, from) > in_zone(&nodes, &seats, to) + 1).then(|| replace(from, to))?
     };
-    Some(nodes.ids(&next))
+    is_sound(&next).then(|| nodes.ids(&next))
+}
+
+fn with_one_fewer(nodes: &Nodes, seats: &[Node]) -> Option<Row> {
+    let leaving = seats.iter().copied().find(|&seat| nodes.is_leaving(seat));
+    // To drop a node that answers while another is silent could cost the majority.
+    let all_answer = seats.iter().all(|&seat| nodes.is_open(seat));
+    Some(without(seats, Some(leaving.or_else(|| most_crowded(nodes, seats).filter(|_| all_answer))?)))
+}
+
+fn most_crowded(nodes: &Nodes, seats: &[Node]) -> Option<Node> {
+    seats.iter().copied().filter(|&seat| nodes.is_open(seat)).max_by_key(|&seat| in_zone(nodes, seats, seat))
 }
 
 fn wanted(nodes: &Nodes, seats: usize) -> usize {

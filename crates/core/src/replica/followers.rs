@@ -147,14 +147,17 @@ impl Replica {
     }
 
     fn count_confirmations(&mut self, host: &mut Host) {
-        let confirmed = |&id: &u64| match self.followers.heard.get(&ReplicaId(id).node()) {
+        let confirmed = |id: u64| match self.followers.heard.get(&ReplicaId(id).node()) {
             _ if id == self.id().0 => host.now,
             Some(heard) if heard.replica.0 == id => heard.confirmed,
             _ => Instant::ZERO,
         };
-        let mut moments: SmallVec<[Instant; 5]> = self.state.summary.voters.iter().map(confirmed).collect();
-        moments.sort_unstable();
-        let moment = moments[(moments.len() - 1) / 2];
+        let [old, new] = self.state.summary.majorities().map(|voters| {
+            let mut moments: SmallVec<[Instant; 5]> = voters.map(confirmed).collect();
+            moments.sort_unstable();
+            moments[(moments.len() - 1) / 2]
+        });
+        let moment = old.min(new);
         self.followers.majority_at = self.followers.majority_at.max(moment);
         if let Some(mut leading) = self.leading(host).filter(|_| moment != Instant::ZERO) {
             leading.confirm(moment);
@@ -256,10 +259,9 @@ impl Replica {
                     .is_some_and(|since| must_go || now >= since + probation(follower.id.node()))
         };
         // While the shard moves, its preferred leader may have no vote yet. One handover is enough.
-        let placed = host
-            .cluster
-            .shard(self.shard)
-            .filter(|placed| must_go || !placed.is_moving() || self.has_all_voters(placed))?;
+        let placed = host.cluster.shard(self.shard).filter(|placed| {
+            must_go || self.is_going() || !placed.is_moving() || self.has_all_voters(placed)
+        })?;
         let wanted = if must_go { usize::MAX } else { placed.nodes.len() };
         let mut better = placed.all_node_ids().take(wanted).take_while(|&node| must_go || node != host.node);
         better

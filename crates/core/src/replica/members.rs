@@ -2,8 +2,8 @@
 //!
 //! The control group only says on which nodes a shard should be. The leader brings that about one step
 //! at a time, from what the nodes report, so lost replicas are rebuilt without the control group, and
-//! nothing has to remember a plan. A move adds its new voter before it removes the old one, so there are
-//! never fewer copies than before.
+//! nothing has to remember a plan. A move's new replica has caught up and votes before the old one is
+//! removed, so there are never fewer copies than before.
 
 use runnel_proto::NodeId;
 use runnel_proto::wire::Shard;
@@ -17,12 +17,16 @@ use crate::peer::Moved;
 use crate::storage::Log;
 
 impl Replica {
-    fn voters(&self) -> impl Iterator<Item = ReplicaId> + '_ {
+    pub(super) fn voters(&self) -> impl Iterator<Item = ReplicaId> + '_ {
         self.state.summary.voters.iter().copied().map(ReplicaId)
     }
 
     fn learners(&self) -> impl Iterator<Item = ReplicaId> + '_ {
         self.state.summary.learners.iter().copied().map(ReplicaId)
+    }
+
+    pub(super) fn unwanted_voters(&self, placed: &Shard) -> impl Iterator<Item = ReplicaId> {
+        self.voters().filter(|id| !placed.nodes.contains(&id.node().0))
     }
 
     /// Makes this replica the shard's only member, with all that it has, in `term` or a later one.
@@ -43,10 +47,13 @@ impl Replica {
         let (summary, now) = (&self.state.summary, host.now);
         let reported = |node: NodeId| self.followers.replica_on(node, now);
         let is_lost = |id: &ReplicaId| reported(id.node()).is_some_and(|replica| replica != *id);
+        if let Some(lost) = self.voters().find(is_lost).filter(|_| summary.is_exchanging()) {
+            return Some(self.end_for_loss(lost));
+        }
         // A lost voter goes first. If its successor were promoted beside it and then lost as well, two
         // of four would be left, for good. And with two voters left every write still has two copies.
         let mut removable = self.learners().chain(self.voters().filter(|_| summary.voters.len() >= REPLICAS));
-        if let Some(lost) = removable.find(is_lost) {
+        if let Some(lost) = removable.find(is_lost).filter(|_| !summary.is_exchanging()) {
             return Some(Membership::Remove(lost));
         }
         // The log says which move is the latest, so that a leader with an old description can't take
@@ -56,12 +63,14 @@ impl Replica {
         if placed.moved_version > summary.moved_version {
             return Some(Membership::BeginMove(placed.moved_version));
         }
-        let is_unwanted = |id: &ReplicaId| !placed.nodes.contains(&id.node().0);
-        if let Some(unwanted) = self.learners().find(is_unwanted).or_else(|| self.spare_voter(placed, host)) {
+        if summary.is_exchanging() {
+            return self.end_of_exchange(placed, host);
+        }
+        if let Some(unwanted) = self.learners().find(|id| !placed.nodes.contains(&id.node().0)) {
             return Some(Membership::Remove(unwanted));
         }
-        if let Some(learner) = self.learners().find(|&id| self.followers.keeps_up(id, now)) {
-            return Some(Membership::Promote(learner));
+        if let Some(change) = self.next_voter_change(placed, host) {
+            return Some(change);
         }
         // Until a node knows of the move, it may report a replica that it is about to delete.
         let knows = |node: &NodeId| {
@@ -71,15 +80,35 @@ impl Replica {
         missing.filter(knows).find_map(reported).map(Membership::AddLearner)
     }
 
+    /// A move never makes an even number of voters out of three or five, since half of them may be in one zone.
+    fn next_voter_change(&self, placed: &Shard, host: &Host) -> Option<Membership> {
+        let (has, wants) = (self.state.summary.voters.len(), placed.nodes.len());
+        let goes_by_two = has >= REPLICAS && has % 2 == 1 && has.abs_diff(wants) >= 2;
+        let mut ready = self.learners().filter(|&id| self.followers.keeps_up(id, host.now));
+        let fewer = match goes_by_two {
+            _ if has <= wants => None,
+            true => self.reduction(placed, host),
+            false => self.spare_voter(placed, host).map(Membership::Remove),
+        };
+        fewer.or_else(|| {
+            let learner = ready.next()?;
+            match goes_by_two {
+                _ if has >= wants => self.replacement(learner, placed, host),
+                true => {
+                    Some(Membership::Exchange { coming: vec![learner, ready.next()?], going: Vec::new() })
+                }
+                false => Some(Membership::Promote(learner)),
+            }
+        })
+    }
+
     /// A voter that the shard is leaving and can do without. A leader hands over before it goes.
     fn spare_voter(&self, placed: &Shard, host: &Host) -> Option<ReplicaId> {
-        let others = || self.voters().filter(|&id| id != self.id());
-        let unwanted = || others().filter(|id| !placed.nodes.contains(&id.node().0));
-        let is_well = |id: ReplicaId| self.followers.keeps_up(id, host.now);
-        let spare = unwanted()
+        let unwanted = || self.unwanted_voters(placed).filter(|&id| id != self.id());
+        let is_well = |id: ReplicaId| self.is_well(id, host);
+        unwanted()
             .find(|&id| !is_well(id))
-            .or_else(|| unwanted().next().filter(|_| others().all(is_well)));
-        spare.filter(|_| self.state.summary.voters.len() > placed.nodes.len())
+            .or_else(|| unwanted().next().filter(|_| self.voters().all(is_well)))
     }
 
     /// The shard's move, if this replica leads and the nodes that it has left are no longer needed.
@@ -97,6 +126,7 @@ impl Replica {
         };
         let is_over = summary.moved_version == placed.moved_version
             && summary.learners.is_empty()
+            && !summary.is_exchanging()
             && summary.voters.len() == placed.nodes.len()
             && self.has_all_voters(placed)
             && self.voters().all(knows);

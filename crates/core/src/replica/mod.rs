@@ -4,6 +4,7 @@
 //! write, apply, send. What nobody waits for is left to a [`Chore`].
 
 mod election;
+mod exchange;
 mod followers;
 mod members;
 mod recovery;
@@ -285,7 +286,7 @@ impl Replica {
             }
             lap = Lap::of(&host.counters);
             if let Some(change) = membership {
-                self.consensus.change_members(change);
+                self.consensus.change_members(&change);
                 self.members_changed_at = self.members_changed_at.max(self.state.summary.index);
                 self.track_role(host);
             }
@@ -370,6 +371,7 @@ impl Replica {
             node: follower.id.node().0,
             entries: self.consensus.last_index().saturating_sub(follower.matched),
         });
+        let nodes = |ids: &[u64]| ids.iter().map(|&id| ReplicaId(id).node().0).collect();
         ReplicaStatus {
             lags: lags.collect(),
             shard: self.shard.0,
@@ -380,7 +382,9 @@ impl Replica {
             unread_topics: Vec::new(),
             last_term: self.consensus.last_term(),
             applied_index: self.state.summary.index,
-            voters: self.state.summary.voters.iter().map(|&id| ReplicaId(id).node().0).collect(),
+            voters: nodes(&self.state.summary.voters),
+            coming: nodes(&self.state.summary.coming),
+            going: nodes(&self.state.summary.going),
         }
     }
 }

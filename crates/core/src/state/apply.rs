@@ -71,7 +71,7 @@ impl State {
         };
         let entry = self.pending.pop_front_if(ready)?;
         let membership = entry.header.membership.then(|| Membership::decode(&entry.data).expect(CHECKED));
-        match membership {
+        match &membership {
             Some(change) => self.change_members(change, entry.header),
             None => self.apply_commands(&entry, observer),
         }
@@ -90,19 +90,28 @@ impl State {
         {}
     }
 
-    fn change_members(&mut self, change: Membership, entry: EntryHeader) {
+    fn change_members(&mut self, change: &Membership, entry: EntryHeader) {
         let summary = &mut self.summary;
         summary.members_changed_at = entry.index;
-        let id = match change {
-            Membership::AddLearner(id) | Membership::Promote(id) | Membership::Remove(id) => id.0,
-            Membership::BeginMove(version) => return summary.moved_version = version,
-            Membership::Salvage(id) => return self.salvage(id, entry.term),
+        let numbers = |ids: &[ReplicaId]| ids.iter().map(|id| id.0).collect::<Vec<_>>();
+        let changed = match change {
+            Membership::AddLearner(id) | Membership::Promote(id) | Membership::Remove(id) => vec![id.0],
+            Membership::Exchange { coming, .. } => numbers(coming),
+            Membership::Complete => summary.going.clone(),
+            Membership::Revert => summary.coming.clone(),
+            Membership::BeginMove(version) => return summary.moved_version = *version,
+            Membership::Salvage(id) => return self.salvage(*id, entry.term),
         };
-        summary.voters.retain(|&voter| voter != id);
-        summary.learners.retain(|&learner| learner != id);
+        summary.voters.retain(|voter| !changed.contains(voter));
+        summary.learners.retain(|learner| !changed.contains(learner));
+        (summary.coming, summary.going) = Default::default();
         match change {
-            Membership::AddLearner(_) => summary.learners.push(id),
-            Membership::Promote(_) => summary.voters.push(id),
+            Membership::AddLearner(_) => summary.learners.extend(changed),
+            Membership::Promote(_) => summary.voters.extend(changed),
+            Membership::Exchange { going, .. } => {
+                summary.voters.extend(&changed);
+                (summary.coming, summary.going) = (changed, numbers(going));
+            }
             _ => {}
         }
     }
@@ -111,6 +120,7 @@ impl State {
     fn salvage(&mut self, voter: ReplicaId, term: u64) {
         let summary = &mut self.summary;
         (summary.voters, summary.learners) = (vec![voter.0], Vec::new());
+        (summary.coming, summary.going) = Default::default();
         summary.sessions.drain(..).for_each(|session| self.sessions.forget(SessionId(session)));
         for last in [&mut summary.lives, &mut summary.tokens, &mut summary.last_session] {
             *last = control::salvage::first_life(term).max(*last);

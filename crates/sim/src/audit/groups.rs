@@ -1,7 +1,7 @@
 //! Who the members of each shard are, going by the changes that are committed in its replicas' logs, and
 //! which of those changes each replica would still know of after a power cut.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use foldhash::{HashMap, HashSet};
 use raft::eraftpb::MessageType;
@@ -12,10 +12,9 @@ use runnel_core::storage::Logged;
 use runnel_proto::wire::{Cluster, Shard};
 use runnel_proto::{NodeId, ShardId};
 
+use super::voters::{Step, Voters, hangs, nodes_of};
 use super::{Spaces, notes};
 use crate::coverage::Coverage;
-
-type Voters = BTreeSet<ReplicaId>;
 
 #[derive(Default)]
 struct Group {
@@ -36,18 +35,19 @@ struct Group {
 pub struct Groups(Vec<Group>);
 
 impl Group {
-    /// The voters at the founding and after each change, with its index.
-    fn history(&self) -> Vec<(u64, Voters)> {
-        let mut history = vec![(0, self.founders.clone())];
+    /// The members at the founding, and after each change.
+    fn steps(&self) -> Vec<Step> {
+        let mut steps = vec![Step::founding(&self.founders)];
         for (&index, change) in &self.changes {
-            let mut voters = history[history.len() - 1].1.clone();
-            let has_changed = match *change {
-                Membership::Promote(replica) => voters.insert(replica),
-                Membership::Remove(replica) => voters.remove(&replica),
-                _ => false,
-            };
-            history.extend(has_changed.then_some((index, voters)));
+            steps.push(steps[steps.len() - 1].then(index, change));
         }
+        steps
+    }
+
+    /// The voters at the founding and after each change of them, with its index.
+    fn history(&self) -> Vec<(u64, Voters)> {
+        let mut history: Vec<_> = self.steps().iter().map(|step| (step.index, step.voters())).collect();
+        history.dedup_by(|later, earlier| later.1 == earlier.1);
         history
     }
 
@@ -55,15 +55,42 @@ impl Group {
         let knows = self.knows.entry(copy.0).or_default();
         *knows = commit.max(*knows);
         let Some(pending) = self.pending.get_mut(&copy) else { return };
-        for (index, change) in pending.extract_if(.., |(index, _)| *index <= commit) {
-            let first = *self.changes.entry(index).or_insert(change);
-            assert_eq!(first, change, "a shard has committed two changes of members at {index}");
-            if let Membership::Promote(replica) = change {
-                let is_undone = self.changes.range(index..).any(|(_, it)| *it == Membership::Remove(replica));
-                let is_sound = is_undone || !self.deleted.contains(&replica);
-                assert!(is_sound, "a replica was deleted and became a voter: node {}", replica.node());
+        for (index, change) in pending.extract_if(.., |(index, _)| *index <= commit).collect::<Vec<_>>() {
+            let first = self.changes.entry(index).or_insert(change.clone());
+            assert_eq!(*first, change, "a shard has committed two changes of members at {index}");
+            for replica in promoted(&change).iter().filter(|replica| self.deleted.contains(replica)) {
+                let is_undone =
+                    self.steps().iter().any(|it| it.index > index && !it.voters().contains(replica));
+                assert!(is_undone, "a replica was deleted and became a voter: node {}", replica.node());
             }
         }
+    }
+
+    /// A move that replaces one node, or only adds or drops some, between two sets of voters that can each
+    /// bear the loss of any zone, passes through none that can't. That holds until a voter is removed by itself, as a lost one is.
+    fn assert_spread(&self, moved: &Shard, cluster: &Cluster, coverage: &mut Coverage) {
+        let begin = Membership::BeginMove(moved.moved_version);
+        let Some((&began, _)) = self.changes.iter().find(|(_, change)| **change == begin) else { return };
+        let steps: Vec<Step> = self.steps().into_iter().filter(|step| step.index >= began).collect();
+        let (from, to) = (nodes_of(&steps[0].voters()), moved.node_ids().collect());
+        let (gone, new) = (from.difference(&to).count(), to.difference(&from).count());
+        if gone.min(new) > 0 && gone.max(new) > 1 || steps[0].hangs_on_a_zone(cluster) || hangs(&to, cluster)
+        {
+            return;
+        }
+        for (before, step) in steps.iter().zip(&steps[1..]) {
+            match &self.changes[&step.index] {
+                Membership::Remove(id) if before.voters().contains(id) => return,
+                Membership::BeginMove(_) => break,
+                _ => {}
+            }
+            assert!(
+                !step.hangs_on_a_zone(cluster),
+                "a move hung on one zone: {moved:?}\n{}",
+                self.describe()
+            );
+        }
+        coverage.reach("moves_audited_for_zones");
     }
 
     /// The sets of voters that the shard has had since the last that `is_going` was in, and whose every
@@ -92,8 +119,12 @@ impl Group {
     }
 }
 
-fn nodes_of(voters: &Voters) -> BTreeSet<NodeId> {
-    voters.iter().map(|voter| voter.node()).collect()
+fn promoted(change: &Membership) -> &[ReplicaId] {
+    match change {
+        Membership::Promote(replica) => std::slice::from_ref(replica),
+        Membership::Exchange { coming, .. } => coming,
+        _ => &[],
+    }
 }
 
 impl Groups {
@@ -112,8 +143,7 @@ impl Groups {
     /// Whether the shard has only ever had one voter, as far as that voter durably knows.
     pub fn is_lone(&self, shard: ShardId) -> bool {
         let group = &self.0[shard.0 as usize];
-        let is_promotion = |change: &Membership| matches!(change, Membership::Promote(_));
-        group.founders.len() == 1 && !group.changes.values().any(is_promotion)
+        group.founders.len() == 1 && group.changes.values().all(|change| promoted(change).is_empty())
     }
 
     /// Takes what a disk has synced or recovered. `spaces` has learnt from it already.
@@ -167,6 +197,9 @@ impl Groups {
                 assert!(sets.iter().any(is_done), "a move ended too soon: {was:?}\n{}", group.describe());
                 coverage.reach("moves_audited");
             }
+            if was.is_moving() && (has_ended || was.moved_version != is.moved_version) {
+                group.assert_spread(was, before, coverage);
+            }
         }
     }
 
@@ -195,15 +228,7 @@ impl Groups {
 
     /// The nodes of a shard's members, learners included.
     pub fn member_nodes(&self, shard: ShardId) -> Vec<NodeId> {
-        let group = &self.0[shard.0 as usize];
-        let mut members = group.founders.clone();
-        for change in group.changes.values() {
-            match *change {
-                Membership::Remove(replica) => members.remove(&replica),
-                Membership::AddLearner(replica) => members.insert(replica),
-                _ => false,
-            };
-        }
-        members.iter().map(|member| member.node()).collect()
+        let last = self.0[shard.0 as usize].steps().pop().expect("it was founded");
+        last.voters().union(&last.learners).map(|member| member.node()).collect()
     }
 }

@@ -6,6 +6,7 @@
 //! - `descriptions`: the cluster has one description of each version, and it is well formed.
 //! - `fences`: no delivery leaves a broker once a newer attach or a suspend has been answered.
 //! - `groups`: a shard has one leader in a term, and loses no replica that it needs in order to elect.
+//!   No move makes it hang on one zone on the way.
 //! - `notes`: a vote is durable before it is sent, and never forgotten.
 //! - `offers`: no channel is offered to a pool while its holder is there.
 //! - `states`: replicas that have applied the same entries have the same state, and list what is unread.
@@ -20,6 +21,7 @@ mod notes;
 mod offers;
 mod spaces;
 mod states;
+mod voters;
 mod windows;
 mod witnesses;
 

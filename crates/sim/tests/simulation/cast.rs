@@ -32,7 +32,11 @@ pub fn play(nodes: u32, script: impl Fn(&mut World, ClientId)) {
 }
 
 pub fn play_on(setup: impl Fn(u64) -> Setup, script: impl Fn(&mut World, ClientId)) {
-    for seed in 0..PLAYS {
+    play_so_often(PLAYS, setup, script);
+}
+
+pub fn play_so_often(plays: u64, setup: impl Fn(u64) -> Setup, script: impl Fn(&mut World, ClientId)) {
+    for seed in 0..plays {
         println!("seed {seed}");
         let mut world = World::ready(setup(seed));
         world.run_until("A leads", seconds(10), |world| world.leader(SHARD) == Some(A));

@@ -8,6 +8,7 @@ mod members;
 mod old_news;
 mod pools;
 mod seeds;
+mod zones;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

@@ -52,6 +52,18 @@ fn a_batch_of_the_log() {
 }
 
 #[test]
+fn the_entries_of_an_exchange() {
+    let exchange =
+        Membership::Exchange { coming: vec![ReplicaId(5), ReplicaId(300)], going: vec![ReplicaId(7)] };
+    for (change, bytes) in
+        [(exchange, "060205ac020107"), (Membership::Complete, "07"), (Membership::Revert, "08")]
+    {
+        assert_eq!(hex(&change.encode()), bytes);
+        assert_eq!(Membership::decode(&change.encode()).unwrap(), change);
+    }
+}
+
+#[test]
 fn the_commands_of_an_entry() {
     let headers = vec![wire::Header { name: "h".into(), value: "v".into() }];
     let mut message = Vec::new();

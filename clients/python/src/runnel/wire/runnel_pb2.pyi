@@ -664,7 +664,7 @@ class Lag(_message.Message):
     def __init__(self, node: _Optional[int] = ..., entries: _Optional[int] = ...) -> None: ...
 
 class ReplicaStatus(_message.Message):
-    __slots__ = ("shard", "role", "term", "leader", "last_index", "applied_index", "voters", "last_term", "unread_topics", "lags")
+    __slots__ = ("shard", "role", "term", "leader", "last_index", "applied_index", "voters", "last_term", "unread_topics", "lags", "coming", "going")
     class Role(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         FOLLOWER: _ClassVar[ReplicaStatus.Role]
@@ -685,6 +685,8 @@ class ReplicaStatus(_message.Message):
     LAST_TERM_FIELD_NUMBER: _ClassVar[int]
     UNREAD_TOPICS_FIELD_NUMBER: _ClassVar[int]
     LAGS_FIELD_NUMBER: _ClassVar[int]
+    COMING_FIELD_NUMBER: _ClassVar[int]
+    GOING_FIELD_NUMBER: _ClassVar[int]
     shard: int
     role: ReplicaStatus.Role
     term: int
@@ -695,7 +697,9 @@ class ReplicaStatus(_message.Message):
     last_term: int
     unread_topics: _containers.RepeatedCompositeFieldContainer[TopicCensus]
     lags: _containers.RepeatedCompositeFieldContainer[Lag]
-    def __init__(self, shard: _Optional[int] = ..., role: _Optional[_Union[ReplicaStatus.Role, str]] = ..., term: _Optional[int] = ..., leader: _Optional[int] = ..., last_index: _Optional[int] = ..., applied_index: _Optional[int] = ..., voters: _Optional[_Iterable[int]] = ..., last_term: _Optional[int] = ..., unread_topics: _Optional[_Iterable[_Union[TopicCensus, _Mapping]]] = ..., lags: _Optional[_Iterable[_Union[Lag, _Mapping]]] = ...) -> None: ...
+    coming: _containers.RepeatedScalarFieldContainer[int]
+    going: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, shard: _Optional[int] = ..., role: _Optional[_Union[ReplicaStatus.Role, str]] = ..., term: _Optional[int] = ..., leader: _Optional[int] = ..., last_index: _Optional[int] = ..., applied_index: _Optional[int] = ..., voters: _Optional[_Iterable[int]] = ..., last_term: _Optional[int] = ..., unread_topics: _Optional[_Iterable[_Union[TopicCensus, _Mapping]]] = ..., lags: _Optional[_Iterable[_Union[Lag, _Mapping]]] = ..., coming: _Optional[_Iterable[int]] = ..., going: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class Error(_message.Message):
     __slots__ = ("code", "message")

@@ -172,14 +172,16 @@ proptest! {
     }
 
     #[test]
-    fn seats_change_one_at_a_time_until_they_are_spread(mut world in worlds(), founders in 1..12usize) {
+    fn seats_change_in_small_steps_until_they_are_spread(mut world in worlds(), founders in 1..12usize) {
         let mut seats = found_control(&world.sites[..founders.min(world.sites.len())]);
         for _ in 0..2 {
             let mut changes = 0;
             while let Some(next) = next_control(&world.sites, &seats) {
                 let new: Vec<_> = next.iter().filter(|node| !seats.contains(node)).collect();
                 let gone: Vec<_> = seats.iter().filter(|node| !next.contains(node)).collect();
-                prop_assert!(new.len() <= 1 && gone.len() <= 1 && next.len() >= seats.len().min(REPLICAS));
+                let most = if matches!((seats.len(), next.len()), (3, 5) | (5, 3)) { 2 } else { 1 };
+                prop_assert!(new.len() <= most && gone.len() <= most && next.len() >= seats.len().min(REPLICAS));
+                prop_assert!(!world.comes_to_hang_on_a_zone(&seats, &next));
                 prop_assert!(new.iter().all(|&&node| world.role(node) == Role::Open));
                 prop_assert!(gone.iter().all(|&&node| world.role(node) != Role::Closed));
                 (seats, changes) = (next, changes + 1);

@@ -81,6 +81,21 @@ impl World {
         self.sites.iter().find(|site| site.node == node).map_or(Role::Leaving, |site| site.role)
     }
 
+    /// Whether a change makes some zone's loss stop a shard that could bear any, although there are three.
+    pub fn comes_to_hang_on_a_zone(&self, before: &[NodeId], after: &[NodeId]) -> bool {
+        let zone = |node: NodeId| match self.sites.iter().find(|site| site.node == node) {
+            Some(site) if !site.zone.is_empty() => site.zone.clone(),
+            _ => node.to_string(),
+        };
+        let hangs = |all: &[NodeId]| {
+            all.iter().any(|&one| 2 * all.iter().filter(|&&it| zone(it) == zone(one)).count() >= all.len())
+        };
+        let staying = self.sites.iter().filter(|site| site.role != Role::Leaving);
+        !hangs(before)
+            && hangs(after)
+            && staying.map(|site| zone(site.node)).collect::<BTreeSet<_>>().len() >= 3
+    }
+
     /// Begins the steps of one answer, and says whether there were any.
     pub fn ask(&mut self, effort: &mut Effort) -> bool {
         let steps = next_moves(&self.sites, &self.shards, self.limits);
@@ -94,6 +109,7 @@ impl World {
             let new: Vec<NodeId> =
                 nodes.iter().copied().filter(|node| !before.nodes.contains(node)).collect();
             assert!(gone.len() <= new.len() && new.len() <= 1, "{before:?} became {nodes:?}");
+            assert!(!self.comes_to_hang_on_a_zone(&before.nodes, nodes), "{before:?} became {nodes:?}");
             assert!(gone.iter().all(|&node| self.role(node) != Role::Closed));
             assert!(new.iter().all(|&node| self.role(node) == Role::Open));
             let moving = new.first().map(|&to| Move { from: gone.first().copied(), to });
