@@ -117,7 +117,7 @@ At 8e72ca0.
 
 - **1030058: a send was acknowledged with one copy,** just after a single node had written its second voter's promotion. Members change when
   an entry is applied, so what followed the promotion in the same sync was still committed alone. A lone voter now proposes nothing until then.
-  It has no script of its own.
+  Its script is in `found_in_moves.rs`.
 - **2020228:** a loan with a deadline of 4 s lasted 14 s. Its shard was handed over four times in 7 s, and each new leader began the
   deadline afresh. Nothing is lost or doubled, but a stuck member kept its channel for as long as handovers went on. Now `reattach`
   [says how much has passed](138-a-deadline-that-runs-on.md). The test is unchanged.

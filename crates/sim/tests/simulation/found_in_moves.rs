@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use runnel_client::protocol::Operation;
 use runnel_client::{Code, NodeId};
-use runnel_sim::Setup;
+use runnel_sim::{Setup, World};
 
 use crate::cast::*;
 
@@ -115,5 +115,29 @@ fn a_shard_that_returns_at_once_does_not_take_back_the_replica_that_was_deleted(
         world.administer(client, Operation::DrainNode(D));
         world.run_until("the shard is to return", seconds(1), |world| world.cluster().shards[1].is_on(C));
         world.run_for(seconds(1));
+    });
+}
+
+#[test]
+fn a_single_node_commits_nothing_alone_behind_its_second_voter_s_promotion() {
+    // The disk is slow, so that the promotion often waits for a sync, and the send joins it in the next.
+    let setup = |seed| {
+        let mut setup = Setup::plain(1, seed);
+        setup.disk_latency.end = Duration::from_millis(100);
+        setup
+    };
+    play_on(setup, |world, client| {
+        let replica = |world: &World| world.status(A).unwrap().replicas.remove(SHARD.0 as usize);
+        world.sent(client);
+        world.joined("");
+        world.run_until("B learns", seconds(20), |world| !replica(world).lags.is_empty());
+        let before = replica(world).last_index;
+        world.run_until("its promotion is written", seconds(20), |world| replica(world).last_index > before);
+
+        world.cut(A, B);
+        let send = world.send(client, &chat(), 100);
+        world.run_for(seconds(1));
+        assert_eq!(world.voters(A), [A.0, B.0]);
+        assert!(!world.has_ended(send), "a send was answered that only one of two voters has");
     });
 }
