@@ -102,6 +102,9 @@ pub struct Beat {
     /// The latest change of the sender's witnesses that they have recorded it to know of.
     #[prost(uint64, tag = "13")]
     pub witnessed_version: u64,
+    /// Of the description on the sender's disk.
+    #[prost(uint64, tag = "22")]
+    pub durable_version: u64,
     /// For the control group: the moves that are over in the shards which the sender leads.
     #[prost(message, repeated, tag = "16")]
     pub moved: Vec<Moved>,

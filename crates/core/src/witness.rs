@@ -5,8 +5,12 @@
 //! and until they have answered it takes part in nothing but being a witness itself.
 //!
 //! Witnesses change in two steps. While the description names next ones too, everything needs enough of
-//! both. The old are let go once both have recorded a mark from after the disk took that description.
-//! So a disk that does not know of the change is found out by the old ones, and any other by the new.
+//! both. The old are let go once both have recorded that description, and a mark from after the disk took it.
+//! So a disk that does not know of the change, even an empty one, is told of it by the old ones, and an
+//! old disk that does know is found out by the new.
+//!
+//! All of this compares marks, so a copy of a disk must never get ahead of a later one without being noticed.
+//! Hence a mark stands still until its run has been recorded, and leaps only on a disk without replicas.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -39,6 +43,9 @@ pub struct Witnessing {
     sets_since: (u64, Mark),
     /// What each node has recorded of this disk.
     mine: BTreeMap<NodeId, Mark>,
+    /// The version of the description that each node has said is on its disk, and that on this one.
+    informed: BTreeMap<NodeId, u64>,
+    pub durable_version: u64,
     /// Those that have answered since the start.
     answered: BTreeSet<NodeId>,
     /// The disk has no replicas, so it has nothing to be wrong about.
@@ -58,6 +65,12 @@ fn quorum(witnesses: &[NodeId]) -> usize {
     witnesses.len().div_ceil(2)
 }
 
+/// Above every run that began under an earlier description. Witnesses that were chosen while a node was
+/// dead know nothing of those.
+fn floor(version: u64) -> u64 {
+    version.saturating_sub(1) * RUNS_PER_VERSION
+}
+
 impl Witnessing {
     pub fn new(at_start: Mark, blank: bool, others: BTreeMap<NodeId, Mark>) -> Witnessing {
         let testimony = |(node, mark)| {
@@ -68,6 +81,8 @@ impl Witnessing {
             sets: Default::default(),
             sets_since: Default::default(),
             mine: BTreeMap::new(),
+            informed: BTreeMap::new(),
+            durable_version: 0,
             answered: BTreeSet::new(),
             blank,
             at_start,
@@ -81,22 +96,30 @@ impl Witnessing {
     /// Takes the witnesses that a description names. It must go into the log in this turn.
     pub fn follow(&mut self, cluster: &Cluster, me: NodeId) {
         self.mine.retain(|&node, _| !cluster.has_removed(node));
+        self.informed.retain(|&node, _| !cluster.has_removed(node));
         let Some(member) = cluster.member(me) else { return };
         self.sets =
             [&member.witnesses, &member.next_witnesses].map(|set| set.iter().copied().map(NodeId).collect());
         if member.witnesses_version != self.sets_since.0 {
-            // Until a run has begun the mark must stand still, or an old disk could creep up on its witnesses.
-            self.mark.writes += u64::from(self.has_begun());
+            // Until a run is recorded the mark must stand still, or an old disk could creep up on its witnesses.
+            self.mark.writes += u64::from(self.is_established());
             let next_run = Mark { run: self.at_start.run + 1, writes: 0 };
             self.sets_since = (member.witnesses_version, self.mark.max(next_run));
         }
         self.count_records();
     }
 
-    /// The version in which the witnesses last changed, once they have recorded that this disk knows.
+    /// The version in which the witnesses last changed, once they have recorded it, and that this disk knows.
     pub fn witnessed_version(&self) -> u64 {
         let (version, since) = self.sets_since;
-        if self.has_begun() && self.witnessed >= since { version } else { 0 }
+        let knows = |node: &&NodeId| self.informed.get(node).is_some_and(|known| *known >= version);
+        let is_known = self.durable_version >= version && self.is_so_of_enough(knows);
+        if is_known && self.is_established() && self.witnessed >= since { version } else { 0 }
+    }
+
+    /// Takes a node's word for the description that it has made durable.
+    pub fn informed(&mut self, node: NodeId, version: u64) {
+        self.informed.insert(node, version);
     }
 
     /// Some may come twice.
@@ -104,8 +127,13 @@ impl Witnessing {
         self.sets.iter().flatten().copied()
     }
 
-    fn has_begun(&self) -> bool {
+    pub fn has_begun(&self) -> bool {
         self.mark.run > self.at_start.run
+    }
+
+    #[cfg(test)]
+    pub fn witnessed(&self) -> Mark {
+        self.witnessed
     }
 
     /// The witnesses that have not answered, while more of them must.
@@ -124,8 +152,7 @@ impl Witnessing {
     pub fn begin(&mut self, cluster_version: u64) -> bool {
         let is_new = !self.has_begun();
         if is_new {
-            // Witnesses that were chosen while the node was dead know nothing of the runs that others do.
-            let floor = if self.blank { cluster_version.saturating_sub(1) * RUNS_PER_VERSION } else { 0 };
+            let floor = if self.blank { floor(cluster_version) } else { 0 };
             self.mark = Mark { run: self.highest_heard.run.max(floor) + 1, writes: 0 };
         }
         is_new
@@ -136,8 +163,27 @@ impl Witnessing {
         self.blank &= self.has_begun();
     }
 
+    /// Whether the disk's last run must be recorded before it begins another. Starts that nobody knows of would
+    /// add up, and carry a copy of the disk past the writes of a later run.
+    pub fn has_unrecorded_run(&self) -> bool {
+        let knows = |node: &&NodeId| self.mine.get(node).map_or(0, |mark| mark.run) >= self.at_start.run;
+        !self.blank && !self.has_begun() && !self.is_so_of_enough(knows)
+    }
+
+    fn is_so_of_enough(&self, is_so: impl Fn(&&NodeId) -> bool) -> bool {
+        self.sets.iter().all(|set| set.iter().filter(&is_so).count() >= quorum(set))
+    }
+
+    /// The node has been taken for dead, and its disk has no replicas left. Says whether it has begun another
+    /// run, as it must if its witnesses may have been replaced in its absence.
+    pub fn lose_data(&mut self) -> bool {
+        self.blank = true;
+        self.outrun(Mark { run: floor(self.sets_since.0), writes: 0 })
+    }
+
     /// Begins another run, above a mark of a former disk that has come to light late. Says whether that was
-    /// needed. It is right only for a disk that was blank and has been given nothing since.
+    /// needed. It is right only for a disk that was blank and has been given nothing since, and any replicas
+    /// that it has made must go in the same batch.
     pub fn outrun(&mut self, heard: Mark) -> bool {
         let is_needed = self.blank && self.has_begun() && heard > self.mark;
         if is_needed {

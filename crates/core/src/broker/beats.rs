@@ -90,8 +90,12 @@ impl Broker {
         let moment =
             (beat.echo.process == self.process).then(|| Instant::from_micros(beat.echo.micros).min(now));
         // An old description may have named witnesses that knew nothing. No second rebuild need follow from that.
-        if beat.heard > self.witnessing.mark && self.replicas.iter().all(Replica::is_empty) {
-            self.must_note_start |= self.witnessing.outrun(beat.heard);
+        if beat.heard > self.witnessing.mark
+            && self.replicas.iter().all(Replica::is_empty)
+            && self.witnessing.outrun(beat.heard)
+        {
+            self.must_drop_replicas = true;
+            self.start_afresh();
         }
         // One that has a newer description may no longer be a witness.
         let is_answer = moment.is_some() && beat.cluster_version <= self.followed.version;
@@ -113,6 +117,7 @@ impl Broker {
         let unbroken = peer.fit_since.filter(|_| is_same_process && peer.heard_within(now, 5 * BEAT));
         peer.fit_since = is_fit.then(|| unbroken.unwrap_or(now));
         (peer.heard_at, peer.sent) = (Some(now), beat.sent);
+        self.witnessing.informed(from, beat.durable_version);
         // Only an echo shows that a reading of the time is not an old one.
         let timely = moment.filter(|&moment| now < moment + LEASE);
         peer.wall = timely.map(|since| Reading::new(beat.wall, beat.trust(), since, now)).or(peer.wall);
@@ -162,7 +167,11 @@ impl Broker {
     pub(super) fn witnesses_changed(&mut self) {
         if !self.host.health.serving {
             if self.witnessing.awaited().is_empty() && !self.is_removed() {
-                self.trust_disk();
+                match self.witnessing.has_unrecorded_run() {
+                    // The next tick tells them of it.
+                    true => self.host.peers.mark = self.witnessing.mark,
+                    false => self.trust_disk(),
+                }
             }
             let is_ready =
                 self.witnessing.is_established() && self.followed.version == self.host.cluster.version;
@@ -175,6 +184,19 @@ impl Broker {
 
     pub(super) fn trust_disk(&mut self) {
         self.must_note_start |= self.witnessing.begin(self.host.cluster.version);
+    }
+
+    /// A disk that holds nothing has begun another run. It waits as after a start.
+    pub(super) fn start_afresh(&mut self) {
+        (self.host.health.serving, self.must_note_start) = (false, true);
+    }
+
+    /// Replicas must not leap with the mark, or a copy from after the leap would pass for their latest.
+    pub(super) fn drop_outrun_replicas(&mut self, log: &mut impl Log) {
+        if std::mem::take(&mut self.must_drop_replicas) {
+            let shards: Vec<ShardId> = self.replicas.iter().map(|replica| replica.shard).collect();
+            shards.into_iter().for_each(|shard| self.delete_replica(shard, log));
+        }
     }
 
     fn begin_serving(&mut self) {
@@ -248,7 +270,7 @@ impl Broker {
             && self.replicas.iter().any(is_moving)
     }
 
-    fn beat_for(&self, node: NodeId) -> Beat {
+    pub(super) fn beat_for(&self, node: NodeId) -> Beat {
         let (host, peer) = (&self.host, &self.host.peers.all[&node]);
         let testimony = self.witnessing.others.get(&node).copied().unwrap_or_default();
         let concerns = |replica: &&Replica| {
@@ -262,6 +284,7 @@ impl Broker {
             sums,
             needed: peer.needed,
             witnessed_version: self.witnessing.witnessed_version(),
+            durable_version: self.witnessing.durable_version,
             moved: if has_seat { self.finished_moves() } else { Vec::new() },
             sent: Moment { process: self.process, micros: host.now.as_micros() as u64 },
             echo: peer.sent,

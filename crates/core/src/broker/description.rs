@@ -35,9 +35,14 @@ impl Broker {
             leading.into_iter().for_each(|mut leading| leading.began_to_move());
         }
         self.witnessing.follow(&cluster, self.host.node);
-        Note { cluster: Some(cluster), ..Note::default() }.append(self.host.next_space, log);
+        let is_dead = cluster.member(self.host.node).is_some_and(|member| member.dead);
+        let address = Note { cluster: Some(cluster), ..Note::default() }.append(self.host.next_space, log);
+        self.describing.push_back((address, self.followed.version));
         self.follow_salvages(log);
         self.delete_replicas(log);
+        if is_dead && self.replicas.iter().next().is_none() && self.witnessing.lose_data() {
+            self.start_afresh();
+        }
         if self.host.health.serving {
             self.make_replicas();
         }

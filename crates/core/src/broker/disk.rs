@@ -106,6 +106,9 @@ impl Broker {
                 self.host.peers.beat_soon(node);
             }
         }
+        while let Some((_, version)) = self.describing.pop_front_if(|(address, _)| *address < end) {
+            self.witnessing.durable_version = version;
+        }
         self.witnessing.synced(mark, self.host.now);
         self.witnesses_changed();
     }

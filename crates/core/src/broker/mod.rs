@@ -18,6 +18,8 @@ mod steward;
 mod stopping;
 mod tally;
 mod usage;
+#[cfg(test)]
+mod witness_model;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -123,8 +125,12 @@ pub struct Broker {
     lingering: BTreeMap<ShardId, Instant>,
     /// Testimony that has been appended, by where.
     recording: VecDeque<(Address, NodeId, Mark)>,
+    /// Versions of the description that have been appended, by where.
+    describing: VecDeque<(Address, u64)>,
     /// This run's start has yet to be appended.
     must_note_start: bool,
+    /// The replicas are empty, and of the run before.
+    must_drop_replicas: bool,
     /// The description that the log, the replicas and the witnessing know of.
     followed: Cluster,
     /// The version of the newest description in the log, from this run or an earlier one.
@@ -163,6 +169,7 @@ impl Broker {
         }
         let mut tally = std::mem::take(&mut self.tally);
         let now = self.host.now;
+        self.drop_outrun_replicas(&mut tally.over(log, now));
         // The description goes into the log ahead of anything that is done because of it.
         self.follow_description(&mut tally.over(log, now));
         if now >= self.tick_due {

@@ -15,7 +15,7 @@ pub const SHARD: ShardId = ShardId(1);
 pub const GROUP: &str = "default";
 pub const HOUR_MS: i64 = 3_600_000;
 /// How many times a script is played, each with other latencies and other torn writes.
-const PLAYS: u64 = 20;
+pub const PLAYS: u64 = 20;
 
 pub const fn seconds(seconds: u64) -> Duration {
     Duration::from_secs(seconds)

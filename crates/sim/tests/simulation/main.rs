@@ -8,6 +8,7 @@ mod members;
 mod old_news;
 mod pools;
 mod seeds;
+mod witnesses;
 mod zones;
 
 #[global_allocator]

@@ -1,0 +1,116 @@
+//! A real broker on a disk that can be copied. It has no clients, and hears nothing of Raft.
+
+use bytes::Bytes;
+use runnel_proto::NodeId;
+use runnel_proto::wire::Cluster;
+
+use crate::broker::{Broker, Start};
+use crate::config::{BEAT, Config, Instant};
+use crate::message::Address;
+use crate::notes::Note;
+use crate::peer::{Item, Kind};
+use crate::storage::{Done, EntryHeader, Log, Logged, Mark, Recovered};
+
+/// Any time of day.
+const WALL: u64 = 1 << 40;
+
+#[derive(Clone)]
+pub struct Disk {
+    /// The description that it got when it was empty.
+    pub given: Cluster,
+    notes: Vec<Bytes>,
+    pub mark: Mark,
+    pub replicas: Vec<u64>,
+    /// The numbers of the writes that it has, or had until it deleted their replicas.
+    pub writes: Vec<usize>,
+}
+
+impl Disk {
+    pub fn empty(given: &Cluster) -> Disk {
+        let (notes, mark, replicas, writes) = Default::default();
+        Disk { given: given.clone(), notes, mark, replicas, writes }
+    }
+}
+
+/// Every note, durable or not.
+struct Notes(Vec<Bytes>);
+
+impl Log for Notes {
+    fn append_entry(&mut self, _: EntryHeader, _: &[u8]) -> Address {
+        unreachable!("no replica has a leader")
+    }
+
+    fn append_note(&mut self, note: &[u8]) -> Address {
+        self.0.push(Bytes::copy_from_slice(note));
+        Address(self.0.len() as u64)
+    }
+}
+
+pub struct Machine {
+    pub disk: Disk,
+    pub broker: Broker,
+    notes: Notes,
+    unsynced: Vec<usize>,
+}
+
+impl Machine {
+    pub fn start(node: NodeId, disk: Disk, seed: u64) -> Machine {
+        let (config, cluster) = (Config::default(), disk.given.clone());
+        let start = Start { config, cluster, node, disk: u64::MAX, seed, now: Instant::ZERO };
+        let log = disk.notes.iter().cloned().map(Logged::Note).collect();
+        let broker = Broker::start(start, Recovered { mark: disk.mark, spaces: Vec::new(), log }).unwrap();
+        let mut machine = Machine { notes: Notes(disk.notes.clone()), disk, broker, unsynced: Vec::new() };
+        machine.broker.set_time(Instant::ZERO, WALL);
+        machine.broker.host.clock.start_from(WALL, WALL, Instant::ZERO);
+        machine.flush();
+        machine
+    }
+
+    fn flush(&mut self) {
+        self.broker.flush(&mut self.notes);
+        while self.broker.poll_peer().is_some() {}
+    }
+
+    pub fn receive(&mut self, from: NodeId, kind: Kind) {
+        self.broker.handle_peer(from, Item { kind: Some(kind) });
+        self.flush();
+    }
+
+    pub fn beat_for(&mut self, node: NodeId) -> Kind {
+        self.broker.host.now += Instant::from_micros(1);
+        self.broker.host.peers.all.entry(node).or_default();
+        Kind::Beat(self.broker.beat_for(node))
+    }
+
+    /// Stands for an entry. Gives the mark that it will be synced with.
+    pub fn write(&mut self, number: usize) -> Mark {
+        Note::default().append(self.broker.host.next_space, &mut self.notes);
+        self.broker.witnessing.mark.writes += 1;
+        self.unsynced.push(number);
+        self.broker.mark()
+    }
+
+    /// Lets so much time pass that all testimony is noted, and makes everything durable.
+    pub fn sync(&mut self) {
+        // Without a tick, which would only cost time.
+        self.broker.host.now += BEAT;
+        self.broker.tick_due = self.broker.host.now + BEAT;
+        self.flush();
+        if self.notes.0.len() > self.disk.notes.len() && self.broker.distrust().is_none() {
+            self.disk.notes.extend_from_slice(&self.notes.0[self.disk.notes.len()..]);
+            (self.disk.mark, self.disk.replicas) = (self.broker.mark(), self.replicas());
+            self.disk.writes.append(&mut self.unsynced);
+            self.broker.handle_done(Done::Synced(Address(self.notes.0.len() as u64 + 1), self.disk.mark));
+            self.flush();
+        }
+    }
+
+    /// The ids of its replicas.
+    pub fn replicas(&self) -> Vec<u64> {
+        self.broker.replicas.iter().map(|replica| replica.id().0).collect()
+    }
+
+    pub fn has_written(&self, number: usize) -> bool {
+        self.disk.writes.contains(&number) || self.unsynced.contains(&number)
+    }
+}

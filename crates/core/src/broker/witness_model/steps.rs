@@ -1,0 +1,97 @@
+//! What can happen, and the phrases of which histories are made.
+
+use Step::*;
+
+#[derive(Clone, Copy, Debug)]
+pub enum Step {
+    /// A round of beats and syncs, between the node and those that it reaches.
+    Talk,
+    /// One round, in which only the node syncs.
+    Whisper,
+    /// Changes whom it reaches.
+    Cut,
+    /// It reaches those that it takes for its witnesses, and no others.
+    Mend,
+    /// It reaches just enough of those to write.
+    Narrow,
+    /// It reaches those that know of no later mark and no later description than it has.
+    Evade,
+    /// Its disk syncs, and nobody hears.
+    Sync,
+    /// A beat is sent and held up.
+    Delay,
+    /// One that was held up arrives, perhaps again.
+    Deliver,
+    Write,
+    /// Some description reaches the node.
+    Tell,
+    /// The newest does.
+    Update,
+    /// The node's reaches some of the others.
+    Spread,
+    /// The node's beat reaches the control group.
+    Report,
+    Review,
+    /// An operator drains one of its witnesses, or calls a drain off.
+    Drain,
+    /// As many as can be are drained, and nobody else.
+    DrainAll,
+    /// The control group takes it for dead.
+    GiveUp,
+    Restart,
+    RestartOthers,
+    Wipe,
+    /// To any state that any of its disks has had.
+    RollBack,
+    /// To the state before the present one.
+    Undo,
+    /// To one that lacks a witnessed write, and mostly the one with the highest mark.
+    Betray,
+    /// It gets back the disk that it had before that.
+    Return,
+}
+
+/// Single steps at random would seldom get far. Any step of a phrase may be left out, or follow a stray one.
+pub const PHRASES: [&[Step]; 16] = [
+    &[Mend, Talk, Talk, Talk, Narrow, Write, Talk, Talk],
+    &[Betray, Update, Evade, Talk, Return, Betray, Evade, Talk, Return],
+    &[Evade, Talk, Narrow, Talk, Talk, Write, Talk, Talk, Write, Talk, Talk],
+    &[Update, Mend, Spread, Talk, Talk, Talk, Talk, Report, Review, Review],
+    &[Update, Evade, Talk, Talk, Talk, Talk, Report, Review, Review, Update],
+    &[Drain, Report, Review, Review, Update, Mend, Talk, Talk, Talk, Report, Review],
+    &[GiveUp, Drain, GiveUp, Drain, GiveUp, GiveUp],
+    &[Restart, Mend, Whisper, Whisper, RestartOthers, Restart, Whisper, RestartOthers],
+    &[Restart, Mend, Whisper, Drain, Review, Update, Sync, RestartOthers, Undo, Undo],
+    &[Wipe, Evade, Talk, Talk, Talk, Narrow, Write, Talk, Talk],
+    &[Wipe, Update, Evade, Whisper, Narrow, Talk, Delay, Delay],
+    &[Wipe, Evade, Talk, Talk, Talk, Talk, Deliver, Deliver, Sync, Undo, Evade],
+    &[RollBack, Evade, Talk, Talk],
+    &[RollBack, Update, Evade, Talk, Talk],
+    &[Betray, Tell, Evade, Talk, Return],
+    &[Cut, Delay, Talk, Deliver, Deliver],
+];
+
+const WORK: &[Step] = &[Evade, Talk, Talk, Talk, Talk, Write, Talk, Talk];
+
+/// A dead node returns with an early disk, to witnesses who know nothing of its later one. Then it gets that.
+pub const RETURN_FROM_THE_DEAD: &[&[Step]] = &[
+    WORK,
+    &[Restart],
+    WORK,
+    &[Restart],
+    WORK,
+    &[GiveUp; 4],
+    &[DrainAll],
+    &[GiveUp; 8],
+    &[Betray, Update, Spread, Spread, Evade, Talk, Talk, Talk, Talk, Report, Review, Review, Review, Update],
+    WORK,
+    &[Return, Update, Evade, Talk],
+];
+
+/// An empty disk hears late of a former one and leaps past it. A copy from before the leap then works on.
+pub const LEAP: &[&[Step]] = &[
+    &[Drain, Wipe, Update, Mend, Whisper, Delay, Delay, Delay, Delay],
+    &[Wipe, Evade, Talk, Talk, Talk, Talk, Deliver, Deliver, Mend, Talk, Undo],
+    WORK,
+    &[Betray, Evade, Talk, Talk, Talk],
+];

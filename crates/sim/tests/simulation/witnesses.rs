@@ -1,0 +1,57 @@
+//! Disks that go bad while their witnesses change.
+
+use runnel_client::NodeId;
+use runnel_client::protocol::Operation;
+use runnel_sim::{Setup, Subject, World};
+
+use crate::cast::*;
+
+#[test]
+fn a_disk_that_is_wiped_and_rolled_back_among_witnesses_who_have_not_heard_of_their_relief_is_found_out() {
+    for seed in 0..PLAYS {
+        println!("seed {seed}");
+        let mut setup = Setup { shards: 4, ..Setup::plain(8, seed) };
+        setup.config.calm = seconds(60);
+        let mut world = World::ready(setup);
+        let client = world.add_client();
+        let [leader, follower, node, going @ ..] = [4, 5, 6, 7, 8].map(NodeId);
+        assert_eq!(world.cluster().shards[4].nodes, [4, 5, 6]);
+        assert_eq!(world.cluster().member(node).unwrap().witnesses, [4, 5, 7, 8]);
+        let mut channels = (0..).map(|number| Subject::new("default", &format!("chat-{number}")));
+        let channel = channels.find(|it| world.inspect(client, it).unwrap().shard == 4).unwrap();
+        let send = |world: &mut World| {
+            let send = world.send(client, &channel, 100);
+            world.outcome(send).unwrap();
+        };
+        send(&mut world);
+
+        let (uninformed, informed) = ([leader, going[0], going[1]], [A, B, C, follower]);
+        let old_version = world.cluster().version;
+        uninformed.into_iter().for_each(|witness| world.withhold_descriptions(witness));
+        going.into_iter().for_each(|it| assert_eq!(world.ask(client, Operation::DrainNode(it)), Ok(())));
+        world.run_for(seconds(3));
+
+        // An empty disk gets its description from any node, and then goes by the old witnesses alone.
+        world.withhold_descriptions(node);
+        informed.into_iter().for_each(|other| world.cut(node, other));
+        while world.status(node).unwrap().cluster_version != old_version {
+            assert!(world.wipe(node));
+            world.start(node);
+        }
+        world.await_whole();
+        world.copy_disk(node);
+        world.isolate(follower);
+        send(&mut world);
+        world.run_for(seconds(2));
+        send(&mut world);
+
+        // Only the leader has these two now, and the node hears of the change before it asks anybody.
+        assert!(world.roll_back(node));
+        [node, follower].into_iter().for_each(|it| world.rejoin(it));
+        uninformed.into_iter().for_each(|witness| world.isolate(witness));
+        world.start(node);
+        world.run_for(seconds(5));
+        assert!(world.is_waiting(node));
+        world.finish(&[channel]);
+    }
+}
