@@ -48,10 +48,16 @@ pub use bytes::Bytes;
 pub use runnel_proto::wire::node_status::State as NodeState;
 pub use runnel_proto::wire::replica_status::Role as ReplicaRole;
 pub use runnel_proto::wire::{
+    Append, Appended, Follow, Followed, Form, Producer, append::Mode as AppendMode, appended::Verdict,
+    follow::Start as FollowStart, form::Expiry,
+};
+pub use runnel_proto::wire::{
     ChannelInfo, Cluster, Group, GroupInfo, Header, Member, NodeStatus, Paused, ReplicaStatus, Shard, Topic,
     TopicCensus, TopicChange,
 };
-pub use runnel_proto::{Code, Error, NEVER, NodeId, ParsePositionError, Position, ShardId, Token, limits};
+pub use runnel_proto::{
+    Code, Error, NEVER, NodeId, ParsePositionError, Position, ShardId, Token, limits, wire,
+};
 pub use runnel_tls::{Error as TlsError, Tls};
 
 pub use channel::Channel;
@@ -60,5 +66,5 @@ pub use outcome::{Failure, Outcome, Reply};
 pub use pool::{Lent, Pool};
 pub use protocol::Location;
 pub use runtime::{
-    Builder, Client, Event, Hold, Holder, Inbox, Listing, Loan, Pending, Worker, node_status, vouch,
+    Builder, Client, Event, Hold, Holder, Inbox, Lease, Listing, Loan, Pending, Worker, node_status, vouch,
 };

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use runnel_proto::wire::{ChannelInfo, Cluster, Paused, answer};
+use runnel_proto::wire::{self, Appended, ChannelInfo, Cluster, Followed, Paused, answer};
 use runnel_proto::{Code, Error, Position};
 
 use crate::message::{Message, Page};
@@ -45,6 +45,12 @@ impl Failure {
 pub enum Reply {
     /// To a send: the message's position.
     Sent(Position),
+    /// To an append.
+    Appended(Appended),
+    /// To a follow. Its messages share the memory of the frame that they came in.
+    Followed(Box<Followed>),
+    /// To the call that begins a lease.
+    Leased(Box<wire::Held>),
     /// To a commit, detach, extend, resume or delete, and to a change of topics.
     Done,
     /// To a suspend or a fail.
@@ -83,7 +89,10 @@ impl Reply {
             },
             Some(answer::Kind::Cluster(cluster)) => Reply::Cluster(Arc::new(cluster)),
             Some(answer::Kind::Refused(error)) => return Err(Failure::Refused(error)),
-            Some(answer::Kind::Held(_)) | None => return Err(Failure::unfitting_answer()),
+            Some(answer::Kind::Appended(appended)) => Reply::Appended(appended),
+            Some(answer::Kind::Followed(followed)) => Reply::Followed(followed),
+            Some(answer::Kind::Held(held)) => Reply::Leased(Box::new(held)),
+            None => return Err(Failure::unfitting_answer()),
         })
     }
 }

@@ -1,6 +1,7 @@
 //! The limits that both ends of a connection know.
 
-use crate::wire::Header;
+use crate::wire::{Append, Header, Send};
+use crate::{Code, Error};
 
 /// The most that a frame may hold, not counting its length.
 pub const MAX_FRAME_BYTES: usize = 4 << 20;
@@ -20,6 +21,40 @@ pub const MAX_WINDOW: u32 = 16 << 20;
 pub const MAX_PAGE_ITEMS: u32 = 1_000;
 /// A page of messages ends once it holds this much.
 pub const PAGE_BYTES: usize = 1 << 20;
+/// The most messages in one append.
+pub const MAX_APPENDED: usize = 10_000;
+/// The longest that a follow waits, in milliseconds.
+pub const MAX_WAIT: u32 = 30_000;
+/// How long a lease lasts unused, in milliseconds, unless its holder says otherwise.
+pub const DEFAULT_LEASE: u32 = 60_000;
+/// The longest lease.
+pub const MAX_LEASE: u32 = 3_600_000;
+
+/// The size of an append's messages, which has the same limit as that of one.
+pub fn append_bytes(messages: &[Send]) -> usize {
+    let bytes: usize = messages.iter().map(|send| message_bytes(&send.body, &send.headers)).sum();
+    bytes + 16 * messages.len().saturating_sub(1)
+}
+
+/// Whether an append is within the limits, where a message may have `max_bytes`.
+pub fn check_append(append: &Append, max_bytes: usize) -> Result<(), Error> {
+    let (bytes, count) = (append_bytes(&append.messages), append.messages.len());
+    if bytes > max_bytes || count > MAX_APPENDED {
+        let message = format!(
+            "an append may have {max_bytes} bytes in {MAX_APPENDED} messages, and this one has {bytes} in {count}"
+        );
+        return Err(Error::new(Code::MessageTooLarge, message));
+    }
+    let content_type = append.form.as_ref().map_or(0, |form| form.content_type.len());
+    let producer = append.producer.as_ref().map_or(1, |producer| producer.id.len());
+    if producer == 0 || content_type.max(producer).max(append.order.len()) > MAX_NAME_BYTES {
+        let message = format!(
+            "a content type, an order and a producer's id may have {MAX_NAME_BYTES} bytes each, and an id at least one"
+        );
+        return Err(Error::new(Code::BadRequest, message));
+    }
+    Ok(())
+}
 
 /// The size of a message, as limits count it.
 pub fn message_bytes(body: &[u8], headers: &[Header]) -> usize {

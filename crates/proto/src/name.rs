@@ -6,6 +6,9 @@ use crate::{Code, Error};
 /// The topic, and the group in it, that exist from the start.
 pub const DEFAULT: &str = "default";
 
+/// The other topic that exists from the start. It has no groups, and keeps what it is sent.
+pub const STREAMS: &str = "streams";
+
 /// On the wire an empty topic or group stands for [`DEFAULT`].
 pub fn or_default(name: &[u8]) -> &[u8] {
     if name.is_empty() { DEFAULT.as_bytes() } else { name }

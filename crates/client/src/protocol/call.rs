@@ -49,6 +49,7 @@ impl Call {
     pub fn bytes(&self) -> usize {
         match &self.wire.kind {
             Some(Kind::Send(send)) => limits::message_bytes(&send.body, &send.headers),
+            Some(Kind::Append(append)) => limits::append_bytes(&append.messages),
             _ => 0,
         }
     }
@@ -58,6 +59,7 @@ impl Call {
             self.wire.kind,
             Some(
                 Kind::Read(_)
+                    | Kind::Follow(_)
                     | Kind::Inspect(_)
                     | Kind::List(_)
                     | Kind::Describe(_)

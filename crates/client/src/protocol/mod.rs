@@ -36,4 +36,4 @@ mod tokens;
 pub use agenda::{CallId, ConnectionId, Ending, HoldId, MemberId, Output};
 pub use config::{Access, Config, Secret};
 pub use machine::{Location, Machine};
-pub use operation::{HoldOperation, Operation, Suspension};
+pub use operation::{HoldOperation, LeaseOperation, Operation, Suspension};

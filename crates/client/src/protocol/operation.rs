@@ -9,7 +9,7 @@ use prost::Message as _;
 use runnel_proto::limits::{self, MAX_HEADERS, MAX_MESSAGE_BYTES, MAX_NAME_BYTES};
 use runnel_proto::wire::call::Kind;
 use runnel_proto::wire::{self, Empty, Header, TopicChange, admin, read, suspend};
-use runnel_proto::{Code, Error, NEVER, NodeId, Position, ShardId, name};
+use runnel_proto::{Code, Error, NEVER, NodeId, Position, ShardId, Token, name};
 
 use crate::channel::Channel;
 use crate::message::Start;
@@ -23,6 +23,14 @@ const NUMBER_LIMIT: u64 = 1 << 53;
 pub enum Operation {
     /// Sends a body with its headers.
     Send(Channel, Bytes, Vec<Header>),
+    /// Adds messages on conditions, or makes or closes a channel.
+    Append(Channel, Box<wire::Append>),
+    /// Reads, or waits for something to read.
+    Follow(Channel, wire::Follow),
+    /// Begins a lease that lapses after so long unused.
+    Lease(Channel, Duration),
+    /// A call on behalf of the lease with this token.
+    Leased(Channel, Token, LeaseOperation),
     /// Makes the client the channel's holder.
     Attach(Channel),
     /// Suspends the channel as an operator.
@@ -90,6 +98,17 @@ pub enum HoldOperation {
     Fail,
 }
 
+/// A call on behalf of a lease. [`Lease`](crate::Lease) describes each.
+#[derive(Clone, Copy, Debug)]
+pub enum LeaseOperation {
+    /// Takes messages, or waits for some.
+    Follow(wire::Follow),
+    /// What any hold can do.
+    Hold(HoldOperation),
+    /// Ends the lease.
+    Detach,
+}
+
 /// When a suspension ends. One that is too long to count lasts until a resume.
 #[derive(Clone, Copy, Debug)]
 pub enum Suspension {
@@ -143,6 +162,15 @@ impl Operation {
                 check_message(&body, &headers)?;
                 (channel, Kind::Send(wire::Send { body, headers }))
             }
+            Operation::Append(channel, append) => {
+                check_append(&append)?;
+                (channel, Kind::Append(append))
+            }
+            Operation::Follow(channel, follow) => (channel, Kind::Follow(follow)),
+            Operation::Lease(channel, span) => {
+                (channel, Kind::Lease(millis(span).clamp(1, u32::MAX.into()) as u32))
+            }
+            Operation::Leased(channel, token, operation) => return leased(channel, token, operation),
             Operation::Attach(channel) => (channel, Kind::Attach(wire::Attach { window, loan: None })),
             Operation::Suspend(channel, suspension) => (channel, suspension.into_kind(None)),
             Operation::Resume(channel) => (channel, Kind::Resume(Empty {})),
@@ -178,6 +206,25 @@ fn check_message(body: &[u8], headers: &[Header]) -> Result<(), Error> {
         return Ok(());
     };
     Err(Error::new(Code::MessageTooLarge, excess))
+}
+
+fn check_append(append: &wire::Append) -> Result<(), Error> {
+    append.messages.iter().try_for_each(|send| check_message(&send.body, &send.headers))?;
+    limits::check_append(append, MAX_MESSAGE_BYTES)
+}
+
+fn leased(channel: Channel, token: Token, operation: LeaseOperation) -> Result<wire::Call, Error> {
+    channel.check()?;
+    // Without a token the call would be an operator's, or a plain reader's.
+    if token == Token(0) {
+        return Err(Error::new(Code::HoldLost, "no lease has the token 0"));
+    }
+    let kind = match operation {
+        LeaseOperation::Follow(follow) => Kind::Follow(follow),
+        LeaseOperation::Hold(operation) => operation.into_kind(),
+        LeaseOperation::Detach => Kind::Detach(Empty {}),
+    };
+    Ok(wire::Call { token: token.0, ..channel.into_call(kind) })
 }
 
 fn read(start: Start, limit: u32) -> Kind {

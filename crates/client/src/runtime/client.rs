@@ -6,8 +6,10 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use runnel_proto::wire::{ChannelInfo, Cluster, Header, Paused, Topic, TopicChange};
-use runnel_proto::{Error, NodeId, Position};
+use runnel_proto::wire::{
+    self, Append, Appended, ChannelInfo, Cluster, Follow, Followed, Header, Paused, Topic, TopicChange,
+};
+use runnel_proto::{Error, NodeId, Position, Token};
 use runnel_tls::Tls;
 
 use super::clock::{Patience, now};
@@ -15,8 +17,9 @@ use super::driver;
 use super::handle::Handle;
 use super::hold::Hold;
 use super::inbox::Inbox;
+use super::lease::Lease;
 use super::listing::Listing;
-use super::pending::{CLUSTER, DONE, Finish, PAUSED, Pending};
+use super::pending::{CLUSTER, DONE, FOLLOWED, Finish, PAUSED, Pending};
 use super::pool::Worker;
 use super::provider::Provider;
 use super::shared::Shared;
@@ -31,6 +34,10 @@ const DEFAULT_DEADLINE: Duration = Duration::from_secs(10);
 
 const SENT: Finish<Position> =
     Finish::Reply(|reply| if let Reply::Sent(position) = reply { Some(position) } else { None });
+const APPENDED: Finish<Appended> =
+    Finish::Reply(|reply| if let Reply::Appended(appended) = reply { Some(appended) } else { None });
+const LEASED: Finish<wire::Held> =
+    Finish::Reply(|reply| if let Reply::Leased(held) = reply { Some(*held) } else { None });
 const PAGE: Finish<Page> =
     Finish::Reply(|reply| if let Reply::Page(page) = reply { Some(page) } else { None });
 const CHANNEL: Finish<ChannelInfo> =
@@ -193,6 +200,29 @@ impl Client {
         headers: Vec<Header>,
     ) -> Pending<Position> {
         self.call(Operation::Send(channel.into(), body.into(), headers), SENT)
+    }
+
+    /// Adds several messages or none in one step, on conditions, and can make or close the channel with that.
+    /// A condition that is not met is an ok outcome, whose [verdict](Appended::verdict) says which.
+    pub fn append(&self, channel: impl Into<Channel>, append: Append) -> Pending<Appended> {
+        self.call(Operation::Append(channel.into(), Box::new(append)), APPENDED)
+    }
+
+    /// Reads without a hold, and can wait for something to read. The deadline counts from the end of that wait.
+    pub fn follow(&self, channel: impl Into<Channel>, follow: Follow) -> Pending<Followed> {
+        let patience = self.patience.after(follow.wait);
+        Pending::call(&self.handle, patience, FOLLOWED, Operation::Follow(channel.into(), follow))
+    }
+
+    /// Like [`attach`](Self::attach), but the hold belongs to no client. It lasts until it has gone unused for
+    /// `span`, and whoever knows its token can [use it](Self::leased).
+    pub fn lease(&self, channel: impl Into<Channel>, span: Duration) -> Pending<wire::Held> {
+        self.call(Operation::Lease(channel.into(), span), LEASED)
+    }
+
+    /// The calls of the lease with this token, whichever client began it.
+    pub fn leased(&self, channel: impl Into<Channel>, token: Token) -> Lease {
+        Lease::new(self.handle.clone(), self.patience, channel.into(), token)
     }
 
     /// Makes this client the channel's holder, in place of any other. It works before the first send.

@@ -18,6 +18,11 @@ impl Patience {
         Patience { millis: deadline.as_nanos().div_ceil(1_000_000).try_into().unwrap_or(u32::MAX) }
     }
 
+    /// For a call that is meant to wait so many milliseconds first.
+    pub fn after(self, millis: u32) -> Patience {
+        Patience { millis: self.millis.saturating_add(millis) }
+    }
+
     /// The time, and the deadline of a call that is made at it.
     pub fn starting_now(self) -> (Instant, Instant) {
         let now = now();

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Instant;
 
-use runnel_proto::wire::{Cluster, Paused};
+use runnel_proto::wire::{Cluster, Followed, Paused};
 
 use super::clock::Patience;
 use super::handle::Handle;
@@ -26,6 +26,8 @@ pub(super) enum Finish<T> {
 pub(super) const DONE: Finish<()> = Finish::Reply(|reply| matches!(reply, Reply::Done).then_some(()));
 pub(super) const PAUSED: Finish<Paused> =
     Finish::Reply(|reply| if let Reply::Paused(paused) = reply { Some(paused) } else { None });
+pub(super) const FOLLOWED: Finish<Followed> =
+    Finish::Reply(|reply| if let Reply::Followed(followed) = reply { Some(*followed) } else { None });
 pub(super) const CLUSTER: Finish<Arc<Cluster>> =
     Finish::Reply(|reply| if let Reply::Cluster(cluster) = reply { Some(cluster) } else { None });
 

@@ -116,6 +116,9 @@ impl Leading<'_> {
         let token = Token(call.token);
         let change = match kind {
             call::Kind::Send(send) => return self.send(asker, call, send),
+            call::Kind::Append(_) | call::Kind::Follow(_) | call::Kind::Lease(_) => {
+                return Err(Error::new(Code::BadRequest, "this node does not know that kind of call"));
+            }
             call::Kind::Commit(position) => Change::Commit(*position),
             call::Kind::Attach(Attach { loan: None, .. }) => Change::Attach,
             call::Kind::Attach(Attach { loan: Some(loan), .. }) => {

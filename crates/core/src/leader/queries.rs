@@ -262,6 +262,7 @@ impl Leading<'_> {
             active_at: record.active_at,
             unread_bytes: record.backlog.bytes(),
             unread_since: record.backlog.since().unwrap_or(0),
+            form: None,
             groups: groups.collect(),
             shard: self.leader.shard.0,
             leader: self.host.node.0,

@@ -18,11 +18,11 @@ fn check(grants: &Grants, call: &Call, kind: &call::Kind) -> Result<(), Error> {
     use call::Kind::*;
     let channel = Scope::Channel(&call.topic, &call.channel);
     let (action, scope) = match kind {
-        Send(_) => (Action::Send, channel),
+        Send(_) | Append(_) => (Action::Send, channel),
         Suspend(_) | Resume(_) if call.token == 0 => (Action::Admin, channel),
         Delete(_) => (Action::Admin, channel),
         Attach(_) | Reattach(_) | Commit(_) | Detach(_) | Suspend(_) | Resume(_) | Fail(_) | Extend(_)
-        | Read(_) | Inspect(_) => (Action::Consume, channel),
+        | Read(_) | Inspect(_) | Follow(_) | Lease(_) => (Action::Consume, channel),
         List(list) => (Action::Consume, Scope::Prefix(&call.topic, &list.prefix)),
         Join(join) => (Action::Consume, Scope::Prefix(&call.topic, &join.prefix)),
         Admin(admin) => (Action::Admin, scope_of(admin.kind.as_ref())),

@@ -57,7 +57,8 @@ fn rule_of_call(kind: &mut call::Kind, is_holders: bool) -> Rule {
     use admin::Kind::*;
     use call::Kind::*;
     Some(match kind {
-        Send(_) => (Action::Send, Reach::Channel),
+        Send(_) | Append(_) => (Action::Send, Reach::Channel),
+        Follow(_) | Lease(_) => (Action::Consume, Reach::Channel),
         Attach(_) | Reattach(_) | Commit(_) | Detach(_) | Fail(_) | Extend(_) | Read(_) | Inspect(_) => {
             (Action::Consume, Reach::Channel)
         }

@@ -1,0 +1,71 @@
+//! A hold that is only a token. The client keeps nothing for it, so any client can carry on with it.
+
+use runnel_proto::wire::{Follow, Followed, Paused};
+use runnel_proto::{Position, Token};
+
+use super::clock::Patience;
+use super::handle::Handle;
+use super::pending::{DONE, FOLLOWED, Finish, PAUSED, Pending};
+use crate::channel::Channel;
+use crate::protocol::{HoldOperation, LeaseOperation, Operation, Suspension};
+
+/// The calls of a [lease](crate::Client::lease). Each renews it. Dropping this changes nothing.
+///
+/// Once another attach has taken the channel they are refused with `DISPLACED`, and once the lease has lapsed
+/// with `HOLD_LOST`.
+#[derive(Clone, Debug)]
+pub struct Lease {
+    handle: Handle,
+    patience: Patience,
+    channel: Channel,
+    token: Token,
+}
+
+impl Lease {
+    pub(super) fn new(handle: Handle, patience: Patience, channel: Channel, token: Token) -> Lease {
+        Lease { handle, patience, channel, token }
+    }
+
+    /// Takes messages from after the committed position, or from after the given one if that is higher.
+    pub fn follow(&self, follow: Follow) -> Pending<Followed> {
+        self.call(self.patience.after(follow.wait), LeaseOperation::Follow(follow), FOLLOWED)
+    }
+
+    /// See [`Holder::commit`](crate::Holder::commit).
+    pub fn commit(&self, position: Position) -> Pending<()> {
+        self.as_holder(HoldOperation::Commit(position), DONE)
+    }
+
+    /// Stops delivery and hands back what is uncommitted. A commit takes effect together with that, or not at all.
+    pub fn suspend(&self, suspension: Suspension, commit: Option<Position>) -> Pending<Paused> {
+        let operation = match commit {
+            Some(position) => HoldOperation::CommitAndSuspend(position, suspension),
+            None => HoldOperation::Suspend(suspension),
+        };
+        self.as_holder(operation, PAUSED)
+    }
+
+    /// See [`Holder::resume`](crate::Holder::resume).
+    pub fn resume(&self) -> Pending<()> {
+        self.as_holder(HoldOperation::Resume, DONE)
+    }
+
+    /// See [`Holder::fail`](crate::Holder::fail).
+    pub fn fail(&self) -> Pending<Paused> {
+        self.as_holder(HoldOperation::Fail, PAUSED)
+    }
+
+    /// Ends the lease.
+    pub fn detach(&self) -> Pending<()> {
+        self.call(self.patience, LeaseOperation::Detach, DONE)
+    }
+
+    fn as_holder<T>(&self, operation: HoldOperation, finish: Finish<T>) -> Pending<T> {
+        self.call(self.patience, LeaseOperation::Hold(operation), finish)
+    }
+
+    fn call<T>(&self, patience: Patience, operation: LeaseOperation, finish: Finish<T>) -> Pending<T> {
+        let operation = Operation::Leased(self.channel.clone(), self.token, operation);
+        Pending::call(&self.handle, patience, finish, operation)
+    }
+}
