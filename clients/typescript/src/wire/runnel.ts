@@ -42,6 +42,7 @@ export const Code = {
   UNAUTHENTICATED: "UNAUTHENTICATED",
   TOKEN_EXPIRED: "TOKEN_EXPIRED",
   FORBIDDEN: "FORBIDDEN",
+  CHANNEL_CLOSED: "CHANNEL_CLOSED",
 } as const;
 
 export type Code = typeof Code[keyof typeof Code];
@@ -83,6 +84,7 @@ export namespace Code {
   export type UNAUTHENTICATED = typeof Code.UNAUTHENTICATED;
   export type TOKEN_EXPIRED = typeof Code.TOKEN_EXPIRED;
   export type FORBIDDEN = typeof Code.FORBIDDEN;
+  export type CHANNEL_CLOSED = typeof Code.CHANNEL_CLOSED;
 }
 
 export function codeFromJSON(object: any): Code {
@@ -195,6 +197,9 @@ export function codeFromJSON(object: any): Code {
     case 35:
     case "FORBIDDEN":
       return Code.FORBIDDEN;
+    case 36:
+    case "CHANNEL_CLOSED":
+      return Code.CHANNEL_CLOSED;
     default:
       return Code.UNSPECIFIED;
   }
@@ -274,6 +279,8 @@ export function codeToNumber(object: Code): number {
       return 34;
     case Code.FORBIDDEN:
       return 35;
+    case Code.CHANNEL_CLOSED:
+      return 36;
     default:
       return 0;
   }
@@ -321,6 +328,7 @@ export interface Event {
     | { $case: "offer"; value: Offer }
     | { $case: "rejoin"; value: Rejoin }
     | { $case: "renewed"; value: Renewed }
+    | { $case: "finished"; value: Finished }
     | undefined;
 }
 
@@ -394,6 +402,9 @@ export interface Call {
     | { $case: "list"; value: List }
     | { $case: "join"; value: Join }
     | { $case: "extend"; value: number }
+    | { $case: "append"; value: Append }
+    | { $case: "follow"; value: Follow }
+    | { $case: "lease"; value: number }
     | { $case: "admin"; value: Admin }
     | { $case: "describe"; value: Empty }
     | undefined;
@@ -412,6 +423,8 @@ export interface Answer {
     | { $case: "listing"; value: Listing }
     | { $case: "cluster"; value: Cluster }
     | { $case: "refused"; value: Error }
+    | { $case: "appended"; value: Appended }
+    | { $case: "followed"; value: Followed }
     | undefined;
 }
 
@@ -489,6 +502,186 @@ export interface Paused {
   parked: boolean;
 }
 
+export interface Finished {
+  shard: number;
+  token: bigint;
+  end: Position | undefined;
+}
+
+export interface Form {
+  contentType: string;
+  closed: boolean;
+  expiry: { $case: "ttl"; value: bigint } | { $case: "expiresAt"; value: bigint } | undefined;
+}
+
+export interface Append {
+  mode: Append_Mode;
+  messages: Send[];
+  form: Form | undefined;
+  order: Uint8Array;
+  producer: Producer | undefined;
+}
+
+export const Append_Mode = { ANY: "ANY", EXISTING: "EXISTING", NEW: "NEW" } as const;
+
+export type Append_Mode = typeof Append_Mode[keyof typeof Append_Mode];
+
+export namespace Append_Mode {
+  export type ANY = typeof Append_Mode.ANY;
+  export type EXISTING = typeof Append_Mode.EXISTING;
+  export type NEW = typeof Append_Mode.NEW;
+}
+
+export function append_ModeFromJSON(object: any): Append_Mode {
+  switch (object) {
+    case 0:
+    case "ANY":
+      return Append_Mode.ANY;
+    case 1:
+    case "EXISTING":
+      return Append_Mode.EXISTING;
+    case 2:
+    case "NEW":
+      return Append_Mode.NEW;
+    default:
+      return Append_Mode.ANY;
+  }
+}
+
+export function append_ModeToNumber(object: Append_Mode): number {
+  switch (object) {
+    case Append_Mode.ANY:
+      return 0;
+    case Append_Mode.EXISTING:
+      return 1;
+    case Append_Mode.NEW:
+      return 2;
+    default:
+      return 0;
+  }
+}
+
+export interface Producer {
+  id: Uint8Array;
+  epoch: bigint;
+  seq: bigint;
+}
+
+export interface Appended {
+  verdict: Appended_Verdict;
+  end: Position | undefined;
+  closed: boolean;
+  producer: bigint;
+}
+
+export const Appended_Verdict = {
+  ADDED: "ADDED",
+  CREATED: "CREATED",
+  EXISTS: "EXISTS",
+  REPEATED: "REPEATED",
+  OTHER_FORM: "OTHER_FORM",
+  IS_CLOSED: "IS_CLOSED",
+  OUT_OF_ORDER: "OUT_OF_ORDER",
+  STALE_EPOCH: "STALE_EPOCH",
+  EPOCH_BEGUN_LATE: "EPOCH_BEGUN_LATE",
+  GAP: "GAP",
+} as const;
+
+export type Appended_Verdict = typeof Appended_Verdict[keyof typeof Appended_Verdict];
+
+export namespace Appended_Verdict {
+  export type ADDED = typeof Appended_Verdict.ADDED;
+  export type CREATED = typeof Appended_Verdict.CREATED;
+  export type EXISTS = typeof Appended_Verdict.EXISTS;
+  export type REPEATED = typeof Appended_Verdict.REPEATED;
+  export type OTHER_FORM = typeof Appended_Verdict.OTHER_FORM;
+  export type IS_CLOSED = typeof Appended_Verdict.IS_CLOSED;
+  export type OUT_OF_ORDER = typeof Appended_Verdict.OUT_OF_ORDER;
+  export type STALE_EPOCH = typeof Appended_Verdict.STALE_EPOCH;
+  export type EPOCH_BEGUN_LATE = typeof Appended_Verdict.EPOCH_BEGUN_LATE;
+  export type GAP = typeof Appended_Verdict.GAP;
+}
+
+export function appended_VerdictFromJSON(object: any): Appended_Verdict {
+  switch (object) {
+    case 0:
+    case "ADDED":
+      return Appended_Verdict.ADDED;
+    case 1:
+    case "CREATED":
+      return Appended_Verdict.CREATED;
+    case 2:
+    case "EXISTS":
+      return Appended_Verdict.EXISTS;
+    case 3:
+    case "REPEATED":
+      return Appended_Verdict.REPEATED;
+    case 4:
+    case "OTHER_FORM":
+      return Appended_Verdict.OTHER_FORM;
+    case 5:
+    case "IS_CLOSED":
+      return Appended_Verdict.IS_CLOSED;
+    case 6:
+    case "OUT_OF_ORDER":
+      return Appended_Verdict.OUT_OF_ORDER;
+    case 7:
+    case "STALE_EPOCH":
+      return Appended_Verdict.STALE_EPOCH;
+    case 8:
+    case "EPOCH_BEGUN_LATE":
+      return Appended_Verdict.EPOCH_BEGUN_LATE;
+    case 9:
+    case "GAP":
+      return Appended_Verdict.GAP;
+    default:
+      return Appended_Verdict.ADDED;
+  }
+}
+
+export function appended_VerdictToNumber(object: Appended_Verdict): number {
+  switch (object) {
+    case Appended_Verdict.ADDED:
+      return 0;
+    case Appended_Verdict.CREATED:
+      return 1;
+    case Appended_Verdict.EXISTS:
+      return 2;
+    case Appended_Verdict.REPEATED:
+      return 3;
+    case Appended_Verdict.OTHER_FORM:
+      return 4;
+    case Appended_Verdict.IS_CLOSED:
+      return 5;
+    case Appended_Verdict.OUT_OF_ORDER:
+      return 6;
+    case Appended_Verdict.STALE_EPOCH:
+      return 7;
+    case Appended_Verdict.EPOCH_BEGUN_LATE:
+      return 8;
+    case Appended_Verdict.GAP:
+      return 9;
+    default:
+      return 0;
+  }
+}
+
+export interface Follow {
+  start: { $case: "after"; value: Position } | { $case: "atEnd"; value: Empty } | undefined;
+  wait: number;
+  maxBytes: number;
+  goesOn: boolean;
+  round: bigint;
+}
+
+export interface Followed {
+  messages: Message[];
+  after: Position | undefined;
+  end: Position | undefined;
+  form: Form | undefined;
+  held: Held | undefined;
+}
+
 export interface Join {
   member: bigint;
   prefix: Uint8Array;
@@ -548,6 +741,7 @@ export interface ChannelInfo {
   nodes: number[];
   unreadBytes: bigint;
   unreadSince: bigint;
+  form: Form | undefined;
 }
 
 export interface GroupInfo {
@@ -1037,6 +1231,9 @@ export const Event: MessageFns<Event> = {
       case "renewed":
         Renewed.encode(message.kind.value, writer.uint32(130).fork()).join();
         break;
+      case "finished":
+        Finished.encode(message.kind.value, writer.uint32(138).fork()).join();
+        break;
     }
     return writer;
   },
@@ -1180,6 +1377,14 @@ export const Event: MessageFns<Event> = {
             }
 
             message.kind = { $case: "renewed", value: Renewed.decode(reader, reader.uint32()) };
+            continue;
+          }
+          case 17: {
+            if (tag !== 138) {
+              break;
+            }
+
+            message.kind = { $case: "finished", value: Finished.decode(reader, reader.uint32()) };
             continue;
           }
         }
@@ -1857,6 +2062,15 @@ export const Call: MessageFns<Call> = {
       case "extend":
         writer.uint32(184).uint32(message.kind.value);
         break;
+      case "append":
+        Append.encode(message.kind.value, writer.uint32(194).fork()).join();
+        break;
+      case "follow":
+        Follow.encode(message.kind.value, writer.uint32(202).fork()).join();
+        break;
+      case "lease":
+        writer.uint32(208).uint32(message.kind.value);
+        break;
       case "admin":
         Admin.encode(message.kind.value, writer.uint32(162).fork()).join();
         break;
@@ -2048,6 +2262,30 @@ export const Call: MessageFns<Call> = {
             message.kind = { $case: "extend", value: reader.uint32() };
             continue;
           }
+          case 24: {
+            if (tag !== 194) {
+              break;
+            }
+
+            message.kind = { $case: "append", value: Append.decode(reader, reader.uint32()) };
+            continue;
+          }
+          case 25: {
+            if (tag !== 202) {
+              break;
+            }
+
+            message.kind = { $case: "follow", value: Follow.decode(reader, reader.uint32()) };
+            continue;
+          }
+          case 26: {
+            if (tag !== 208) {
+              break;
+            }
+
+            message.kind = { $case: "lease", value: reader.uint32() };
+            continue;
+          }
           case 20: {
             if (tag !== 162) {
               break;
@@ -2119,6 +2357,12 @@ export const Answer: MessageFns<Answer> = {
         break;
       case "refused":
         Error.encode(message.kind.value, writer.uint32(90).fork()).join();
+        break;
+      case "appended":
+        Appended.encode(message.kind.value, writer.uint32(98).fork()).join();
+        break;
+      case "followed":
+        Followed.encode(message.kind.value, writer.uint32(106).fork()).join();
         break;
     }
     return writer;
@@ -2223,6 +2467,22 @@ export const Answer: MessageFns<Answer> = {
             }
 
             message.kind = { $case: "refused", value: Error.decode(reader, reader.uint32()) };
+            continue;
+          }
+          case 12: {
+            if (tag !== 98) {
+              break;
+            }
+
+            message.kind = { $case: "appended", value: Appended.decode(reader, reader.uint32()) };
+            continue;
+          }
+          case 13: {
+            if (tag !== 106) {
+              break;
+            }
+
+            message.kind = { $case: "followed", value: Followed.decode(reader, reader.uint32()) };
             continue;
           }
         }
@@ -3128,6 +3388,606 @@ export const Paused: MessageFns<Paused> = {
   },
 };
 
+function createBaseFinished(): Finished {
+  return { shard: 0, token: 0n, end: undefined };
+}
+
+export const Finished: MessageFns<Finished> = {
+  encode(message: Finished, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.shard !== 0) {
+      writer.uint32(8).uint32(message.shard);
+    }
+    if (message.token !== 0n) {
+      if (BigInt.asUintN(64, message.token) !== message.token) {
+        throw new globalThis.Error("value provided for field message.token of type uint64 too large");
+      }
+      writer.uint32(16).uint64(message.token);
+    }
+    if (message.end !== undefined) {
+      Position.encode(message.end, writer.uint32(26).fork()).join();
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): Finished {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseFinished();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 8) {
+              break;
+            }
+
+            message.shard = reader.uint32();
+            continue;
+          }
+          case 2: {
+            if (tag !== 16) {
+              break;
+            }
+
+            message.token = reader.uint64() as bigint;
+            continue;
+          }
+          case 3: {
+            if (tag !== 26) {
+              break;
+            }
+
+            message.end = Position.decode(reader, reader.uint32());
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseForm(): Form {
+  return { contentType: "", closed: false, expiry: undefined };
+}
+
+export const Form: MessageFns<Form> = {
+  encode(message: Form, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.contentType !== "") {
+      writer.uint32(10).string(message.contentType);
+    }
+    if (message.closed !== false) {
+      writer.uint32(16).bool(message.closed);
+    }
+    switch (message.expiry?.$case) {
+      case "ttl":
+        if (BigInt.asUintN(64, message.expiry.value) !== message.expiry.value) {
+          throw new globalThis.Error("value provided for field message.expiry.value of type uint64 too large");
+        }
+        writer.uint32(24).uint64(message.expiry.value);
+        break;
+      case "expiresAt":
+        if (BigInt.asUintN(64, message.expiry.value) !== message.expiry.value) {
+          throw new globalThis.Error("value provided for field message.expiry.value of type uint64 too large");
+        }
+        writer.uint32(32).uint64(message.expiry.value);
+        break;
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): Form {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseForm();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 10) {
+              break;
+            }
+
+            message.contentType = reader.string();
+            continue;
+          }
+          case 2: {
+            if (tag !== 16) {
+              break;
+            }
+
+            message.closed = reader.bool();
+            continue;
+          }
+          case 3: {
+            if (tag !== 24) {
+              break;
+            }
+
+            message.expiry = { $case: "ttl", value: reader.uint64() as bigint };
+            continue;
+          }
+          case 4: {
+            if (tag !== 32) {
+              break;
+            }
+
+            message.expiry = { $case: "expiresAt", value: reader.uint64() as bigint };
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseAppend(): Append {
+  return { mode: Append_Mode.ANY, messages: [], form: undefined, order: new Uint8Array(0), producer: undefined };
+}
+
+export const Append: MessageFns<Append> = {
+  encode(message: Append, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.mode !== Append_Mode.ANY) {
+      writer.uint32(8).int32(append_ModeToNumber(message.mode));
+    }
+    for (const v of message.messages) {
+      Send.encode(v!, writer.uint32(18).fork()).join();
+    }
+    if (message.form !== undefined) {
+      Form.encode(message.form, writer.uint32(26).fork()).join();
+    }
+    if (message.order.length !== 0) {
+      writer.uint32(34).bytes(message.order);
+    }
+    if (message.producer !== undefined) {
+      Producer.encode(message.producer, writer.uint32(42).fork()).join();
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): Append {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseAppend();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 8) {
+              break;
+            }
+
+            message.mode = append_ModeFromJSON(reader.int32());
+            continue;
+          }
+          case 2: {
+            if (tag !== 18) {
+              break;
+            }
+
+            message.messages.push(Send.decode(reader, reader.uint32()));
+            continue;
+          }
+          case 3: {
+            if (tag !== 26) {
+              break;
+            }
+
+            message.form = Form.decode(reader, reader.uint32());
+            continue;
+          }
+          case 4: {
+            if (tag !== 34) {
+              break;
+            }
+
+            message.order = reader.bytes();
+            continue;
+          }
+          case 5: {
+            if (tag !== 42) {
+              break;
+            }
+
+            message.producer = Producer.decode(reader, reader.uint32());
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseProducer(): Producer {
+  return { id: new Uint8Array(0), epoch: 0n, seq: 0n };
+}
+
+export const Producer: MessageFns<Producer> = {
+  encode(message: Producer, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.id.length !== 0) {
+      writer.uint32(10).bytes(message.id);
+    }
+    if (message.epoch !== 0n) {
+      if (BigInt.asUintN(64, message.epoch) !== message.epoch) {
+        throw new globalThis.Error("value provided for field message.epoch of type uint64 too large");
+      }
+      writer.uint32(16).uint64(message.epoch);
+    }
+    if (message.seq !== 0n) {
+      if (BigInt.asUintN(64, message.seq) !== message.seq) {
+        throw new globalThis.Error("value provided for field message.seq of type uint64 too large");
+      }
+      writer.uint32(24).uint64(message.seq);
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): Producer {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseProducer();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 10) {
+              break;
+            }
+
+            message.id = reader.bytes();
+            continue;
+          }
+          case 2: {
+            if (tag !== 16) {
+              break;
+            }
+
+            message.epoch = reader.uint64() as bigint;
+            continue;
+          }
+          case 3: {
+            if (tag !== 24) {
+              break;
+            }
+
+            message.seq = reader.uint64() as bigint;
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseAppended(): Appended {
+  return { verdict: Appended_Verdict.ADDED, end: undefined, closed: false, producer: 0n };
+}
+
+export const Appended: MessageFns<Appended> = {
+  encode(message: Appended, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.verdict !== Appended_Verdict.ADDED) {
+      writer.uint32(8).int32(appended_VerdictToNumber(message.verdict));
+    }
+    if (message.end !== undefined) {
+      Position.encode(message.end, writer.uint32(18).fork()).join();
+    }
+    if (message.closed !== false) {
+      writer.uint32(24).bool(message.closed);
+    }
+    if (message.producer !== 0n) {
+      if (BigInt.asUintN(64, message.producer) !== message.producer) {
+        throw new globalThis.Error("value provided for field message.producer of type uint64 too large");
+      }
+      writer.uint32(32).uint64(message.producer);
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): Appended {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseAppended();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 8) {
+              break;
+            }
+
+            message.verdict = appended_VerdictFromJSON(reader.int32());
+            continue;
+          }
+          case 2: {
+            if (tag !== 18) {
+              break;
+            }
+
+            message.end = Position.decode(reader, reader.uint32());
+            continue;
+          }
+          case 3: {
+            if (tag !== 24) {
+              break;
+            }
+
+            message.closed = reader.bool();
+            continue;
+          }
+          case 4: {
+            if (tag !== 32) {
+              break;
+            }
+
+            message.producer = reader.uint64() as bigint;
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseFollow(): Follow {
+  return { start: undefined, wait: 0, maxBytes: 0, goesOn: false, round: 0n };
+}
+
+export const Follow: MessageFns<Follow> = {
+  encode(message: Follow, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    switch (message.start?.$case) {
+      case "after":
+        Position.encode(message.start.value, writer.uint32(10).fork()).join();
+        break;
+      case "atEnd":
+        Empty.encode(message.start.value, writer.uint32(18).fork()).join();
+        break;
+    }
+    if (message.wait !== 0) {
+      writer.uint32(24).uint32(message.wait);
+    }
+    if (message.maxBytes !== 0) {
+      writer.uint32(32).uint32(message.maxBytes);
+    }
+    if (message.goesOn !== false) {
+      writer.uint32(40).bool(message.goesOn);
+    }
+    if (message.round !== 0n) {
+      if (BigInt.asUintN(64, message.round) !== message.round) {
+        throw new globalThis.Error("value provided for field message.round of type uint64 too large");
+      }
+      writer.uint32(48).uint64(message.round);
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): Follow {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseFollow();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 10) {
+              break;
+            }
+
+            message.start = { $case: "after", value: Position.decode(reader, reader.uint32()) };
+            continue;
+          }
+          case 2: {
+            if (tag !== 18) {
+              break;
+            }
+
+            message.start = { $case: "atEnd", value: Empty.decode(reader, reader.uint32()) };
+            continue;
+          }
+          case 3: {
+            if (tag !== 24) {
+              break;
+            }
+
+            message.wait = reader.uint32();
+            continue;
+          }
+          case 4: {
+            if (tag !== 32) {
+              break;
+            }
+
+            message.maxBytes = reader.uint32();
+            continue;
+          }
+          case 5: {
+            if (tag !== 40) {
+              break;
+            }
+
+            message.goesOn = reader.bool();
+            continue;
+          }
+          case 6: {
+            if (tag !== 48) {
+              break;
+            }
+
+            message.round = reader.uint64() as bigint;
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseFollowed(): Followed {
+  return { messages: [], after: undefined, end: undefined, form: undefined, held: undefined };
+}
+
+export const Followed: MessageFns<Followed> = {
+  encode(message: Followed, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    for (const v of message.messages) {
+      Message.encode(v!, writer.uint32(10).fork()).join();
+    }
+    if (message.after !== undefined) {
+      Position.encode(message.after, writer.uint32(18).fork()).join();
+    }
+    if (message.end !== undefined) {
+      Position.encode(message.end, writer.uint32(26).fork()).join();
+    }
+    if (message.form !== undefined) {
+      Form.encode(message.form, writer.uint32(34).fork()).join();
+    }
+    if (message.held !== undefined) {
+      Held.encode(message.held, writer.uint32(42).fork()).join();
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): Followed {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseFollowed();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 10) {
+              break;
+            }
+
+            message.messages.push(Message.decode(reader, reader.uint32()));
+            continue;
+          }
+          case 2: {
+            if (tag !== 18) {
+              break;
+            }
+
+            message.after = Position.decode(reader, reader.uint32());
+            continue;
+          }
+          case 3: {
+            if (tag !== 26) {
+              break;
+            }
+
+            message.end = Position.decode(reader, reader.uint32());
+            continue;
+          }
+          case 4: {
+            if (tag !== 34) {
+              break;
+            }
+
+            message.form = Form.decode(reader, reader.uint32());
+            continue;
+          }
+          case 5: {
+            if (tag !== 42) {
+              break;
+            }
+
+            message.held = Held.decode(reader, reader.uint32());
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
 function createBaseJoin(): Join {
   return { member: 0n, prefix: new Uint8Array(0), room: 0 };
 }
@@ -3682,6 +4542,7 @@ function createBaseChannelInfo(): ChannelInfo {
     nodes: [],
     unreadBytes: 0n,
     unreadSince: 0n,
+    form: undefined,
   };
 }
 
@@ -3732,6 +4593,9 @@ export const ChannelInfo: MessageFns<ChannelInfo> = {
         throw new globalThis.Error("value provided for field message.unreadSince of type uint64 too large");
       }
       writer.uint32(88).uint64(message.unreadSince);
+    }
+    if (message.form !== undefined) {
+      Form.encode(message.form, writer.uint32(98).fork()).join();
     }
     return writer;
   },
@@ -3845,6 +4709,14 @@ export const ChannelInfo: MessageFns<ChannelInfo> = {
             }
 
             message.unreadSince = reader.uint64() as bigint;
+            continue;
+          }
+          case 12: {
+            if (tag !== 98) {
+              break;
+            }
+
+            message.form = Form.decode(reader, reader.uint32());
             continue;
           }
         }

@@ -42,3 +42,4 @@ class Code(enum.IntEnum):
     UNAUTHENTICATED = 33
     TOKEN_EXPIRED = 34
     FORBIDDEN = 35
+    CHANNEL_CLOSED = 36

@@ -45,6 +45,7 @@ class Code(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     UNAUTHENTICATED: _ClassVar[Code]
     TOKEN_EXPIRED: _ClassVar[Code]
     FORBIDDEN: _ClassVar[Code]
+    CHANNEL_CLOSED: _ClassVar[Code]
 UNSPECIFIED: Code
 BAD_REQUEST: Code
 BAD_NAME: Code
@@ -81,6 +82,7 @@ TOPIC_FULL: Code
 UNAUTHENTICATED: Code
 TOKEN_EXPIRED: Code
 FORBIDDEN: Code
+CHANNEL_CLOSED: Code
 
 class ClientFrame(_message.Message):
     __slots__ = ("requests",)
@@ -120,7 +122,7 @@ class Request(_message.Message):
     def __init__(self, call: _Optional[_Union[Call, _Mapping]] = ..., credit: _Optional[_Union[Credit, _Mapping]] = ..., open: _Optional[_Union[Open, _Mapping]] = ..., hello: _Optional[_Union[Hello, _Mapping]] = ..., ping: _Optional[_Union[Empty, _Mapping]] = ..., status: _Optional[_Union[Empty, _Mapping]] = ..., vouch: _Optional[_Union[Empty, _Mapping]] = ..., cluster: _Optional[_Union[Empty, _Mapping]] = ..., salvage: _Optional[_Union[_cluster_pb2.Salvage, _Mapping]] = ..., renew: _Optional[str] = ..., **kwargs) -> None: ...
 
 class Event(_message.Message):
-    __slots__ = ("answer", "delivery", "interrupt", "opened", "closed", "route", "welcome", "cluster", "pong", "status", "fatal", "newest", "placed", "offer", "rejoin", "renewed")
+    __slots__ = ("answer", "delivery", "interrupt", "opened", "closed", "route", "welcome", "cluster", "pong", "status", "fatal", "newest", "placed", "offer", "rejoin", "renewed", "finished")
     ANSWER_FIELD_NUMBER: _ClassVar[int]
     DELIVERY_FIELD_NUMBER: _ClassVar[int]
     INTERRUPT_FIELD_NUMBER: _ClassVar[int]
@@ -137,6 +139,7 @@ class Event(_message.Message):
     OFFER_FIELD_NUMBER: _ClassVar[int]
     REJOIN_FIELD_NUMBER: _ClassVar[int]
     RENEWED_FIELD_NUMBER: _ClassVar[int]
+    FINISHED_FIELD_NUMBER: _ClassVar[int]
     answer: Answer
     delivery: Delivery
     interrupt: Interrupt
@@ -153,7 +156,8 @@ class Event(_message.Message):
     offer: Offer
     rejoin: Rejoin
     renewed: Renewed
-    def __init__(self, answer: _Optional[_Union[Answer, _Mapping]] = ..., delivery: _Optional[_Union[Delivery, _Mapping]] = ..., interrupt: _Optional[_Union[Interrupt, _Mapping]] = ..., opened: _Optional[_Union[Opened, _Mapping]] = ..., closed: _Optional[_Union[Route, _Mapping]] = ..., route: _Optional[_Union[Route, _Mapping]] = ..., welcome: _Optional[_Union[Welcome, _Mapping]] = ..., cluster: _Optional[_Union[_cluster_pb2.Cluster, _Mapping]] = ..., pong: _Optional[_Union[Empty, _Mapping]] = ..., status: _Optional[_Union[NodeStatus, _Mapping]] = ..., fatal: _Optional[_Union[Error, _Mapping]] = ..., newest: _Optional[int] = ..., placed: _Optional[_Union[Placed, _Mapping]] = ..., offer: _Optional[_Union[Offer, _Mapping]] = ..., rejoin: _Optional[_Union[Rejoin, _Mapping]] = ..., renewed: _Optional[_Union[Renewed, _Mapping]] = ...) -> None: ...
+    finished: Finished
+    def __init__(self, answer: _Optional[_Union[Answer, _Mapping]] = ..., delivery: _Optional[_Union[Delivery, _Mapping]] = ..., interrupt: _Optional[_Union[Interrupt, _Mapping]] = ..., opened: _Optional[_Union[Opened, _Mapping]] = ..., closed: _Optional[_Union[Route, _Mapping]] = ..., route: _Optional[_Union[Route, _Mapping]] = ..., welcome: _Optional[_Union[Welcome, _Mapping]] = ..., cluster: _Optional[_Union[_cluster_pb2.Cluster, _Mapping]] = ..., pong: _Optional[_Union[Empty, _Mapping]] = ..., status: _Optional[_Union[NodeStatus, _Mapping]] = ..., fatal: _Optional[_Union[Error, _Mapping]] = ..., newest: _Optional[int] = ..., placed: _Optional[_Union[Placed, _Mapping]] = ..., offer: _Optional[_Union[Offer, _Mapping]] = ..., rejoin: _Optional[_Union[Rejoin, _Mapping]] = ..., renewed: _Optional[_Union[Renewed, _Mapping]] = ..., finished: _Optional[_Union[Finished, _Mapping]] = ...) -> None: ...
 
 class Empty(_message.Message):
     __slots__ = ()
@@ -234,7 +238,7 @@ class Opened(_message.Message):
     def __init__(self, shard: _Optional[int] = ..., term: _Optional[int] = ..., session: _Optional[int] = ..., attempt: _Optional[int] = ...) -> None: ...
 
 class Call(_message.Message):
-    __slots__ = ("shard", "number", "awaited", "topic", "channel", "group", "token", "send", "commit", "attach", "reattach", "detach", "suspend", "resume", "fail", "read", "inspect", "delete", "list", "join", "extend", "admin", "describe")
+    __slots__ = ("shard", "number", "awaited", "topic", "channel", "group", "token", "send", "commit", "attach", "reattach", "detach", "suspend", "resume", "fail", "read", "inspect", "delete", "list", "join", "extend", "append", "follow", "lease", "admin", "describe")
     SHARD_FIELD_NUMBER: _ClassVar[int]
     NUMBER_FIELD_NUMBER: _ClassVar[int]
     AWAITED_FIELD_NUMBER: _ClassVar[int]
@@ -256,6 +260,9 @@ class Call(_message.Message):
     LIST_FIELD_NUMBER: _ClassVar[int]
     JOIN_FIELD_NUMBER: _ClassVar[int]
     EXTEND_FIELD_NUMBER: _ClassVar[int]
+    APPEND_FIELD_NUMBER: _ClassVar[int]
+    FOLLOW_FIELD_NUMBER: _ClassVar[int]
+    LEASE_FIELD_NUMBER: _ClassVar[int]
     ADMIN_FIELD_NUMBER: _ClassVar[int]
     DESCRIBE_FIELD_NUMBER: _ClassVar[int]
     shard: int
@@ -279,12 +286,15 @@ class Call(_message.Message):
     list: List
     join: Join
     extend: int
+    append: Append
+    follow: Follow
+    lease: int
     admin: _cluster_pb2.Admin
     describe: Empty
-    def __init__(self, shard: _Optional[int] = ..., number: _Optional[int] = ..., awaited: _Optional[int] = ..., topic: _Optional[bytes] = ..., channel: _Optional[bytes] = ..., group: _Optional[bytes] = ..., token: _Optional[int] = ..., send: _Optional[_Union[Send, _Mapping]] = ..., commit: _Optional[_Union[Position, _Mapping]] = ..., attach: _Optional[_Union[Attach, _Mapping]] = ..., reattach: _Optional[_Union[Reattach, _Mapping]] = ..., detach: _Optional[_Union[Empty, _Mapping]] = ..., suspend: _Optional[_Union[Suspend, _Mapping]] = ..., resume: _Optional[_Union[Empty, _Mapping]] = ..., fail: _Optional[_Union[Empty, _Mapping]] = ..., read: _Optional[_Union[Read, _Mapping]] = ..., inspect: _Optional[_Union[Empty, _Mapping]] = ..., delete: _Optional[_Union[Delete, _Mapping]] = ..., list: _Optional[_Union[List, _Mapping]] = ..., join: _Optional[_Union[Join, _Mapping]] = ..., extend: _Optional[int] = ..., admin: _Optional[_Union[_cluster_pb2.Admin, _Mapping]] = ..., describe: _Optional[_Union[Empty, _Mapping]] = ...) -> None: ...
+    def __init__(self, shard: _Optional[int] = ..., number: _Optional[int] = ..., awaited: _Optional[int] = ..., topic: _Optional[bytes] = ..., channel: _Optional[bytes] = ..., group: _Optional[bytes] = ..., token: _Optional[int] = ..., send: _Optional[_Union[Send, _Mapping]] = ..., commit: _Optional[_Union[Position, _Mapping]] = ..., attach: _Optional[_Union[Attach, _Mapping]] = ..., reattach: _Optional[_Union[Reattach, _Mapping]] = ..., detach: _Optional[_Union[Empty, _Mapping]] = ..., suspend: _Optional[_Union[Suspend, _Mapping]] = ..., resume: _Optional[_Union[Empty, _Mapping]] = ..., fail: _Optional[_Union[Empty, _Mapping]] = ..., read: _Optional[_Union[Read, _Mapping]] = ..., inspect: _Optional[_Union[Empty, _Mapping]] = ..., delete: _Optional[_Union[Delete, _Mapping]] = ..., list: _Optional[_Union[List, _Mapping]] = ..., join: _Optional[_Union[Join, _Mapping]] = ..., extend: _Optional[int] = ..., append: _Optional[_Union[Append, _Mapping]] = ..., follow: _Optional[_Union[Follow, _Mapping]] = ..., lease: _Optional[int] = ..., admin: _Optional[_Union[_cluster_pb2.Admin, _Mapping]] = ..., describe: _Optional[_Union[Empty, _Mapping]] = ...) -> None: ...
 
 class Answer(_message.Message):
-    __slots__ = ("shard", "number", "sent", "done", "held", "paused", "page", "channel", "listing", "cluster", "refused")
+    __slots__ = ("shard", "number", "sent", "done", "held", "paused", "page", "channel", "listing", "cluster", "refused", "appended", "followed")
     SHARD_FIELD_NUMBER: _ClassVar[int]
     NUMBER_FIELD_NUMBER: _ClassVar[int]
     SENT_FIELD_NUMBER: _ClassVar[int]
@@ -296,6 +306,8 @@ class Answer(_message.Message):
     LISTING_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_FIELD_NUMBER: _ClassVar[int]
     REFUSED_FIELD_NUMBER: _ClassVar[int]
+    APPENDED_FIELD_NUMBER: _ClassVar[int]
+    FOLLOWED_FIELD_NUMBER: _ClassVar[int]
     shard: int
     number: int
     sent: Position
@@ -307,7 +319,9 @@ class Answer(_message.Message):
     listing: Listing
     cluster: _cluster_pb2.Cluster
     refused: Error
-    def __init__(self, shard: _Optional[int] = ..., number: _Optional[int] = ..., sent: _Optional[_Union[Position, _Mapping]] = ..., done: _Optional[_Union[Empty, _Mapping]] = ..., held: _Optional[_Union[Held, _Mapping]] = ..., paused: _Optional[_Union[Paused, _Mapping]] = ..., page: _Optional[_Union[Page, _Mapping]] = ..., channel: _Optional[_Union[ChannelInfo, _Mapping]] = ..., listing: _Optional[_Union[Listing, _Mapping]] = ..., cluster: _Optional[_Union[_cluster_pb2.Cluster, _Mapping]] = ..., refused: _Optional[_Union[Error, _Mapping]] = ...) -> None: ...
+    appended: Appended
+    followed: Followed
+    def __init__(self, shard: _Optional[int] = ..., number: _Optional[int] = ..., sent: _Optional[_Union[Position, _Mapping]] = ..., done: _Optional[_Union[Empty, _Mapping]] = ..., held: _Optional[_Union[Held, _Mapping]] = ..., paused: _Optional[_Union[Paused, _Mapping]] = ..., page: _Optional[_Union[Page, _Mapping]] = ..., channel: _Optional[_Union[ChannelInfo, _Mapping]] = ..., listing: _Optional[_Union[Listing, _Mapping]] = ..., cluster: _Optional[_Union[_cluster_pb2.Cluster, _Mapping]] = ..., refused: _Optional[_Union[Error, _Mapping]] = ..., appended: _Optional[_Union[Appended, _Mapping]] = ..., followed: _Optional[_Union[Followed, _Mapping]] = ...) -> None: ...
 
 class Position(_message.Message):
     __slots__ = ("life", "seq")
@@ -435,6 +449,124 @@ class Paused(_message.Message):
     parked: bool
     def __init__(self, suspended_until: _Optional[int] = ..., retry_at: _Optional[int] = ..., attempts: _Optional[int] = ..., parked: bool = ...) -> None: ...
 
+class Finished(_message.Message):
+    __slots__ = ("shard", "token", "end")
+    SHARD_FIELD_NUMBER: _ClassVar[int]
+    TOKEN_FIELD_NUMBER: _ClassVar[int]
+    END_FIELD_NUMBER: _ClassVar[int]
+    shard: int
+    token: int
+    end: Position
+    def __init__(self, shard: _Optional[int] = ..., token: _Optional[int] = ..., end: _Optional[_Union[Position, _Mapping]] = ...) -> None: ...
+
+class Form(_message.Message):
+    __slots__ = ("content_type", "closed", "ttl", "expires_at")
+    CONTENT_TYPE_FIELD_NUMBER: _ClassVar[int]
+    CLOSED_FIELD_NUMBER: _ClassVar[int]
+    TTL_FIELD_NUMBER: _ClassVar[int]
+    EXPIRES_AT_FIELD_NUMBER: _ClassVar[int]
+    content_type: str
+    closed: bool
+    ttl: int
+    expires_at: int
+    def __init__(self, content_type: _Optional[str] = ..., closed: bool = ..., ttl: _Optional[int] = ..., expires_at: _Optional[int] = ...) -> None: ...
+
+class Append(_message.Message):
+    __slots__ = ("mode", "messages", "form", "order", "producer")
+    class Mode(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+        __slots__ = ()
+        ANY: _ClassVar[Append.Mode]
+        EXISTING: _ClassVar[Append.Mode]
+        NEW: _ClassVar[Append.Mode]
+    ANY: Append.Mode
+    EXISTING: Append.Mode
+    NEW: Append.Mode
+    MODE_FIELD_NUMBER: _ClassVar[int]
+    MESSAGES_FIELD_NUMBER: _ClassVar[int]
+    FORM_FIELD_NUMBER: _ClassVar[int]
+    ORDER_FIELD_NUMBER: _ClassVar[int]
+    PRODUCER_FIELD_NUMBER: _ClassVar[int]
+    mode: Append.Mode
+    messages: _containers.RepeatedCompositeFieldContainer[Send]
+    form: Form
+    order: bytes
+    producer: Producer
+    def __init__(self, mode: _Optional[_Union[Append.Mode, str]] = ..., messages: _Optional[_Iterable[_Union[Send, _Mapping]]] = ..., form: _Optional[_Union[Form, _Mapping]] = ..., order: _Optional[bytes] = ..., producer: _Optional[_Union[Producer, _Mapping]] = ...) -> None: ...
+
+class Producer(_message.Message):
+    __slots__ = ("id", "epoch", "seq")
+    ID_FIELD_NUMBER: _ClassVar[int]
+    EPOCH_FIELD_NUMBER: _ClassVar[int]
+    SEQ_FIELD_NUMBER: _ClassVar[int]
+    id: bytes
+    epoch: int
+    seq: int
+    def __init__(self, id: _Optional[bytes] = ..., epoch: _Optional[int] = ..., seq: _Optional[int] = ...) -> None: ...
+
+class Appended(_message.Message):
+    __slots__ = ("verdict", "end", "closed", "producer")
+    class Verdict(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+        __slots__ = ()
+        ADDED: _ClassVar[Appended.Verdict]
+        CREATED: _ClassVar[Appended.Verdict]
+        EXISTS: _ClassVar[Appended.Verdict]
+        REPEATED: _ClassVar[Appended.Verdict]
+        OTHER_FORM: _ClassVar[Appended.Verdict]
+        IS_CLOSED: _ClassVar[Appended.Verdict]
+        OUT_OF_ORDER: _ClassVar[Appended.Verdict]
+        STALE_EPOCH: _ClassVar[Appended.Verdict]
+        EPOCH_BEGUN_LATE: _ClassVar[Appended.Verdict]
+        GAP: _ClassVar[Appended.Verdict]
+    ADDED: Appended.Verdict
+    CREATED: Appended.Verdict
+    EXISTS: Appended.Verdict
+    REPEATED: Appended.Verdict
+    OTHER_FORM: Appended.Verdict
+    IS_CLOSED: Appended.Verdict
+    OUT_OF_ORDER: Appended.Verdict
+    STALE_EPOCH: Appended.Verdict
+    EPOCH_BEGUN_LATE: Appended.Verdict
+    GAP: Appended.Verdict
+    VERDICT_FIELD_NUMBER: _ClassVar[int]
+    END_FIELD_NUMBER: _ClassVar[int]
+    CLOSED_FIELD_NUMBER: _ClassVar[int]
+    PRODUCER_FIELD_NUMBER: _ClassVar[int]
+    verdict: Appended.Verdict
+    end: Position
+    closed: bool
+    producer: int
+    def __init__(self, verdict: _Optional[_Union[Appended.Verdict, str]] = ..., end: _Optional[_Union[Position, _Mapping]] = ..., closed: bool = ..., producer: _Optional[int] = ...) -> None: ...
+
+class Follow(_message.Message):
+    __slots__ = ("after", "at_end", "wait", "max_bytes", "goes_on", "round")
+    AFTER_FIELD_NUMBER: _ClassVar[int]
+    AT_END_FIELD_NUMBER: _ClassVar[int]
+    WAIT_FIELD_NUMBER: _ClassVar[int]
+    MAX_BYTES_FIELD_NUMBER: _ClassVar[int]
+    GOES_ON_FIELD_NUMBER: _ClassVar[int]
+    ROUND_FIELD_NUMBER: _ClassVar[int]
+    after: Position
+    at_end: Empty
+    wait: int
+    max_bytes: int
+    goes_on: bool
+    round: int
+    def __init__(self, after: _Optional[_Union[Position, _Mapping]] = ..., at_end: _Optional[_Union[Empty, _Mapping]] = ..., wait: _Optional[int] = ..., max_bytes: _Optional[int] = ..., goes_on: bool = ..., round: _Optional[int] = ...) -> None: ...
+
+class Followed(_message.Message):
+    __slots__ = ("messages", "after", "end", "form", "held")
+    MESSAGES_FIELD_NUMBER: _ClassVar[int]
+    AFTER_FIELD_NUMBER: _ClassVar[int]
+    END_FIELD_NUMBER: _ClassVar[int]
+    FORM_FIELD_NUMBER: _ClassVar[int]
+    HELD_FIELD_NUMBER: _ClassVar[int]
+    messages: _containers.RepeatedCompositeFieldContainer[Message]
+    after: Position
+    end: Position
+    form: Form
+    held: Held
+    def __init__(self, messages: _Optional[_Iterable[_Union[Message, _Mapping]]] = ..., after: _Optional[_Union[Position, _Mapping]] = ..., end: _Optional[_Union[Position, _Mapping]] = ..., form: _Optional[_Union[Form, _Mapping]] = ..., held: _Optional[_Union[Held, _Mapping]] = ...) -> None: ...
+
 class Join(_message.Message):
     __slots__ = ("member", "prefix", "room")
     MEMBER_FIELD_NUMBER: _ClassVar[int]
@@ -511,7 +643,7 @@ class Page(_message.Message):
     def __init__(self, messages: _Optional[_Iterable[_Union[Message, _Mapping]]] = ..., end: _Optional[_Union[Position, _Mapping]] = ...) -> None: ...
 
 class ChannelInfo(_message.Message):
-    __slots__ = ("name", "exists", "first", "last", "active_at", "groups", "shard", "leader", "nodes", "unread_bytes", "unread_since")
+    __slots__ = ("name", "exists", "first", "last", "active_at", "groups", "shard", "leader", "nodes", "unread_bytes", "unread_since", "form")
     NAME_FIELD_NUMBER: _ClassVar[int]
     EXISTS_FIELD_NUMBER: _ClassVar[int]
     FIRST_FIELD_NUMBER: _ClassVar[int]
@@ -523,6 +655,7 @@ class ChannelInfo(_message.Message):
     NODES_FIELD_NUMBER: _ClassVar[int]
     UNREAD_BYTES_FIELD_NUMBER: _ClassVar[int]
     UNREAD_SINCE_FIELD_NUMBER: _ClassVar[int]
+    FORM_FIELD_NUMBER: _ClassVar[int]
     name: bytes
     exists: bool
     first: Position
@@ -534,7 +667,8 @@ class ChannelInfo(_message.Message):
     nodes: _containers.RepeatedScalarFieldContainer[int]
     unread_bytes: int
     unread_since: int
-    def __init__(self, name: _Optional[bytes] = ..., exists: bool = ..., first: _Optional[_Union[Position, _Mapping]] = ..., last: _Optional[_Union[Position, _Mapping]] = ..., active_at: _Optional[int] = ..., groups: _Optional[_Iterable[_Union[GroupInfo, _Mapping]]] = ..., shard: _Optional[int] = ..., leader: _Optional[int] = ..., nodes: _Optional[_Iterable[int]] = ..., unread_bytes: _Optional[int] = ..., unread_since: _Optional[int] = ...) -> None: ...
+    form: Form
+    def __init__(self, name: _Optional[bytes] = ..., exists: bool = ..., first: _Optional[_Union[Position, _Mapping]] = ..., last: _Optional[_Union[Position, _Mapping]] = ..., active_at: _Optional[int] = ..., groups: _Optional[_Iterable[_Union[GroupInfo, _Mapping]]] = ..., shard: _Optional[int] = ..., leader: _Optional[int] = ..., nodes: _Optional[_Iterable[int]] = ..., unread_bytes: _Optional[int] = ..., unread_since: _Optional[int] = ..., form: _Optional[_Union[Form, _Mapping]] = ...) -> None: ...
 
 class GroupInfo(_message.Message):
     __slots__ = ("name", "committed", "unread", "holder", "paused")
