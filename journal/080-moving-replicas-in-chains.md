@@ -71,3 +71,20 @@ that case is not worth having. What we pay:
   the moves in these histories, and happened in 26 of the 28,560 single changes. To prevent it the planner would need a memory.
 - Time. With 200 nodes and 4,096 shards, an answer takes 1 to 3 ms at rest, and during a change 1 to 2 ms in the median and 7 ms at
   most. The hopeless case of journal 081 takes 9 ms. These come from `histories::timing`, as the best of three on a shared Xeon.
+
+## Later: a move too many
+
+The process test that grows three nodes to twelve counted 55 moves once, where 54 are needed. It was no accident: the planner began a chain whenever that was
+cheaper than the direct move, though the moves still to come would often have mended the peers for nothing. Now a needed move is made directly unless its peers cost
+more than a threshold. These are 5,000 orders in which the moves of 3 to 12 can end, and the table's worst history:
+
+| Threshold | Orders with a spare move, 24 shards | 60 shards | Worst history, as a multiple of the need |
+|---|---|---|---|
+| None, as before | 30 | 2,104 | 1.87 |
+| 32, one crowded peer | 14 | 1,862 | not run |
+| **48** | 0 | 287 | 1.95 |
+| 64 | 0 | 277 | 2.16 |
+| Always direct | 0 | 105 | 3.34 |
+
+I expected 32 to do it, and to find that spare moves came only from crowding. The losers differ only in `TOLERATED`. Nodes now end with up to 7.4 peers on average,
+against 6.8. The tables above are from before this.

@@ -75,11 +75,13 @@ struct Search<'a> {
 impl Board<'_> {
     /// The cheapest chain found that begins with a node leaving a set as in `starts`, and finishes at
     /// one of `ends`, which is sorted. If a single move within the limits would do, it finds something.
+    /// If that costs less than `tolerated`, it looks for no longer chain.
     pub fn search(
         &mut self,
         starts: &[(usize, Option<Node>)],
         ends: &[Node],
         effort: usize,
+        tolerated: i64,
     ) -> Option<Chain> {
         let mut strangers: Vec<Node> = ends.iter().copied().filter(|&end| self.room_in[end] > 0).collect();
         if strangers.is_empty() {
@@ -98,6 +100,9 @@ impl Board<'_> {
             if self.work > enough && search.best.is_some() {
                 break;
             }
+        }
+        if search.best.as_ref().is_some_and(|single| single.cost < tolerated) {
+            return search.best;
         }
         while let Some(Reverse((price, node, chain))) = search.queue.pop() {
             if self.work > enough || search.best.as_ref().is_some_and(|best| best.price() <= price) {

@@ -8,6 +8,9 @@ use super::{Limits, Placed, REPLICAS, Role};
 /// How many hops one search may price, and one answer. This keeps an answer to a few milliseconds.
 const SEARCH_EFFORT: usize = 6_000;
 const ANSWER_EFFORT: usize = 20_000;
+/// A move that is needed is made directly, unless its peers cost this much. It may crowd a node for the
+/// moment, since the moves that follow often mend that for nothing.
+const TOLERATED: i64 = CROWDED_PRICE * 3 / 2;
 
 struct Plan<'a> {
     board: Board<'a>,
@@ -114,7 +117,9 @@ impl Plan<'_> {
                 let Some(least) = takers.map(|to| load[to]).min() else { break };
                 let ends: Vec<Node> =
                     nodes.open().filter(|&to| load[to] <= least && Some(to) != from).collect();
-                let Some(chain) = self.board.search(&[(*set, from)], &ends, SEARCH_EFFORT) else { break };
+                let Some(chain) = self.board.search(&[(*set, from)], &ends, SEARCH_EFFORT, TOLERATED) else {
+                    break;
+                };
                 self.take(&chain);
             }
         }
@@ -139,7 +144,7 @@ impl Plan<'_> {
         let starts: Vec<_> =
             givers.flat_map(|from| sets_of[from].iter().map(move |&set| (set, Some(from)))).collect();
         let ends: Vec<Node> = nodes.open().filter(|&to| load[to] <= least).collect();
-        let chain = self.board.search(&starts, &ends, SEARCH_EFFORT);
+        let chain = self.board.search(&starts, &ends, SEARCH_EFFORT, TOLERATED);
         let chain = chain.filter(|chain| self.is_quiet || chain.cost < CROWDED_PRICE / 2);
         chain.inspect(|chain| self.take(chain)).is_some()
     }
@@ -161,7 +166,7 @@ impl Plan<'_> {
                 let starts: Vec<_> = shared.map(|&set| (set, Some(from))).collect();
                 let ends: Vec<Node> =
                     nodes.open().filter(|&to| to == from || load[to] < load[from]).collect();
-                let chain = self.board.search(&starts, &ends, SEARCH_EFFORT / 4);
+                let chain = self.board.search(&starts, &ends, SEARCH_EFFORT / 4, i64::MIN);
                 if let Some(chain) = chain.filter(|chain| chain.cost < 0) {
                     self.take(&chain);
                     break;

@@ -82,6 +82,17 @@ fn peers_stay_few_and_moves_near_the_need_as_a_cluster_grows_and_churns() {
     }
 }
 
+#[test]
+fn a_small_cluster_grows_by_just_the_moves_that_it_needs_in_whatever_order_they_end() {
+    for seed in 0..1_000 {
+        let (mut world, mut tally) = (World::new([0; 3], 24, seed), Tally::default());
+        world.limits.cluster = 32;
+        (3..12).for_each(|_| _ = world.join(0));
+        tally.settle(&mut world);
+        assert!(tally.moves == tally.needed && tally.most_peers <= MAX_PEERS, "seed {seed}: {tally:?}");
+    }
+}
+
 proptest! {
     #[test]
     fn where_peers_are_few_anyway_a_join_moves_only_its_share(
