@@ -51,6 +51,12 @@ pub fn sync_directory(path: &Path) -> io::Result<()> {
     fs::File::open(path)?.sync_all()
 }
 
+/// How much more may be written in a real folder.
+pub fn free_bytes(path: &Path) -> io::Result<u64> {
+    let system = rustix::fs::statvfs(path)?;
+    Ok(system.f_bavail.saturating_mul(system.f_frsize))
+}
+
 impl Disk for Directory {
     fn list(&self) -> io::Result<Vec<(String, u64)>> {
         let describe = |entry: io::Result<fs::DirEntry>| {
@@ -81,8 +87,7 @@ impl Disk for Directory {
     }
 
     fn free_bytes(&self) -> io::Result<u64> {
-        let system = rustix::fs::statvfs(&self.0)?;
-        Ok(system.f_bavail.saturating_mul(system.f_frsize))
+        free_bytes(&self.0)
     }
 }
 

@@ -66,7 +66,7 @@ impl Ledger {
         Ok(())
     }
 
-    /// Merges part or all of the index, dropping garbage. Says whether there was anything to do.
+    /// Merges part or all of the index, dropping garbage. Says whether it did anything.
     pub fn compact(self: &Arc<Self>, reach: Reach) -> Result<bool, Error> {
         let _compacting = self.compacting.lock();
         let (ledger, mut catalog) = (self.clone(), None);

@@ -31,7 +31,7 @@ mod transfer;
 pub use disk::{Disk, File};
 pub use error::Error;
 pub use folder::{Folder, Identity};
-pub use index::{Entries, Filter, Index, Reach, Snapshot, Value, Verdict, Write};
+pub use index::{Entries, Filter, Index, Lsm, Reach, Snapshot, Value, Verdict, Write};
 pub use log::{Batch, LogBuffer, LogWriter};
 pub use options::Options;
 pub use store::{Opened, Store};

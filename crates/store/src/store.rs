@@ -132,8 +132,10 @@ impl Store {
     /// Makes one merge in the index, which may take seconds. Says whether more work may be waiting.
     pub fn compact(&self) -> Result<bool, Error> {
         let Parts { ledger, disk, counters, .. } = &*self.parts;
-        if self.sweep_wanted.load(Relaxed) && disk.free_bytes()? / 2 > ledger.view().index.bytes() {
-            ledger.compact(Reach::Sweep)?;
+        if self.sweep_wanted.load(Relaxed)
+            && disk.free_bytes()? / 2 > ledger.view().index.bytes()
+            && ledger.compact(Reach::Sweep)?
+        {
             counters.index_sweeps.add(1);
             // What the survey has seen since it asked is out of date.
             *self.survey.lock() = Survey::default();

@@ -25,6 +25,8 @@ mod floods;
 mod flow;
 #[cfg(target_os = "linux")]
 mod full_disk;
+#[cfg(target_os = "linux")]
+mod full_index;
 mod growing;
 mod healing;
 mod holds;

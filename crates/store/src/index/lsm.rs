@@ -4,13 +4,14 @@
 //! syncs whenever its shape changes. So the tree need keep no old versions for anybody's sake.
 //! `lsm-tree` panics on some corrupt files; here that is damage like any other.
 
+use std::io;
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, PoisonError};
 
-use lsm_tree::compaction::Leveled;
 use lsm_tree::compaction::filter::{self, CompactionFilter, Context, Factory, ItemAccessor};
+use lsm_tree::compaction::{Leveled, PullDown};
 use lsm_tree::config::PinningPolicy;
 use lsm_tree::table::filter::standard_bloom;
 use lsm_tree::{AbstractTree, AnyTree, BoxedIterator, Cache, Config, SeqNo, SequenceNumberCounter, Table};
@@ -18,12 +19,14 @@ use lsm_tree::{merge::Merger, mvcc_stream::MvccStream};
 use parking_lot::Mutex;
 
 use super::lsm_files::{self, Scrubber};
+use super::lsm_room::{self, Gauge};
 use super::{Entries, Filter, Index, Reach, Snapshot, Value, Verdict, Write};
 use crate::error::Error;
 
 /// Level 1 holds [`LEVEL_ONE_TABLES`] of these, and each further level ten times more.
 const TABLE_BYTES: u64 = 16 << 20;
 const LEVEL_ONE_TABLES: u8 = 12;
+const LEVEL_ONE_BYTES: u64 = TABLE_BYTES * LEVEL_ONE_TABLES as u64;
 /// Every ingestion spans nearly all keys, so merging them down rewrites all of level 1. That waits
 /// until there are this many, or until they are as large as level 1 themselves.
 const MERGE_AT_TABLES: usize = 24;
@@ -31,15 +34,35 @@ const MERGE_AT_TABLES: usize = 24;
 const TINY_BYTES: u64 = 128 << 10;
 const MERGE_AT_TINY_TABLES: usize = 96;
 /// `lsm-tree` stores a level's number of runs in one byte.
+const MAX_RUNS: usize = u8::MAX as usize;
 const CROWDED_AT_RUNS: usize = 128;
 
 /// See the module.
 pub struct Lsm {
+    path: PathBuf,
     tree: AnyTree,
     next_filter: Arc<NextFilter>,
-    /// Whether the last merge may have overfilled the level below.
-    cascading: Mutex<bool>,
+    merging: Mutex<Merging>,
+    /// While this is held, every table that the tree does not list is a merge's. Taken after `merging`.
+    ingesting: Mutex<()>,
     scrubber: Mutex<Scrubber>,
+}
+
+#[derive(Default)]
+struct Merging {
+    /// The last merge can't have overfilled the level below.
+    is_settled: bool,
+    /// How much the last merge had written, if it was given up for lack of room.
+    fell_short_at: Option<u64>,
+    /// The last version that was crowded, and in which nothing could be merged.
+    stuck_in: Option<u64>,
+}
+
+/// How a merge ended.
+enum Merge {
+    Done,
+    /// With so many bytes written, which are free again.
+    GivenUp(u64),
 }
 
 impl Lsm {
@@ -56,30 +79,81 @@ impl Lsm {
             .with_compaction_filter_factory(Some(next_filter.clone()));
         let tree = guarded(|| config.open())?;
         seqno.set(tree.get_highest_persisted_seqno().map_or(0, |highest| highest + 1));
-        Ok(Lsm { tree, next_filter, cascading: Mutex::new(true), scrubber: Mutex::default() })
+        let (merging, ingesting, scrubber) = Default::default();
+        Ok(Lsm { path: path.into(), tree, next_filter, merging, ingesting, scrubber })
     }
 
     fn tables(&self) -> Result<Tables, Error> {
         let version = guarded(|| Ok(self.tree.current_version()))?;
         let runs = version.iter_levels().flat_map(|level| level.iter());
-        Ok(Tables { runs: runs.map(|run| run.iter().cloned().collect()).collect() })
+        // The newest tables go into the first level that has any. A last level that is full gets a new one above it.
+        let below = version.iter_levels().enumerate().skip(1).find(|(_, level)| !level.is_empty());
+        let below =
+            below.filter(|(at, level)| at + 1 < version.level_count() || level.size() <= LEVEL_ONE_BYTES);
+        let merge_bytes = version.l0().size() + below.map_or(0, |(_, level)| level.size());
+        Ok(Tables { runs: runs.map(|run| run.iter().cloned().collect()).collect(), merge_bytes })
     }
 
-    fn merge_if_due(&self) -> lsm_tree::Result<bool> {
-        let mut cascading = self.cascading.lock();
-        let before = self.tree.current_version();
-        let level_one_bytes = TABLE_BYTES * u64::from(LEVEL_ONE_TABLES);
+    fn merge_if_due(&self, merging: &mut Merging, filter: Filter) -> Result<bool, Error> {
+        let before = guarded(|| Ok(self.tree.current_version()))?;
         let tables = || before.l0().iter().flat_map(|run| run.iter());
         let is_long = tables().filter(|table| table.metadata.file_size >= TINY_BYTES).count()
             >= MERGE_AT_TABLES
             || tables().count() >= MERGE_AT_TINY_TABLES;
-        if *cascading || is_long || before.l0().size() >= level_one_bytes {
-            let leveled =
-                Leveled::default().with_l0_threshold(LEVEL_ONE_TABLES).with_table_target_size(TABLE_BYTES);
-            self.tree.compact(Arc::new(leveled), SeqNo::MAX)?;
-            *cascading = self.tree.current_version().id() != before.id();
+        if merging.is_settled && !is_long && before.l0().size() < LEVEL_ONE_BYTES {
+            return Ok(false);
         }
-        Ok(*cascading)
+        let is_pressing = self.tables()?.is_crowded() && merging.stuck_in != Some(before.id());
+        if let Some(bytes) = merging.fell_short_at
+            && !is_pressing
+            && lsm_room::allowance(&self.path)? <= bytes + bytes / 4
+        {
+            return Ok(false);
+        }
+        let leveled =
+            Leveled::default().with_l0_threshold(LEVEL_ONE_TABLES).with_table_target_size(TABLE_BYTES);
+        if let Merge::GivenUp(bytes) =
+            self.merge(filter, || self.tree.compact(Arc::new(leveled), SeqNo::MAX))?
+        {
+            merging.fell_short_at = Some(bytes);
+            merging.stuck_in = Some(before.id());
+            return Ok(is_pressing && self.gather()?);
+        }
+        merging.fell_short_at = None;
+        merging.is_settled = self.tree.current_version().id() == before.id();
+        Ok(!merging.is_settled)
+    }
+
+    /// Merges the newest tables with nothing but each other, which takes only their own room and lets ingestion go on.
+    fn gather(&self) -> Result<bool, Error> {
+        let gathered = self.merge(Box::new(|_, _| Verdict::Keep), || {
+            // The result counts as the newest run. And any other filter might wait for an ingestion.
+            let _ingesting = self.ingesting.lock();
+            self.tree.compact(Arc::new(PullDown(0, 0)), SeqNo::MAX)
+        })?;
+        Ok(matches!(gathered, Merge::Done))
+    }
+
+    /// Runs one of the tree's merges, and takes back what it wrote if the room ran out.
+    fn merge(&self, filter: Filter, run: impl FnOnce() -> lsm_tree::Result<()>) -> Result<Merge, Error> {
+        let first = self.tree.next_table_id();
+        self.next_filter.replace(Some(RunningFilter(filter, Gauge::new(&self.path)?)));
+        let result = guarded(run);
+        self.next_filter.replace(None);
+        let error = match result {
+            Err(Error::Io(error)) if lsm_room::has_run_out(&error) => error,
+            result => return result.map(|()| Merge::Done),
+        };
+        let _ingesting = self.ingesting.lock();
+        let version = self.tree.current_version();
+        // If only the last sync failed, a start would want the new tables and the tree wants the old.
+        if lsm_files::check_version(&self.path)? != version.id() {
+            return Err(error.into());
+        }
+        let is_unfinished = |id| id >= first && version.iter_tables().all(|table| table.id() != id);
+        let bytes = lsm_room::remove_tables(&self.path, is_unfinished)?;
+        tracing::warn!(bytes, "a merge of the index needs more room than the disk has, and waits for it");
+        Ok(Merge::GivenUp(bytes))
     }
 }
 
@@ -89,7 +163,12 @@ impl Index for Lsm {
     }
 
     fn ingest(&self, writes: &mut dyn Iterator<Item = Write<'_>>) -> Result<(), Error> {
+        let _ingesting = self.ingesting.lock();
         guarded(|| {
+            if self.tree.current_version().l0().run_count() >= MAX_RUNS {
+                let why = "the index can take no more until there is room to merge it";
+                return Err(io::Error::new(io::ErrorKind::StorageFull, why).into());
+            }
             let mut ingestion = self.tree.ingestion()?;
             for (key, value) in writes {
                 match value {
@@ -102,13 +181,14 @@ impl Index for Lsm {
     }
 
     fn compact(&self, reach: Reach, filter: Filter) -> Result<bool, Error> {
-        self.next_filter.replace(Some(filter));
-        let merged = guarded(|| match reach {
-            Reach::Step => self.merge_if_due(),
-            Reach::Sweep => self.tree.major_compact(TABLE_BYTES, SeqNo::MAX).map(|()| true),
-        });
-        self.next_filter.replace(None);
-        merged
+        let merging = &mut *self.merging.lock();
+        match reach {
+            Reach::Step => self.merge_if_due(merging, filter),
+            Reach::Sweep => {
+                let swept = self.merge(filter, || self.tree.major_compact(TABLE_BYTES, SeqNo::MAX))?;
+                Ok(matches!(swept, Merge::Done))
+            }
+        }
     }
 
     fn scrub(&self, bytes: usize) -> Result<(), Error> {
@@ -131,10 +211,10 @@ fn guarded<T>(call: impl FnOnce() -> lsm_tree::Result<T>) -> Result<T, Error> {
 
 /// The tree asks for each compaction's filter through this.
 #[derive(Default)]
-struct NextFilter(std::sync::Mutex<Option<Filter>>);
+struct NextFilter(std::sync::Mutex<Option<RunningFilter>>);
 
 impl NextFilter {
-    fn replace(&self, filter: Option<Filter>) -> Option<Filter> {
+    fn replace(&self, filter: Option<RunningFilter>) -> Option<RunningFilter> {
         std::mem::replace(&mut self.0.lock().unwrap_or_else(PoisonError::into_inner), filter)
     }
 }
@@ -145,15 +225,17 @@ impl Factory for NextFilter {
     }
 
     fn make_filter(&self, _: &Context) -> Box<dyn CompactionFilter> {
-        Box::new(RunningFilter(self.replace(None).expect("each compaction is given a filter")))
+        Box::new(self.replace(None).expect("each compaction is given a filter"))
     }
 }
 
-struct RunningFilter(Filter);
+struct RunningFilter(Filter, Gauge);
 
 impl CompactionFilter for RunningFilter {
     fn filter_item(&mut self, item: ItemAccessor<'_>, _: &Context) -> lsm_tree::Result<filter::Verdict> {
-        Ok(match (self.0)(item.key(), &item.value()?) {
+        let (key, value) = (item.key(), item.value()?);
+        self.1.pass(key.len() + value.len())?;
+        Ok(match (self.0)(key, &value) {
             Verdict::Keep => filter::Verdict::Keep,
             Verdict::Remove => filter::Verdict::Remove,
             Verdict::Forget => filter::Verdict::Destroy,
@@ -164,6 +246,7 @@ impl CompactionFilter for RunningFilter {
 /// Sorted runs, the newest first. A table's file stays for as long as the table is held.
 struct Tables {
     runs: Vec<Vec<Table>>,
+    merge_bytes: u64,
 }
 
 fn reaching<'a>(run: &'a [Table], key: &[u8]) -> &'a [Table] {
@@ -207,6 +290,10 @@ impl Snapshot for Tables {
 
     fn bytes(&self) -> u64 {
         self.runs.iter().flatten().map(|table| table.metadata.file_size).sum()
+    }
+
+    fn merge_bytes(&self) -> u64 {
+        self.merge_bytes
     }
 
     fn is_crowded(&self) -> bool {

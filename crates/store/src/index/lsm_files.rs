@@ -40,19 +40,20 @@ pub fn check_before_opening(path: &Path) -> Result<(), Error> {
     Ok(())
 }
 
-/// `current` is the number of a version file, and that file's checksum.
-fn check_version(path: &Path) -> Result<(), Error> {
+/// Gives the number of the version that a start would find. `current` is that, and its file's checksum.
+pub fn check_version(path: &Path) -> Result<u64, Error> {
     let read = |name: &str| fs::read(path.join(name)).map_err(|e| Error::reading(format!("index/{name}"), e));
     let current = read(CURRENT_VERSION_FILE)?;
     let mut reader = Reader(&current);
     let (Ok(number), Ok(checksum)) = (reader.array(), reader.array()) else {
         return Err(Error::Damaged("index/current is cut short".into()));
     };
-    let name = format!("v{}", u64::from_le_bytes(number));
+    let number = u64::from_le_bytes(number);
+    let name = format!("v{number}");
     if xxh3_128(&read(&name)?) != u128::from_le_bytes(checksum) {
         return Err(Error::Damaged(format!("index/{name} fails its checksum")));
     }
-    Ok(())
+    Ok(number)
 }
 
 /// A table ends with the offset and length of its list of sections, which starts with their count.

@@ -5,6 +5,7 @@
 
 mod lsm;
 mod lsm_files;
+mod lsm_room;
 #[cfg(test)]
 mod tests;
 
@@ -54,7 +55,8 @@ pub trait Index: Send + Sync {
     fn snapshot(&self) -> Result<Arc<dyn Snapshot>, Error>;
     /// Makes writes durable, all or none. Their keys rise strictly.
     fn ingest(&self, writes: &mut dyn Iterator<Item = Write<'_>>) -> Result<(), Error>;
-    /// Merges through the filter, and says whether there was anything to do.
+    /// Merges through the filter, and says whether it did anything. A merge that has no room on the disk
+    /// is given up, which is no error.
     fn compact(&self, reach: Reach, filter: Filter) -> Result<bool, Error>;
     /// Checks about so many more bytes against their checksums, past any cache, round and round.
     fn scrub(&self, bytes: usize) -> Result<(), Error>;
@@ -68,6 +70,8 @@ pub trait Snapshot: Send + Sync {
     fn range(&self, keys: Range<Vec<u8>>) -> Entries;
     /// What it takes on disk.
     fn bytes(&self) -> u64;
+    /// The most that the merge of its newest tables will write, which can't be done in parts.
+    fn merge_bytes(&self) -> u64;
     /// Whether compaction is so far behind that ingestion must wait for it.
     fn is_crowded(&self) -> bool;
 }

@@ -73,6 +73,10 @@ impl Snapshot for Runs {
         self.all.iter().map(|(_, bytes)| bytes).sum()
     }
 
+    fn merge_bytes(&self) -> u64 {
+        self.bytes()
+    }
+
     fn is_crowded(&self) -> bool {
         self.all.len() >= CROWDED_AT_RUNS
     }

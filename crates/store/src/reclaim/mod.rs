@@ -26,8 +26,8 @@ use crate::transfer::Exports;
 const SEGMENTS_PER_STEP: usize = 8;
 /// Time stands still on a quiet node, so every so many steps one segment is looked at out of turn.
 const STEPS_PER_EXTRA_LOOK: u64 = 16;
-/// A merge needs room for its output before its input goes, but seldom more than this.
-const MAX_COMPACTION_BYTES: u64 = 512 << 20;
+/// A merge needs room for its output before its input goes, but seldom more than this, unless compaction is behind.
+const USUAL_COMPACTION_BYTES: u64 = 512 << 20;
 /// The log is kept for transfers only while so many reserves are free, so that no send is refused for it.
 const RESERVES_FOR_TRANSFERS: u64 = 4;
 
@@ -104,7 +104,8 @@ impl Reclaimer {
 
     /// It takes a quarter more room to stop being nearly full, so that the news does not flap.
     fn watch_room(&mut self, parts: &Parts, done: &mut Vec<Done>) -> Result<(), Error> {
-        let for_compaction = parts.ledger.view().index.bytes().min(MAX_COMPACTION_BYTES);
+        let index = parts.ledger.view().index;
+        let for_compaction = index.bytes().min(USUAL_COMPACTION_BYTES).max(index.merge_bytes());
         let reserve = parts.options.min_free_bytes.saturating_add(for_compaction);
         let needed = if self.nearly_full { reserve.saturating_add(reserve / 4) } else { reserve };
         let free = parts.disk.free_bytes()?;

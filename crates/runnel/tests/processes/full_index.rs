@@ -1,0 +1,165 @@
+//! The real index, on a disk that has no room for its next merge.
+
+use std::fs;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use runnel_store::{Filter, Index, Lsm, Reach, Verdict};
+
+use crate::harness::isolation::{Namespaces, isolated};
+
+const DISK_BYTES: u64 = 96 << 20;
+const VALUE_BYTES: usize = 1_000;
+/// So many ingestions of [`LARGE`] keys make 30 MB, and call for a merge.
+const ROUNDS: u32 = 30;
+const LARGE: u32 = 1_000;
+
+struct Rig {
+    root: PathBuf,
+    index: Lsm,
+}
+
+/// Each round has keys of its own, which lie between those of all the others.
+fn entry(round: u32, number: u32) -> (Vec<u8>, Vec<u8>) {
+    ([number, round].map(u32::to_be_bytes).concat(), vec![(round + number) as u8; VALUE_BYTES])
+}
+
+fn keep_all() -> Filter {
+    Box::new(|_, _| Verdict::Keep)
+}
+
+fn bytes_in(path: &Path) -> u64 {
+    match fs::read_dir(path) {
+        Ok(entries) => entries.map(|entry| bytes_in(&entry.unwrap().path())).sum(),
+        Err(_) => path.metadata().map_or(0, |file| file.len()),
+    }
+}
+
+/// Something else on the disk takes all but so much.
+fn leave_free(root: &Path, bytes: u64) {
+    let others = bytes_in(root) - bytes_in(&root.join("filler"));
+    fs::write(root.join("filler"), vec![1; (DISK_BYTES - others - bytes) as usize]).unwrap();
+}
+
+impl Rig {
+    fn due_for_a_merge(namespaces: &Namespaces) -> Rig {
+        // Only an empty mount point stays behind, with the build's other files.
+        let root = Path::new(env!("CARGO_TARGET_TMPDIR")).join("small-index");
+        namespaces.mount_disk(&root, DISK_BYTES as usize);
+        fs::create_dir(root.join("index")).unwrap();
+        let rig = Rig { index: Lsm::open(&root.join("index"), 1 << 20).unwrap(), root };
+        (0..ROUNDS).for_each(|round| rig.ingest(round, LARGE));
+        rig
+    }
+
+    fn ingest(&self, round: u32, keys: u32) {
+        let entries: Vec<_> = (0..keys).map(|number| entry(round, number)).collect();
+        self.index.ingest(&mut entries.iter().map(|(key, value)| (&key[..], Some(&value[..])))).unwrap();
+    }
+
+    fn merge(&self) -> bool {
+        self.index.compact(Reach::Step, keep_all()).unwrap()
+    }
+
+    fn table_bytes(&self) -> u64 {
+        bytes_in(&self.root.join("index/tables"))
+    }
+
+    fn reopened(self) -> Rig {
+        drop(self.index);
+        Rig { index: Lsm::open(&self.root.join("index"), 1 << 20).unwrap(), root: self.root }
+    }
+
+    fn assert_holds(&self, rounds: Range<u32>, keys: u32) {
+        let snapshot = self.index.snapshot().unwrap();
+        for (key, value) in rounds.flat_map(|round| (0..keys).map(move |number| entry(round, number))) {
+            assert_eq!(snapshot.get(&key).unwrap().as_deref(), Some(&value[..]));
+        }
+        self.index.scrub(usize::MAX).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_merge_that_does_not_fit_leaves_room_for_the_log_and_waits_for_more() {
+    isolated(async |namespaces| {
+        const FREE: u64 = 16 << 20;
+        let rig = Rig::due_for_a_merge(&namespaces);
+        leave_free(&rig.root, FREE);
+        assert!(rig.index.snapshot().unwrap().merge_bytes() > FREE, "the node would not refuse sends");
+        let (before, most) = (rig.table_bytes(), Arc::new(AtomicU64::new(0)));
+        let watch = || -> Filter {
+            let (tables, most) = (rig.root.join("index/tables"), most.clone());
+            Box::new(move |_, _| {
+                most.fetch_max(bytes_in(&tables), Relaxed);
+                Verdict::Keep
+            })
+        };
+        assert!(!rig.index.compact(Reach::Step, watch()).unwrap());
+        assert!((FREE / 4..FREE * 3 / 4).contains(&(most.swap(0, Relaxed) - before)));
+        assert_eq!(rig.table_bytes(), before);
+
+        assert!(!rig.index.compact(Reach::Step, watch()).unwrap());
+        assert_eq!(most.load(Relaxed), 0, "it was tried again with no more room");
+        assert!(!rig.index.compact(Reach::Sweep, keep_all()).unwrap());
+        rig.ingest(ROUNDS, LARGE);
+        rig.assert_holds(0..ROUNDS + 1, LARGE);
+
+        fs::remove_file(rig.root.join("filler")).unwrap();
+        assert!(rig.merge());
+        rig.reopened().assert_holds(0..ROUNDS + 1, LARGE);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_merge_that_meets_a_full_disk_takes_back_only_what_it_wrote() {
+    isolated(async |namespaces| {
+        let rig = Arc::new(Rig::due_for_a_merge(&namespaces));
+        let (beside, mut seen) = (rig.clone(), 0);
+        let disturb = Box::new(move |_: &[u8], _: &[u8]| {
+            seen += 1;
+            // By then it has finished one table and begun another.
+            if seen == 20 * LARGE {
+                beside.ingest(ROUNDS, LARGE);
+                fs::write(beside.root.join("filler"), vec![1; DISK_BYTES as usize]).unwrap_err();
+            }
+            Verdict::Keep
+        });
+        assert!(!rig.index.compact(Reach::Step, disturb).unwrap());
+        assert!(rig.table_bytes() < rig.index.snapshot().unwrap().bytes() * 21 / 20);
+        rig.assert_holds(0..ROUNDS + 1, LARGE);
+
+        fs::remove_file(rig.root.join("filler")).unwrap();
+        assert!(rig.merge());
+        Arc::into_inner(rig).unwrap().reopened().assert_holds(0..ROUNDS + 1, LARGE);
+    })
+    .await;
+}
+
+/// `lsm-tree` can't record more than 255 runs in a level.
+#[tokio::test]
+async fn checkpoints_go_on_for_as_long_as_a_merge_does_not_fit() {
+    isolated(async |namespaces| {
+        const END: u32 = ROUNDS + 400;
+        let rig = Rig::due_for_a_merge(&namespaces);
+        while rig.merge() {}
+        leave_free(&rig.root, 16 << 20);
+        for round in ROUNDS..END {
+            // As the ledger does.
+            while rig.index.snapshot().unwrap().is_crowded() && rig.merge() {}
+            // The first key and the last, so that a merge takes in every table below. They are written anew each time.
+            let value = round.to_be_bytes();
+            let (own, last) = (entry(round, 0), entry(0, LARGE).0);
+            let writes = [(&[0][..], &value[..]), (&own.0, &own.1), (&last, &value)];
+            rig.index.ingest(&mut writes.into_iter().map(|(key, value)| (key, Some(value)))).unwrap();
+        }
+        let rig = rig.reopened();
+        rig.assert_holds(0..ROUNDS, LARGE);
+        rig.assert_holds(ROUNDS..END, 1);
+        let newest = rig.index.snapshot().unwrap().get(&[0]).unwrap();
+        assert_eq!(newest.as_deref(), Some(&(END - 1).to_be_bytes()[..]));
+    })
+    .await;
+}
