@@ -52,6 +52,9 @@ pub struct Applicant {
     /// Empty if it has none.
     #[prost(string, tag = "2")]
     pub zone: String,
+    /// The member that asks for a change of its zone, or 0 if a newcomer asks to be admitted.
+    #[prost(uint32, tag = "3")]
+    pub member: u32,
 }
 
 /// One heartbeat for all the shards that two nodes share.

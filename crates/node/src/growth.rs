@@ -59,8 +59,12 @@ pub fn remedy(cluster: &Cluster, applicant: &str) -> Option<String> {
 }
 
 /// Refuses a command line with which this member, once emptied, could found a cluster that it should not.
+///
+/// `first` is the cluster as this disk first knew it. The one founder that had `--join` may have been removed since, and
+/// then only its place in the others' `--peers` keeps them from founding.
 pub fn check_command_line(
     config: &Config,
+    first: &Cluster,
     cluster: &Cluster,
     node: NodeId,
     had_join: bool,
@@ -68,7 +72,7 @@ pub fn check_command_line(
     let (own, named) = (config.address(), config.named().collect::<Vec<_>>());
     let names_the_founders = !named.is_empty()
         && is_founder(cluster, node)
-        && founders(cluster).all(|founder| founder.address == *own || named.contains(&&founder.address));
+        && founders(first).all(|founder| founder.address == *own || named.contains(&&founder.address));
     let why = if !config.join.is_empty() {
         return Ok(());
     } else if had_join {

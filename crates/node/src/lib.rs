@@ -145,7 +145,7 @@ impl Process<'_> {
             .filter(|_| identity.address == *self.config.address())
             .ok_or_else(|| Error::Foreign(format!("it was made for the node at {}", identity.address)))?;
         let latest = identity.latest.clone().unwrap_or_else(|| cluster.clone());
-        growth::check_command_line(self.config, &latest, node, identity.had_join)?;
+        growth::check_command_line(self.config, &cluster, &latest, node, identity.had_join)?;
         if !identity.had_join && !self.config.join.is_empty() {
             identity.had_join = true;
             self.folder.save_identity(&identity)?;

@@ -74,10 +74,10 @@ impl<'a> Membership<'a> {
         }
         let zone = &self.config.zone;
         let has_other_zone = broker.cluster().member(self.node).is_some_and(|member| member.zone != *zone);
-        // A node that does not serve yet may have been removed, and its request be taken for a newcomer's.
+        // A node that does not serve yet may go by an old description.
         if has_other_zone && !zone.is_empty() && self.has_served && now >= self.zone_asked_at + ASK_FOR_ZONE {
             self.zone_asked_at = now;
-            broker.handle_join(self.config.address().clone(), zone.clone());
+            broker.ask_for_zone(zone.clone());
         }
         Ok(())
     }

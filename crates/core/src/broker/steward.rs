@@ -23,6 +23,8 @@ pub struct Steward {
     /// For how long each member has not served, not counting this node's own pauses.
     silence: BTreeMap<NodeId, Duration>,
     applicants: BTreeMap<String, String>,
+    /// The zones that members have asked for. They go by id, so that one which is removed meanwhile is not admitted anew.
+    zones: BTreeMap<NodeId, String>,
     leads_since: Option<Instant>,
     /// Who served at the last review, and since when that has been so.
     serving: (Vec<(NodeId, bool)>, Instant),
@@ -32,10 +34,20 @@ pub struct Steward {
 }
 
 impl Broker {
-    /// A node wants to be a member or, if it is one, to have this zone. The request may be lost on its
-    /// way to the control group's leader, so it must be repeated until the description shows it.
+    /// A node wants to be a member. The request may be lost on its way to the control group's leader,
+    /// so it must be repeated until the description shows it.
     pub fn handle_join(&mut self, address: String, zone: String) {
-        let applicant = Applicant { address, zone };
+        self.apply(Applicant { address, zone, member: 0 });
+    }
+
+    /// This node wants to have another zone. That must be repeated likewise.
+    pub fn ask_for_zone(&mut self, zone: String) {
+        if let Some(own) = self.host.cluster.member(self.host.node) {
+            self.apply(Applicant { address: own.address.clone(), zone, member: own.id });
+        }
+    }
+
+    fn apply(&mut self, applicant: Applicant) {
         let seats =
             self.host.cluster.shard(ShardId::CONTROL).into_iter().flat_map(|shard| shard.all_node_ids());
         for node in seats.filter(|&node| node != self.host.node) {
@@ -44,22 +56,24 @@ impl Broker {
         self.applicant_arrived(applicant);
     }
 
-    /// The same, but heeded only if it would be the one member that is no founder. Only the control group's
+    /// Like [`Self::handle_join`], but heeded only if it would be the one member that is no founder. Only the control group's
     /// leader can know that, so the request is not passed on.
     pub fn handle_first_join(&mut self, address: String, zone: String) {
         let has_only_founders = self.host.cluster.members.iter().all(|member| member.founding_disk != 0);
         if has_only_founders && self.steward.applicants.is_empty() && !self.is_describing() {
-            self.applicant_arrived(Applicant { address, zone });
+            self.applicant_arrived(Applicant { address, zone, member: 0 });
         }
     }
 
-    pub(super) fn applicant_arrived(&mut self, Applicant { address, zone }: Applicant) {
-        let Steward { applicants, leads_since, .. } = &mut self.steward;
-        if leads_since.is_some()
-            && applicants.len() < MAX_MEMBERS
-            && control::check_applicant(&address, &zone).is_ok()
-        {
+    pub(super) fn applicant_arrived(&mut self, Applicant { address, zone, member }: Applicant) {
+        let Steward { applicants, zones, leads_since, .. } = &mut self.steward;
+        if leads_since.is_none() || control::check_applicant(&address, &zone).is_err() {
+            return;
+        }
+        if member == 0 && applicants.len() < MAX_MEMBERS {
             applicants.insert(address, zone);
+        } else if self.host.cluster.member(NodeId(member)).is_some() {
+            zones.insert(NodeId(member), zone);
         }
     }
 
@@ -83,6 +97,7 @@ impl Broker {
         self.steward.leads_since = leads.then(|| self.steward.leads_since.unwrap_or(now));
         if !leads {
             self.steward.applicants.clear();
+            self.steward.zones.clear();
         } else if now >= self.steward.review_due.max(self.host.dazed_until) && !self.is_describing() {
             self.steward.review_due = now + REVIEW;
             self.review();
@@ -164,6 +179,11 @@ impl Broker {
             self.steward.serving = (serving, now);
         }
         let is_calm = now >= self.steward.serving.1 + self.host.config.calm;
-        News { nodes, moved, applicants: std::mem::take(&mut self.steward.applicants), is_calm }
+        let mut applicants = std::mem::take(&mut self.steward.applicants);
+        let zones = std::mem::take(&mut self.steward.zones).into_iter();
+        applicants.extend(
+            zones.filter_map(|(node, zone)| Some((host.cluster.member(node)?.address.clone(), zone))),
+        );
+        News { nodes, moved, applicants, is_calm }
     }
 }

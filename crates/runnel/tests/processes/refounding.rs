@@ -208,3 +208,24 @@ async fn a_member_refuses_a_command_line_that_could_found_another_cluster() {
     first.restart();
     until_whole().await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_only_founder_with_join_is_removed_and_may_not_be_struck_from_the_others_peers() {
+    let mut cluster = Cluster::start(3);
+    let [first, second, third] = [1, 2, 3].map(NodeId);
+    cluster.prepare_to_grow(third);
+    cluster.join().await;
+    cluster.join().await;
+    cluster.run("node remove 3").await.ok();
+    cluster.until_stopped_as_removed(third).await;
+    cluster.retire(third).unwrap();
+    cluster.until_even(4).await;
+
+    // These two could then found a cluster by themselves, while this one lives on without them.
+    cluster.stop(first, PATIENCE).unwrap();
+    let peers = [first, second].map(|node| cluster.address(node));
+    let mut tidied = runnel(&format!("serve --listen {} --peers {}", peers[0], list(&peers)));
+    run(tidied.arg("--data").arg(cluster.folder(first))).await.failed(1, "with which they were founded");
+    cluster.start_node(first).unwrap();
+    cluster.until_even(4).await;
+}

@@ -198,7 +198,7 @@ impl World {
             process.zone_told_at = now;
             let member = process.broker.cluster().member(id);
             if member.is_some_and(|member| member.zone != node.zone) && !node.zone.is_empty() {
-                process.broker.handle_join(node.address.clone(), node.zone.clone());
+                process.broker.ask_for_zone(node.zone.clone());
             }
         }
     }

@@ -24,7 +24,9 @@ enum Step {
 
 fn applicant() -> impl Strategy<Value = Applicant> {
     let address = prop_oneof![select(vec!["node:1", "node:2", "node:3"]).prop_map(String::from), label()];
-    (address, label()).prop_map(|(address, zone)| Applicant { address, zone })
+    // Half of them are newcomers.
+    let member = prop_oneof![Just(0), 1..5u32];
+    (address, label(), member).prop_map(|(address, zone, member)| Applicant { address, zone, member })
 }
 
 prop_compose! {
@@ -60,7 +62,7 @@ proptest! {
         node.connect(BYSTANDER, 1);
         for (number, step) in (1..).zip(steps) {
             match step {
-                Step::Join(Applicant { address, zone }) => node.broker.handle_join(address, zone),
+                Step::Join(Applicant { address, zone, .. }) => node.broker.handle_join(address, zone),
                 Step::Peer(from, kind) => node.broker.handle_peer(NodeId(from), Item { kind: Some(*kind) }),
                 Step::Administer(admin) => {
                     let call = Call { number, kind: Some(call::Kind::Admin(admin)), ..Call::default() };
@@ -92,4 +94,21 @@ fn a_flood_of_the_widest_joiners_fills_the_description_and_no_more() {
     }
     assert_eq!(node.broker.cluster().members.len(), MAX_MEMBERS);
     assert_serves(&mut node.restart());
+}
+
+#[test]
+fn a_request_for_a_zone_from_one_that_is_no_longer_a_member_admits_nobody() {
+    let mut node = Node::new();
+    node.broker.handle_join("node:2".into(), "a".into());
+    node.run(30);
+    let mut ask = |member, address: &str| {
+        let applicant = Applicant { address: address.into(), zone: "b".into(), member };
+        node.broker.handle_peer(NodeId(2), Item { kind: Some(Kind::Join(applicant)) });
+        node.run(30);
+        node.broker.cluster().members[1..].iter().map(|member| member.zone.clone()).collect::<Vec<_>>()
+    };
+    assert_eq!(ask(3, "node:3"), ["a"]);
+    // Nor does it speak for the node that has its address now.
+    assert_eq!(ask(3, "node:2"), ["a"]);
+    assert_eq!(ask(2, "node:2"), ["b"]);
 }
