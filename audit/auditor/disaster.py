@@ -16,6 +16,9 @@ FIRST_NEW_ID = 1001
 
 
 class Disaster(Members):
+    # Any founder may be the only survivor, and must then admit the newcomers.
+    KEEP_PEERS = 0
+
     def plan(self):
         return [self.salvage, self.disturb, self.heal_or_wipe, self.kill_all]
 

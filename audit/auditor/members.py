@@ -27,6 +27,9 @@ def places(shard):
 
 
 class Members(Cluster):
+    # So many founders keep their command line. The first is the one that could found another cluster when it is emptied.
+    KEEP_PEERS = 1
+
     def __init__(self, options, folder, record, random):
         super().__init__(options, folder, record, random)
         self.zones = list("abc") if options.zones else [""]
@@ -39,8 +42,8 @@ class Members(Cluster):
         node.options += ["--move-rate", MOVE_RATE] + ["--zone", zone] * bool(zone)
 
     async def prepare_to_grow(self):
-        """Before the load begins, the founders are restarted with --join."""
-        for node in self.nodes:
+        """Before the load begins, founders are restarted with --join."""
+        for node in self.nodes[self.KEEP_PEERS :]:
             await self.whole()
             node.stop(signal.SIGTERM)
             node.options += ["--join", ",".join(self.addresses)]

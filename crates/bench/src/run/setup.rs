@@ -35,8 +35,9 @@ pub fn start_cluster(
     })?;
     cluster.wait_until_ready(scenario.limits.patience)?;
     if scenario.all_nodes() > scenario.nodes {
-        // Any of them may be down or gone when the newcomers ask.
-        for founder in cluster.nodes() {
+        // Any of them may be down or gone when the newcomers ask. But the first of three or more keeps its
+        // --peers, since it is the one that could found another cluster when it is emptied.
+        for founder in cluster.nodes().skip(usize::from(scenario.nodes >= 3)) {
             cluster.switch_to_join(founder, scenario.limits.patience)?;
             cluster.wait_until_ready(scenario.limits.patience)?;
         }

@@ -195,6 +195,9 @@ impl Groups {
                 let sets = group.without(|voter| !is.is_on(voter.node()));
                 let is_done = |voters: &Voters| !has_ended || nodes_of(voters) == is.node_ids().collect();
                 assert!(sets.iter().any(is_done), "a move ended too soon: {was:?}\n{}", group.describe());
+                // An exchange that only adds has the same voters before its end as after it.
+                let is_midway = has_ended && group.steps().last().is_some_and(Step::is_exchanging);
+                assert!(!is_midway, "a move ended in an exchange: {was:?}\n{}", group.describe());
                 coverage.reach("moves_audited");
             }
             if was.is_moving() && (has_ended || was.moved_version != is.moved_version) {

@@ -51,6 +51,10 @@ impl Step {
         &self.old | &self.new
     }
 
+    pub fn is_exchanging(&self) -> bool {
+        self.old != self.new
+    }
+
     pub fn hangs_on_a_zone(&self, cluster: &Cluster) -> bool {
         hangs(&nodes_of(&self.old), cluster) || hangs(&nodes_of(&self.new), cluster)
     }

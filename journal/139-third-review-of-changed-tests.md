@@ -1,0 +1,36 @@
+# A review of founding only once, and a third of changed tests
+
+## The problem
+
+As in [115](115-second-review-of-changed-tests.md): a change to a fault test may hide a bug. Someone who had written none of them read those
+below, and attacked [the rule that a cluster is founded once](130-founding-only-once.md). No limit, timing or seed had been changed. **The rule had two holes, and
+three tests had become looser than they had to be.** All five are mended.
+
+## The rule
+
+| Attack | Result |
+|---|---|
+| A member asks for another zone and is removed before the request is dealt with | **It was admitted anew,** since the request named only an address. With one real newcomer that made two, which was taken as proof that a founder has `--join`. The request now names the member, and is dropped if that has gone. |
+| The only founder with `--join` is removed, and the operator strikes it from the others' `--peers` | **That was accepted,** since only present founders had to be named. The other two could then found a cluster by themselves. Now all must be named that the disk first knew. A founder that was emptied after the removal no longer knows of it, but it takes all that are left to found. |
+| Newcomers ask several members at once, or a new leader of the control group | Only that leader takes the first, and only with nothing on its way through its log. |
+| Founders are removed until newcomers hold the shards | Three nodes must stay, so with one newcomer each shard has two replicas on founders. |
+| A founder with `--join` admits a node and then loses power | It has stored that it had the flag before it answers anybody. |
+| A second founder of three dies after the first was replaced | Safe, but the last founder must be restarted before its replacement is admitted, which is an outage. The operations page now says to take the step while all is well. |
+
+Each of the first two has a test that failed before. The README said to restart a node with `--join`, and not that the flag must stay, nor what happens without it. Now it does.
+`grow` at a fiftieth of its load went from 3 nodes to 12, with the fewest moves possible and no violation.
+
+## The verdicts
+
+| Commit | Change | Was the test wrong? | Is the replacement as strict? |
+|---|---|---|---|
+| `db962d3` | Tests of processes, in Rust, Python and TypeScript, restart one founder with `--join` before they grow | The system was changed. | Yes. The other founders keep `--peers`, and the restart comes before the load. After the salvage it comes later, but the old checks are made before it and again after. |
+| `db962d3` | An emptied first node that founds a second cluster is started by hand | The system was changed. | Yes. The same command line, and the same end. |
+| `db962d3` | The first node of a cluster that grew from one has `--join` when it is emptied | The system was changed. | Yes, for what is promised. No test now has a node without flags called within its half second, which the guarantees leave out. |
+| `db962d3` | The bench restarts every founder with `--join` in scenarios that grow | The system was changed. | **It was not.** `chaos` is the only scenario that empties disks, and could no longer empty one of a node that may found. Now the first founder, which is the one that founds, keeps `--peers`. |
+| `db962d3` | So does the audit, in `members` and `salvage` | The system was changed. | **It was not,** in `members`, and is mended likewise. In `salvage` any founder may be the only survivor, so all need the flag. |
+| `fefdfe0` | `chaos` spares a node from SIGTERM only until it listens | Yes: [it spared a whole recovery](115-second-review-of-changed-tests.md). | Stricter. The handlers are set before the port is bound. |
+| `01a8038` | The audit wants exactly one number of seats | Yes: it took either of two. | Stricter. It agrees with `seats.rs`, and the count that it goes by at eight was itself judged at the last rest. |
+| `04011b8` | A loan's deadline runs on through a failover | Yes: it asserted a known fault. | Yes. The same 300 ms, around the time that the guarantees now give. |
+| `99e45d9` | Two seats may change in one step | The system was changed. | Yes. Only between three and five, where the sizes leave no room for a replacement as well, and there is a new rule for zones. |
+| `99e45d9` | The simulator follows exchanges of voters | The system was changed. | **Nearly.** An exchange that only adds has the same voters before its end as after, so a move could have ended in the middle of one unnoticed. That is now asserted, and a broker that was made to do so passed the old rule and fails this one. |
