@@ -25,6 +25,9 @@ pub struct Note {
     /// The disk has had replicas, though it may have none now.
     #[prost(bool, tag = "5")]
     pub has_served: bool,
+    /// What each of this node's witnesses has recorded of it, if this is not empty.
+    #[prost(message, repeated, tag = "6")]
+    pub entrusted: Vec<Witnessed>,
 }
 
 /// This node's replica of a shard.
@@ -52,7 +55,7 @@ pub struct Identity {
     pub members_changed_at: u64,
 }
 
-/// How far another node's disk has got.
+/// How far a disk has got, and the other node: that whose disk it is, or that which knows.
 #[derive(Clone, Copy, PartialEq, Eq, Message)]
 pub struct Witnessed {
     #[prost(uint32, tag = "1")]

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use raft::eraftpb::{self, EntryType, MessageType};
 use runnel_proto::wire::Cluster;
 
+use crate::notes::Witnessed;
 use crate::storage::Mark;
 
 /// One thing said.
@@ -78,7 +79,7 @@ pub struct Beat {
     /// The latest.
     #[prost(uint64, tag = "15")]
     pub latest: u64,
-    /// The sender's disk.
+    /// The sender's disk, once it has begun a run.
     #[prost(message, required, tag = "5")]
     pub mark: Mark,
     /// The highest mark that the sender has heard from the receiver.
@@ -117,6 +118,15 @@ pub struct Beat {
     /// From the control group: the sums over all shards.
     #[prost(message, repeated, tag = "21")]
     pub sums: Vec<Usage>,
+    /// Where the sender's disk ended when it started. Nobody records this.
+    #[prost(message, required, tag = "24")]
+    pub at_start: Mark,
+    /// The nodes for which both are witnesses, and of which the sender has no record.
+    #[prost(uint32, repeated, tag = "25")]
+    pub asks_about: Vec<u32>,
+    /// What the sender has heard from those that the receiver has asked about.
+    #[prost(message, repeated, tag = "26")]
+    pub hearsay: Vec<Witnessed>,
 }
 
 /// What counts against a topic's limits.

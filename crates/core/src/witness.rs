@@ -4,6 +4,10 @@
 //! witnesses have recorded a recent mark. On starting it asks so many of them that one must know,
 //! and until they have answered it takes part in nothing but being a witness itself.
 //!
+//! A witness may have lost its own disk, and then has nothing against any copy. So a node notes what each has
+//! recorded of it, and keeps its mark to itself until it has begun a run. One that then knows less has forgotten,
+//! and its answer does not count, unless it is the only such one and all have answered.
+//!
 //! Witnesses change in two steps. While the description names next ones too, everything needs enough of
 //! both. The old are let go once both have recorded that description, and a mark from after the disk took it.
 //! So a disk that does not know of the change, even an empty one, is told of it by the old ones, and an
@@ -34,6 +38,13 @@ pub struct Testimony {
     pub recorded: Mark,
 }
 
+/// What a witness's answer is worth, from least to most.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Answer {
+    Forgetful,
+    Sound,
+}
+
 pub struct Witnessing {
     /// What this node can say of others.
     pub others: BTreeMap<NodeId, Testimony>,
@@ -46,8 +57,10 @@ pub struct Witnessing {
     /// The version of the description that each node has said is on its disk, and that on this one.
     informed: BTreeMap<NodeId, u64>,
     pub durable_version: u64,
-    /// Those that have answered since the start.
-    answered: BTreeSet<NodeId>,
+    /// What each witness is known to have recorded, in this run or an earlier one.
+    pub entrusted: BTreeMap<NodeId, Mark>,
+    /// The best answer of each since the start.
+    answers: BTreeMap<NodeId, Answer>,
     /// The disk has no replicas, so it has nothing to be wrong about.
     blank: bool,
     at_start: Mark,
@@ -83,7 +96,8 @@ impl Witnessing {
             mine: BTreeMap::new(),
             informed: BTreeMap::new(),
             durable_version: 0,
-            answered: BTreeSet::new(),
+            entrusted: BTreeMap::new(),
+            answers: BTreeMap::new(),
             blank,
             at_start,
             highest_heard: at_start,
@@ -100,6 +114,7 @@ impl Witnessing {
         let Some(member) = cluster.member(me) else { return };
         self.sets =
             [&member.witnesses, &member.next_witnesses].map(|set| set.iter().copied().map(NodeId).collect());
+        self.entrusted.retain(|node, _| self.sets.iter().any(|set| set.contains(node)));
         if member.witnesses_version != self.sets_since.0 {
             // Until a run is recorded the mark must stand still, or an old disk could creep up on its witnesses.
             self.mark.writes += u64::from(self.is_established());
@@ -136,16 +151,40 @@ impl Witnessing {
         self.witnessed
     }
 
-    /// The witnesses that have not answered, while more of them must.
+    /// Where the disk ended at the start.
+    pub fn at_start(&self) -> Mark {
+        self.at_start
+    }
+
+    /// Whether others may be told of a mark. One from before this run would teach a witness that has
+    /// forgotten just what it needs in order to pass for one that has not.
+    pub fn may_tell(&self, mark: Mark) -> bool {
+        mark.run > self.at_start.run
+    }
+
+    /// The witnesses whose word is lacking, while more of them must give it.
     pub fn awaited(&self) -> Vec<NodeId> {
         let mut awaited = BTreeSet::new();
         for set in self.sets.iter().filter(|_| !self.has_begun()) {
-            let silent = || set.iter().filter(|node| !self.answered.contains(node));
-            if silent().count() >= quorum(set) {
-                awaited.extend(silent());
+            let below = |least| set.iter().filter(move |node| self.answers.get(node).copied() < Some(least));
+            // That is a loss of power with one bad disk, which needs no operator.
+            let is_cold_start = below(Answer::Forgetful).count() == 0 && below(Answer::Sound).count() == 1;
+            if below(Answer::Sound).count() >= quorum(set) && !is_cold_start {
+                awaited.extend(below(Answer::Sound));
             }
         }
         awaited.into_iter().collect()
+    }
+
+    pub fn has_answered(&self, node: NodeId) -> bool {
+        self.answers.contains_key(&node)
+    }
+
+    /// Whether a node's disk is known to have gone back: it has `heard` less of this one than it once had recorded,
+    /// or has started with an `unproven` mark below one that it had reached.
+    pub fn has_forgotten(&self, node: NodeId, heard: Mark, unproven: Option<Mark>) -> bool {
+        let reached = self.others.get(&node).map(|testimony| testimony.heard);
+        Some(&heard) < self.entrusted.get(&node) || unproven.is_some() && unproven < reached
     }
 
     /// Takes the disk as current, and begins a run. Says whether that is new.
@@ -202,14 +241,14 @@ impl Witnessing {
         *heard = mark.max(*heard);
     }
 
-    /// Takes what a node says of this one's disk. `fresh` means that it said so after this start.
+    /// Takes what a node says of this one's disk. It is an `answer` if it said so after this start.
     /// Any node's word counts against the disk, whenever it comes.
     pub fn testimony(
         &mut self,
         from: NodeId,
         heard: Mark,
         recorded: Mark,
-        fresh: bool,
+        answer: Option<Answer>,
     ) -> Result<(), String> {
         let is_of_this_run = self.has_begun() && heard.run == self.mark.run && heard <= self.mark;
         let is_of_a_former_disk = self.blank && (!self.has_begun() || heard.run < self.mark.run);
@@ -222,9 +261,25 @@ impl Witnessing {
         }
         self.highest_heard = self.highest_heard.max(heard);
         self.mine.insert(from, recorded);
-        self.answered.extend(fresh.then_some(from));
+        let best = answer.max(self.answers.get(&from).copied());
+        self.answers.extend(best.map(|best| (from, best)));
         self.count_records();
         Ok(())
+    }
+
+    /// Holds a run's witnesses to what they have recorded, as far as they could learn it again from each other.
+    /// Says whether that is of another run than before for any of them.
+    pub fn entrust(&mut self) -> bool {
+        let mut is_new_run = false;
+        for &node in self.sets.iter().flatten().filter(|_| self.mark.run > self.at_start.run) {
+            let recorded = |node| self.mine.get(&node).copied().unwrap_or_default();
+            let others = self.sets.iter().flatten().copied().filter(|&other| other != node);
+            let mark = recorded(node).min(others.map(recorded).max().unwrap_or_default());
+            let entrusted = self.entrusted.entry(node).or_default();
+            is_new_run |= mark.run > entrusted.run;
+            *entrusted = mark.max(*entrusted);
+        }
+        is_new_run
     }
 
     /// The disk has made `mark` durable.

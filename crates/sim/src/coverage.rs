@@ -39,6 +39,7 @@ const OWN: &[&str] = &[
     "dead_nodes_returned",
     "removed_nodes_returned",
     "rollbacks_past_new_witnesses",
+    "backups_restored",
     "descriptions_without_founders",
     "witness_changes_audited",
     "moves_audited",

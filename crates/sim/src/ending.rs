@@ -204,7 +204,7 @@ impl World {
     }
 
     /// Channels of the default topic.
-    pub(crate) fn one_in_each_shard(&self, prefix: &str) -> Vec<Subject> {
+    pub fn one_in_each_shard(&self, prefix: &str) -> Vec<Subject> {
         let in_shard = |shard| {
             let mut names = (0..).map(|number| format!("{prefix}-{number}"));
             let fits = |name: &String| self.cluster().shard_of(b"", name.as_bytes()) == Some(ShardId(shard));

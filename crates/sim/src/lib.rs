@@ -15,6 +15,7 @@ mod chance;
 mod coverage;
 mod ending;
 mod endurance;
+mod haunting;
 mod lending;
 mod nemesis;
 mod operator;
@@ -28,6 +29,6 @@ mod world;
 
 pub use coverage::Coverage;
 pub use record::Subject;
-pub use run::{CHANGING, Campaign, Failure, POOLED, Transcript, simulate, simulate_all};
+pub use run::{CHANGING, Campaign, Failure, POOLED, RESTORING, Transcript, simulate, simulate_all};
 pub use setup::Setup;
-pub use world::{ClientId, Damage, HoldId, Terms, Ticket, WorkerId, World};
+pub use world::{Backup, ClientId, Damage, HoldId, Terms, Ticket, WorkerId, World};

@@ -21,6 +21,8 @@ use crate::world::{News, World};
 pub const CHANGING: u64 = 1_000_000;
 /// The seeds from this one on have worker pools. The cluster's members change in every fourth.
 pub const POOLED: u64 = 2_000_000;
+/// The million seeds from this one on change members, and then bring removed nodes back from copies of their disks.
+pub const RESTORING: u64 = 3_000_000;
 
 /// All that a seed did.
 #[derive(Debug, PartialEq)]
@@ -54,7 +56,8 @@ pub struct Campaign {
 /// Runs a seed, and panics if anything is wrong.
 pub fn simulate(seed: u64) -> Transcript {
     let mut chance = Chance::new(seed);
-    let has_pools = seed >= POOLED;
+    let restores = (RESTORING..RESTORING + 1_000_000).contains(&seed);
+    let has_pools = seed >= POOLED && !restores;
     let is_changing = if has_pools { seed.is_multiple_of(4) } else { seed >= CHANGING };
     let setup = if is_changing { Setup::draw_changing(&mut chance) } else { Setup::draw(&mut chance) };
     let setup = if has_pools { setup.for_pools(&mut chance) } else { setup };
@@ -114,6 +117,9 @@ pub fn simulate(seed: u64) -> Transcript {
         if is_changing {
             world.await_rest();
         }
+    }
+    if restores && world.can_endure_a_fault() {
+        workload.subjects.extend(world.assert_copies_are_held_off(&mut chance));
     }
     world.read_back(&workload.subjects);
     if chance.one_in(4) {

@@ -14,7 +14,8 @@ use crate::host::{Peer, Purpose, Reading};
 use crate::notes::{Note, Witnessed};
 use crate::peer::{Beat, Chunk, Item, Kind, Moment};
 use crate::replica::Replica;
-use crate::storage::{Export, Job, Log};
+use crate::storage::{Export, Job, Log, Mark};
+use crate::witness::Answer;
 
 /// A peer that has been silent this long gets no beats that it asked for.
 const FORGOTTEN: Duration = Duration::from_secs(3);
@@ -99,8 +100,13 @@ impl Broker {
         }
         // One that has a newer description may no longer be a witness.
         let is_answer = moment.is_some() && beat.cluster_version <= self.followed.version;
-        if let Err(why) = self.witnessing.testimony(from, beat.heard, beat.recorded, is_answer) {
+        let answer = (is_answer && !self.host.health.serving).then(|| self.weigh(from, &beat));
+        if let Err(why) = self.witnessing.testimony(from, beat.heard, beat.recorded, answer) {
             return self.host.distrust = Some(why);
+        }
+        self.must_note_start |= self.witnessing.entrust();
+        if is_answer {
+            self.hearsay_arrived(from, &beat);
         }
         self.witnessing.hear(from, beat.mark);
         let peer = self.host.peers.all.entry(from).or_default();
@@ -125,7 +131,7 @@ impl Broker {
             (beat.health, beat.cluster_version, beat.close);
         (peer.needs_beats, peer.witnessed_version, peer.moved) =
             (beat.needed, beat.witnessed_version, beat.moved);
-        peer.sums = beat.sums;
+        (peer.sums, peer.asks_about) = (beat.sums, beat.asks_about);
         peer.run = if beat.health.serving { beat.mark.run } else { peer.run };
         if is_back {
             self.host.peers.beat_soon(from);
@@ -153,6 +159,16 @@ impl Broker {
                     None => replica.node_lost(from, &mut self.host),
                 }
             });
+        }
+    }
+
+    fn weigh(&self, from: NodeId, beat: &Beat) -> Answer {
+        let unproven = (beat.mark == Mark::default()).then_some(beat.at_start);
+        // A node without replicas has nothing to be wrong about.
+        let has_replicas = self.replicas.iter().next().is_some();
+        match has_replicas && self.witnessing.has_forgotten(from, beat.heard, unproven) {
+            false => Answer::Sound,
+            true => Answer::Forgetful,
         }
     }
 
@@ -207,7 +223,7 @@ impl Broker {
         self.spread_cluster();
     }
 
-    /// Records the start of this run, and what has been heard of other nodes' disks.
+    /// Records the start of this run, which witnesses know of it, and what has been heard of other nodes' disks.
     pub(super) fn write_notes(&mut self, log: &mut impl Log) {
         let unnoted =
             self.witnessing.others.iter_mut().filter(|(_, testimony)| testimony.heard > testimony.noted);
@@ -222,11 +238,15 @@ impl Broker {
         let witnessed: Vec<Witnessed> = witnessed.collect();
         if std::mem::take(&mut self.must_note_start) || !witnessed.is_empty() {
             self.checkpoints.has_garbage = true;
-            let address =
-                Note { witnessed: witnessed.clone(), ..Note::default() }.append(self.host.next_space, log);
+            let note = Note { witnessed: witnessed.clone(), entrusted: self.entrusted(), ..Note::default() };
+            let address = note.append(self.host.next_space, log);
             self.recording
                 .extend(witnessed.into_iter().map(|Witnessed { node, mark }| (address, NodeId(node), mark)));
         }
+    }
+
+    pub(super) fn entrusted(&self) -> Vec<Witnessed> {
+        self.witnessing.entrusted.iter().map(|(node, &mark)| Witnessed { node: node.0, mark }).collect()
     }
 
     pub(super) fn tick_peers(&mut self) {
@@ -293,6 +313,9 @@ impl Broker {
             earliest: host.clock.earliest(host.now),
             latest: host.clock.latest(host.now),
             mark: host.peers.mark,
+            at_start: self.witnessing.at_start(),
+            asks_about: self.questions_for(node),
+            hearsay: self.hearsay_for(node),
             heard: testimony.heard,
             recorded: testimony.recorded,
             cluster_version: host.cluster.version,

@@ -86,6 +86,7 @@ impl Broker {
         let everything = Note {
             replicas: self.replicas.iter().map(Replica::identity).collect(),
             witnessed: witnessed.collect(),
+            entrusted: self.entrusted(),
             cluster: Some(self.followed.clone()),
             has_served: true,
             ..Note::default()

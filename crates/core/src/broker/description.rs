@@ -103,14 +103,16 @@ impl Broker {
 
     /// Works out which nodes this one depends on, and tells everyone who is listening what it knows.
     pub(super) fn spread_cluster(&mut self) {
+        self.plan_hearsay();
         let (cluster, me) = (&self.host.cluster, self.host.node);
         let sharing = cluster.shards_on(me).flat_map(|shard| shard.all_node_ids());
         let close: BTreeSet<NodeId> = sharing.chain(self.witnessing.witnesses()).collect();
         // The control group seeks out everyone: a node that has been away may know none of its seats.
-        let distant: BTreeSet<NodeId> = match cluster.shard(ShardId::CONTROL) {
+        let mut distant: BTreeSet<NodeId> = match cluster.shard(ShardId::CONTROL) {
             Some(control) if !control.is_on(me) => control.all_node_ids().collect(),
             _ => cluster.members.iter().map(|member| NodeId(member.id)).collect(),
         };
+        distant.extend(self.hearsay.values().flat_map(|words| words.keys()));
         for &node in close.union(&distant).filter(|&&node| node != me) {
             self.host.peers.all.entry(node).or_default();
         }

@@ -96,7 +96,9 @@ impl Broker {
         self.synced = end;
         self.tally.synced(end);
         self.host.jobs.synced(end);
-        if std::mem::replace(&mut self.host.peers.mark, mark).run != mark.run {
+        if self.witnessing.may_tell(mark)
+            && std::mem::replace(&mut self.host.peers.mark, mark).run != mark.run
+        {
             self.witnessing.witnesses().for_each(|node| self.host.peers.beat_soon(node));
         }
         while let Some((_, node, mark)) = self.recording.pop_front_if(|(address, ..)| *address < end) {

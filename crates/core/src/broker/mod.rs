@@ -10,6 +10,7 @@ mod checkpoint;
 mod description;
 mod disk;
 mod guard;
+mod hearsay;
 mod recovery;
 mod requests;
 mod salvage;
@@ -40,6 +41,7 @@ use crate::state::Eviction;
 use crate::storage::{Job, Log, Mark};
 use crate::witness::Witnessing;
 use checkpoint::Checkpoints;
+use hearsay::Hearsay;
 use slowness::Slowness;
 use steward::Steward;
 use stopping::Stopping;
@@ -108,6 +110,7 @@ pub struct Broker {
     host: Host,
     replicas: Replicas,
     witnessing: Witnessing,
+    hearsay: Hearsay,
     steward: Steward,
     usages: Usages,
     tally: Tally,
@@ -127,7 +130,7 @@ pub struct Broker {
     recording: VecDeque<(Address, NodeId, Mark)>,
     /// Versions of the description that have been appended, by where.
     describing: VecDeque<(Address, u64)>,
-    /// This run's start has yet to be appended.
+    /// This run's start, or that a witness has recorded it, has yet to be appended.
     must_note_start: bool,
     /// The replicas are empty, and of the run before.
     must_drop_replicas: bool,
@@ -343,9 +346,9 @@ impl Broker {
         self.replicas.iter().find_map(name)
     }
 
-    /// Whether it serves, and every replica that it should have is a voter.
+    /// Whether it serves, every replica that it should have is a voter, and it can speak as a witness.
     pub fn is_whole(&self) -> bool {
-        self.host.health.serving && self.unbuilt_replicas() == 0
+        self.host.health.serving && self.unbuilt_replicas() == 0 && self.unknown_nodes().next().is_none()
     }
 
     /// How many of its replicas are no voters yet. One that the shard is leaving counts too, unless it has

@@ -39,7 +39,7 @@ impl Broker {
         let mut host = Host::new(start.node, start.config, start.cluster, start.seed, start.now);
         let (mut identities, mut marks) = (BTreeMap::new(), BTreeMap::new());
         let (mut replays, mut replayed_bytes) = (BTreeMap::<SpaceId, Replay>::new(), 0);
-        let (mut has_served, mut noted_version) = (false, 0);
+        let (mut has_served, mut noted_version, mut entrusted) = (false, 0, Vec::new());
         for logged in recovered.log {
             match logged {
                 Logged::Entry(header, address, data) => {
@@ -55,6 +55,9 @@ impl Broker {
                     marks.extend(
                         note.witnessed.into_iter().map(|witnessed| (NodeId(witnessed.node), witnessed.mark)),
                     );
+                    if !note.entrusted.is_empty() {
+                        entrusted = note.entrusted;
+                    }
                     if let Some(cluster) = &note.cluster {
                         host.adopt(cluster);
                         noted_version = cluster.version;
@@ -90,9 +93,9 @@ impl Broker {
         }
 
         let is_blank = replicas.iter().next().is_none();
-        host.peers.mark = recovered.mark;
         let mut broker = Broker {
             witnessing: Witnessing::new(recovered.mark, is_blank, marks),
+            hearsay: Default::default(),
             steward: Default::default(),
             usages: Default::default(),
             replicas,
@@ -123,6 +126,7 @@ impl Broker {
         broker.checkpoints.replayed_bytes = replayed_bytes;
         // A replica may have been deleted since the last checkpoint.
         broker.checkpoints.has_garbage = !saved.is_empty();
+        broker.witnessing.entrusted = entrusted.into_iter().map(|it| (NodeId(it.node), it.mark)).collect();
         broker.witnessing.follow(&broker.host.cluster, broker.host.node);
         broker.spread_cluster();
         Ok(broker)

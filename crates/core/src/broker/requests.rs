@@ -179,8 +179,15 @@ impl Broker {
     /// How the node is, and why.
     pub fn status(&self) -> NodeStatus {
         let behind = self.unbuilt_replicas();
+        let unknown = self.unknown_nodes().next().map_or(0, |node| node.0);
         let (state, detail) = match behind {
             _ if !self.host.health.serving => (node_status::State::Waiting, self.why_waiting()),
+            0 if unknown != 0 => (
+                node_status::State::CatchingUp,
+                format!(
+                    "as a witness for node {unknown}, it must hear from that node or from all of its other witnesses"
+                ),
+            ),
             0 if self.host.health.nearly_full => {
                 (node_status::State::Serving, "the disk is nearly full, so sends are refused".into())
             }
@@ -230,17 +237,30 @@ impl Broker {
 
     fn why_waiting(&self) -> String {
         let address = |node| self.host.cluster.member(node).map_or("?", |member| &member.address);
-        let awaited: Vec<&str> = self.witnessing.awaited().into_iter().map(address).collect();
+        let awaited = self.witnessing.awaited();
         if awaited.is_empty() && self.witnessing.is_established() {
             return "waiting for another node's clock to agree with this one's; set the clocks, or start a third node".into();
         }
         if awaited.is_empty() {
             return "waiting for other nodes to record that this one has started".into();
         }
+        let those = |have_answered| -> Vec<&str> {
+            let those = awaited.iter().filter(|&&node| self.witnessing.has_answered(node) == have_answered);
+            those.copied().map(address).collect()
+        };
+        let (silent, forgetful) = (those(false).join(" or "), those(true).join(" and "));
+        let lost = format!("witnesses have lost what they knew of it ({forgetful})");
+        let wait =
+            format!("waiting to hear from {silent}, which may know that this disk is not the node's latest");
+        let why = match (silent.is_empty(), forgetful.is_empty()) {
+            (true, _) => {
+                format!("waiting, since nobody can tell whether this disk is the node's latest: {lost}")
+            }
+            (_, true) => wait,
+            _ => format!("{wait}; other {lost}"),
+        };
         format!(
-            "waiting to hear from {}, which may know that this disk is not the node's latest. If you are sure that it is, \
-             and has not been restored from a copy, run `runnel node vouch {}`",
-            awaited.join(" or "),
+            "{why}. If you are sure that it is, and has not been restored from a copy, run `runnel node vouch {}`",
             address(self.host.node),
         )
     }

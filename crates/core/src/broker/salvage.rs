@@ -11,7 +11,7 @@ use runnel_proto::{Code, Error, NodeId, ShardId};
 use super::Broker;
 use crate::control::salvage;
 use crate::replica::Replica;
-use crate::storage::Log;
+use crate::storage::{Log, Mark};
 
 /// A node that has been heard from as lately as this is not lost.
 const SILENT_FOR: Duration = Duration::from_secs(3);
@@ -53,6 +53,9 @@ impl Broker {
                 replica.salvage(salvage::first_term(version), &mut self.host, log);
                 self.syncing.push(shard);
                 self.witnessing.gain_data();
+                // The operator has chosen this disk, knowing that the others have lost theirs.
+                self.witnessing.entrusted.values_mut().for_each(|mark| *mark = Mark::default());
+                self.must_note_start = true;
             }
         }
     }

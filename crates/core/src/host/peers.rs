@@ -25,6 +25,7 @@ pub struct Peer {
     pub witnessed_version: u64,
     pub moved: Vec<Moved>,
     pub sums: Vec<Usage>,
+    pub asks_about: Vec<u32>,
     /// It asks for beats, and for frequent ones.
     pub needs_beats: bool,
     pub wants_beats: bool,
@@ -48,7 +49,7 @@ impl Peer {
 #[derive(Default)]
 pub struct Peers {
     pub all: BTreeMap<NodeId, Peer>,
-    /// This node's durable mark.
+    /// This node's durable mark, once it has begun a run.
     pub mark: Mark,
     /// Some beat may be due.
     pub check_beats: bool,

@@ -237,7 +237,7 @@ impl World {
         tracing::info!(node = id.0, at = ?self.now, "sets its disk aside: {why}");
         self.end_process(id);
         // Only other removed nodes may have spoken to it, and those need not know of its former disk's runs.
-        if self.cluster.has_removed(id) && self.node(id).has_forgotten {
+        if self.cluster.has_removed(id) && self.node(id).has_forgotten || self.is_restored(id) {
             self.renew_disk(id);
         } else {
             self.assert_bad(id, why);
@@ -265,7 +265,7 @@ impl World {
     pub(super) fn renew_disk(&mut self, id: NodeId) {
         let (drive, disk) = (Drive::new(self.chance.number()), self.chance.number());
         let node = self.node(id);
-        (node.drive, node.disk, node.has_forgotten) = (drive, disk, true);
+        (node.drive, node.disk, node.has_forgotten, node.is_restored) = (drive, disk, true, false);
         node.past.forget_entries();
     }
 
@@ -275,6 +275,7 @@ impl World {
         let is_old = self.bad_disk.as_ref().filter(|bad| bad.node == id).is_some_and(|bad| {
             bad.old.as_ref().is_some_and(|old| !bad.is_forgotten || old.contains(&replica))
         });
+        let is_old = is_old || self.is_restored(id);
         assert!(!is_old, "a node takes part with an old disk: node {id} in shard {}", message.shard);
         self.audit.groups.sent(message);
         if message.kind == MessageType::MsgRequestVoteResponse as i32 && !message.reject {

@@ -131,7 +131,7 @@ impl World {
         self.joiners.len()
     }
 
-    fn is_free(&self, address: &str) -> bool {
+    pub(crate) fn is_free(&self, address: &str) -> bool {
         let has_it = |node: &Node| {
             node.address == address && matches!(node.presence, Presence::Present | Presence::Away)
         };

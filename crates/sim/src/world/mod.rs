@@ -3,11 +3,13 @@
 //! The methods of [`World`] are grouped by what they concern: `nodes` drives brokers as the engine
 //! does and `disks` their stores, `links` carries packets between nodes and `connections` bytes to and
 //! from clients, `clients` drives the library and `calls` and `workers` are what an application does with it, and
-//! `faults` and `harm` are what can go wrong. `members` come and go. A node's `past` says how much harm the contract allows.
+//! `faults` and `harm` are what can go wrong. `members` come and go, and come back from `copies`.
+//! A node's `past` says how much harm the contract allows.
 
 mod calls;
 mod clients;
 mod connections;
+mod copies;
 mod disks;
 mod faults;
 mod harm;
@@ -31,6 +33,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub use calls::Ticket;
 pub use clients::{Hold, HoldId};
+pub use copies::Backup;
 pub use harm::Damage;
 pub use links::Weather;
 pub use nodes::{Presence, REBUILD};

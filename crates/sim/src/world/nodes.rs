@@ -61,6 +61,8 @@ pub struct Node {
     pub is_new: bool,
     /// Its disk was emptied, and it has not been a whole member since.
     pub has_forgotten: bool,
+    /// Its disk is a [backup](super::Backup).
+    pub is_restored: bool,
     pub drive: Drive,
     /// The id that the drive got when it was empty.
     pub disk: u64,
@@ -119,6 +121,7 @@ impl Node {
             given: Cluster::default(),
             is_new: false,
             has_forgotten: false,
+            is_restored: false,
             drive: Drive::new(chance.number()),
             disk: chance.number(),
             process: None,

@@ -1,6 +1,6 @@
 //! Drawn simulations. Look into a failure with `cargo run --release -p runnel-sim --example run -- --seeds N`.
 
-use runnel_sim::{CHANGING, POOLED, simulate, simulate_all};
+use runnel_sim::{CHANGING, POOLED, RESTORING, simulate, simulate_all};
 
 /// Each of these once failed. Journal entries 041, 096 and 108 say why, and at which commit.
 const ONCE_FAILED: &[u64] = &[
@@ -10,7 +10,8 @@ const ONCE_FAILED: &[u64] = &[
 
 #[test]
 fn drawn_seeds_keep_every_promise_and_reach_every_rare_branch() {
-    let campaign = simulate_all(&[0..2_000, CHANGING..CHANGING + 200, POOLED..POOLED + 400]);
+    let campaign =
+        simulate_all(&[0..2_000, CHANGING..CHANGING + 200, POOLED..POOLED + 400, RESTORING..RESTORING + 60]);
     assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
     assert_eq!(campaign.coverage.missed(), [""; 0], "\n{}", campaign.coverage);
 }
