@@ -1,12 +1,12 @@
-//! Who may ask for what. No route takes a cookie or allows another origin, so a page of another site has no rights
-//! through the browser of someone who has.
+//! Who may ask for what. No route takes a cookie, and only streams allow another origin, so a page of another site
+//! has no rights through the browser of someone who has.
 
 use std::net::IpAddr;
 use std::sync::Arc;
 
 use axum::extract::{Request, State};
 use axum::http::uri::Authority;
-use axum::http::{HeaderValue, StatusCode, header};
+use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::Response;
 use runnel_auth::{Action, Scope};
@@ -21,6 +21,11 @@ const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; i
 #[derive(Clone)]
 pub struct Subject(pub Option<String>);
 
+pub fn bearer(headers: &HeaderMap) -> Option<&str> {
+    let (scheme, token) = headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    scheme.eq_ignore_ascii_case("bearer").then(|| token.trim())
+}
+
 /// Every request is checked by itself, so a token that expires or loses its key ends on an open connection too.
 pub async fn check_admin(
     State(config): State<Arc<Config>>,
@@ -29,11 +34,7 @@ pub async fn check_admin(
 ) -> Result<Response, Problem> {
     let mut subject = None;
     if let Some(keys) = &config.token_keys {
-        let said =
-            request.headers().get(header::AUTHORIZATION).and_then(|said| said.to_str().ok()?.split_once(' '));
-        let token = said
-            .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
-            .map_or("", |(_, token)| token.trim());
+        let token = bearer(request.headers()).unwrap_or("");
         let grants =
             keys.verify(token).map_err(|error| Problem::new(StatusCode::UNAUTHORIZED, error.message))?;
         grants

@@ -1,4 +1,4 @@
-//! A node's HTTP server: metrics, probes and the console. `docs/monitoring.md` lists the routes.
+//! A node's HTTP server: streams, metrics, probes and the console. `docs/monitoring.md` lists the routes.
 //!
 //! It has a thread of its own, and starts before the node, so that it answers while that is founding. It knows its
 //! own node by the [`Vitals`], and the rest of the cluster only as any client does.
@@ -9,6 +9,7 @@ mod listener;
 mod metrics;
 mod probes;
 mod problem;
+mod streams;
 
 use std::io;
 use std::net::TcpListener;
@@ -23,20 +24,23 @@ use runnel_node::Vitals;
 use tokio_rustls::rustls::ServerConfig;
 
 use problem::Problem;
+pub use streams::Origins;
 
 /// How the server is set up.
 pub struct Config {
     /// The names under which it may be asked, apart from `localhost` and IP addresses.
     pub hosts: Vec<String>,
+    /// The pages that may use streams.
+    pub origins: Origins,
     /// Its node.
     pub vitals: Arc<Vitals>,
     /// Its node's data folder.
     pub data: PathBuf,
-    /// How the console reaches the cluster.
+    /// How streams and the console reach the cluster.
     pub client: runnel_client::Builder,
     /// With this, it speaks only HTTPS.
     pub tls: Option<Arc<ServerConfig>>,
-    /// With these, the console and the metrics need an admin token.
+    /// With these, streams need a token, and the console and the metrics an admin's.
     pub token_keys: Option<Arc<Verifier>>,
     /// The metrics need none even then.
     pub open_metrics: bool,
@@ -60,6 +64,7 @@ fn routes(config: Arc<Config>) -> Router {
     Router::new()
         .route("/metrics", if config.open_metrics { metrics } else { metrics.layer(admins_only) })
         .merge(api.with_state(()))
+        .merge(streams::routes(config.clone()).with_state(()))
         .layer(from_fn_with_state(config.clone(), access::check_host))
         .merge(console::files().with_state(()))
         .route("/healthz", get(probes::health))

@@ -1,44 +1,86 @@
-//! Why a request was not done, as the JSON that every route answers with then.
+//! Why a request was not done, as the JSON that every route answers with then. 504 means that the outcome is
+//! unknown. Every other status means that the request had no effect and never will.
 
 use axum::Json;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use runnel_client::{Code, Failure};
+use runnel_client::{Code, Error, Failure};
 use serde_json::json;
 
 #[derive(Clone, Debug)]
-pub struct Problem(StatusCode, String);
+pub struct Problem {
+    pub status: StatusCode,
+    /// One from `docs/errors.md`, or the verdict on an append.
+    pub code: &'static str,
+    pub message: String,
+}
 
 impl Problem {
     pub fn new(status: StatusCode, message: impl Into<String>) -> Problem {
-        Problem(status, message.into())
+        let code = match status {
+            StatusCode::UNAUTHORIZED => Code::Unauthenticated,
+            StatusCode::FORBIDDEN => Code::Forbidden,
+            StatusCode::SERVICE_UNAVAILABLE => Code::Unavailable,
+            _ => Code::BadRequest,
+        };
+        Problem { status, code: code.as_str_name(), message: message.into() }
+    }
+
+    pub fn bad_request(message: impl Into<String>) -> Problem {
+        Problem::new(StatusCode::BAD_REQUEST, message)
     }
 
     pub fn unavailable(message: impl Into<String>) -> Problem {
         Problem::new(StatusCode::SERVICE_UNAVAILABLE, message)
     }
+
+    pub fn with_code(self, code: &'static str) -> Problem {
+        Problem { code, ..self }
+    }
 }
 
-impl From<Failure> for Problem {
-    fn from(failure: Failure) -> Problem {
-        let status = match (&failure, failure.error().code()) {
-            (Failure::Unknown(_), _) => StatusCode::GATEWAY_TIMEOUT,
-            (_, Code::BadRequest | Code::BadName) => StatusCode::BAD_REQUEST,
-            (_, Code::UnknownTopic | Code::UnknownGroup | Code::NoSuchChannel | Code::NotHeld) => {
-                StatusCode::NOT_FOUND
-            }
+/// A refusal of what the caller asked for.
+impl From<Error> for Problem {
+    fn from(error: Error) -> Problem {
+        use Code::*;
+        let status = match error.code() {
+            BadRequest | BadName | BeyondEnd => StatusCode::BAD_REQUEST,
+            Unauthenticated | TokenExpired => StatusCode::UNAUTHORIZED,
+            Forbidden => StatusCode::FORBIDDEN,
+            UnknownTopic | UnknownGroup | NoSuchChannel => StatusCode::NOT_FOUND,
+            ChannelClosed | Unread | NothingUnread | Displaced | HoldLost => StatusCode::CONFLICT,
+            NotHeld => StatusCode::GONE,
+            MessageTooLarge => StatusCode::PAYLOAD_TOO_LARGE,
+            LimitReached | TooManyChannels | TopicFull => StatusCode::TOO_MANY_REQUESTS,
             _ => StatusCode::SERVICE_UNAVAILABLE,
         };
-        Problem(status, failure.to_string())
+        Problem { status, code: error.code().as_str_name(), message: error.message }
+    }
+}
+
+/// How a call of the node's own client ended.
+impl From<Failure> for Problem {
+    fn from(failure: Failure) -> Problem {
+        let problem = Problem { message: failure.to_string(), ..failure.error().clone().into() };
+        match (failure, problem.status) {
+            (Failure::Unknown(_), _) => Problem { status: StatusCode::GATEWAY_TIMEOUT, ..problem },
+            // It is the node that lacks rights, and another token would not help the caller.
+            (_, StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN) => Problem::unavailable(problem.message),
+            _ => problem,
+        }
     }
 }
 
 impl IntoResponse for Problem {
     fn into_response(self) -> Response {
-        let mut response = (self.0, Json(json!({ "error": self.1 }))).into_response();
-        if self.0 == StatusCode::UNAUTHORIZED {
-            response.headers_mut().insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
-        }
+        let body = Json(json!({ "code": self.code, "error": self.message }));
+        let mut response = (self.status, body).into_response();
+        let advice = match self.status {
+            StatusCode::UNAUTHORIZED => (header::WWW_AUTHENTICATE, "Bearer"),
+            StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE => (header::RETRY_AFTER, "1"),
+            _ => return response,
+        };
+        response.headers_mut().insert(advice.0, HeaderValue::from_static(advice.1));
         response
     }
 }

@@ -71,12 +71,15 @@ pub struct Settings {
     /// How much a second the node takes of shards that are moved to it [default: 64MiB]
     #[arg(long, env = "RUNNEL_MOVE_RATE", value_name = "SIZE")]
     pub move_rate: Option<ByteSize>,
-    /// Serve metrics, probes and the console here, such as 127.0.0.1:7480
+    /// Serve streams, metrics, probes and the console here, such as 127.0.0.1:7480
     #[arg(long, env = "RUNNEL_HTTP", value_name = "HOST:PORT")]
     pub http: Option<String>,
     /// Further names under which that is asked, where no tokens are needed
     #[arg(long, env = "RUNNEL_HTTP_HOSTS", value_name = "A,B", value_delimiter = ',')]
     pub http_hosts: Vec<String>,
+    /// The origins whose pages may use streams, or * [default: loopback ones; with --token-keys, all]
+    #[arg(long, env = "RUNNEL_HTTP_ORIGINS", value_name = "A,B", value_delimiter = ',')]
+    pub http_origins: Vec<String>,
     /// Let anyone read the metrics, where they would need an admin token
     #[arg(long, env = "RUNNEL_OPEN_METRICS")]
     pub open_metrics: bool,
@@ -222,6 +225,11 @@ impl Settings {
             move_rate: self.move_rate.or(fallback.move_rate),
             http: self.http.or(fallback.http),
             http_hosts: if self.http_hosts.is_empty() { fallback.http_hosts } else { self.http_hosts },
+            http_origins: if self.http_origins.is_empty() {
+                fallback.http_origins
+            } else {
+                self.http_origins
+            },
             open_metrics: self.open_metrics || fallback.open_metrics,
             log_format: self.log_format.or(fallback.log_format),
             shards: self.shards.or(fallback.shards),
@@ -276,6 +284,7 @@ fn serve_http(settings: Settings, node: &runnel_node::Config) -> Result<()> {
     }
     let config = runnel_http::Config {
         hosts: hosts.chain(settings.http_hosts).collect(),
+        origins: runnel_http::Origins::new(settings.http_origins).map_err(anyhow::Error::msg)?,
         vitals: node.vitals.clone(),
         data: node.data.clone(),
         client,
@@ -285,14 +294,14 @@ fn serve_http(settings: Settings, node: &runnel_node::Config) -> Result<()> {
     };
     let is_guarded = config.tls.is_some() && config.token_keys.is_some();
     if !is_guarded && !listener.local_addr()?.ip().to_canonical().is_loopback() {
-        let danger = format!("whoever reaches {address} could read every message in the console");
+        let danger = format!("whoever reaches {address} could read and send on every channel");
         anyhow::ensure!(
             node.insecure,
             "{danger}. Give --tls and --token-keys, or --insecure on a network that you trust"
         );
         tracing::warn!("{danger}");
     }
-    tracing::info!(address = %listener.local_addr()?, "serving metrics, probes and the console");
+    tracing::info!(address = %listener.local_addr()?, "serving streams, metrics, probes and the console");
     Ok(runnel_http::start(listener, config)?)
 }
 

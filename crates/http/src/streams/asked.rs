@@ -1,0 +1,107 @@
+//! A request's head: which channel, who asks, and the parameters. The channel is had only by naming the action that
+//! the caller must have been granted on it.
+
+use axum::http::request::Parts;
+use axum::http::{HeaderMap, HeaderName, Method, StatusCode, Uri};
+use percent_encoding::percent_decode_str;
+use runnel_auth::{Action, Scope};
+use runnel_client::{Bytes, Channel};
+use runnel_proto::name;
+
+use super::caller::{Caller, Tokens};
+use super::headers;
+use crate::{Problem, access};
+
+/// The protocol keeps paths that begin so for subscriptions.
+const RESERVED: &[u8] = b"__ds";
+
+/// The two kinds of URL.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Family {
+    /// `/v1/stream/{channel}`, the protocol to the letter.
+    Stream,
+    /// `/v1/topics/{topic}/{channel}`, where the first POST makes the channel.
+    Topics,
+}
+
+pub struct Asked {
+    pub method: Method,
+    pub uri: Uri,
+    pub headers: HeaderMap,
+    pub family: Family,
+    pub caller: Caller,
+    topic: Bytes,
+    name: Bytes,
+    parameters: Vec<(String, String)>,
+}
+
+impl Asked {
+    pub fn new(head: Parts, tokens: &Tokens) -> Result<Asked, Problem> {
+        let Parts { method, uri, headers, .. } = head;
+        let parameters: Vec<_> =
+            form_urlencoded::parse(uri.query().unwrap_or("").as_bytes()).into_owned().collect();
+        // An EventSource can't set a header.
+        let token = access::bearer(&headers).or(only(&parameters, "access_token")?);
+        let caller = tokens.admit(token.unwrap_or(""))?;
+
+        let (family, topic, name) = target(uri.path());
+        name::check_label("topic", &topic)?;
+        name::check_channel(&name)?;
+        if name.split(|&byte| byte == b'/').next() == Some(RESERVED) {
+            return Err(Problem::new(StatusCode::NOT_IMPLEMENTED, "subscriptions are not supported"));
+        }
+        if headers::FORK.iter().any(|&name| headers.contains_key(name)) {
+            return Err(Problem::new(StatusCode::NOT_IMPLEMENTED, "forks are not supported"));
+        }
+        Ok(Asked { method, uri, headers, family, caller, topic, name, parameters })
+    }
+
+    /// The channel, if the caller may do this to it.
+    pub fn channel(&self, action: Action) -> Result<Channel, Problem> {
+        self.caller.check(action, Scope::Channel(&self.topic, &self.name))?;
+        Ok(Channel::new(self.name.clone()).in_topic(self.topic.clone()))
+    }
+
+    /// A parameter of the query, which may be given once.
+    pub fn parameter(&self, name: &str) -> Result<Option<&str>, Problem> {
+        only(&self.parameters, name)
+    }
+
+    /// A parameter that is on if it is `true` or has no value.
+    pub fn flag(&self, name: &str) -> Result<bool, Problem> {
+        match self.parameter(name)? {
+            Some("" | "true") => Ok(true),
+            None | Some("false") => Ok(false),
+            Some(_) => Err(Problem::bad_request(format!("`{name}` must be true or false"))),
+        }
+    }
+
+    /// A header, which may be given once and must be ASCII.
+    pub fn header(&self, name: &HeaderName) -> Result<Option<&str>, Problem> {
+        let mut values = self.headers.get_all(name).into_iter().map(|value| value.to_str());
+        match (values.next(), values.next()) {
+            (None, _) => Ok(None),
+            (Some(Ok(value)), None) => Ok(Some(value)),
+            _ => Err(Problem::bad_request(format!("the header {name} may be given once, and in ASCII"))),
+        }
+    }
+}
+
+fn only<'p>(parameters: &'p [(String, String)], name: &str) -> Result<Option<&'p str>, Problem> {
+    let mut values = parameters.iter().filter(|(key, _)| key == name).map(|(_, value)| value.as_str());
+    match (values.next(), values.next()) {
+        (value, None) => Ok(value),
+        _ => Err(Problem::bad_request(format!("`{name}` may be given only once"))),
+    }
+}
+
+/// The path is split before it is decoded, and never tidied: `a/../b` is a name like any other.
+fn target(path: &str) -> (Family, Bytes, Bytes) {
+    let decode = |text| Bytes::from_iter(percent_decode_str(text));
+    if let Some(channel) = path.strip_prefix("/v1/stream/") {
+        return (Family::Stream, Bytes::from_static(name::STREAMS.as_bytes()), decode(channel));
+    }
+    let names = path.strip_prefix("/v1/topics/").and_then(|rest| rest.split_once('/'));
+    let (topic, channel) = names.unwrap_or_default();
+    (Family::Topics, decode(topic), decode(channel))
+}

@@ -1,0 +1,80 @@
+//! Who is calling. A signature costs more than the rest of a small request, so it is checked once for each token;
+//! that the token has not expired or lost its key is checked every time.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use runnel_auth::{Action, Grants, Scope, Verifier};
+use runnel_client::Error;
+
+/// Of the tokens in one generation. Their grants take about as much again.
+const GENERATION_BYTES: usize = 8 << 20;
+
+/// The rights of a request, which are all of them on a node without tokens.
+#[derive(Clone)]
+pub struct Caller(Option<(Arc<Verifier>, Arc<Grants>)>);
+
+impl Caller {
+    pub fn check(&self, action: Action, scope: Scope) -> Result<(), Error> {
+        self.0.as_ref().map_or(Ok(()), |(_, grants)| grants.check(action, scope))
+    }
+
+    /// Whether the token still stands. It is cheap, and whatever takes long must ask again.
+    pub fn confirm(&self) -> Result<(), Error> {
+        self.0.as_ref().map_or(Ok(()), |(keys, grants)| keys.confirm(grants))
+    }
+}
+
+pub struct Tokens {
+    keys: Option<Arc<Verifier>>,
+    verified: Mutex<Verified>,
+}
+
+/// When the newer generation is full the older is dropped, and with it whatever has not been used since.
+#[derive(Default)]
+struct Verified {
+    newer: HashMap<Box<str>, Arc<Grants>>,
+    older: HashMap<Box<str>, Arc<Grants>>,
+    newer_bytes: usize,
+}
+
+impl Tokens {
+    pub fn new(keys: Option<Arc<Verifier>>) -> Tokens {
+        Tokens { keys, verified: Mutex::default() }
+    }
+
+    pub fn admit(&self, token: &str) -> Result<Caller, Error> {
+        let Some(keys) = &self.keys else { return Ok(Caller(None)) };
+        let known = self.verified.lock().get(token);
+        let grants = match known {
+            Some(grants) => grants,
+            None => {
+                let grants = Arc::new(keys.verify(token)?);
+                self.verified.lock().insert(token.into(), grants.clone());
+                grants
+            }
+        };
+        let caller = Caller(Some((keys.clone(), grants)));
+        caller.confirm().map(|()| caller)
+    }
+}
+
+impl Verified {
+    fn get(&mut self, token: &str) -> Option<Arc<Grants>> {
+        if let Some(grants) = self.newer.get(token) {
+            return Some(grants.clone());
+        }
+        let (token, grants) = self.older.remove_entry(token)?;
+        self.insert(token, grants.clone());
+        Some(grants)
+    }
+
+    fn insert(&mut self, token: Box<str>, grants: Arc<Grants>) {
+        if self.newer_bytes >= GENERATION_BYTES {
+            (self.older, self.newer_bytes) = (std::mem::take(&mut self.newer), 0);
+        }
+        self.newer_bytes += token.len();
+        self.newer.insert(token, grants);
+    }
+}

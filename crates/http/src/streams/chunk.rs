@@ -1,0 +1,81 @@
+//! A run of a channel's messages, as the protocol shows it.
+
+use axum::body::Body;
+use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use runnel_client::{Bytes, Followed, Form, Position, wire};
+
+use super::{headers, json};
+
+/// A channel can be deleted and made again, and another token may be refused, so no cache answers without asking.
+const ASK_AGAIN: HeaderValue = HeaderValue::from_static("private, no-cache");
+
+pub struct Chunk {
+    pub messages: Vec<wire::Message>,
+    pub form: Form,
+    /// The position before the first message.
+    pub after: Position,
+    /// The channel's last position.
+    pub end: Position,
+}
+
+impl From<Followed> for Chunk {
+    fn from(Followed { messages, after, end, form, .. }: Followed) -> Chunk {
+        let (after, end) = (after.unwrap_or_default(), end.unwrap_or_default());
+        Chunk { messages, form: form.unwrap_or_default(), after, end }
+    }
+}
+
+impl Chunk {
+    /// Where the reader goes on from.
+    pub fn next(&self) -> Position {
+        self.messages.last().and_then(|message| message.position).unwrap_or(self.after)
+    }
+
+    pub fn is_up_to_date(&self) -> bool {
+        self.next() >= self.end
+    }
+
+    /// Nothing will ever follow.
+    pub fn is_last(&self) -> bool {
+        self.form.closed && self.is_up_to_date()
+    }
+
+    /// The messages one after another, or in JSON mode an array of them.
+    pub fn body(&self) -> Bytes {
+        let bodies = self.messages.iter().map(|message| &message.body);
+        match json::is_json(&self.form.content_type) {
+            true => json::join(bodies).into(),
+            false => bodies.map(|body| &body[..]).collect::<Vec<_>>().concat().into(),
+        }
+    }
+
+    /// Where the reader stands once it has this.
+    pub fn progress(&self) -> HeaderMap {
+        let mut progress = HeaderMap::new();
+        progress.insert(headers::NEXT_OFFSET, headers::value(self.next()));
+        progress.extend(self.is_up_to_date().then_some((headers::UP_TO_DATE, headers::TRUE)));
+        progress.extend(self.is_last().then_some((headers::CLOSED, headers::TRUE)));
+        progress
+    }
+
+    /// A 200 that no cache keeps.
+    pub fn response(&self) -> Response {
+        let content_type = [(header::CONTENT_TYPE, headers::content_type(&self.form))];
+        (self.progress(), content_type, Body::from(self.body())).into_response()
+    }
+
+    /// A 200 with an ETag, or a 304 if the request names that.
+    pub fn tagged_response(&self, request: &HeaderMap) -> Response {
+        // A cache keeps the headers that a 304 leaves out, so the tag covers those that can come and go.
+        let state = u8::from(self.is_up_to_date()) + u8::from(self.is_last());
+        let tag = format!("\"{}:{}:{state}\"", self.after, self.next());
+        let lists = request.get_all(header::IF_NONE_MATCH).into_iter().filter_map(|list| list.to_str().ok());
+        let mut known = lists.flat_map(|list| list.split(',')).map(|tag| tag.trim().trim_start_matches("W/"));
+        let response = match known.any(|known| known == tag || known == "*") {
+            true => (StatusCode::NOT_MODIFIED, self.progress()).into_response(),
+            false => self.response(),
+        };
+        ([(header::ETAG, headers::value(tag)), (header::CACHE_CONTROL, ASK_AGAIN)], response).into_response()
+    }
+}

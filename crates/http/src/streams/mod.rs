@@ -1,0 +1,85 @@
+//! Channels by the Durable Streams protocol. `docs/http.md` says what callers may rely on.
+//!
+//! Every request becomes a call of one client, which has the node's rights and finds the leaders. So the caller's
+//! own rights are checked here, and nothing that a node's death could lose is kept here.
+
+mod asked;
+mod body;
+mod caller;
+mod chunk;
+mod headers;
+mod json;
+mod offset;
+mod origins;
+mod read;
+mod write;
+
+use std::sync::{Arc, OnceLock};
+
+use axum::Router;
+use axum::extract::{Request, State};
+use axum::http::{Method, StatusCode, header};
+use axum::middleware::from_fn_with_state;
+use axum::response::{IntoResponse, Response};
+use axum::routing::any;
+use runnel_client::{Client, Failure};
+
+use crate::{Config, Problem};
+use asked::Asked;
+pub use origins::Origins;
+
+const METHODS: &str = "GET, HEAD, PUT, POST, DELETE, OPTIONS";
+
+/// What all requests share.
+pub struct Streams {
+    config: Arc<Config>,
+    client: OnceLock<Result<Client, Failure>>,
+    tokens: caller::Tokens,
+    bodies: body::Bodies,
+}
+
+impl Streams {
+    /// It is made for the first request, so a node that gets none has no connections for it.
+    fn client(&self) -> Result<&Client, Problem> {
+        if self.config.token_keys.is_some() && self.config.tls.is_none() {
+            return Err(Problem::unavailable(
+                "with tokens, streams need --tls, for they are served with the rights of the node's certificate",
+            ));
+        }
+        let build = || self.config.client.clone().name("http").build().map_err(Failure::Refused);
+        self.client.get_or_init(build).as_ref().map_err(|failure| failure.clone().into())
+    }
+}
+
+pub fn routes(config: Arc<Config>) -> Router {
+    let streams = Streams {
+        config: config.clone(),
+        client: OnceLock::new(),
+        tokens: caller::Tokens::new(config.token_keys.clone()),
+        bodies: body::Bodies::default(),
+    };
+    Router::new()
+        .route("/v1/stream/{*channel}", any(answer))
+        .route("/v1/topics/{topic}/{*channel}", any(answer))
+        .layer(from_fn_with_state(config, origins::guard))
+        .with_state(Arc::new(streams))
+}
+
+async fn answer(State(streams): State<Arc<Streams>>, request: Request) -> Result<Response, Problem> {
+    let (head, body) = request.into_parts();
+    let asked = Asked::new(head, &streams.tokens)?;
+    match asked.method {
+        Method::PUT => write::create(&streams, &asked, body).await,
+        Method::POST => write::append(&streams, &asked, body).await,
+        Method::DELETE => write::delete(&streams, &asked).await,
+        Method::HEAD => read::head(&streams, &asked).await,
+        Method::GET => match asked.parameter("live")? {
+            None => read::catch_up(&streams, &asked).await,
+            Some(_) => Err(Problem::bad_request("`live` must be long-poll or sse")),
+        },
+        _ => {
+            let problem = Problem::new(StatusCode::METHOD_NOT_ALLOWED, format!("a stream takes {METHODS}"));
+            Ok(([(header::ALLOW, METHODS)], problem).into_response())
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! Which pages may use streams through a browser.
+//!
+//! A token is never sent unasked, as a cookie is, so where tokens are needed any page may try. Where they are not,
+//! reaching the node is all the right that there is, and a page of another site must not borrow that from its visitor.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use axum::extract::{Request, State};
+use axum::http::{HeaderMap, HeaderValue, Method, StatusCode, Uri, header};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use runnel_client::{Code, Error};
+
+use super::METHODS;
+use crate::{Config, Problem};
+
+/// A stream that is opened as a page has an origin of its own and runs nothing, whatever its content type.
+const POLICY: HeaderValue = HeaderValue::from_static("sandbox; default-src 'none'; frame-ancestors 'none'");
+/// The star does not cover `Authorization`.
+const REQUEST_HEADERS: &str = "*, authorization";
+const PREFLIGHT_SECONDS: &str = "7200";
+/// What a browser says it wants something for, where it would run that. The console trusts its own origin's code.
+const CODE: [&str; 5] = ["script", "style", "worker", "sharedworker", "serviceworker"];
+
+/// The origins that an operator has named, each such as `https://app.example.com`, or `*` for all.
+#[derive(Clone, Debug, Default)]
+pub struct Origins(Vec<String>);
+
+impl Origins {
+    /// Refuses what no browser would send, and which would so never match.
+    pub fn new(mut named: Vec<String>) -> Result<Origins, String> {
+        named.retain(|origin| !origin.is_empty());
+        let is_origin = |text: &str| {
+            text.split_once("://").is_some_and(|(_, host)| !host.contains(['/', '*', '?', '@']))
+                && text.parse::<Uri>().is_ok()
+        };
+        match named.iter().find(|origin| *origin != "*" && !is_origin(origin)) {
+            Some(bad) => {
+                Err(format!("`{bad}` is not an origin; give one like https://app.example.com, or *"))
+            }
+            None => Ok(Origins(named)),
+        }
+    }
+
+    fn allow(&self, origin: &str, has_tokens: bool) -> bool {
+        (has_tokens && self.0.is_empty())
+            || self.0.iter().any(|named| named == "*" || named.eq_ignore_ascii_case(origin))
+            || is_loopback(origin)
+    }
+}
+
+fn is_loopback(origin: &str) -> bool {
+    origin.parse::<Uri>().ok().as_ref().and_then(Uri::host).is_some_and(|host| {
+        host == "localhost" || host.trim_matches(['[', ']']).parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
+    })
+}
+
+pub async fn guard(State(config): State<Arc<Config>>, request: Request, next: Next) -> Response {
+    let verdict = judge(&config.origins, config.token_keys.is_some(), request.headers());
+    let origin = request.headers().get(header::ORIGIN).filter(|_| verdict.is_ok()).cloned();
+    let mut response = match verdict {
+        // Without the origin in the answer, the browser does not go on.
+        _ if request.method() == Method::OPTIONS => preflight(),
+        Ok(()) => next.run(request).await,
+        Err(why) => Problem::from(Error::new(Code::Forbidden, why)).into_response(),
+    };
+    let headers = response.headers_mut();
+    headers.insert(header::CONTENT_SECURITY_POLICY, POLICY);
+    headers.append(header::VARY, HeaderValue::from_static("origin"));
+    if let Some(origin) = origin {
+        headers.insert(header::ACCESS_CONTROL_ALLOW_ORIGIN, origin);
+        headers.insert(header::ACCESS_CONTROL_EXPOSE_HEADERS, HeaderValue::from_static("*"));
+    }
+    response
+}
+
+/// A form's POST and an image's GET have no preflight, so to hide the answer is not enough: they are not done.
+fn judge(origins: &Origins, has_tokens: bool, headers: &HeaderMap) -> Result<(), &'static str> {
+    let text = |name| headers.get(name).map(|value| value.to_str().unwrap_or(""));
+    if text("sec-fetch-dest").is_some_and(|purpose| CODE.contains(&purpose)) {
+        return Err("a stream can't be loaded as code");
+    }
+    let is_allowed = match text("origin") {
+        Some(origin) => origins.allow(origin, has_tokens),
+        None => has_tokens || matches!(text("sec-fetch-site"), None | Some("none" | "same-origin")),
+    };
+    is_allowed.then_some(()).ok_or("pages of that origin may not use this node; name it in --http-origins")
+}
+
+fn preflight() -> Response {
+    let headers = [
+        (header::ACCESS_CONTROL_ALLOW_METHODS, METHODS),
+        (header::ACCESS_CONTROL_ALLOW_HEADERS, REQUEST_HEADERS),
+        (header::ACCESS_CONTROL_MAX_AGE, PREFLIGHT_SECONDS),
+    ];
+    (StatusCode::NO_CONTENT, headers).into_response()
+}

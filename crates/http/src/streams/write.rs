@@ -1,0 +1,200 @@
+//! PUT, POST and DELETE. The first two are one `append` each, whose conditions the channel's shard decides.
+
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use runnel_auth::Action;
+use runnel_client::{
+    Append, AppendMode, Appended, Bytes, Channel, Client, Code, Error, Expiry, Failure, Form, Producer,
+    Verdict, wire,
+};
+
+use super::asked::{Asked, Family};
+use super::{Streams, headers, json};
+use crate::Problem;
+
+/// A producer has several requests under way, on connections of their own and perhaps to different nodes. One that
+/// has overtaken another is tried again after each of these pauses, in milliseconds, before it is told of a gap.
+const GAP_PAUSES: [u64; 5] = [2, 8, 30, 110, 350];
+/// One that is further ahead has not merely overtaken.
+const MAX_OVERTAKEN: u64 = 64;
+
+pub async fn create(streams: &Streams, asked: &Asked, body: Body) -> Result<Response, Problem> {
+    let channel = asked.channel(Action::Send)?;
+    let body = streams.bodies.receive(&asked.headers, body).await?;
+    let form = form(asked, content_type(asked)?.unwrap_or(headers::BYTES))?;
+    let content_type = [(header::CONTENT_TYPE, headers::content_type(&form))];
+    let messages = messages(&form, &body.bytes)?;
+    let append = Append { mode: AppendMode::New.into(), messages, form: Some(form), ..Append::default() };
+    asked.caller.confirm()?;
+    let appended = streams.client()?.append(channel, append).await?;
+    let end = end(&appended);
+    match appended.verdict() {
+        Verdict::Created => {
+            Ok((StatusCode::CREATED, end, content_type, location(streams, asked)).into_response())
+        }
+        Verdict::Exists => Ok((end, content_type).into_response()),
+        _ => Err(Problem::new(
+            StatusCode::CONFLICT,
+            "the stream exists with another content type, expiry or closure",
+        )
+        .with_code(Verdict::OtherForm.as_str_name())),
+    }
+}
+
+pub async fn append(streams: &Streams, asked: &Asked, body: Body) -> Result<Response, Problem> {
+    let channel = asked.channel(Action::Send)?;
+    let body = streams.bodies.receive(&asked.headers, body).await?;
+    let form = match content_type(asked) {
+        Ok(None) if !body.bytes.is_empty() => {
+            return Err(Problem::bad_request("a body needs a Content-Type"));
+        }
+        // Libraries give a type of their own to a request that only closes.
+        _ if body.bytes.is_empty() => form(asked, "")?,
+        content_type => form(asked, content_type?.unwrap_or_default())?,
+    };
+    let messages = messages(&form, &body.bytes)?;
+    if messages.is_empty() && !(form.closed && body.bytes.is_empty()) {
+        return Err(Problem::bad_request("there is nothing to append; only a POST that closes may be empty"));
+    }
+    let mode = if asked.family == Family::Stream { AppendMode::Existing } else { AppendMode::Any };
+    let order = Bytes::copy_from_slice(asked.header(&headers::SEQ)?.unwrap_or("").as_bytes());
+    let producer = producer(asked)?;
+    let append = Append { mode: mode.into(), messages, form: Some(form), order, producer: producer.clone() };
+    asked.caller.confirm()?;
+    let appended = in_turn(streams.client()?, channel, append).await?;
+    Ok(report(&appended, producer, !body.bytes.is_empty()))
+}
+
+pub async fn delete(streams: &Streams, asked: &Asked) -> Result<Response, Problem> {
+    let (channel, force) = (asked.channel(Action::Admin)?, asked.flag("force")?);
+    streams.client()?.delete(channel, force).await?;
+    Ok(StatusCode::NO_CONTENT.into_response())
+}
+
+async fn in_turn(client: &Client, channel: Channel, append: Append) -> Result<Appended, Failure> {
+    let Some(seq) = append.producer.as_ref().map(|producer| producer.seq) else {
+        return client.append(channel, append).await;
+    };
+    for pause in GAP_PAUSES {
+        let appended = client.append(&channel, append.clone()).await?;
+        let overtaken = match appended.verdict() {
+            Verdict::Gap => seq.saturating_sub(appended.producer),
+            Verdict::EpochBegunLate => seq,
+            _ => 0,
+        };
+        if !(1..=MAX_OVERTAKEN).contains(&overtaken) {
+            return Ok(appended);
+        }
+        // Those that wait together then come back in their order.
+        tokio::time::sleep(Duration::from_millis(pause + 2 * overtaken)).await;
+    }
+    client.append(channel, append).await
+}
+
+fn report(appended: &Appended, producer: Option<Producer>, has_body: bool) -> Response {
+    let (verdict, mut answer) = (appended.verdict(), end(appended));
+    let Producer { epoch, seq, .. } = producer.clone().unwrap_or_default();
+    let (status, why) = match verdict {
+        Verdict::Added | Verdict::Created | Verdict::Exists | Verdict::Repeated => {
+            if producer.is_some() {
+                answer.insert(headers::PRODUCER_EPOCH, epoch.into());
+                answer.insert(headers::PRODUCER_SEQ, appended.producer.into());
+            }
+            // That is how a producer tells new data from a repeat.
+            let is_news = producer.is_some() && has_body && verdict != Verdict::Repeated;
+            return (if is_news { StatusCode::OK } else { StatusCode::NO_CONTENT }, answer).into_response();
+        }
+        Verdict::IsClosed => {
+            return (answer, Problem::from(Error::from(Code::ChannelClosed))).into_response();
+        }
+        Verdict::OtherForm => (StatusCode::CONFLICT, "the stream has another content type"),
+        Verdict::OutOfOrder => (StatusCode::CONFLICT, "Stream-Seq must sort above the last one accepted"),
+        Verdict::EpochBegunLate => (StatusCode::BAD_REQUEST, "a new epoch must begin with Producer-Seq 0"),
+        Verdict::StaleEpoch => {
+            answer.insert(headers::PRODUCER_EPOCH, appended.producer.into());
+            (StatusCode::FORBIDDEN, "this producer has begun a later epoch")
+        }
+        Verdict::Gap => {
+            answer.insert(headers::EXPECTED_SEQ, appended.producer.into());
+            answer.insert(headers::RECEIVED_SEQ, seq.into());
+            (StatusCode::CONFLICT, "an earlier append of this producer is missing; send that first")
+        }
+    };
+    (answer, Problem::new(status, why).with_code(verdict.as_str_name())).into_response()
+}
+
+fn end(appended: &Appended) -> HeaderMap {
+    let mut end = HeaderMap::new();
+    end.extend(appended.end.map(|position| (headers::NEXT_OFFSET, headers::value(position))));
+    end.extend(appended.closed.then_some((headers::CLOSED, headers::TRUE)));
+    end
+}
+
+/// Without the query, which may hold a token.
+fn location(streams: &Streams, asked: &Asked) -> HeaderMap {
+    let is_secure = streams.config.tls.is_some()
+        || asked.headers.get("x-forwarded-proto").is_some_and(|scheme| scheme == "https");
+    let host = asked.header(&header::HOST).ok().flatten();
+    let url =
+        host.map(|host| format!("http{}://{host}{}", if is_secure { "s" } else { "" }, asked.uri.path()));
+    url.and_then(|url| HeaderValue::try_from(url).ok())
+        .map(|url| (header::LOCATION, url))
+        .into_iter()
+        .collect()
+}
+
+fn content_type(asked: &Asked) -> Result<Option<&str>, Problem> {
+    let Some(text) = asked.header(&header::CONTENT_TYPE)?.filter(|text| !text.is_empty()) else {
+        return Ok(None);
+    };
+    let is_word = |word: &str| header::HeaderName::try_from(word).is_ok();
+    match headers::essence(text).split_once('/') {
+        Some((kind, subtype)) if is_word(kind) && is_word(subtype) => Ok(Some(text)),
+        _ => Err(Problem::bad_request("Content-Type must be a media type, such as text/plain")),
+    }
+}
+
+fn form(asked: &Asked, content_type: &str) -> Result<Form, Problem> {
+    let expiry = match (asked.header(&headers::TTL)?, asked.header(&headers::EXPIRES_AT)?) {
+        (None, None) => Ok(None),
+        (Some(seconds), None) => headers::number(seconds)
+            .map(|seconds| Some(Expiry::Ttl(seconds * 1_000)))
+            .ok_or("Stream-TTL must be a whole number of seconds, with no sign or leading zero"),
+        (None, Some(time)) => headers::time(time)
+            .map(|time| Some(Expiry::ExpiresAt(time)))
+            .ok_or("Stream-Expires-At must be an RFC 3339 time, such as 2030-01-31T12:00:00Z"),
+        _ => Err("give Stream-TTL or Stream-Expires-At, not both"),
+    };
+    let closed = asked.headers.get(headers::CLOSED);
+    let closed = closed.is_some_and(|value| value.as_bytes().eq_ignore_ascii_case(b"true"));
+    Ok(Form { content_type: content_type.into(), closed, expiry: expiry.map_err(Problem::bad_request)? })
+}
+
+fn messages(form: &Form, body: &Bytes) -> Result<Vec<wire::Send>, Error> {
+    let bodies = match body.is_empty() {
+        true => Vec::new(),
+        false if json::is_json(&form.content_type) => json::split(body)?,
+        false => vec![body.clone()],
+    };
+    Ok(bodies.into_iter().map(|body| wire::Send { body, headers: Vec::new() }).collect())
+}
+
+fn producer(asked: &Asked) -> Result<Option<Producer>, Problem> {
+    let number = |name| asked.header(&name).map(|text| text.map(headers::number));
+    match (
+        asked.header(&headers::PRODUCER_ID)?,
+        number(headers::PRODUCER_EPOCH)?,
+        number(headers::PRODUCER_SEQ)?,
+    ) {
+        (None, None, None) => Ok(None),
+        (Some(id), Some(Some(epoch)), Some(Some(seq))) if !id.is_empty() => {
+            Ok(Some(Producer { id: Bytes::copy_from_slice(id.as_bytes()), epoch, seq }))
+        }
+        _ => Err(Problem::bad_request(
+            "Producer-Id, Producer-Epoch and Producer-Seq go together: a name, and two whole numbers below 2^53",
+        )),
+    }
+}
