@@ -1,0 +1,111 @@
+/** Three real nodes that serve HTTP, and a proxy that gives each request to the next of them. */
+
+import { execFile, spawn } from "node:child_process";
+import { randomInt } from "node:crypto";
+import { once } from "node:events";
+import { mkdtempSync, rmSync } from "node:fs";
+import { Agent, createServer, request } from "node:http";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { pipeline } from "node:stream";
+import { fileURLToPath } from "node:url";
+import { promisify } from "node:util";
+
+const PROGRAM = process.env.RUNNEL || fileURLToPath(new URL("../target/debug/runnel", import.meta.url));
+const NODES = [1, 2, 3];
+/** Well under the time after which a node closes a connection that is not in use. */
+const IDLE_MS = 4_000;
+
+/** Below the ports that the system hands to outgoing connections, so that a node can restart on its own. */
+async function freeAddresses(count) {
+  const addresses = new Set();
+  while (addresses.size < count) {
+    const port = randomInt(10_000, 30_000);
+    const server = createServer().listen(port, "127.0.0.1");
+    if (await once(server, "listening").catch(() => false)) {
+      await once(server.close(), "close");
+      addresses.add(`127.0.0.1:${port}`);
+    }
+  }
+  return [...addresses].sort();
+}
+
+export class Cluster {
+  /** The proxy's. It passes over killed nodes, and repeats nothing. */
+  url;
+  #folder = mkdtempSync(join(tmpdir(), "runnel-"));
+  #processes = new Map();
+  #agent = new Agent({ keepAlive: true, timeout: IDLE_MS });
+  #proxy = createServer({ keepAliveTimeout: 0 }, (asked, answer) => this.#forward(asked, answer));
+  #requests = 0;
+  #servers;
+  #http;
+
+  static async start() {
+    const cluster = new Cluster();
+    const addresses = await freeAddresses(2 * NODES.length);
+    cluster.#http = addresses.splice(NODES.length);
+    cluster.#servers = addresses;
+    process.on("exit", () => cluster.#processes.forEach((node) => node.kill("SIGKILL")));
+    for (const node of NODES) cluster.start(node);
+    await once(cluster.#proxy.listen(0, "127.0.0.1"), "listening");
+    cluster.url = `http://127.0.0.1:${cluster.#proxy.address().port}`;
+    try {
+      await cluster.wait();
+    } catch (error) {
+      await cluster.stop();
+      throw error;
+    }
+    return cluster;
+  }
+
+  urlOf(node) {
+    return `http://${this.#http[node - 1]}`;
+  }
+
+  /** Runs the command line against this cluster, and gives what it printed. */
+  async runnel(...words) {
+    const env = { ...process.env, RUNNEL_SERVERS: this.#servers.join() };
+    return (await promisify(execFile)(PROGRAM, words, { env })).stdout;
+  }
+
+  /** Until every node serves and has caught up. */
+  async wait() {
+    await this.runnel("cluster", "wait", "--timeout", "60s");
+  }
+
+  start(node) {
+    const addresses = ["--listen", this.#servers[node - 1], "--http", this.#http[node - 1]];
+    const rest = ["--data", join(this.#folder, `node-${node}`), "--peers", this.#servers.join()];
+    const command = ["serve", ...addresses, ...rest, "--shards", "6"];
+    this.#processes.set(node, spawn(PROGRAM, command, { stdio: "ignore" }));
+  }
+
+  async kill(node) {
+    const child = this.#processes.get(node);
+    this.#processes.delete(node);
+    if (child.kill("SIGKILL")) await once(child, "exit");
+  }
+
+  async stop() {
+    this.#proxy.close();
+    this.#proxy.closeAllConnections();
+    this.#agent.destroy();
+    await Promise.all([...this.#processes.keys()].map((node) => this.kill(node)));
+    rmSync(this.#folder, { recursive: true });
+  }
+
+  /** Whatever breaks on one side is broken off on the other. */
+  #forward(asked, answer) {
+    const nodes = [...this.#processes.keys()];
+    const node = nodes[this.#requests++ % nodes.length];
+    const options = { method: asked.method, path: asked.url, headers: asked.headers, agent: this.#agent };
+    const onward = request(this.urlOf(node), options, (reply) => {
+      answer.writeHead(reply.statusCode, reply.rawHeaders).flushHeaders();
+      pipeline(reply, answer, () => {});
+    });
+    onward.on("error", () => answer.destroy());
+    answer.on("close", () => answer.writableFinished || onward.destroy());
+    asked.pipe(onward);
+  }
+}
