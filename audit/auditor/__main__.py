@@ -23,10 +23,11 @@ from .members import Members
 from .pool import Pools
 from .record import Record, load
 from .secured import Secured
+from .upheavals import Upheavals
 from .workload import Workload
 
 # Each act has a cluster of its own.
-ACTS = {"faults": Cluster, "members": Members, "salvage": Disaster, "secured": Secured}
+ACTS = {"faults": Cluster, "members": Upheavals, "salvage": Disaster, "secured": Secured}
 RECORDERS = {"r0": [], "r1": [], "p0": ["--pools"]}
 SECURED_RECORDERS = {"r0": [], "x0": ["--intruders"], "p0": ["--pools"]}
 # How long recorders may take to start, and to settle and read back.
@@ -133,6 +134,7 @@ def verdict(paths, verbose):
                 caught.setdefault(name, []).append(found)
     faults = [event for event in harms if event["kind"] == "fault"]
     counts["faults within moves"] = sum(bool(fault.get("moving")) for fault in faults)
+    counts["shards that lost a zone with four voters"] = sum(len(e["shards"]) for e in harms if e["kind"] == "caught")
     print(f"\n{len(faults)} faults, " + ", ".join(f"{count} {name}" for name, count in counts.items() if count) + "\n")
     # An act that got nowhere has recorded what it gave up on.
     secured = any(path.name == "record-x0.jsonl" for path in paths)
@@ -171,6 +173,7 @@ def main():
     running.add_argument("--nodes", type=int, default=5, choices=range(3, 10))
     running.add_argument("--shards", help="fewer than the default make moves, and so a run, shorter")
     running.add_argument("--act", choices=ACTS, action="append", help="only this act, and not all four")
+    running.add_argument("--step", action="append", help="in `members`, only `grow` and this step")
     running.add_argument("--no-zones", dest="zones", action="store_false", help="change members without zones")
     running.add_argument("--keep", action="store_true", help="keep the records of a run that passes too")
     recording.add_argument("--servers", required=True, help="every node's address, with commas between")

@@ -3,6 +3,7 @@
 import asyncio
 import bisect
 import collections
+import functools
 import itertools
 import os
 
@@ -17,6 +18,7 @@ GIVE_UP_AFTER = 4
 # The protocol does not say how long to wait for an answer to `Open` from a node that answers pings.
 OPEN_TIMEOUT = 2
 ENDS_A_HOLD = ("DISPLACED", "HOLD_LOST", "LOAN_OVERRUN", "LOAN_ENDED")
+RENEWS_A_LOAN = ("attach", "commit", "extend")
 
 _call_ids = itertools.count(1)
 
@@ -36,6 +38,10 @@ class Session:
     def transmit(self, call):
         call.entry["tries"] += 1
         number = call.request["number"]
+        if "reattach" in call.request and call.hold and call.hold.terms:
+            # The record keeps the least that a leader may have been told.
+            elapsed = call.request["reattach"]["elapsed"] = call.hold.elapsed()
+            call.entry["elapsed"] = min(elapsed, call.entry.get("elapsed", elapsed))
         self.link.send({"call": {**call.request, "awaited": number - next(iter(self.calls))}})
 
 
@@ -49,7 +55,7 @@ class Hold:
         self.client, self.session, self.place, self.window = client, session, place, window
         self.token = self.round = self.stream = self.restarting = None
         self.taken, self.uncredited, self.ended, self.forgotten = (0, 0), 0, False, False
-        self.terms = {}
+        self.terms, self.renewed = {}, now()
         self.buffer, self.changed = collections.deque(), asyncio.Event()
 
     def call(self, operation, argument=None, **notes):
@@ -57,6 +63,10 @@ class Hold:
 
     def commit(self, position):
         return self.call("commit", wire.from_position(position), position=position)
+
+    def elapsed(self):
+        awaited = (call.entry["operation"] for call in self.session.calls.values() if call.hold is self)
+        return 0 if any(operation in RENEWS_A_LOAN for operation in awaited) else int((now() - self.renewed) * 1000)
 
     def reattach(self):
         argument = {"window": self.window, "round": self.round, "taken": wire.from_position(self.taken)}
@@ -181,6 +191,8 @@ class Client:
     def finish(self, session, number, outcome, **result):
         if call := session.calls.pop(number, None):
             call.entry.update(end=now(), outcome=outcome, opening=session.attempt, **result)
+            if call.hold and call.entry["operation"] in RENEWS_A_LOAN:
+                call.hold.renewed = now()
             if call.hold and call.hold.forgotten:
                 call.entry["forgotten"] = True
             self.record.write("call", **call.entry)
@@ -201,8 +213,8 @@ class Client:
         host, port = address.rsplit(":", 1)
         while self.alive and (self.stubborn or address in self.addresses()):
             try:
-                loop = asyncio.get_running_loop()
-                connecting = loop.create_connection(lambda: Link(self), host, port, ssl=credentials.tls())
+                loop, new_link = asyncio.get_running_loop(), functools.partial(Link, self, host, now())
+                connecting = loop.create_connection(new_link, host, port, ssl=credentials.tls())
                 _, link = await asyncio.wait_for(connecting, 1)
             except (OSError, asyncio.TimeoutError):
                 await asyncio.sleep(0.1)
@@ -226,6 +238,7 @@ class Client:
             time = now()
             for link in self.connections:
                 link.renew(time)
+                link.watch_hello()
             for link in () if self.frozen else self.connections:
                 if time - link.heard > GIVE_UP_AFTER:
                     link.transport.abort()
@@ -266,7 +279,7 @@ class Client:
             for route in event.get("routes", ()):
                 self.handle(link, "route", route)
         elif kind == "fatal":
-            self.record.expect("calls", "no node finds fault with a correct client", None, event)
+            link.note_fatal(event)
         elif kind == "renewed":
             self.record.expect("access", "a good token renews a connection", None, event.get("refused"))
         elif kind == "cluster":

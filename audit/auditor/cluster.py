@@ -81,6 +81,7 @@ class Cluster:
         self.nodes = [Node(self, number + 1, []) for number in range(options.nodes)]
         for node in self.nodes:
             node.options += ["--peers", ",".join(self.addresses)] + ["--shards", options.shards] * bool(options.shards)
+        self.options = options
         self.damaged = random.choice(self.nodes)
 
     @property
@@ -120,9 +121,11 @@ class Cluster:
 
     def drop(self, pairs):
         """Silently drops the packets from each first host to each second, and no others."""
+        pairs, start = list(pairs), now()
         rules = "".join(f"ip saddr {source} ip daddr {target} drop\n" for source, target in pairs)
         script = f"flush ruleset\ntable ip audit {{\nchain cut {{\ntype filter hook input priority 0;\n{rules}}}\n}}\n"
         subprocess.run(["nft", "-f", "-"], input=script, text=True, check=True)
+        self.record.write("filter", pairs=pairs, start=start)
 
     def others(self, *nodes):
         return [other.host for other in self.nodes if other not in nodes]

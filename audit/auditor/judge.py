@@ -3,7 +3,7 @@
 import collections
 import json
 
-from . import command_line, holds, loans, messages, operations, rights, salvage, workers
+from . import command_line, farewells, holds, loans, messages, operations, rights, salvage, workers
 from .channel import Channel, ok
 
 PROMISES = {
@@ -33,6 +33,7 @@ PROMISES = {
 SECURED = ["access", "limits", "metrics", "logs"]
 DISK_FAULTS = ("wipe", "roll_back", "ambush_empty", "ambush_old", "truncate", "flip_bits")
 DISK_FAULTS += ("heal_rolled_back", "heal_empty", "heal_or_wipe", "move_and_wipe", "move_and_roll_back")
+DISK_FAULTS += ("wipe_and_roll_back",)
 EXAMPLES = 2
 
 
@@ -96,6 +97,7 @@ def judge(events, harms, tally):
     sessions(events, salvage_of(harms), tally.require)
     operations.outages(events, windows, tally.require)
     bystanders(events, tally.require)
+    farewells.judge(events, harms, tally.require)
     command_line.judge(events, tally.require)
     workers.judge(events, tally.require)
     rights.judge(events, harms, tally.require)

@@ -2,11 +2,15 @@
 
 import asyncio
 import os
+import socket
+import struct
 
 from . import credentials, wire
 from .record import now
 
 REQUESTS_PER_FRAME = 3  # of up to 1 MiB each, where a frame holds 4
+# Linux's `tcp_info`, as far as `tcpi_bytes_acked`, in which the SYN counts as one.
+BYTES_ACKED = struct.Struct("120xQ")
 
 
 async def ask_node(address, request):
@@ -34,8 +38,9 @@ async def ask_node(address, request):
 class Link(asyncio.Protocol):
     """One connection to one address. Its node is whoever the `Welcome` says."""
 
-    def __init__(self, client):
-        self.client, self.node = client, None
+    def __init__(self, client, host, dialled):
+        self.client, self.host, self.node = client, host, None
+        self.dialled = self.greeted = self.unacknowledged = dialled
         self.received, self.waiting = bytearray(), []
         self.heard = self.pinged = self.renewed = now()
         self.closed = asyncio.Event()
@@ -44,6 +49,24 @@ class Link(asyncio.Protocol):
         self.transport = transport
         hello = {"client": self.client.id, "name": self.client.name, "cluster_id": self.client.cluster["id"]}
         transport.write(wire.MAGIC + wire.frame([{"hello": hello | credentials.hello(self.client.name)}]))
+        self.greeted = now()
+
+    def watch_hello(self):
+        """Notes the last time at which the node's machine had acknowledged no byte of the greeting."""
+        if not self.node and not self.transport.is_closing():
+            time, connection = now(), self.transport.get_extra_info("socket")
+            info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, BYTES_ACKED.size)
+            if BYTES_ACKED.unpack(info)[0] <= 1:
+                self.unacknowledged = time
+
+    def note_fatal(self, error):
+        self.watch_hello()
+        self.client.record.write(
+            "fatal",
+            **{"client": self.client.name, "host": self.host, "welcomed": bool(self.node)},
+            **{"code": wire.CODES[error.get("code", 0)], "message": error.get("message", b"").decode()},
+            **{"dialled": self.dialled, "greeted": self.greeted, "unacknowledged": self.unacknowledged},
+        )
 
     def renew(self, time):
         if self.node and credentials.folder() and time - self.renewed > credentials.RENEW_AFTER:

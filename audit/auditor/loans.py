@@ -40,6 +40,18 @@ class Holding:
         renewed = max(call["start"] for call in [self.attach, *ok(self.made(*RENEWALS))])
         return time >= renewed + self.terms["deadline"] / 1000 * RATE
 
+    def latest_deadline(self, call):
+        """The latest that the calls before this one can have made the deadline."""
+        deadline = self.terms["deadline"] / 1000
+        renewals = [other for other in possible(self.made(*RENEWALS)) if other["id"] < call["id"]]
+        ends = [over_by(renewal) + deadline for renewal in [self.attach, *renewals]]
+        reattaches = [other for other in possible(self.made("reattach")) if other["id"] < call["id"]]
+        for reattach in reattaches:
+            # One that was given up for another took effect before that one, or never.
+            over = min(over_by(other) for other in reattaches if other["id"] >= reattach["id"])
+            ends.append(over + max(0, deadline - reattach.get("elapsed", 0) / 1000 * RATE))
+        return max(ends)
+
     def may_be_absent(self, time):
         return time >= max(call["start"] for call in [self.attach, *ok(self.calls)]) + ABSENCE * RATE
 
@@ -121,12 +133,20 @@ def limits(channel, holding, sent, pauses, require):
                 require("pools", "a loan that is over gets nothing new", send["start"] < over, loan, send, event)
         elif event["kind"] == "call" and event["start"] > over:
             require("pools", "no call of a loan that is over is ok", event["outcome"] != "ok", loan, event)
+
+
+def deadlines(holding, require):
+    """A late call is judged if its leader had lent the channel or been told the time. Any other counts as made."""
+    loan, reattaches = holding.attach, ok(holding.made("reattach"))
     for call in holding.made(*RENEWALS):
-        # This client sends no `elapsed`, so a failover or a reconnect starts its deadline afresh.
         if call["opening"] == loan["opening"]:
-            earlier = [c for c in possible(holding.made(*RENEWALS, "reattach")) if c["id"] < call["id"]]
-            if call["start"] > max(map(over_by, [loan, *earlier])) + terms["deadline"] / 1000 + RECALL_SLACK:
-                require("pools", "a loan does not outlast its deadline", call["outcome"] != "ok", loan, call)
+            rule = "a loan does not outlast its deadline"
+        elif any(told["id"] < call["id"] and told["opening"] == call["opening"] for told in reattaches):
+            rule = "a loan's deadline runs on through failovers, handovers and reconnects"
+        else:
+            continue
+        if call["start"] > holding.latest_deadline(call) + RECALL_SLACK:
+            require("pools", rule, call["outcome"] != "ok", loan, *reattaches[-2:], call)
 
 
 def loans(channel, require):
@@ -143,6 +163,7 @@ def loans(channel, require):
             ending(channel, holding, attaches, require)
             if holding.terms:
                 limits(channel, holding, sent, pauses, require)
+                deadlines(holding, require)
     for look in channel.all("inspect"):
         if "worked_off" in look:
             read = look["outcome"] == "ok" and not any(state["unread"] for state in look["groups"].values())

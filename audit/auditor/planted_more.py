@@ -2,8 +2,9 @@
 
 import copy
 
-from . import operations, planted, workers
+from . import farewells, operations, planted, workers
 from .channel import Tally, ok
+from .cluster import CLIENTS
 from .holds import suspended_until
 from .judge import by_channel, salvage_of, sessions
 from .loans import holdings
@@ -103,6 +104,30 @@ def outlast_deadline(events, channel):
             return change(commit, start=commit["start"] + 20, end=commit["end"] + 20)
 
 
+def failed_over(events, channel):
+    """Gives a loan a deadline of 8 s, and another leader after 6 s. Returns it, and its one call."""
+    for loan in loans(channel):
+        if len(loan.calls) == 1 and (commit := first(ok(loan.made("commit")))):
+            attach = change(loan.attach, loan={**loan.terms, "deadline": 8000})
+            reattach = {key: value for key, value in attach.items() if key != "loan"}
+            reattach.update(operation="reattach", id=commit["id"] - 0.25, opening=attach["opening"] + 1, elapsed=6000)
+            reattach.update(start=attach["end"] + 6, end=attach["end"] + 6.01, taken=(0, 0), asked_round=0)
+            events.append(reattach)
+            return attach, change(commit, opening=reattach["opening"])
+    return None, None
+
+
+def restart_deadline(events, channel):
+    attach, commit = failed_over(events, channel)
+    return attach and change(commit, start=attach["end"] + 11, end=attach["end"] + 11.01)
+
+
+def count_time_twice(events, channel):
+    attach, commit = failed_over(events, channel)
+    late = attach and {"start": attach["start"] + 7, "end": attach["start"] + 7.01, "at": attach["start"] + 7.01}
+    return attach and change(commit, outcome="refused", code="LOAN_OVERRUN", **late)
+
+
 def leave_unread(events, channel):
     if look := first(look for look in channel.all("inspect") if "worked_off" in look):
         return change(look, groups={name: {**state, "unread": 1} for name, state in look["groups"].items()})
@@ -122,6 +147,8 @@ LOANS = [
     (obey_ended_loan, "no call of a loan that is over is ok"),
     (feed_ended_loan, "a loan that is over gets nothing new"),
     (outlast_deadline, "a loan does not outlast its deadline"),
+    (restart_deadline, "a loan's deadline runs on through failovers, handovers and reconnects"),
+    (count_time_twice, "a loan is not recalled before its deadline"),
     (leave_unread, "a pool leaves nothing unread"),
 ]
 
@@ -184,6 +211,26 @@ MEMBERS = [
 ]
 
 
+# ---- Connections that a node ends: each changes one fact of the only case that has a cause. ----
+
+LOST_HELLO = {"kind": "fatal", "code": "LIMIT_REACHED", "message": "--handshake-time", "host": "a", "welcomed": False}
+LOST_HELLO |= {"dialled": 10, "greeted": 10.1, "unacknowledged": 13}
+CUT = [
+    {"kind": "filter", "pairs": [[CLIENTS, "a"]], "start": 10, "at": 10.05},
+    {"kind": "filter", "pairs": [], "start": 12, "at": 12.05},
+]
+FAREWELLS = {
+    "refuse_arrived_hello": {"unacknowledged": 12.1},
+    "refuse_hello_early": {"unacknowledged": 11},
+    "refuse_on_another_node": {"host": "b"},
+    "refuse_before_the_cut": {"dialled": 9, "greeted": 9.1},
+    "refuse_after_the_cut": {"dialled": 13, "greeted": 13.1, "unacknowledged": 16},
+    "refuse_welcomed_client": {"welcomed": True},
+    "refuse_for_another_limit": {"message": "--max-connections"},
+    "refuse_with_another_code": {"code": "BAD_FRAME"},
+}
+
+
 def breaks(rule, judge, *arguments):
     tally = Tally()
     judge(*arguments, tally.require)
@@ -207,6 +254,9 @@ def other_plants(events, harms):
         yield rule, breaks(
             rule, workers.judge, [e for e in events if e["kind"] != "worked" or e["body"] != worked["body"]]
         )
+    excused = not breaks(farewells.RULE, farewells.judge, [LOST_HELLO], CUT)
+    for name, fields in FAREWELLS.items():
+        yield name, excused and breaks(farewells.RULE, farewells.judge, [LOST_HELLO | fields], CUT)
     forgetting = {"kind": "forgetting", "shard": -1, "at": events[-1]["at"]}
     yield "forget_session", breaks("a session outlasts a short absence", sessions, [forgetting], salvage_of(harms))
 

@@ -18,6 +18,8 @@ UNCOUNTED_AFTER = 0.5
 MEMBERS_PER_GROUP = 3
 # Over the slack that the rules give a deadline.
 OVERRUN_BY = 2.5
+# And over the tenth that a new leader does not count. Only a long deadline outlives a failover.
+LONG_OVERRUN_BY = 3.5
 
 
 class Member(Client):
@@ -224,6 +226,8 @@ class Pools(Workload):
                 return loan.call("detach")
             elif choice < 0.3:
                 await asyncio.sleep(0.03)
+            elif choice < 0.303 and deadline >= 3:
+                await asyncio.sleep(deadline + LONG_OVERRUN_BY)
             loan.commit(position)
         if self.running and loan.client.alive and self.random.random() < 0.1:
             loan.call("extend", loan.terms["deadline"])
