@@ -10,6 +10,7 @@
 
 use runnel_proto::{Position, Token};
 
+use crate::append::Append;
 use crate::census::Full;
 use crate::channel::Key;
 use crate::codec::{Malformed, Put, Reader};
@@ -56,6 +57,8 @@ pub struct Origin {
 pub enum Action<'a> {
     /// An encoded [`Stored`].
     Send(&'a [u8]),
+    /// An encoded [`Append`].
+    Append(&'a [u8]),
     Change(Key<'a>, GroupId, Token, Change),
     /// An encoded `Admin`.
     Admin(&'a [u8]),
@@ -97,6 +100,7 @@ mod tag {
     pub const RECALL: u8 = 10;
     pub const SWEPT: u8 = 11;
     pub const FULL: u8 = 12;
+    pub const APPEND: u8 = 16;
 }
 
 impl<'a> Command<'a> {
@@ -144,6 +148,10 @@ impl<'a> Command<'a> {
                 begin(tag::SEND, origin);
                 out.string(message);
             }
+            Command::Call(origin, Action::Append(append)) => {
+                begin(tag::APPEND, origin);
+                out.string(append);
+            }
             Command::Call(origin, Action::Admin(admin)) => {
                 begin(tag::ADMIN, origin);
                 out.string(admin);
@@ -188,6 +196,7 @@ impl<'a> Command<'a> {
         };
         let action = match tag {
             tag::SEND => Action::Send(reader.string()?),
+            tag::APPEND => Action::Append(reader.string()?),
             tag::ADMIN => Action::Admin(reader.string()?),
             tag::CHANGE => Action::Change(
                 Key { topic: TopicId(reader.number()?), name: reader.string()? },
@@ -209,6 +218,7 @@ impl<'a> Command<'a> {
                 let message = Stored::decode(message)?;
                 Some(Key { topic: message.topic, name: message.channel })
             }
+            Command::Call(_, Action::Append(append)) => Some(Append::check(append)?),
             _ => None,
         })
     }
@@ -347,6 +357,7 @@ mod tests {
                 Command::Swept(TopicId(small), b),
                 Command::Full(TopicId(small), Full { of_channels: a % 2 == 0, of_bytes: b % 2 == 0 }),
                 Command::Call(origin, Action::Send(&bytes)),
+                Command::Call(origin, Action::Append(&bytes)),
                 Command::Call(origin, Action::Admin(&bytes)),
                 Command::Call(origin, Action::Change(key, GroupId(small), Token(a), change)),
             ];

@@ -24,7 +24,7 @@ macro_rules! counters {
 counters! {
     /// Messages acknowledged, on the leader.
     sends,
-    /// Of those, the ones that began a life.
+    /// Lives begun, on the leader.
     births,
     /// Channels that have expired or been deleted, on the leader. An expiry is counted a little late.
     deaths,
@@ -68,7 +68,7 @@ counters! {
     sessions_forgotten,
     /// Entries appended.
     entries,
-    /// Calls applied, on every replica.
+    /// Calls applied, on every replica. An append counts once for each of its messages.
     calls_applied,
     /// Entries replaced by those of a later leader.
     entries_overwritten,

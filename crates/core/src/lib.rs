@@ -14,6 +14,7 @@
 //!
 //! [`storage`] is what all this asks of a disk, and [`peer`] what nodes say to each other.
 
+pub mod append;
 mod broker;
 pub mod census;
 pub mod channel;

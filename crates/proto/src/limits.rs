@@ -23,6 +23,12 @@ pub const MAX_PAGE_ITEMS: u32 = 1_000;
 pub const PAGE_BYTES: usize = 1 << 20;
 /// The most messages in one append.
 pub const MAX_APPENDED: usize = 10_000;
+/// The most producers that one life of a channel remembers.
+pub const MAX_PRODUCERS: usize = 1_024;
+/// A producer is remembered for at least so many milliseconds after its last append.
+pub const PRODUCER_PATIENCE: u64 = 600_000;
+/// The highest epoch or seq of a producer, which is the highest whole number that JavaScript can count to.
+pub const MAX_PRODUCER_NUMBER: u64 = (1 << 53) - 1;
 /// The longest that a follow waits, in milliseconds.
 pub const MAX_WAIT: u32 = 30_000;
 /// How long a lease lasts unused, in milliseconds, unless its holder says otherwise.
@@ -52,6 +58,14 @@ pub fn check_append(append: &Append, max_bytes: usize) -> Result<(), Error> {
             "a content type, an order and a producer's id may have {MAX_NAME_BYTES} bytes each, and an id at least one"
         );
         return Err(Error::new(Code::BadRequest, message));
+    }
+    if append.producer.as_ref().is_some_and(|producer| producer.epoch.max(producer.seq) > MAX_PRODUCER_NUMBER)
+    {
+        return Err(Error::new(Code::BadRequest, "a producer's epoch and seq must be below 2^53"));
+    }
+    let is_printable = |byte| matches!(byte, b'\t' | b' '..=b'~');
+    if append.form.as_ref().is_some_and(|form| !form.content_type.bytes().all(is_printable)) {
+        return Err(Error::new(Code::BadRequest, "a content type must be printable ASCII"));
     }
     Ok(())
 }

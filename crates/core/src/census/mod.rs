@@ -130,15 +130,15 @@ impl Census {
         self.deaths + self.dying.count_from(0) - self.dying.count_from(now)
     }
 
-    /// Refuses a send that the topic has no room for. One shard's own count is acted on at once.
+    /// Refuses a send or an append that the topic has no room for. One shard's own count is acted on at once.
     #[inline]
-    pub fn admit(&self, topic: &Topic, is_birth: bool, now: LogTime) -> Result<(), Code> {
+    pub fn admit(&self, topic: &Topic, is_birth: bool, has_messages: bool, now: LogTime) -> Result<(), Code> {
         let counts_channels = is_birth && topic.max_channels != 0;
         if counts_channels && (self.full.of_channels || self.channels(now) >= topic.max_channels) {
             return Err(Code::TooManyChannels);
         }
         let limit = topic.max_topic_unread_bytes;
-        if limit != 0 && (self.full.of_bytes || self.unread_bytes >= limit) {
+        if limit != 0 && has_messages && (self.full.of_bytes || self.unread_bytes >= limit) {
             return Err(Code::TopicFull);
         }
         Ok(())

@@ -1,7 +1,8 @@
 //! A record's bytes, which are the same in the channel table and in the index.
 //!
 //! ```text
-//! record  2 * era + uncounted | life | last | active_at | aged | stamps + 16 * parts | stamp* | part* | count, cursor* | run
+//! record  2 * era + uncounted | life | last | active_at | aged | counts | stamp* | part* | count, cursor* | extras? | run
+//! counts  stamps + 16 * parts + 128 if it has [extras](super::form)
 //! part    messages | bytes | active_at - since
 //! stamp   last - seq | active_at - time
 //! cursor  group | last - committed | token | session | rare
@@ -12,6 +13,7 @@
 
 use runnel_proto::Token;
 
+use super::form::Extras;
 use super::{Cursor, RUN_LENGTH, Record, Run, Stamp};
 use crate::codec::{Malformed, Put, Reader};
 use crate::ids::{GroupId, SessionId};
@@ -19,6 +21,8 @@ use crate::message::{Address, Location};
 
 /// A loan ends when its channel is paused, so it has none of those fields.
 const LOAN: u8 = 3;
+/// Above any count of stamps and parts, so that only a record with extras takes a second byte for it.
+const HAS_EXTRAS: u8 = 128;
 
 /// Appends the encoding of a run.
 pub fn encode_run(out: &mut Vec<u8>, run: &[Location]) {
@@ -59,7 +63,8 @@ impl Record {
             out.number(number);
         }
         self.encode_stamp(out, self.aged);
-        out.number((self.stamps.len() + 16 * self.backlog.parts()) as u64);
+        let flag = if self.extras.is_some() { HAS_EXTRAS } else { 0 };
+        out.number((self.stamps.len() + 16 * self.backlog.parts()) as u64 + u64::from(flag));
         self.stamps.iter().for_each(|&stamp| self.encode_stamp(out, stamp));
         self.backlog.encode(self.active_at, out);
         out.number(self.cursors.len() as u64);
@@ -82,6 +87,7 @@ impl Record {
                 rare.into_iter().for_each(|number| out.number(number));
             }
         }
+        self.extras.iter().for_each(|extras| extras.encode(self.active_at, out));
         encode_run(out, &self.tail);
     }
 
@@ -124,7 +130,7 @@ impl Record {
         for _ in 0..counts % 16 {
             record.stamps.push(record.decode_stamp(reader)?);
         }
-        record.backlog.read(usize::from(counts / 16), record.active_at, reader)?;
+        record.backlog.read(usize::from(counts % HAS_EXTRAS / 16), record.active_at, reader)?;
         for _ in 0..reader.number::<u8>()? {
             let mut cursor = Cursor {
                 group: GroupId(reader.number()?),
@@ -143,6 +149,11 @@ impl Record {
                 cursor.parked = paused == 2;
             }
             record.cursors.push(cursor);
+        }
+        record.extras = None;
+        if counts >= HAS_EXTRAS {
+            let (extras, rest) = Extras::decode(record.active_at, reader.0)?;
+            (record.extras, reader.0) = (Some(extras), rest);
         }
         read_run(reader.0, &mut record.tail)?;
         if record.last == u64::MAX || record.tail.len() as u64 > record.last {

@@ -3,9 +3,12 @@
 //! Everything here is a pure function of the record, the topic's settings and the log's time, so
 //! every replica comes to the same result. Holds, connections and storage are not known here.
 
+mod appending;
 mod backlog;
 mod encoding;
 mod eras;
+mod form;
+mod producers;
 mod rules;
 #[cfg(test)]
 mod tests;
@@ -14,9 +17,12 @@ use runnel_proto::wire::Topic;
 use runnel_proto::{Position, Token, wire};
 use smallvec::SmallVec;
 
+pub use appending::{Terms, is_accepted};
 pub use backlog::Backlog;
 pub use encoding::{decode_run, encode_run};
 pub use eras::{Era, Eras};
+pub(crate) use form::{decode_form, encode_form};
+pub use producers::Producer;
 
 use crate::census::Entry;
 use crate::ids::{GroupId, LogTime, SessionId, TopicId};
@@ -44,9 +50,9 @@ pub struct Record {
     pub is_uncounted: bool,
     /// 0 while the channel does not exist.
     pub life: u64,
-    /// The newest message.
+    /// The newest message. 0 if an append has made the channel with none.
     pub last: u64,
-    /// The latest send, commit or attach.
+    /// The latest send, append, commit or attach, or renewal of a ttl.
     pub active_at: LogTime,
     /// One for each of the topic's groups.
     pub cursors: SmallVec<[Cursor; 1]>,
@@ -59,6 +65,8 @@ pub struct Record {
     stamps: SmallVec<[Stamp; rules::MAX_STAMPS]>,
     /// Where this replica has the newest messages, the last one last. Not replicated.
     tail: Run,
+    /// The present life's form, order and producers, if it has any.
+    extras: Option<Box<form::Extras>>,
 }
 
 /// The locations of consecutive messages, the last one last.
@@ -151,7 +159,7 @@ impl Record {
         }
         let suspended_until = self.cursors.iter().map(|cursor| cursor.suspended_until).max().unwrap_or(0);
         let is_unread = self.read_by_all() < self.last;
-        let dies_at = self.active_at.saturating_add(topic.idle).max(suspended_until);
+        let dies_at = self.lives_until(topic).max(suspended_until);
         Some(Entry {
             is_unread,
             time: if is_unread { self.backlog.since().unwrap_or(self.active_at) } else { dies_at },

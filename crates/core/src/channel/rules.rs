@@ -14,14 +14,14 @@ use crate::message::Location;
 pub(super) const MAX_STAMPS: usize = 8;
 
 /// Messages that are sent within this long of each other leave the history together.
-fn stamp_width(topic: &Topic) -> u64 {
-    (topic.history / 4).max(1)
+fn stamp_width(history: u64) -> u64 {
+    (history / 4).max(1)
 }
 
 impl Eras {
     /// By when a message that was sent at `time`, under the present settings, has left the history.
     pub fn history_ends(&self, time: LogTime) -> LogTime {
-        time.saturating_add(self.topic().history).saturating_add(stamp_width(self.topic()))
+        time.saturating_add(self.topic().history).saturating_add(stamp_width(self.topic().history))
     }
 }
 
@@ -65,7 +65,7 @@ impl Record {
             }
             suspended |= cursor.suspended_until != 0;
         }
-        let idle = self.active_at.saturating_add(topic.idle) < now;
+        let idle = self.lives_until(topic) < now;
         if self.exists() && idle && !suspended && self.read_by_all() == self.last {
             self.end_life();
         }
@@ -108,20 +108,41 @@ impl Record {
         location: Location,
         lives: &mut u64,
     ) -> Result<Option<Run>, Code> {
-        if topic.max_unread_messages != 0 && self.last - self.read_by_all() >= topic.max_unread_messages {
+        if self.is_closed() {
+            return Err(Code::ChannelClosed);
+        }
+        self.check_room(topic, 1)?;
+        self.enliven(now, lives);
+        Ok(self.push(topic.history, now, location))
+    }
+
+    /// Whether the topic's limits let the channel have so many messages more.
+    #[inline(always)]
+    pub(super) fn check_room(&self, topic: &Topic, count: u64) -> Result<(), Code> {
+        let unread = || if self.cursors.is_empty() { 0 } else { self.last - self.read_by_all() + count };
+        if topic.max_unread_messages != 0 && unread() > topic.max_unread_messages {
             return Err(Code::LimitReached);
         }
         if topic.max_unread_bytes != 0 && self.backlog.bytes() >= topic.max_unread_bytes {
             return Err(Code::LimitReached);
         }
+        Ok(())
+    }
+
+    #[inline(always)]
+    pub(super) fn enliven(&mut self, now: LogTime, lives: &mut u64) {
         if !self.exists() {
             *lives += 1;
             self.life = *lives;
         }
-        self.last += 1;
         self.active_at = now;
+    }
 
-        let width = stamp_width(topic);
+    /// Adds a message that has been accepted at `now`. Gives the run that it completed, if it did.
+    #[inline(always)]
+    pub fn push(&mut self, history: u64, now: LogTime, location: Location) -> Option<Run> {
+        self.last += 1;
+        let width = stamp_width(history);
         if self.stamps.last().is_some_and(|stamp| stamp.time / width == now / width) {
             self.stamps.pop();
         } else if self.stamps.len() == MAX_STAMPS {
@@ -129,9 +150,12 @@ impl Record {
         }
         self.stamps.push(Stamp { seq: self.last, time: now });
 
-        self.backlog.push(location.length, now);
+        // With no group nothing is unread, and no commit would take it out again.
+        if !self.cursors.is_empty() {
+            self.backlog.push(location.length, now);
+        }
         self.tail.push(location);
-        Ok(self.last.is_multiple_of(RUN_LENGTH).then(|| std::mem::take(&mut self.tail)))
+        self.last.is_multiple_of(RUN_LENGTH).then(|| std::mem::take(&mut self.tail))
     }
 
     /// Makes `token` the group's hold, whoever had it.

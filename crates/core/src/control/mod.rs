@@ -12,8 +12,7 @@ mod tests;
 mod topics;
 mod witnesses;
 
-use runnel_proto::name::{self, DEFAULT};
-use runnel_proto::wire::{Admin, Cluster, Member, Shard, TopicChange, admin};
+use runnel_proto::wire::{Admin, Cluster, Member, Shard, admin};
 use runnel_proto::{Code, Error, NodeId};
 
 pub use members::{MAX_MEMBERS, check_applicant};
@@ -53,8 +52,7 @@ pub fn found(id: u64, founders: Vec<Member>, shards: u32) -> Cluster {
     cluster.shards = (0..).zip(placed).map(shard).collect();
     let chosen = witnesses::choose(&cluster, |_| true);
     cluster.members.iter_mut().zip(chosen).for_each(|(member, chosen)| member.witnesses = chosen);
-    let default = TopicChange { name: DEFAULT.into(), ..TopicChange::default() };
-    topics::create(&mut cluster, &default).expect("the defaults are valid");
+    topics::found(&mut cluster);
     cluster
 }
 
@@ -62,7 +60,7 @@ pub fn found(id: u64, founders: Vec<Member>, shards: u32) -> Cluster {
 pub(crate) fn check(cluster: &Cluster, admin: &Admin) -> Result<(), Error> {
     match &admin.kind {
         Some(admin::Kind::CreateTopic(change) | admin::Kind::SetTopic(change)) => topics::check(change),
-        Some(admin::Kind::DeleteTopic(name)) => name::check_label("topic", name.as_bytes()),
+        Some(admin::Kind::DeleteTopic(name)) => topics::check_deletion(name),
         Some(_) => change(cluster, admin).map(drop),
         None => Err(Error::new(Code::BadRequest, "this node does not know that kind of change")),
     }

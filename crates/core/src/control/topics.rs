@@ -1,9 +1,9 @@
 //! Creating, changing and deleting topics.
 
 use runnel_proto::limits::MAX_MESSAGE_BYTES;
-use runnel_proto::name::{self, DEFAULT};
+use runnel_proto::name::{self, DEFAULT, STREAMS};
 use runnel_proto::wire::{Cluster, Group, Topic, TopicChange};
-use runnel_proto::{Code, Error};
+use runnel_proto::{Code, Error, NEVER};
 
 /// Every shard and every client has all topics' settings, so a topic is not as cheap as a channel.
 const MAX_TOPICS: usize = 256;
@@ -19,6 +19,10 @@ pub fn check(change: &TopicChange) -> Result<(), Error> {
     if change.add_groups.len().max(change.remove_groups.len()) > MAX_GROUPS {
         return Err(Error::new(Code::LimitReached, format!("a topic can have {MAX_GROUPS} groups")));
     }
+    if change.name == STREAMS && !change.add_groups.is_empty() {
+        let why = format!("the topic `{STREAMS}` is built in and has no groups; create another topic");
+        return Err(Error::new(Code::BadRequest, why));
+    }
     for group in change.add_groups.iter().chain(&change.remove_groups) {
         name::check_label("group", group.as_bytes())?;
     }
@@ -29,6 +33,22 @@ pub fn check(change: &TopicChange) -> Result<(), Error> {
         ));
     }
     Ok(())
+}
+
+/// The same for a deletion.
+pub fn check_deletion(name: &str) -> Result<(), Error> {
+    if name == STREAMS {
+        let why = format!("the topic `{STREAMS}` is built in and can't be deleted; delete its channels");
+        return Err(Error::new(Code::BadRequest, why));
+    }
+    name::check_label("topic", name.as_bytes())
+}
+
+/// Adds the two topics that exist from the start.
+pub fn found(cluster: &mut Cluster) {
+    let default = TopicChange { name: DEFAULT.into(), ..TopicChange::default() };
+    create(cluster, &default).expect("the defaults are valid");
+    cluster.topics.push(Topic { idle: NEVER, history: NEVER, ..new_topic(STREAMS, &mut cluster.last_id) });
 }
 
 pub fn create(cluster: &mut Cluster, change: &TopicChange) -> Result<(), Code> {

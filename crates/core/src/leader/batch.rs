@@ -11,9 +11,13 @@ use super::queries::Query;
 use crate::command::{Command, TIME_BYTES};
 use crate::config::Instant;
 use crate::ids::LogTime;
+use crate::storage::MAX_ENTRY_BYTES;
 
 /// A batch takes no more commands past this size. With the largest command it is still a legal entry.
 const FULL_BYTES: usize = 256 << 10;
+/// Only an append of many messages to a channel with a long name can come near this.
+pub const MAX_COMMAND_BYTES: usize = 5 << 19;
+const _: () = assert!(2 * FULL_BYTES + MAX_COMMAND_BYTES <= MAX_ENTRY_BYTES);
 
 struct Batch {
     data: Vec<u8>,

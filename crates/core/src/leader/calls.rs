@@ -116,7 +116,8 @@ impl Leading<'_> {
         let token = Token(call.token);
         let change = match kind {
             call::Kind::Send(send) => return self.send(asker, call, send),
-            call::Kind::Append(_) | call::Kind::Follow(_) | call::Kind::Lease(_) => {
+            call::Kind::Append(append) => return self.append(asker, call, append),
+            call::Kind::Follow(_) | call::Kind::Lease(_) => {
                 return Err(Error::new(Code::BadRequest, "this node does not know that kind of call"));
             }
             call::Kind::Commit(position) => Change::Commit(*position),
@@ -191,6 +192,15 @@ impl Leading<'_> {
             );
             return Err(Error::new(Code::MessageTooLarge, message));
         }
+        self.check_intake()?;
+        let mut message = Vec::with_capacity(bytes + call.channel.len() + 32);
+        Stored::encode(&mut message, id, &call.channel, self.time(), send);
+        self.log(asker, call, Action::Send(&message))
+    }
+
+    /// Whether the shard takes more messages now.
+    #[inline]
+    pub(super) fn check_intake(&mut self) -> Result<(), Error> {
         if self.leader.disk_full {
             return self.shed(Code::DiskFull);
         }
@@ -199,9 +209,7 @@ impl Leading<'_> {
         {
             return self.shed(Code::Overloaded);
         }
-        let mut message = Vec::with_capacity(bytes + call.channel.len() + 32);
-        Stored::encode(&mut message, id, &call.channel, self.time(), send);
-        self.log(asker, call, Action::Send(&message))
+        Ok(())
     }
 
     fn shed(&mut self, code: Code) -> Result<(), Error> {
@@ -210,7 +218,7 @@ impl Leading<'_> {
     }
 
     #[inline]
-    fn log(&mut self, asker: Asker, call: &Call, action: Action) -> Result<(), Error> {
+    pub(super) fn log(&mut self, asker: Asker, call: &Call, action: Action) -> Result<(), Error> {
         if self.host.load == Load::Extreme {
             return self.shed(Code::Overloaded);
         }
@@ -352,7 +360,7 @@ impl Leading<'_> {
     }
 
     #[inline]
-    fn topic_of_channel(&self, call: &Call) -> Result<&Topic, Error> {
+    pub(super) fn topic_of_channel(&self, call: &Call) -> Result<&Topic, Error> {
         name::check_channel(&call.channel)?;
         let topic = self.topic(call)?;
         match self.host.cluster.shard_of(&call.topic, &call.channel) {

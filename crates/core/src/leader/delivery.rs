@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use runnel_proto::limits::{MAX_WINDOW, window_cost};
-use runnel_proto::wire::{self, Credit, Delivery, Held, Interrupt, answer, event};
+use runnel_proto::wire::{self, Credit, Delivery, Finished, Held, Interrupt, answer, event};
 use runnel_proto::{Code, Position, Token};
 
 use super::Leading;
@@ -122,12 +122,15 @@ impl Leading<'_> {
         {
             self.leader.holds.loans.renew(id, None, self.host.now);
             self.changed(subject, Some(Code::LoanEnded));
+        } else if subject.record.is_closed() {
+            // It may have committed the last message without having been sent it.
+            self.changed(subject, None);
         }
     }
 
-    /// A channel has got a message, which is its last.
+    /// A channel has got a message. Its record has all that came with that one.
     #[inline]
-    pub(super) fn appended(&mut self, subject: Subject, message: &[u8], entry: &Bytes) {
+    pub(super) fn appended(&mut self, subject: Subject, seq: u64, message: &[u8], entry: &Bytes) {
         let Subject { slot, record } = subject;
         let (mut next, mut is_taken) = (Holds::first(&self.state.table, slot), false);
         while let Some(id) = next {
@@ -136,9 +139,9 @@ impl Leading<'_> {
             let is_live = hold.wait() == Wait::Nothing
                 && self.has_lease()
                 && self.host.clients.has_room(hold.connection);
-            if is_live && self.next_step(id, record) == Ok(record.last) {
-                let message = Stored::decode(message)
-                    .and_then(|stored| stored.to_wire(record.position(record.last), entry));
+            if is_live && self.next_step(id, record) == Ok(seq) {
+                let message =
+                    Stored::decode(message).and_then(|stored| stored.to_wire(record.position(seq), entry));
                 self.push(id, message.expect("a leader encoded it"));
                 self.host.counters.live_deliveries += 1;
                 is_taken = true;
@@ -147,7 +150,7 @@ impl Leading<'_> {
             }
         }
         if !is_taken {
-            self.keep_for_loan(subject, message);
+            self.keep_for_loan(subject, seq, message);
         }
     }
 
@@ -185,7 +188,22 @@ impl Leading<'_> {
                     self.leader.shard,
                     Turn::Hold(id),
                 );
+            } else if record.is_closed() {
+                self.finish(id, record);
             }
+        }
+    }
+
+    /// Tells a hold that it has had all of a closed channel, if it has. The end counts as one more
+    /// message delivered, so it is told once, and again after a `reattach`.
+    #[cold]
+    fn finish(&mut self, id: HoldId, record: &Record) {
+        let (hold, end) = (&mut self.leader.holds[id], record.position(record.last));
+        let cursor = record.cursor(hold.group).expect("a hold ends with its group");
+        if hold.delivered.max(record.position(cursor.committed)) == end {
+            hold.delivered = record.position(record.last + 1);
+            let finished = Finished { shard: self.leader.shard.0, token: hold.token.0, end: Some(end) };
+            self.host.clients.send(hold.connection, event::Kind::Finished(finished));
         }
     }
 
@@ -243,6 +261,7 @@ impl Leading<'_> {
         };
         let record = self.state.record(slot);
         match self.next_step(id, &record) {
+            Err(_) if record.is_closed() => self.rewake(id),
             Err(wait) => self.leader.holds.set_wait(id, wait),
             Ok(_) if !self.has_lease() => self.await_lease(id),
             Ok(first) if let Some(kept) = self.leader.pools.recent.get(record.position(first)) => {

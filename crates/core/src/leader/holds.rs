@@ -31,7 +31,7 @@ pub struct Hold {
     pub connection: ConnectionId,
     pub token: Token,
     pub round: u64,
-    /// The last message that was pushed.
+    /// The last message that was pushed, or one past it once the hold has been told that it is the end.
     pub delivered: Position,
     wait: Wait,
     /// What is left of the window. A message is pushed while anything is, so this may go negative.

@@ -8,6 +8,7 @@
 //! a majority was still in its term. And a new leader answers nothing that stops deliveries until
 //! its **fence** has passed: either that long, or until every member is known to be in its term.
 
+mod appends;
 mod asker;
 mod batch;
 mod calls;

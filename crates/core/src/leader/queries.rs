@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use runnel_proto::wire::{ChannelInfo, Empty, GroupInfo, Held, Route, answer, event};
+use runnel_proto::wire::{ChannelInfo, Empty, GroupInfo, Held, Paused, Route, answer, event};
 use runnel_proto::{Code, Error, Position, Token};
 
 use super::Leading;
@@ -262,7 +262,7 @@ impl Leading<'_> {
             active_at: record.active_at,
             unread_bytes: record.backlog.bytes(),
             unread_since: record.backlog.since().unwrap_or(0),
-            form: None,
+            form: record.form().cloned().map(Box::new),
             groups: groups.collect(),
             shard: self.leader.shard.0,
             leader: self.host.node.0,
@@ -281,8 +281,11 @@ pub(super) fn to_answer(outcome: Outcome) -> answer::Kind {
     match outcome {
         Outcome::Done => answer::Kind::Done(Empty {}),
         Outcome::Sent(position) => answer::Kind::Sent(position),
+        Outcome::Appended(receipt) => answer::Kind::Appended(receipt.into()),
         Outcome::Attached(token) => answer::Kind::Held(Held { token: token.0, ..Held::default() }),
-        Outcome::Paused(paused) => answer::Kind::Paused(paused),
+        Outcome::Paused { suspended_until, retry_at, attempts, parked } => {
+            answer::Kind::Paused(Paused { suspended_until, retry_at, attempts, parked })
+        }
         Outcome::Refused(code) => answer::Kind::Refused(code.into()),
     }
 }

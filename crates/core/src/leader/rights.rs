@@ -59,7 +59,10 @@ impl Leading<'_> {
     /// For a new call. Sends and commits wait in the log, which has bounds of its own.
     #[inline]
     pub(super) fn check_room(&self, from: ConnectionId, kind: &call::Kind) -> Result<(), Error> {
-        if matches!(kind, call::Kind::Send(_) | call::Kind::Commit(_) | call::Kind::Detach(_)) {
+        if matches!(
+            kind,
+            call::Kind::Send(_) | call::Kind::Append(_) | call::Kind::Commit(_) | call::Kind::Detach(_)
+        ) {
             return Ok(());
         }
         let (Some(connection), limits) = (self.host.clients.all.get(&from), self.host.config.per_connection)

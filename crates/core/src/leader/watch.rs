@@ -10,7 +10,7 @@ use crate::command::{Action, Change};
 use crate::counters::Counters;
 use crate::host::Host;
 use crate::ids::GroupId;
-use crate::state::{Applied, Observer, Outcome, SlotId, State, Subject};
+use crate::state::{Applied, Observer, SlotId, State, Subject};
 
 /// Watches a replica apply its entries. On a follower it does nothing.
 pub struct Watch<'a> {
@@ -59,10 +59,10 @@ impl Observer for Watch<'_> {
 }
 
 impl Leading<'_> {
-    fn call_applied(&mut self, Applied { origin, action, outcome, subject, entry }: Applied) {
+    fn call_applied(&mut self, Applied { origin, action, outcome, subject, is_birth, entry }: Applied) {
         // The others wait as queries, for a fence or for the news to spread.
         let answered_here = match action {
-            Action::Send(_) => true,
+            Action::Send(_) | Action::Append(_) => true,
             Action::Change(.., change) => !change.stops_deliveries(),
             Action::Admin(_) => false,
         };
@@ -79,7 +79,8 @@ impl Leading<'_> {
         if let Action::Change(key, group, _, Change::Borrow { .. }) = action {
             self.leader.pools.forget(key, group);
         }
-        if !matches!(outcome, Outcome::Refused(_)) {
+        if outcome.is_effective() {
+            self.host.counters.births += u64::from(is_birth);
             self.took_effect(action, subject, entry);
         }
         self.reconsider(subject.slot, subject.record);
@@ -91,9 +92,9 @@ impl Leading<'_> {
         match action {
             Action::Send(message) => {
                 counters.sends += 1;
-                counters.births += u64::from(subject.record.last == 1);
-                self.appended(subject, message, entry);
+                self.appended(subject, subject.record.last, message, entry);
             }
+            Action::Append(append) => self.append_applied(subject, append, entry),
             Action::Change(_, group, _, Change::Commit(_)) => {
                 counters.commits += 1;
                 self.committed_to(subject, group);

@@ -13,8 +13,7 @@ use crate::command::{self, Action, Change, Command, EVERY_GROUP, Membership, Ori
 use crate::control;
 use crate::counters::Counters;
 use crate::ids::{GroupId, ReplicaId, SessionId, TopicId};
-use crate::message::{Address, Location};
-use crate::storage::{EntryHeader, Placed};
+use crate::storage::EntryHeader;
 
 /// A call that has just been applied.
 pub struct Applied<'a> {
@@ -23,6 +22,8 @@ pub struct Applied<'a> {
     pub outcome: Outcome,
     /// Absent for a call that names no channel.
     pub subject: Option<Subject<'a>>,
+    /// Whether it began the channel's life.
+    pub is_birth: bool,
     /// The entry that `action` borrows from.
     pub entry: &'a Bytes,
 }
@@ -179,7 +180,14 @@ impl State {
                     self.sessions.record(origin, outcome);
                     observer.call_applied(
                         self,
-                        Applied { origin, action, outcome, subject: None, entry: &entry.data },
+                        Applied {
+                            origin,
+                            action,
+                            outcome,
+                            subject: None,
+                            is_birth: false,
+                            entry: &entry.data,
+                        },
                     );
                 }
                 Command::Call(origin, action) => {
@@ -209,30 +217,29 @@ impl State {
         observer: &mut impl Observer,
     ) {
         let before = self.counted(slot, record);
+        let is_absent = !record.exists();
+        if is_absent
+            && matches!(action, Action::Send(_))
+            && Record::decode(self.table.get(slot).1).is_ok_and(|stored| stored.exists())
+        {
+            observer.counters().sends_meeting_expiry += 1;
+        }
         let result = match action {
-            Action::Send(message) => {
-                if !record.exists()
-                    && Record::decode(self.table.get(slot).1).is_ok_and(|stored| stored.exists())
-                {
-                    observer.counters().sends_meeting_expiry += 1;
-                }
-                let offset = message.as_ptr() as u64 - entry.data.as_ptr() as u64;
-                let location =
-                    Location { address: Address(entry.address.0 + offset), length: message.len() as u32 };
-                self.send(slot, record, location)
-            }
+            Action::Send(message) => self.send(slot, record, entry.locate(message)),
+            Action::Append(append) => self.apply_append(slot, record, append, entry, observer.counters()),
             Action::Change(key, group, token, change) => {
                 self.change(key.topic, record, (group, token, origin.session), change)
             }
             Action::Admin(_) => unreachable!("it names no channel"),
         };
-        if result.is_ok() {
+        let outcome = result.unwrap_or_else(Outcome::Refused);
+        if outcome.is_effective() {
             self.put(slot, record, before);
         }
-        let outcome = result.unwrap_or_else(Outcome::Refused);
         self.sessions.record(origin, outcome);
-        let subject = Some(Subject { slot, record });
-        observer.call_applied(self, Applied { origin, action, outcome, subject, entry: &entry.data });
+        let (subject, is_birth) = (Some(Subject { slot, record }), is_absent && record.exists());
+        observer
+            .call_applied(self, Applied { origin, action, outcome, subject, is_birth, entry: &entry.data });
     }
 
     /// A settled record's topic, and what the census has of it.
@@ -251,18 +258,6 @@ impl State {
             eras.census.replace(before, after, now);
         }
         self.table.put(slot, record);
-    }
-
-    fn send(&mut self, slot: SlotId, record: &mut Record, location: Location) -> Result<Outcome, Code> {
-        let (topic, time, mut lives) = (self.table.get(slot).0.topic, self.summary.time, self.summary.lives);
-        let eras = self.summary.eras(topic).ok_or(Code::UnknownTopic)?;
-        eras.census.admit(eras.topic(), !record.exists(), time)?;
-        let run = record.send(eras.topic(), time, location, &mut lives)?;
-        self.summary.lives = lives;
-        let position = record.position(record.last);
-        self.runs.extend(run.map(|run| (position, run)));
-        self.placed.push((slot, Placed { topic, position, location, time, unread: true }));
-        Ok(Outcome::Sent(position))
     }
 
     fn change(
@@ -301,7 +296,7 @@ impl State {
                 return suspend(record, hold, now.saturating_add(duration).saturating_add(1), now);
             }
             Change::Resume => drop(for_cursors(record, hold, Cursor::resume)?),
-            Change::Fail => return Ok(Outcome::Paused(record.fail(hold, settings, now)?.paused())),
+            Change::Fail => return Ok(record.fail(hold, settings, now)?.paused().into()),
             Change::Delete { force } => record.delete(force)?,
         }
         Ok(Outcome::Done)
@@ -348,7 +343,7 @@ fn suspend(
     now: u64,
 ) -> Result<Outcome, Code> {
     let until = if until > now { until } else { 0 };
-    Ok(Outcome::Paused(for_cursors(record, hold, |cursor| cursor.suspend(until))?.paused()))
+    Ok(for_cursors(record, hold, |cursor| cursor.suspend(until))?.paused().into())
 }
 
 /// Changes a holder's cursor or, without a token, those that an operator names. Gives the last one.

@@ -4,6 +4,7 @@
 //! are not in the table, asked of the index; that runs beside the sync. When it is committed and they
 //! have arrived, it is applied. So applying never waits for a disk, and never fails.
 
+mod appending;
 mod apply;
 mod sessions;
 mod table;

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use runnel_proto::wire::Paused;
 use runnel_proto::{Code, Position, Token};
 
+use crate::append::Receipt;
 use crate::codec::{Malformed, Put, Reader};
 use crate::command::{ClientId, Origin};
 use crate::ids::{Map, SessionId};
@@ -19,8 +20,35 @@ pub enum Outcome {
     Done,
     Sent(Position),
     Attached(Token),
-    Paused(Paused),
+    /// Not a [`Paused`], in whose padding the tag would lie in the way of a [`Receipt`].
+    Paused {
+        suspended_until: u64,
+        retry_at: u64,
+        attempts: u32,
+        parked: bool,
+    },
     Refused(Code),
+    Appended(Receipt),
+}
+
+const _: () = assert!(size_of::<Outcome>() <= size_of::<Paused>());
+
+impl From<Paused> for Outcome {
+    fn from(Paused { suspended_until, retry_at, attempts, parked }: Paused) -> Outcome {
+        Outcome::Paused { suspended_until, retry_at, attempts, parked }
+    }
+}
+
+impl Outcome {
+    /// Whether the call took effect.
+    #[inline]
+    pub fn is_effective(self) -> bool {
+        match self {
+            Outcome::Refused(_) => false,
+            Outcome::Appended(receipt) => receipt.is_accepted(),
+            _ => true,
+        }
+    }
 }
 
 #[derive(Debug, Default, PartialEq)]
@@ -145,8 +173,14 @@ impl Session {
                 Outcome::Done => &[0],
                 Outcome::Sent(position) => &[1, position.life, position.seq],
                 Outcome::Attached(token) => &[2, token.0],
-                Outcome::Paused(p) => &[3, p.suspended_until, p.retry_at, p.attempts.into(), p.parked.into()],
+                Outcome::Paused { suspended_until, retry_at, attempts, parked } => {
+                    &[3, suspended_until, retry_at, attempts.into(), parked.into()]
+                }
                 Outcome::Refused(code) => &[4, code as u64],
+                Outcome::Appended(receipt) => {
+                    out.push(5);
+                    &receipt.to_numbers()
+                }
             };
             fields.iter().for_each(|&field| out.number(field));
         }
@@ -163,13 +197,19 @@ impl Session {
                 0 => Outcome::Done,
                 1 => Outcome::Sent(Position::new(reader.number()?, reader.number()?)),
                 2 => Outcome::Attached(Token(reader.number()?)),
-                3 => Outcome::Paused(Paused {
+                3 => Outcome::Paused {
                     suspended_until: reader.number()?,
                     retry_at: reader.number()?,
                     attempts: reader.number()?,
                     parked: reader.number::<u8>()? != 0,
-                }),
+                },
                 4 => Outcome::Refused(Code::try_from(reader.number::<i32>()?).map_err(|_| Malformed)?),
+                5 => Outcome::Appended(Receipt::from_numbers([
+                    reader.number()?,
+                    reader.number()?,
+                    reader.number()?,
+                    reader.number()?,
+                ])),
                 _ => return Err(Malformed),
             };
             session.outcomes.push_back((number, outcome));
@@ -189,7 +229,7 @@ mod tests {
             Outcome::Done,
             Outcome::Sent(Position::new(4, 5)),
             Outcome::Attached(Token(6)),
-            Outcome::Paused(paused),
+            paused.into(),
             Outcome::Refused(Code::Unread),
         ];
         let (session, mut sessions) = (SessionId(1), Sessions::default());

@@ -51,7 +51,7 @@ async fn a_bad_name_refuses_its_own_call_and_no_other() {
         let with_bad_group = TopicChange { add_groups: vec![name.into()], ..topic("jobs") };
         assert_refused(client.create_topic(with_bad_group).await, Code::BadName);
     }
-    assert_eq!(client.topics().await.unwrap().len(), 1);
+    assert_eq!(client.topics().await.unwrap().len(), 2);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -75,7 +75,7 @@ async fn an_unknown_topic_or_group_is_refused_and_not_created() {
 
     let mut session = Session::open(&cluster, client.locate(channel).unwrap().shard, "nowhere").await;
     assert_eq!(session.call("chat", 0, wire::send("hello")), Err(Code::UnknownTopic));
-    assert_eq!(client.topics().await.unwrap().len(), 1);
+    assert_eq!(client.topics().await.unwrap().len(), 2);
 }
 
 #[tokio::test(flavor = "multi_thread")]

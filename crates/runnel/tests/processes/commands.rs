@@ -186,7 +186,8 @@ async fn an_operator_creates_lists_changes_and_deletes_topics() {
     assert_eq!(shell.run("tail job -t jobs -g agent -n 1 --raw").await.ok(), "hello\n");
     shell.run("tail job -t jobs").await.failed(REFUSED, "UNKNOWN_GROUP");
     shell.run("topic delete jobs").await.ok();
-    assert_eq!(shell.run("topic list --json").await.json()["name"], "default");
+    let left = shell.run("topic list --json").await.json_lines();
+    assert_eq!(left.iter().map(|topic| &topic["name"]).collect::<Vec<_>>(), ["default", "streams"]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -29,9 +29,15 @@ async fn change_and_add(client: &Client, change: TopicChange, channel: &Channel,
 async fn topics_are_created_changed_and_kept_through_a_restart() {
     let mut cluster = Cluster::start(3);
     let client = cluster.client().await;
-    let [default] = client.topics().await.unwrap().try_into().unwrap();
+    let [default, streams] = client.topics().await.unwrap().try_into().unwrap();
     assert_eq!((&default.name[..], default.idle, default.history), ("default", HOUR, HOUR));
     assert_eq!((default.max_attempts, default.groups.len(), &default.groups[0].name[..]), (0, 1, "default"));
+    assert_eq!((&streams.name[..], streams.idle, streams.history), ("streams", NEVER, NEVER));
+    assert_eq!(streams.groups, []);
+    assert_refused(client.delete_topic("streams").await, Code::BadRequest);
+    let with_group = TopicChange { add_groups: vec!["agent".into()], ..topic("streams") };
+    assert_refused(client.set_topic(with_group).await, Code::BadRequest);
+    client.set_topic(TopicChange { max_channels: Some(9), ..topic("streams") }).await.unwrap();
 
     client.create_topic(TopicChange { max_attempts: Some(4), ..topic("jobs") }).await.unwrap();
     assert_refused(client.create_topic(topic("jobs")).await, Code::TopicExists);

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
 use runnel_check::history::Body;
+use runnel_core::append::Append;
 use runnel_core::command::{self, Action, Change, Command};
 use runnel_core::ids::SessionId;
 use runnel_core::message::{Address, Stored};
@@ -72,11 +73,10 @@ impl Copies {
             let call = (shard, origin.session, origin.number);
             self.calls.insert(call);
             match action {
-                Action::Send(message) => {
-                    let message =
-                        Stored::decode(message).and_then(|sent| sent.to_wire(Position::START, data));
-                    let message = message.expect("a leader encoded it");
-                    self.bodies.insert(record::body(&message.body, &message.headers));
+                Action::Send(message) => self.has_message(message, data),
+                Action::Append(append) => {
+                    let append = Append::decode(append).expect("a leader encoded it");
+                    append.messages().for_each(|message| self.has_message(message, data));
                 }
                 Action::Change(
                     key,
@@ -95,6 +95,12 @@ impl Copies {
                 _ => {}
             }
         }
+    }
+
+    fn has_message(&mut self, message: &[u8], data: &Bytes) {
+        let message = Stored::decode(message).and_then(|sent| sent.to_wire(Position::START, data));
+        let message = message.expect("a leader encoded it");
+        self.bodies.insert(record::body(&message.body, &message.headers));
     }
 
     pub fn assert_call(&self, call: CallKey) {

@@ -195,12 +195,12 @@ impl Leading<'_> {
 
     /// Call when a channel has got a message that no holder has taken.
     #[inline]
-    pub(super) fn keep_for_loan(&mut self, Subject { slot, record }: Subject, message: &[u8]) {
+    pub(super) fn keep_for_loan(&mut self, Subject { slot, record }: Subject, seq: u64, message: &[u8]) {
         let Pools { all, recent, .. } = &mut self.leader.pools;
         if !all.is_empty() {
             let key = self.state.table.get(slot).0;
             if all.iter().any(|pool| pool.scope.covers(key)) {
-                recent.keep(record.position(record.last), message, self.host.config.pool_bytes);
+                recent.keep(record.position(seq), message, self.host.config.pool_bytes);
             }
         }
     }

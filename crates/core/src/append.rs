@@ -1,0 +1,117 @@
+//! An append as it lies in the log, and its outcome as a session keeps it.
+//!
+//! ```text
+//! append  topic | channel | mode | form | order | 0, or 1 | id (16) | epoch | seq | count | (length | message)*
+//! ```
+//!
+//! Each message is whole, with its own checksum and its channel's name, so nothing that reads, moves or
+//! transfers messages knows that they came together.
+
+use runnel_proto::Position;
+use runnel_proto::wire::append::Mode;
+use runnel_proto::wire::{self, Appended};
+
+use crate::channel::{Key, Producer, Terms, decode_form, encode_form, is_accepted};
+use crate::codec::{Malformed, Put, Reader};
+use crate::ids::{LogTime, TopicId};
+use crate::message::Stored;
+
+/// An encoded append, taken apart.
+#[derive(Clone, Debug)]
+pub struct Append<'a> {
+    /// Its channel.
+    pub key: Key<'a>,
+    /// Its conditions.
+    pub terms: Terms<'a>,
+    messages: &'a [u8],
+}
+
+impl<'a> Append<'a> {
+    /// Appends the encoding of a call that the leader took at `time`.
+    pub fn encode(out: &mut Vec<u8>, key: Key, time: LogTime, append: &wire::Append) {
+        out.number(key.topic.0);
+        out.string(key.name);
+        out.push(append.mode() as u8);
+        encode_form(append.form.as_ref().unwrap_or(&wire::Form::default()), out);
+        out.string(&append.order);
+        out.push(append.producer.is_some().into());
+        append.producer.iter().for_each(|producer| Producer::from(producer).encode(out));
+        out.number(append.messages.len() as u64);
+        let mut message = Vec::new();
+        for send in &append.messages {
+            message.clear();
+            Stored::encode(&mut message, key.topic, key.name, time, send);
+            out.string(&message);
+        }
+    }
+
+    /// Leaves the messages as they are.
+    pub fn decode(bytes: &'a [u8]) -> Result<Append<'a>, Malformed> {
+        let reader = &mut Reader(bytes);
+        let key = Key { topic: TopicId(reader.number()?), name: reader.string()? };
+        let terms = Terms {
+            mode: Mode::try_from(reader.number::<i32>()?).map_err(|_| Malformed)?,
+            form: decode_form(reader)?,
+            order: reader.string()?,
+            producer: (reader.number::<u8>()? != 0).then(|| Producer::decode(reader)).transpose()?,
+            count: reader.number()?,
+        };
+        Ok(Append { key, terms, messages: reader.0 })
+    }
+
+    /// Gives its channel, if all of it can be decoded.
+    pub fn check(bytes: &'a [u8]) -> Result<Key<'a>, Malformed> {
+        let append = Append::decode(bytes)?;
+        let mut reader = Reader(append.messages);
+        (0..append.terms.count).try_for_each(|_| Stored::decode(reader.string()?).map(drop))?;
+        if reader.is_empty() { Ok(append.key) } else { Err(Malformed) }
+    }
+
+    /// Each an encoded [`Stored`], within the bytes that were decoded.
+    pub fn messages(&self) -> impl Iterator<Item = &'a [u8]> + use<'a> {
+        let mut reader = Reader(self.messages);
+        std::iter::from_fn(move || reader.string().ok())
+    }
+}
+
+/// An [`Appended`] in no more room than any other outcome, of which a node keeps one for each call in flight.
+/// A `seq` and a producer's numbers are below 2^53, so seven bytes hold them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Receipt {
+    /// Twice the verdict, and 1 if the channel is closed.
+    kind: u8,
+    life: [u8; 8],
+    seq: [u8; 7],
+    producer: [u8; 7],
+}
+
+impl Receipt {
+    pub fn from_numbers([kind, life, seq, producer]: [u64; 4]) -> Receipt {
+        let [[seq @ .., _], [producer @ .., _]] = [seq, producer].map(u64::to_le_bytes);
+        Receipt { kind: kind as u8, life: life.to_le_bytes(), seq, producer }
+    }
+
+    pub fn is_accepted(self) -> bool {
+        is_accepted(Appended::from(self).verdict())
+    }
+
+    pub fn to_numbers(self) -> [u64; 4] {
+        let wide = |bytes: &[u8]| bytes.iter().rfold(0, |number, &byte| number << 8 | u64::from(byte));
+        [self.kind.into(), wide(&self.life), wide(&self.seq), wide(&self.producer)]
+    }
+}
+
+impl From<Appended> for Receipt {
+    fn from(Appended { verdict, end, closed, producer }: Appended) -> Receipt {
+        let Position { life, seq } = end.unwrap_or_default();
+        Receipt::from_numbers([2 * verdict as u64 + u64::from(closed), life, seq, producer])
+    }
+}
+
+impl From<Receipt> for Appended {
+    fn from(receipt: Receipt) -> Appended {
+        let [kind, life, seq, producer] = receipt.to_numbers();
+        let end = (life != 0).then(|| Position::new(life, seq));
+        Appended { verdict: (kind / 2) as i32, end, closed: kind % 2 == 1, producer }
+    }
+}

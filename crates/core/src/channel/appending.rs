@@ -1,0 +1,115 @@
+//! The conditions of an append, and what it does to a record once they are met.
+
+use runnel_proto::Code;
+use runnel_proto::wire::append::Mode;
+use runnel_proto::wire::appended::Verdict;
+use runnel_proto::wire::{Appended, Form, Topic};
+
+use super::form::{Extras, is_same_type};
+use super::{Producer, Record};
+use crate::ids::LogTime;
+
+/// All of an append but its messages.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Terms<'a> {
+    /// Whether the channel may, or must, exist already.
+    pub mode: Mode,
+    /// The form of a channel that it makes. Otherwise the content type to match, and whether to close.
+    pub form: Form,
+    /// Empty if it has none.
+    pub order: &'a [u8],
+    /// Who counts it.
+    pub producer: Option<Producer>,
+    /// How many messages it has.
+    pub count: u64,
+}
+
+/// Whether an append with this verdict takes effect.
+pub fn is_accepted(verdict: Verdict) -> bool {
+    matches!(verdict, Verdict::Added | Verdict::Created)
+}
+
+impl Record {
+    /// The verdict on an append. What a producer has had accepted is repeated whatever has happened since.
+    pub fn judge(&self, terms: &Terms) -> Result<Verdict, Code> {
+        let plain = Extras::default();
+        let Extras { form, order, .. } = self.extras.as_deref().unwrap_or(&plain);
+        let is_same_type = is_same_type(&form.content_type, &terms.form.content_type);
+        match terms.mode {
+            Mode::Existing if !self.exists() => return Err(Code::NoSuchChannel),
+            Mode::New if self.exists() => {
+                let is_same =
+                    is_same_type && (form.closed, form.expiry) == (terms.form.closed, terms.form.expiry);
+                return Ok(if is_same { Verdict::Exists } else { Verdict::OtherForm });
+            }
+            _ => {}
+        }
+        let only_closes = terms.form.closed && terms.count == 0 && terms.producer.is_none();
+        let has_types = !form.content_type.is_empty() && !terms.form.content_type.is_empty();
+        Ok(match self.judge_producer(terms) {
+            Some(verdict @ (Verdict::StaleEpoch | Verdict::Repeated)) => verdict,
+            _ if form.closed && only_closes => Verdict::Repeated,
+            _ if form.closed => Verdict::IsClosed,
+            _ if terms.count != 0 && has_types && !is_same_type => Verdict::OtherForm,
+            Some(verdict) => verdict,
+            None if !terms.order.is_empty() && terms.order <= &order[..] => Verdict::OutOfOrder,
+            None if self.exists() => Verdict::Added,
+            None => Verdict::Created,
+        })
+    }
+
+    /// Nothing if the append is its producer's next, or has no producer.
+    fn judge_producer(&self, terms: &Terms) -> Option<Verdict> {
+        let Producer { epoch, seq, .. } = terms.producer?;
+        match self.last_of_producer(terms) {
+            None => (seq != 0).then_some(Verdict::Gap),
+            Some(last) if epoch < last.epoch => Some(Verdict::StaleEpoch),
+            Some(last) if epoch > last.epoch => (seq != 0).then_some(Verdict::EpochBegunLate),
+            Some(last) if seq <= last.seq => Some(Verdict::Repeated),
+            Some(last) => (seq - 1 != last.seq).then_some(Verdict::Gap),
+        }
+    }
+
+    fn last_of_producer(&self, terms: &Terms) -> Option<Producer> {
+        self.extras.as_ref()?.producers.last_of(terms.producer?.id)
+    }
+
+    /// Does all of an accepted append but add its messages, which [`Record::push`] then must. `lives`
+    /// counts the shard's births.
+    pub fn accept(
+        &mut self,
+        terms: &Terms,
+        topic: &Topic,
+        now: LogTime,
+        lives: &mut u64,
+    ) -> Result<(), Code> {
+        if terms.count != 0 {
+            self.check_room(topic, terms.count)?;
+        }
+        // The last that can refuse, and only where there are producers already.
+        if let Some(producer) = terms.producer {
+            self.extras.get_or_insert_default().producers.accept(producer, now)?;
+        }
+        if !terms.order.is_empty() {
+            terms.order.clone_into(&mut self.extras.get_or_insert_default().order);
+        }
+        if !self.exists() && terms.form != Form::default() {
+            self.extras.get_or_insert_default().form = terms.form.clone();
+        } else if terms.form.closed {
+            self.extras.get_or_insert_default().form.closed = true;
+        }
+        self.enliven(now, lives);
+        Ok(())
+    }
+
+    /// The answer to an append, from the record as it has left it.
+    pub fn appended(&self, terms: &Terms, verdict: Verdict) -> Appended {
+        let producer = self.last_of_producer(terms).map_or(0, |last| match verdict {
+            Verdict::StaleEpoch => last.epoch,
+            Verdict::Gap => last.seq + 1,
+            _ => last.seq,
+        });
+        let end = self.exists().then(|| self.position(self.last));
+        Appended { verdict: verdict.into(), end, closed: self.is_closed(), producer }
+    }
+}

@@ -1,0 +1,76 @@
+//! Adding messages to a channel: one by a send, or any number by an append.
+
+use runnel_proto::Code;
+
+use super::{Outcome, Pending, SlotId, State};
+use crate::append::Append;
+use crate::channel::{Record, Run, is_accepted};
+use crate::counters::Counters;
+use crate::ids::TopicId;
+use crate::message::{Address, Location};
+use crate::storage::Placed;
+
+impl Pending {
+    /// Where a part of its data lies.
+    #[inline]
+    pub(super) fn locate(&self, message: &[u8]) -> Location {
+        let offset = message.as_ptr() as u64 - self.data.as_ptr() as u64;
+        Location { address: Address(self.address.0 + offset), length: message.len() as u32 }
+    }
+}
+
+impl State {
+    #[inline]
+    pub(super) fn send(
+        &mut self,
+        slot: SlotId,
+        record: &mut Record,
+        location: Location,
+    ) -> Result<Outcome, Code> {
+        let (topic, time, mut lives) = (self.table.get(slot).0.topic, self.summary.time, self.summary.lives);
+        let eras = self.summary.eras(topic).ok_or(Code::UnknownTopic)?;
+        eras.census.admit(eras.topic(), !record.exists(), true, time)?;
+        let run = record.send(eras.topic(), time, location, &mut lives)?;
+        self.summary.lives = lives;
+        self.place(slot, topic, record, location, run);
+        Ok(Outcome::Sent(record.position(record.last)))
+    }
+
+    /// Everything that can refuse comes before the first message is added.
+    #[inline(never)]
+    pub(super) fn apply_append(
+        &mut self,
+        slot: SlotId,
+        record: &mut Record,
+        bytes: &[u8],
+        entry: &Pending,
+        counters: &mut Counters,
+    ) -> Result<Outcome, Code> {
+        let append = Append::decode(bytes).expect("an entry is checked when it is prepared");
+        let (terms, topic) = (&append.terms, append.key.topic);
+        let (time, mut lives) = (self.summary.time, self.summary.lives);
+        let eras = self.summary.eras(topic).ok_or(Code::UnknownTopic)?;
+        let verdict = record.judge(terms)?;
+        if is_accepted(verdict) {
+            eras.census.admit(eras.topic(), !record.exists(), terms.count != 0, time)?;
+            record.accept(terms, eras.topic(), time, &mut lives)?;
+            // Each message costs memory until the next checkpoint, which comes by this count.
+            counters.calls_applied += terms.count.saturating_sub(1);
+            let history = eras.topic().history;
+            self.summary.lives = lives;
+            for location in append.messages().map(|message| entry.locate(message)) {
+                let run = record.push(history, time, location);
+                self.place(slot, topic, record, location, run);
+            }
+        }
+        Ok(Outcome::Appended(record.appended(terms, verdict).into()))
+    }
+
+    /// Notes for the next checkpoint where a record's last message lies, and the run that it completed.
+    #[inline(always)]
+    fn place(&mut self, slot: SlotId, topic: TopicId, record: &Record, location: Location, run: Option<Run>) {
+        let (position, time) = (record.position(record.last), self.summary.time);
+        self.runs.extend(run.map(|run| (position, run)));
+        self.placed.push((slot, Placed { topic, position, location, time, unread: true }));
+    }
+}
