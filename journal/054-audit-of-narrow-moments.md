@@ -54,3 +54,6 @@ That run's logs also had a false alarm. A node whose greeting to a peer was dela
 `audit/run --act members --nodes 6` at **4ee8ab2**, made once, on a busy machine: **no promise was broken.** It had 40 faults and steps, 962,040 sends and
 84,069 loans, and caught 63 of 63 plants. Three shards lost a zone while they had four voters, and none of 1,204 sends was late. All 26 late
 calls to a later leader or connection were refused. No `Hello` was lost.
+
+The fix for witnesses that have forgotten came later. At **33f8e84** only `--step restore_two_removed --step wipe_and_roll_back` was run, with founding. It held,
+with 200,518 sends and 56 of 56 plants. The whole act was not run there, and `salvage`, `secured` and `faults` not with these rules on any fixed binary.
