@@ -10,7 +10,7 @@ const fn millis(millis: u64) -> Duration {
     Duration::from_millis(millis)
 }
 
-/// How often timers are looked at. Each look costs in proportion to shards and peers, never channels.
+/// How often timers are looked at, unless the node is quiet. Each look costs in proportion to shards and peers, never channels.
 pub const TICK: Duration = millis(25);
 /// How often nodes that depend on each other say that they are there.
 pub const BEAT: Duration = millis(100);

@@ -90,6 +90,8 @@ counters! {
     replicas_deleted,
     /// Replicas given up because damage was found in them.
     damaged_replicas,
+    /// Looks at the timers: 40 a second, or 10 while the node is quiet.
+    ticks,
     /// Ticks at which too few witnesses had recorded this node's writes.
     unwitnessed_ticks,
     /// Records looked up in the index.

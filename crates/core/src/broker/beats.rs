@@ -8,7 +8,7 @@ use std::time::Duration;
 use runnel_proto::{NodeId, ShardId};
 
 use super::Broker;
-use crate::config::{BEAT, Instant, LEASE, SLOW_BEAT};
+use crate::config::{BEAT, Instant, LEASE};
 use crate::control::MAX_MEMBERS;
 use crate::host::{Peer, Purpose, Reading};
 use crate::notes::{Note, Witnessed};
@@ -268,10 +268,8 @@ impl Broker {
             let (beat, awaits_move) = (self.beat_for(node), self.awaits_move(node));
             let peer = self.host.peers.all.get_mut(&node).expect("it was due");
             let is_there = peer.heard_within(now, FORGOTTEN);
-            // Beats fall on common moments, so that an idle node wakes once for all of its peers.
             let is_often = peer.close || (peer.wants_beats || awaits_move) && is_there;
-            let pause = if is_often { BEAT } else { SLOW_BEAT }.as_micros() as u64;
-            peer.beat_due = Instant::from_micros((now.as_micros() as u64 / pause + 1) * pause);
+            peer.beat_due = if is_often { self.ticks.beat_at() } else { self.ticks.slow_beat_at() };
             let is_behind = is_there && peer.cluster_version < self.host.cluster.version;
             if is_behind && peer.cluster_sent_at.is_none_or(|at| now >= at + 3 * BEAT) {
                 peer.cluster_sent_at = Some(now);

@@ -22,6 +22,7 @@ impl Broker {
         if self.followed.version == self.host.cluster.version {
             return;
         }
+        self.ticks.is_quiet = false;
         let cluster = self.host.cluster.clone();
         let before = std::mem::replace(&mut self.followed, cluster.clone());
         // Each step of each move is a new description, and every client has a connection to every node.

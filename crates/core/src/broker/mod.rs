@@ -11,6 +11,7 @@ mod description;
 mod disk;
 mod guard;
 mod hearsay;
+mod quiet;
 mod recovery;
 mod requests;
 mod salvage;
@@ -18,6 +19,7 @@ mod slowness;
 mod steward;
 mod stopping;
 mod tally;
+mod ticks;
 mod usage;
 #[cfg(test)]
 mod witness_model;
@@ -31,7 +33,7 @@ use runnel_proto::{Code, Error, NodeId, ShardId};
 pub use guard::{Credential, Verified};
 pub use recovery::Start;
 
-use crate::config::{CLIENT_SILENCE, Instant, TICK};
+use crate::config::{CLIENT_SILENCE, Instant};
 use crate::counters::Counters;
 use crate::host::{Host, Load, Turn};
 use crate::ids::ConnectionId;
@@ -46,6 +48,7 @@ use slowness::Slowness;
 use steward::Steward;
 use stopping::Stopping;
 use tally::Tally;
+use ticks::Ticks;
 use usage::Usages;
 
 /// A gap between turns as long as this means that the process was paused or starved.
@@ -117,7 +120,7 @@ pub struct Broker {
     checkpoints: Checkpoints,
     /// Names this start, so that an echo of an earlier one is not taken for one of its own.
     process: u64,
-    tick_due: Instant,
+    ticks: Ticks,
     /// Replicas that wait for a sync.
     syncing: Vec<ShardId>,
     /// By shard: the replica has been advanced, and its turn has not been finished.
@@ -175,10 +178,11 @@ impl Broker {
         self.drop_outrun_replicas(&mut tally.over(log, now));
         // The description goes into the log ahead of anything that is done because of it.
         self.follow_description(&mut tally.over(log, now));
-        if now >= self.tick_due {
-            self.tick_due = now + TICK;
-            self.tick(&tally);
+        if now >= self.ticks.next_at() {
+            let is_beat = self.ticks.begin(now, self.host.clock.wall().0);
+            self.tick(&tally, is_beat);
         }
+        let has_touched = !self.replicas.touched.is_empty();
         self.write_notes(&mut tally.over(log, now));
         if self.host.health.serving {
             let log = &mut tally.over(log, now);
@@ -190,6 +194,7 @@ impl Broker {
         self.follow_description(&mut tally.over(log, now));
         self.send_beats();
         self.tally = tally;
+        self.ticks.is_quiet = self.ticks.is_quiet && self.is_quiet(has_touched);
     }
 
     fn advance_replicas(&mut self, log: &mut impl Log) {
@@ -238,8 +243,9 @@ impl Broker {
         }
     }
 
-    fn tick(&mut self, tally: &Tally) {
+    fn tick(&mut self, tally: &Tally, is_beat: bool) {
         let now = self.host.now;
+        self.host.counters.ticks += 1;
         self.tick_peers();
         if now >= self.clients_checked_at + CLIENT_CHECK && now >= self.host.dazed_until {
             self.clients_checked_at = now;
@@ -292,12 +298,19 @@ impl Broker {
         self.host.pulls = replicas().filter(|replica| replica.is_pulling()).count();
         self.replicas.touch_all(|replica| {
             replica.state.table.eviction = eviction;
-            self.host.counters.evictions += replica.state.table.tick();
+            if is_beat {
+                self.host.counters.evictions += replica.state.table.age();
+            }
             replica.replace_if_damaged(&mut self.host);
             replica.tick(&mut self.host, retained);
         });
+        // All nodes tick together, so campaigns that waited for a tick would begin together, and split the votes.
+        let stirrings = self.replicas.iter().map(Replica::stirs_at).filter(|&at| at > now);
+        stirrings.for_each(|at| self.ticks.hasten(at));
         self.tick_steward();
-        self.tick_usage();
+        if is_beat {
+            self.tick_usage();
+        }
     }
 
     /// When the next turn must begin, if nothing happens before.
@@ -308,7 +321,7 @@ impl Broker {
         if self.host.health.serving && has_work {
             return self.host.now;
         }
-        self.lingering.values().copied().fold(self.tick_due, Instant::min)
+        self.lingering.values().copied().fold(self.ticks.next_at(), Instant::min)
     }
 
     /// What the batch that is sealed now must carry.

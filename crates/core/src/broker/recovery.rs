@@ -102,7 +102,7 @@ impl Broker {
             tally: Default::default(),
             checkpoints: Default::default(),
             process: host.random(),
-            tick_due: host.now,
+            ticks: Default::default(),
             syncing: Vec::new(),
             has_chore: Vec::new(),
             synced: Address(0),

@@ -36,6 +36,11 @@ impl Slowness {
         }
         now < self.until
     }
+
+    /// Whether some slow ticks have yet to be cancelled.
+    pub fn has_doubts(&self) -> bool {
+        self.slow_ticks != 0
+    }
 }
 
 #[cfg(test)]

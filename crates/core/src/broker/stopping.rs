@@ -31,7 +31,7 @@ impl Broker {
         }
         let now = self.host.now;
         self.stopping = Some(Stopping { since: now, led: (usize::MAX, now) });
-        self.host.is_stopping = true;
+        (self.host.is_stopping, self.ticks.is_quiet) = (true, false);
         tracing::info!(leads = self.count_led(), "stopping");
         let stranded = self.replicas.iter().filter(|replica| self.is_needed_by(replica));
         let shards: Vec<u32> = stranded.map(|replica| replica.shard.0).collect();

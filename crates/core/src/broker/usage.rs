@@ -12,7 +12,7 @@ use runnel_proto::{NodeId, ShardId};
 
 use super::Broker;
 use crate::census::Full;
-use crate::config::{BEAT, Instant, SLOW_BEAT};
+use crate::config::{Instant, SLOW_BEAT};
 use crate::ids::TopicId;
 use crate::peer::Usage;
 use crate::replica::Replica;
@@ -28,7 +28,6 @@ pub struct Usages {
     shards: BTreeMap<(u32, u32), (Usage, Instant)>,
     /// The sums that have every shard in them, by topic.
     sums: BTreeMap<u32, Usage>,
-    summed_at: Instant,
 }
 
 impl Usages {
@@ -98,15 +97,11 @@ impl Broker {
 
     /// Has the leaders refuse what their topics have no room for, or take it again.
     pub(super) fn tick_usage(&mut self) {
-        if self.host.now < self.usages.summed_at + BEAT {
-            return;
-        }
         let limited: Vec<Topic> = self.host.cluster.topics.iter().filter(is_limited).cloned().collect();
         let is_kept = |id: u32| limited.iter().any(|topic| topic.id == id);
         let has_seat = self.has_seat(self.host.node);
         self.usages.shards.retain(|&(topic, _), _| has_seat && is_kept(topic));
         self.usages.sums.retain(|&topic, _| is_kept(topic));
-        self.usages.summed_at = self.host.now;
         self.usages.own = limited.iter().flat_map(|topic| self.own_usage(topic)).collect();
         if has_seat {
             self.usage_arrived(&self.usages.own.clone());

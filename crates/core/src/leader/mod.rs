@@ -153,6 +153,22 @@ impl Leader {
         !self.pools.is_empty()
     }
 
+    /// Whether [`Leading::tick`] has nothing urgent to do before `until`. The control group's leader has its reviews.
+    pub fn is_quiet(&self, host: &Host, until: Instant) -> bool {
+        let (reached, at) = self.reached;
+        let latest = host.clock.latest(until).max(reached + (until - at).as_millis() as u64);
+        self.shard != ShardId::CONTROL
+            && self.is_established()
+            && !self.disk_full
+            && self.batches.due().is_none()
+            && self.put_off.is_empty()
+            && self.held_back.is_empty()
+            && self.recount.is_none()
+            && self.pools.is_empty()
+            && self.holds.loans.is_empty()
+            && self.holds.next_due(latest).is_none()
+    }
+
     /// Proposes nothing before then, unless more comes that is in a hurry.
     pub fn postpone(&mut self, until: Instant) {
         self.batches.postpone(until);

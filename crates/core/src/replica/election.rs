@@ -76,11 +76,21 @@ impl Replica {
         self.vigil.campaign_at += self.vigil.campaign_at - host.now;
     }
 
+    /// When it gives up on its leader, unless it hears from it.
+    pub(super) fn gives_up_at(&self) -> Option<Instant> {
+        self.vigil.leader_heard_at.map(|at| at + SILENCE)
+    }
+
+    /// When it does that, or else campaigns. A time that has passed means nothing.
+    pub fn stirs_at(&self) -> Instant {
+        self.gives_up_at().unwrap_or(self.vigil.campaign_at)
+    }
+
     pub(super) fn watch_leader(&mut self, host: &mut Host) {
         if host.now < host.dazed_until {
             return;
         }
-        if self.vigil.leader_heard_at.is_some_and(|at| host.now >= at + SILENCE) {
+        if self.gives_up_at().is_some_and(|at| host.now >= at) {
             self.lose_leader(host);
         }
         if self.vigil.has_leader()
@@ -91,7 +101,8 @@ impl Replica {
         }
         self.consensus.campaign();
         let pause = TICK * (2 << self.vigil.campaigns.min(2));
-        self.vigil.campaign_at = host.now + pause + jitter(pause, host);
+        // Not at the very moment at which the next in the list begins.
+        self.vigil.campaign_at = host.now + TICK / 2 + pause + jitter(pause, host);
         self.vigil.campaigns += 1;
     }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use runnel_proto::NodeId;
+use runnel_proto::wire::Shard;
 use smallvec::SmallVec;
 
 use super::Replica;
@@ -216,6 +217,15 @@ impl Replica {
             self.track_role(host);
             self.consensus.hand_over(successor);
         }
+    }
+
+    /// Whether this is the leader that the shard should have, and the followers need nothing before `until`.
+    pub(super) fn are_followers_quiet(&self, host: &Host, until: Instant) -> bool {
+        let is_preferred = |placed: &Shard| placed.nodes.first() == Some(&host.node.0) && !placed.is_moving();
+        host.cluster.shard(self.shard).is_some_and(is_preferred)
+            && until <= self.followers.majority_at + QUORUM_LOST
+            && self.consensus.followers().all(|follower| self.followers.keeps_up(follower.id, until))
+            && self.next_member_change(host).is_none()
     }
 
     /// Whether a member that is there needs entries from before the last checkpoint.

@@ -17,6 +17,7 @@ use runnel_proto::{NodeId, ShardId};
 
 pub use recovery::Replay;
 
+use crate::config::Instant;
 use crate::consensus::Consensus;
 use crate::counters::Counters;
 use crate::host::{Host, Load};
@@ -339,6 +340,20 @@ impl Replica {
         let retained = if self.is_feeding(host.now) { retained * FEEDING } else { retained };
         let unneeded = self.everywhere.max(self.consensus.last_index().saturating_sub(retained));
         self.consensus.log_mut().compact(unneeded.min(self.state.saved_index()));
+    }
+
+    /// Whether [`Replica::tick`] has nothing to do before `until`, unless something happens.
+    pub fn is_quiet(&self, host: &Host, until: Instant) -> bool {
+        let is_settled = self.is_rebuilt
+            && !self.damaged
+            && !self.has_unapplied()
+            && self.transfer.is_absent()
+            && self.members_known_at == self.state.summary.members_changed_at;
+        is_settled
+            && match &self.leader {
+                Some(leader) => leader.is_quiet(host, until) && self.are_followers_quiet(host, until),
+                None => !self.consensus.leads() && self.gives_up_at().is_some_and(|at| at >= until),
+            }
     }
 
     /// The spaces that the store must keep for this replica.

@@ -50,6 +50,11 @@ struct Pull {
 }
 
 impl Transfer {
+    /// None is needed or under way.
+    pub fn is_absent(&self) -> bool {
+        self.needed.is_none() && self.pull.is_none()
+    }
+
     /// 0 if no transfer is under way.
     pub fn space(&self) -> SpaceId {
         self.pull.as_ref().map_or(SpaceId(0), |pull| pull.space)

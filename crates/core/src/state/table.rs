@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 
 use crate::channel::{Key, Record};
 use crate::codec::{Malformed, Put, Reader};
-use crate::config::TICK;
+use crate::config::BEAT;
 use crate::ids::TopicId;
 use crate::storage::{Records, Unread};
 
@@ -29,6 +29,8 @@ id! {
 
 /// How many slots are worth warming together: more would push the first out of the cache again.
 pub const WARM_AT_ONCE: usize = 64;
+/// The time moves the hand by so many slots at once. A few at a time, each would be a miss in the processor's cache.
+const STRIDE: usize = 512;
 /// What a slot costs beyond its bytes: itself, and its share of the hash table and of what is spare.
 const SLOT_OVERHEAD: u64 = size_of::<Slot>() as u64 + 16;
 /// Allocators round up to this anyway.
@@ -103,6 +105,8 @@ pub struct Table {
     saving: Vec<SlotId>,
     wanted: Records,
     hand: usize,
+    /// Steps that the hand is behind the time.
+    owed: usize,
     bytes: u64,
     held_bytes: u64,
     scratch: Vec<u8>,
@@ -117,7 +121,8 @@ fn spread(hash: u32) -> u64 {
 impl Table {
     /// The seed keeps clients from choosing names that collide.
     pub fn new(seed: u64) -> Table {
-        Table { hasher: FixedState::with_seed(seed), ..Table::default() }
+        // A node's tables should not all take their strides in the same turn.
+        Table { hasher: FixedState::with_seed(seed), owed: seed as usize % STRIDE, ..Table::default() }
     }
 
     pub fn len(&self) -> usize {
@@ -340,17 +345,32 @@ impl Table {
         self.move_hand(commands * if is_pressed { 8 } else { 1 })
     }
 
-    /// Moves it on by a tick's share of a round, so that a shard that has fallen quiet gives its memory
+    /// Moves it on by a beat's share of a round, so that a shard that has fallen quiet gives its memory
     /// back too. A round takes as long as a slot may lie unused. Says how many slots went.
-    pub fn tick(&mut self) -> u64 {
-        let ticks = usize::from(self.eviction.age.max(1)) * (1_000 / TICK.as_millis() as usize);
-        let steps = self.slots.len().div_ceil(ticks);
+    pub fn age(&mut self) -> u64 {
+        let beats = usize::from(self.eviction.age.max(1)) * (1_000 / BEAT.as_millis() as usize);
+        self.owed += self.slots.len().div_ceil(beats);
+        if self.owed < STRIDE.min(self.slots.len()) {
+            return 0;
+        }
+        let steps = std::mem::take(&mut self.owed);
+        self.warm_old(steps);
         let ends_round = self.hand + steps >= self.slots.len();
         let evicted = self.move_hand(steps);
         if ends_round && self.len() < self.slots.len() / 2 {
             self.shrink();
         }
         evicted
+    }
+
+    /// As [`Table::warm`], for what it takes to evict the old slots among the hand's next.
+    fn warm_old(&self, steps: usize) {
+        let Eviction { second, age, .. } = self.eviction;
+        let ahead = self.slots.iter().skip(self.hand + 1).take(steps);
+        let old = ahead.filter(|slot| slot.pins == 0 && second.wrapping_sub(slot.used_at) >= age);
+        let old = old.filter_map(|slot| Some((spread(slot.hash), slot.bytes.first()?)));
+        black_box(old.clone().fold(0, |sum, (_, byte)| sum ^ byte));
+        black_box(old.filter_map(|(hash, _)| self.by_key.find(hash, |_| true)).fold(0, |sum, id| sum ^ id.0));
     }
 
     /// A slot's place is its id, so only those at the end can go.
@@ -407,7 +427,7 @@ mod tests {
 
         let mut wait = |second| {
             table.eviction = Eviction { second, age: 2, ..Eviction::default() };
-            (0..200).map(|_| table.tick()).sum::<u64>()
+            (0..200).map(|_| table.age()).sum::<u64>()
         };
         assert_eq!((wait(1), wait(2)), (0, 998));
         assert_eq!((table.peek(key(5)), table.peek(key(9))), (Some(ids[5]), Some(ids[9])));

@@ -7,6 +7,7 @@ mod known_elsewhere;
 mod members;
 mod old_news;
 mod pools;
+mod quiet;
 mod restored;
 mod seeds;
 mod witnesses;

@@ -94,7 +94,7 @@ impl Machine {
     pub fn sync(&mut self) {
         // Without a tick, which would only cost time.
         self.broker.host.now += BEAT;
-        self.broker.tick_due = self.broker.host.now + BEAT;
+        self.broker.ticks.put_off(self.broker.host.now + BEAT);
         self.flush();
         if self.notes.0.len() > self.disk.notes.len() && self.broker.distrust().is_none() {
             self.disk.notes.extend_from_slice(&self.notes.0[self.disk.notes.len()..]);
