@@ -29,6 +29,11 @@ const DEAD_SWEEPS = 12;
 /** 5 s: a connection on which nothing was sent for this long is pinged. */
 const KEEP_ALIVE_SWEEPS = 20;
 
+/** All clients sweep on the same quarters of a second, so that an idle node wakes once for many pings. */
+export function untilSweep(timeOfDay: number): number {
+  return 1.5 * SWEEP_MS - ((timeOfDay + SWEEP_MS / 2) % SWEEP_MS);
+}
+
 export type RequestKind = NonNullable<wire.Request["kind"]>;
 export type EventKind = NonNullable<wire.Event["kind"]>;
 

@@ -10,7 +10,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { Waiters, onAbort } from "./aborts.js";
 import { Bearer, type TokenSource } from "./bearer.js";
 import { type AnswerTo, Call, type CallOptions, Detach } from "./calls.js";
-import { type Connection, type EventKind, type Owner, SWEEP_MS } from "./connection.js";
+import { type Connection, type EventKind, type Owner, SWEEP_MS, untilSweep } from "./connection.js";
 import type { Description } from "./description.js";
 import type { Dialer } from "./dialer.js";
 import { HoldLost, Refused, RunnelError, Unknown, handled } from "./errors.js";
@@ -49,7 +49,7 @@ export class Engine implements Owner {
   /** Calls that wait for the description. */
   readonly #unrouted = new Set<Call>();
   readonly #started = new Waiters();
-  readonly #sweeper = setInterval(() => this.#sweep(), SWEEP_MS);
+  #sweeper = setTimeout(() => this.#sweep(), SWEEP_MS);
   readonly #bearer: Bearer;
   /** The access token that was in each connection's `Hello`, and the one that it was given last. */
   readonly #shown = new WeakMap<Connection, { first: string; last: string }>();
@@ -151,7 +151,7 @@ export class Engine implements Owner {
     if (this.#isClosed) return;
     this.#isClosed = true;
     this.#stop();
-    clearInterval(this.#sweeper);
+    clearTimeout(this.#sweeper);
     this.nodes.close();
     for (const call of this.#unrouted) call.giveUp("CLOSED");
     this.#unrouted.clear();
@@ -329,6 +329,7 @@ export class Engine implements Owner {
   }
 
   #sweep(): void {
+    this.#sweeper = setTimeout(() => this.#sweep(), untilSweep(Date.now()));
     this.#bearer.askIfDue();
     let isStuck = false;
     for (const session of this.#sessions.values()) {

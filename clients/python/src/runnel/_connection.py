@@ -38,6 +38,11 @@ DEAD_SWEEPS = 12
 KEEP_ALIVE_SWEEPS = 20
 
 
+def until_sweep(time_of_day: float) -> float:
+    """All clients sweep on the same quarters of a second, so that an idle node wakes once for many pings."""
+    return 1.5 * SWEEP - (time_of_day + SWEEP / 2) % SWEEP
+
+
 def split_address(address: str) -> tuple[str, int]:
     host, _, port = address.rpartition(":")
     if not (host and port.isdecimal() and int(port) < 1 << 16):

@@ -6,13 +6,14 @@ Everything runs in callbacks of one event loop and never awaits, so cancelling a
 from __future__ import annotations
 
 import asyncio
+import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import TypeVar
 
 from ._bearer import Bearer, Provider
 from ._calls import AnyCall, Budget, Call, Detach
-from ._connection import SWEEP, Connection, Dialer
+from ._connection import SWEEP, Connection, Dialer, until_sweep
 from ._errors import Error, Refused, refusal
 from ._nodes import Description, Nodes
 from ._session import Session
@@ -312,7 +313,7 @@ class Engine:
         call.expire(self.nodes)
 
     def _sweep(self) -> None:
-        self._sweeper = self.loop.call_later(SWEEP, self._sweep)
+        self._sweeper = self.loop.call_later(until_sweep(time.time()), self._sweep)
         self._bearer.ask_if_due()
         is_stuck = False
         for session in self._sessions.values():

@@ -25,6 +25,26 @@ const DEAD_SWEEPS: u32 = 12;
 /// only way for an idle holder to learn that its node has lost power and come back.
 const KEEP_ALIVE_SWEEPS: u32 = 20;
 
+/// The moments of the sweeps, which are the quarters of a second of the time of day.
+#[derive(Debug)]
+pub(super) struct Sweeps {
+    start: Instant,
+    since_epoch: Duration,
+}
+
+impl Sweeps {
+    pub fn new(start: Instant, since_epoch: Duration) -> Sweeps {
+        Sweeps { start, since_epoch }
+    }
+
+    /// The one that follows a sweep at `now`. It is at least half a [`SWEEP`] away, however late that was.
+    pub fn after(&self, now: Instant) -> Instant {
+        let earliest = now + SWEEP / 2;
+        let past = (self.since_epoch + (earliest - self.start)).as_nanos() % SWEEP.as_nanos();
+        earliest + SWEEP - Duration::from_nanos(past as u64)
+    }
+}
+
 /// Whom a connection is meant to reach.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Target {

@@ -145,7 +145,9 @@ impl Builder {
     ///
     /// Outside a tokio runtime. Once it is built, the client can be used from any thread.
     pub fn build(self) -> Result<Client, Error> {
-        let shared = Arc::new(Shared::new(Machine::new(self.config, rand::random(), now())?));
+        let mut machine = Machine::new(self.config, rand::random(), now())?;
+        machine.set_time_of_day(now(), std::time::UNIX_EPOCH.elapsed().unwrap_or_default());
+        let shared = Arc::new(Shared::new(machine));
         driver::spawn(shared.clone(), self.tls, self.provider);
         let patience = Patience::new(self.deadline);
         Ok(Client { handle: Handle::new(shared, patience), patience })

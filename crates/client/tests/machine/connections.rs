@@ -54,6 +54,16 @@ fn an_idle_connection_is_pinged_every_five_seconds() {
 }
 
 #[test]
+fn pings_fall_on_the_quarters_of_a_second_of_the_time_of_day() {
+    let (mut stage, _) = Stage::holding(config());
+    stage.machine.set_time_of_day(stage.now, std::time::Duration::from_millis(7_060));
+    stage.wait(4_939);
+    assert_eq!(stage.pings, []);
+    stage.wait(1);
+    assert_eq!(stage.pings, [1, 2, 3]);
+}
+
+#[test]
 fn a_node_that_owes_an_answer_is_pinged_and_left_only_if_that_brings_nothing() {
     let (mut stage, _) = Stage::holding(config());
     let connection = stage.connections[&1];

@@ -14,7 +14,7 @@ mod transport;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use runnel_proto::wire::Cluster;
 use runnel_proto::{Code, Error, NodeId, ShardId};
@@ -24,7 +24,7 @@ use self::bearer::Bearer;
 use super::agenda::{Agenda, CallId, HoldId, MemberId, Output, Timer};
 use super::call::Call;
 use super::config::Config;
-use super::connection::{Haste, SWEEP};
+use super::connection::{Haste, SWEEP, Sweeps};
 use super::connections::Connections;
 use super::hold::Hold;
 use super::member::{Member, Terms};
@@ -75,6 +75,7 @@ pub struct Machine {
     trouble: Option<String>,
     /// How many sweeps in a row have found a shard that is needed and not open.
     stuck_sweeps: u32,
+    sweeps: Sweeps,
     cluster: Option<Arc<Cluster>>,
     /// A node has been asked for a newer one since the last sweep.
     has_asked: bool,
@@ -108,6 +109,7 @@ impl Machine {
             agenda: Agenda::default(),
             trouble: None,
             stuck_sweeps: 0,
+            sweeps: Sweeps::new(now, Duration::ZERO),
             cluster: None,
             has_asked: false,
             leaders: BTreeMap::new(),
@@ -124,6 +126,12 @@ impl Machine {
         machine.connections.explore(None, &mut machine.agenda);
         machine.agenda.set(now + SWEEP, Timer::Sweep);
         Ok(machine)
+    }
+
+    /// Says how long after the Unix epoch `now` is. The client then pings at the same times of day as all others,
+    /// so that an idle node wakes once for many. Nothing else depends on it.
+    pub fn set_time_of_day(&mut self, now: Instant, since_epoch: Duration) {
+        self.sweeps = Sweeps::new(now, since_epoch);
     }
 
     /// The next thing for the driver to do.

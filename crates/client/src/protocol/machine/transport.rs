@@ -12,7 +12,7 @@ use runnel_proto::{Code, Error, NodeId, ShardId, frame};
 use super::Machine;
 use super::routing::REMOVED;
 use crate::protocol::agenda::{ConnectionId, MemberId, Timer};
-use crate::protocol::connection::{Haste, SWEEP};
+use crate::protocol::connection::Haste;
 use crate::protocol::session::{Session, State};
 
 /// One write takes no further requests past this size. The rest stay unsent, and so can be refused.
@@ -142,7 +142,7 @@ impl Machine {
         self.ask_for_token(now);
         self.has_asked = false;
         self.take_up_offer();
-        self.agenda.set(now + SWEEP, Timer::Sweep);
+        self.agenda.set(self.sweeps.after(now), Timer::Sweep);
     }
 
     /// Every node offers the same, so one is asked, and another only after a sweep.
