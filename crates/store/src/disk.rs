@@ -22,6 +22,8 @@ pub trait Disk: Send + Sync {
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>>;
     /// Gives a file an unused name.
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+    /// Says that what a file holds will not be read again.
+    fn disregard(&self, _name: &str) {}
     /// Removes a name.
     fn remove(&self, name: &str) -> io::Result<()>;
     /// Makes all creations, renames and removals durable.
@@ -76,6 +78,13 @@ impl Disk for Directory {
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         fs::rename(self.0.join(from), self.0.join(to))
+    }
+
+    #[cfg(target_os = "linux")]
+    fn disregard(&self, name: &str) {
+        if let Ok(file) = fs::File::open(self.0.join(name)) {
+            let _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed);
+        }
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {

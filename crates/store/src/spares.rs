@@ -65,6 +65,8 @@ impl Spares {
         self.counters.segments_recycled.add(1);
         let name = format!("recycled-{segment}{ENDING}");
         self.disk.rename(&segment.file_name(), &name)?;
+        // Large writes have left large pages in the system's cache, and every small one would dirty a whole such page.
+        self.disk.disregard(&name);
         self.ready.lock().push(name);
         Ok(())
     }
