@@ -9,19 +9,18 @@ use std::sync::Arc;
 use std::thread::{Builder, Scope};
 use std::time::{Duration, Instant};
 
-use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, unbounded};
+use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, bounded, unbounded};
 use runnel_core::storage::{Done, Job};
-use runnel_store::{Batch, Error, LogWriter, Store};
+use runnel_store::{Batch, Error, LogWriter, Store, WRITING_BYTES};
 
 /// Reads that miss the page cache wait for the device, so there are more of these than it takes in CPU.
 const READERS: usize = 3;
-/// How long background work rests when it has found nothing to do.
-const REST: Duration = Duration::from_millis(100);
+/// How long background work rests when it has found nothing to do, and how long if nothing is being written either.
+/// Then it is mostly there to notice that something else has filled the disk.
+const RESTS: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(1));
 /// The scrub checks about 1 MiB at a time. It also looks for garbage, so it must keep up with a node
 /// that writes; on one that does not, it would be most of what the node costs.
 const SCRUB_PAUSES: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(4));
-/// A node is taken to be writing if its log has grown by this much between two steps.
-const WRITING_BYTES: u64 = 64 << 10;
 
 /// Background work gives way at once to a thread that a message is waiting for, yet never starves.
 #[cfg(target_os = "linux")]
@@ -56,24 +55,30 @@ impl Disk {
             Builder::new().name(name.into()).spawn_scoped(scope, work)
         };
 
+        let ((for_compact, compact_bell), (for_tidy, tidy_bell)) = (bounded(1), bounded(1));
+        let ring = move || [&for_compact, &for_tidy].into_iter().for_each(|bell| _ = bell.try_send(()));
+
+        let has_synced = ring.clone();
         let sync = move |batch| {
             let began = Instant::now();
             synced(writer.write(batch), began.elapsed());
+            has_synced();
         };
         spawn("log", Box::new(move || to_sync.into_iter().for_each(sync)))?;
         let readers = std::iter::repeat_n([("load", to_load), ("read", to_read)], READERS).flatten();
-        for (name, jobs) in readers.chain([("checkpoint", to_write)]) {
+        for (name, jobs) in readers {
             let worker = worker.clone();
-            spawn(
-                name,
-                Box::new(move || {
-                    jobs.into_iter()
-                        .for_each(|job| _ = worker.step(|store, done| store.run(job, done).map(|()| false)))
-                }),
-            )?;
+            spawn(name, Box::new(move || jobs.into_iter().for_each(|job| worker.run(job))))?;
         }
+        let saver = worker.clone();
+        let save = move |job| {
+            saver.run(job);
+            ring();
+        };
+        spawn("checkpoint", Box::new(move || to_write.into_iter().for_each(save)))?;
         let (compactor, stop) = (worker.clone(), stopped.clone());
-        spawn("compact", Box::new(move || repeat(&stop, || compactor.step(|store, _| store.compact()))))?;
+        let compact = move || compactor.step(|store, _| store.compact());
+        spawn("compact", Box::new(move || repeat(&stop, &compact_bell, compact)))?;
         let (mut scrubbed_at, mut logged) = (Instant::now(), 0);
         let tidy = move || {
             let is_writing = worker.store.log_bytes() >= logged + WRITING_BYTES;
@@ -83,7 +88,7 @@ impl Disk {
             }
             worker.step(Store::reclaim)
         };
-        spawn("tidy", Box::new(move || repeat(&stopped, tidy)))?;
+        spawn("tidy", Box::new(move || repeat(&stopped, &tidy_bell, tidy)))?;
         Ok(Disk { batches, loads, reads, writes, _running: running })
     }
 
@@ -109,6 +114,10 @@ struct Worker<R> {
 }
 
 impl<R: Fn(Result<Done, Error>)> Worker<R> {
+    fn run(&self, job: Job) {
+        self.step(|store, done| store.run(job, done).map(|()| false));
+    }
+
     /// Does one piece of work, reports what came of it, and says whether more is waiting.
     fn step(&self, work: impl FnOnce(&Store, &mut Vec<Done>) -> Result<bool, Error>) -> bool {
         let mut news = Vec::new();
@@ -121,10 +130,20 @@ impl<R: Fn(Result<Done, Error>)> Worker<R> {
     }
 }
 
-fn repeat(stopped: &Receiver<()>, mut step: impl FnMut() -> bool) {
+/// `bell` rings after every write, and ends a long rest.
+fn repeat(stopped: &Receiver<()>, bell: &Receiver<()>, mut step: impl FnMut() -> bool) {
     // On Linux a priority is the thread's own. Elsewhere it would be the whole node's.
     #[cfg(target_os = "linux")]
     let _ = rustix::process::nice(BACKGROUND_NICENESS);
-    while stopped.recv_timeout(if step() { Duration::ZERO } else { REST }) == Err(RecvTimeoutError::Timeout) {
+    loop {
+        let (has_work, has_rung) = (step(), bell.try_recv().is_ok());
+        let rested = match (has_work, has_rung) {
+            (true, _) => stopped.recv_timeout(Duration::ZERO),
+            (false, true) => stopped.recv_timeout(RESTS.0),
+            (false, false) => bell.recv_timeout(RESTS.1),
+        };
+        if rested == Err(RecvTimeoutError::Disconnected) {
+            return;
+        }
     }
 }

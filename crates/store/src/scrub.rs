@@ -24,6 +24,10 @@ const INDEX_BYTES: usize = 256 << 10;
 /// Each step judges so many entries, and more on a busy node, so that the round always ends.
 const MIN_SURVEYED: u64 = 4 << 10;
 const MAX_SURVEYED: u64 = 64 << 10;
+/// Or only so many, if the last step met little garbage and the node has not been writing since.
+const IDLY_SURVEYED: u64 = 512;
+/// A node is taken to be writing if its log has grown by this much between two steps.
+pub const WRITING_BYTES: u64 = 64 << 10;
 /// The whole index is rewritten when one part in so many is garbage.
 const SWEEP_AT_ONE_IN: u64 = 4;
 
@@ -97,6 +101,8 @@ pub struct Survey {
     version: Option<u64>,
     /// The count of entries written, at the last step.
     written: u64,
+    /// The log's bytes at the last step, if that met little garbage.
+    clean_at: Option<u64>,
     bytes: u64,
     garbage: u64,
 }
@@ -111,6 +117,9 @@ impl Survey {
         let written = parts.counters.index_entries.get();
         let count =
             ((written - std::mem::replace(&mut self.written, written)) / 4).clamp(MIN_SURVEYED, MAX_SURVEYED);
+        let logged = parts.counters.log_bytes.get();
+        let is_idle = self.clean_at.is_some_and(|before| logged < before + WRITING_BYTES);
+        let (count, before) = (if is_idle { IDLY_SURVEYED } else { count }, (self.bytes, self.garbage));
 
         let mut entries = index.range(self.from.take().unwrap_or_default()..keys::all().end);
         for entry in entries.by_ref().take(count as usize) {
@@ -119,6 +128,8 @@ impl Survey {
             self.bytes += bytes;
             self.garbage += if catalog.verdict(&key, &value) == Verdict::Keep { 0 } else { bytes };
         }
+        let is_clean = (self.garbage - before.1) * 2 * SWEEP_AT_ONE_IN < self.bytes - before.0;
+        self.clean_at = is_clean.then_some(logged);
         self.from = entries.next().transpose()?.map(|(key, _)| key.to_vec());
         if self.from.is_some() {
             return Ok(false);

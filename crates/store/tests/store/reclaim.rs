@@ -109,6 +109,29 @@ fn a_death_writes_nothing_and_its_record_goes_in_the_end() {
 }
 
 #[test]
+fn a_quiet_node_ambles_over_live_records_and_hurries_over_dead_ones() {
+    let steps_to_sweep = |live: &str, dead: &str| {
+        let mut rig = Rig::new(Drive::new(0).open(Options::default()).unwrap(), IDLE, HISTORY);
+        (0..16_000).for_each(|at| _ = rig.send(&format!("{live}{at:040}"), 1));
+        for name in (0..24_000).map(|at| format!("{dead}{at:040}")) {
+            rig.send(&name, 1);
+            rig.commit(&name);
+        }
+        age(&mut rig, 0);
+        age(&mut rig, 2 * IDLE);
+        let has_swept = |_: &u32| {
+            rig.store.scrub(&mut Vec::new()).unwrap();
+            tidy(&rig.store).unwrap();
+            rig.counter("index_sweeps") == 1
+        };
+        (1..200).find(has_swept).expect("the garbage is found")
+    };
+    for steps in [steps_to_sweep("a", "b"), steps_to_sweep("b", "a")] {
+        assert!((16..32).contains(&steps), "{steps}");
+    }
+}
+
+#[test]
 fn a_space_that_is_given_up_leaves_nothing() {
     let drive = Drive::new(0);
     let mut rig = Rig::on(&drive);
