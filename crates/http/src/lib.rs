@@ -18,7 +18,7 @@ use std::sync::Arc;
 
 use axum::middleware::{from_fn_with_state, map_response};
 use axum::routing::get;
-use axum::{Router, http::StatusCode};
+use axum::{Extension, Router, http::StatusCode};
 use runnel_auth::Verifier;
 use runnel_node::Vitals;
 use tokio_rustls::rustls::ServerConfig;
@@ -57,14 +57,15 @@ pub fn start(listener: TcpListener, config: Config) -> io::Result<()> {
 
 fn routes(config: Arc<Config>) -> Router {
     let admins_only = from_fn_with_state(config.clone(), access::check_admin);
-    let metrics = get(metrics::scrape);
+    let tally = streams::Tally::default();
+    let metrics = get(metrics::scrape).layer(Extension(tally.clone()));
     let api = console::api(console::Lookouts::new(config.client.clone()))
         .layer(from_fn_with_state(config.clone(), access::check_console))
         .layer(admins_only.clone());
     Router::new()
         .route("/metrics", if config.open_metrics { metrics } else { metrics.layer(admins_only) })
         .merge(api.with_state(()))
-        .merge(streams::routes(config.clone()).with_state(()))
+        .merge(streams::routes(config.clone(), tally).with_state(()))
         .layer(from_fn_with_state(config.clone(), access::check_host))
         .merge(console::files().with_state(()))
         .route("/healthz", get(probes::health))

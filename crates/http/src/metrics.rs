@@ -6,6 +6,7 @@ use std::fmt;
 use std::path::Path;
 use std::sync::Arc;
 
+use axum::Extension;
 use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
@@ -17,6 +18,7 @@ use runnel_client::{NodeStatus, ReplicaRole, ReplicaStatus};
 use runnel_proto::timing::BOUNDS;
 use runnel_proto::wire::{Timing, TopicCensus};
 
+use crate::streams::Tally;
 use crate::{Config, probes};
 
 const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -77,13 +79,17 @@ struct Scrape {
     status: Option<Arc<NodeStatus>>,
     /// Its size, and what is free.
     disk: Option<(f64, f64)>,
+    stream_requests: BTreeMap<u16, u64>,
 }
 
-pub async fn scrape(State(config): State<Arc<Config>>) -> impl IntoResponse {
+pub async fn scrape(
+    State(config): State<Arc<Config>>,
+    Extension(tally): Extension<Tally>,
+) -> impl IntoResponse {
     let (state, status) = probes::look(&config.vitals).await;
     let disk = tokio::task::spawn_blocking(move || disk(&config.data)).await.ok().flatten();
     let (mut registry, mut page) = (Registry::default(), String::new());
-    registry.register_collector(Box::new(Scrape { state, status, disk }));
+    registry.register_collector(Box::new(Scrape { state, status, disk, stream_requests: tally.by_status() }));
     text::encode(&mut page, &registry).expect("a string takes anything");
     ([(header::CONTENT_TYPE, CONTENT_TYPE)], page)
 }
@@ -108,6 +114,7 @@ impl Collector for Scrape {
             page.gauge("disk_size_bytes", "The size of the data folder's file system.", size)?;
             page.gauge("disk_free_bytes", "What is free of it.", free)?;
         }
+        page.stream_requests(&self.stream_requests)?;
         self.status.as_ref().map_or(Ok(()), |status| page.status(status))
     }
 }
@@ -142,6 +149,14 @@ impl Page<'_> {
         let backlog = "The age of a message that is pushed after waiting on disk.";
         self.histogram("backlog_delivery", backlog, timings.backlog_delivery)?;
         self.histogram("sync", "Writing and syncing one batch of the log.", timings.sync)
+    }
+
+    fn stream_requests(&mut self, by_status: &BTreeMap<u16, u64>) -> fmt::Result {
+        let (name, help) = ("runnel_stream_requests", "HTTP requests for streams that were answered.");
+        let mut family = self.0.encode_descriptor(name, help, None, MetricType::Counter)?;
+        by_status.iter().try_for_each(|(status, count)| {
+            family.encode_family(&[("status", *status)])?.encode_counter::<NoLabelSet, _, u64>(count, None)
+        })
     }
 
     fn replicas(&mut self, replicas: &[ReplicaStatus]) -> fmt::Result {

@@ -133,7 +133,7 @@ fn introduce(cluster: &LocalCluster, program: &str, args: &Args) -> Result<()> {
         let console = cluster.http(node).map(|address| format!("http://{address}")).unwrap_or_default();
         rows.push([node.to_string(), cluster.address(node).to_string(), console, pid.to_string(), restart]);
     }
-    output::table(["NODE", "ADDRESS", "CONSOLE", "PID", "RESTART WITH"], rows)?;
+    output::table(["NODE", "ADDRESS", "CONSOLE AND HTTP", "PID", "RESTART WITH"], rows)?;
 
     if args.demo {
         say!("\nOpen a console to see the traffic in the topic {}.", demo::TOPIC)?;
@@ -149,6 +149,9 @@ fn introduce(cluster: &LocalCluster, program: &str, args: &Args) -> Result<()> {
     say!("  runnel tail chat-1")?;
     say!("  runnel channel inspect chat-1")?;
     say!("  runnel cluster status")?;
+    if let Some(address) = cluster.http(NodeId(1)) {
+        say!("  curl http://{address}/v1/topics/default/chat-1")?;
+    }
     if args.nodes >= 3 {
         say!("\nThen kill a node, and see the conversation go on.")?;
     }

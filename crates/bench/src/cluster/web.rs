@@ -20,6 +20,13 @@ pub struct Response {
     pub body: String,
 }
 
+impl Response {
+    /// The first header of this name, which is in lower case.
+    pub fn header(&self, name: &str) -> Option<&str> {
+        self.head.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(": "))
+    }
+}
+
 /// `route` is such as `GET /metrics`. Unless `headers` name a `Host`, that is the address.
 pub fn request(address: SocketAddr, route: &str, headers: &[(&str, &str)], body: &str) -> Result<Response> {
     let mut head = format!("{route} HTTP/1.0\r\nContent-Length: {}\r\n", body.len());

@@ -16,9 +16,6 @@ const ALL_BYTES: usize = 64 << 20;
 /// So much of each body is not counted, so that callers who hold all the room don't stop small appends.
 const FREE_BYTES: usize = 8 << 10;
 const PATIENCE: Duration = Duration::from_secs(30);
-/// A caller that is still sending when its connection closes sees a reset instead of the refusal, and has to take the
-/// outcome for unknown. So this much more is read and dropped.
-const MAX_DROPPED_BYTES: usize = 16 << 20;
 
 pub struct Bodies(Semaphore);
 
@@ -38,28 +35,19 @@ impl Bodies {
     pub async fn receive(&self, headers: &HeaderMap, body: Body) -> Result<Received<'_>, Problem> {
         let length =
             headers.get(header::CONTENT_LENGTH).and_then(|length| length.to_str().ok()?.parse().ok());
-        if headers.contains_key(header::EXPECT) && length > Some(MAX_MESSAGE_BYTES) {
+        if length > Some(MAX_MESSAGE_BYTES) {
             return Err(too_large());
         }
-        let mut pieces = body.into_data_stream();
-        let receive = async {
-            let received = self.gather(&mut pieces).await;
-            if received.is_err() {
-                drop_rest(pieces).await;
-            }
-            received
-        };
-        let late =
-            || Problem::new(StatusCode::REQUEST_TIMEOUT, format!("a body must arrive in {PATIENCE:?}"));
-        let received = timeout(PATIENCE, receive).await.map_err(|_| late())??;
         if headers.get(header::CONTENT_ENCODING).is_some_and(|encoding| encoding != "identity") {
             return Err(Problem::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, "send the body uncompressed"));
         }
-        Ok(received)
+        let late =
+            || Problem::new(StatusCode::REQUEST_TIMEOUT, format!("a body must arrive in {PATIENCE:?}"));
+        timeout(PATIENCE, self.gather(body.into_data_stream())).await.map_err(|_| late())?
     }
 
     /// Room is taken for what has come, and not for what is announced, which costs the caller nothing.
-    async fn gather(&self, pieces: &mut BodyDataStream) -> Result<Received<'_>, Problem> {
+    async fn gather(&self, mut pieces: BodyDataStream) -> Result<Received<'_>, Problem> {
         let (mut bytes, mut room) = (Vec::new(), self.take(0)?);
         while let Some(piece) = pieces.next().await {
             let piece = piece.map_err(|_| Problem::bad_request("the body broke off"))?;
@@ -79,15 +67,36 @@ impl Bodies {
     }
 }
 
-async fn drop_rest(mut pieces: BodyDataStream) {
-    let mut dropped = 0;
-    while dropped < MAX_DROPPED_BYTES
-        && let Some(Ok(piece)) = pieces.next().await
-    {
-        dropped += piece.len();
-    }
-}
-
 fn too_large() -> Problem {
     Error::new(Code::MessageTooLarge, format!("a body may have {MAX_MESSAGE_BYTES} bytes; split it")).into()
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::{FutureExt, stream};
+
+    use super::*;
+
+    /// So many bytes, and then silence.
+    fn stalled(bytes: usize) -> Body {
+        Body::from_stream(stream::iter([Ok::<_, Error>(vec![0; bytes])]).chain(stream::pending()))
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn stalled_bodies_keep_out_only_large_ones_and_only_for_a_while() {
+        let (bodies, none) = (Bodies::default(), HeaderMap::new());
+        let status =
+            async |body| bodies.receive(&none, body).await.err().map(|problem| problem.status.as_u16());
+        let sizes = [MAX_MESSAGE_BYTES; 64].into_iter().chain([65 * FREE_BYTES]);
+        let mut hogs: Vec<_> = sizes.map(|bytes| Box::pin(status(stalled(bytes)))).collect();
+        hogs.iter_mut().for_each(|hog| assert_eq!(hog.now_or_never(), None));
+
+        assert_eq!(status(vec![0; FREE_BYTES + 1].into()).await, Some(503));
+        assert_eq!(status(vec![0; FREE_BYTES].into()).await, None);
+        for hog in hogs {
+            assert_eq!(hog.await, Some(408));
+        }
+        assert_eq!(status(vec![0; MAX_MESSAGE_BYTES].into()).await, None);
+        assert_eq!(status(stalled(MAX_MESSAGE_BYTES + 1)).await, Some(413));
+    }
 }

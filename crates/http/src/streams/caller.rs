@@ -78,3 +78,21 @@ impl Verified {
         self.newer.insert(token, grants);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn memory_is_bounded_and_a_token_in_use_is_kept() {
+        let grants =
+            Arc::new(Grants { subject: "any".into(), expires_at: 0, key: "any".into(), all: vec![] });
+        let mut verified = Verified::default();
+        verified.insert("busy".into(), grants.clone());
+        for number in 0..40_000 {
+            verified.insert(format!("{number:1024}").into(), grants.clone());
+            assert!(number % 4_000 != 0 || verified.get("busy").is_some());
+            assert!(verified.newer.len() + verified.older.len() <= 2 * (GENERATION_BYTES / 1024 + 1));
+        }
+    }
+}

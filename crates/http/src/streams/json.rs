@@ -40,3 +40,29 @@ pub fn join<'m>(messages: impl Iterator<Item = &'m Bytes>) -> Vec<u8> {
     array.push(b']');
     array
 }
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{Value, json};
+
+    use super::*;
+
+    #[test]
+    fn values_keep_their_bytes() {
+        let split = split(&Bytes::from(r#" [ {"b":1, "a":1e400}, [12345678901234567890123] ] "#)).unwrap();
+        assert_eq!(join(split.iter()), br#"[{"b":1, "a":1e400},[12345678901234567890123]]"#);
+    }
+
+    #[test]
+    fn a_message_is_one_element_whatever_it_holds() {
+        let messages = [&b"1,2"[..], b"1],[2", b"", b"\"", b"\"\xff\"", b"{} {}", b" 7\n"].map(Bytes::from);
+        let array: Value = serde_json::from_slice(&join(messages.iter())).unwrap();
+        assert_eq!(array, json!(["1,2", "1],[2", "", "\"", "\"\u{fffd}\"", "{} {}", 7]));
+    }
+
+    #[test]
+    fn deep_nesting_takes_no_stack() {
+        let deep = Bytes::from("[".repeat(500_000) + &"]".repeat(500_000));
+        assert_eq!(join(split(&deep).unwrap().iter()), deep);
+    }
+}

@@ -9,9 +9,11 @@ mod caller;
 mod chunk;
 mod headers;
 mod json;
+mod leftovers;
 mod offset;
 mod origins;
 mod read;
+mod tally;
 mod write;
 
 use std::sync::{Arc, OnceLock};
@@ -19,7 +21,7 @@ use std::sync::{Arc, OnceLock};
 use axum::Router;
 use axum::extract::{Request, State};
 use axum::http::{Method, StatusCode, header};
-use axum::middleware::from_fn_with_state;
+use axum::middleware::{from_fn_with_state, map_request, map_response_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::any;
 use runnel_client::{Client, Failure};
@@ -27,6 +29,7 @@ use runnel_client::{Client, Failure};
 use crate::{Config, Problem};
 use asked::Asked;
 pub use origins::Origins;
+pub use tally::Tally;
 
 const METHODS: &str = "GET, HEAD, PUT, POST, DELETE, OPTIONS";
 
@@ -51,7 +54,7 @@ impl Streams {
     }
 }
 
-pub fn routes(config: Arc<Config>) -> Router {
+pub fn routes(config: Arc<Config>, tally: Tally) -> Router {
     let streams = Streams {
         config: config.clone(),
         client: OnceLock::new(),
@@ -62,6 +65,8 @@ pub fn routes(config: Arc<Config>) -> Router {
         .route("/v1/stream/{*channel}", any(answer))
         .route("/v1/topics/{topic}/{*channel}", any(answer))
         .layer(from_fn_with_state(config, origins::guard))
+        .layer(map_request(leftovers::clear_away))
+        .layer(map_response_with_state(tally, Tally::count))
         .with_state(Arc::new(streams))
 }
 

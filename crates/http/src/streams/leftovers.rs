@@ -1,0 +1,56 @@
+//! A caller that is still sending when its connection closes sees a reset instead of the refusal, and has to take the
+//! outcome for unknown. So the rest of a body that nobody wants is read and dropped, within bounds.
+
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use axum::body::{Body, BodyDataStream, Bytes, HttpBody};
+use axum::extract::Request;
+use axum::http::header;
+use futures_util::{Stream, StreamExt};
+
+const MAX_BYTES: usize = 16 << 20;
+const PATIENCE: Duration = Duration::from_secs(5);
+
+pub async fn clear_away(request: Request) -> Request {
+    if request.body().is_end_stream() {
+        return request;
+    }
+    let is_coming = !request.headers().contains_key(header::EXPECT);
+    request.map(|body| Body::from_stream(Watched { rest: Some(body.into_data_stream()), is_coming }))
+}
+
+struct Watched {
+    rest: Option<BodyDataStream>,
+    /// A caller that has said `Expect` sends nothing until the body is first asked for.
+    is_coming: bool,
+}
+
+impl Stream for Watched {
+    type Item = Result<Bytes, axum::Error>;
+
+    fn poll_next(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Option<Self::Item>> {
+        self.is_coming = true;
+        let piece =
+            ready!(self.rest.as_mut().map_or(Poll::Ready(None), |rest| rest.poll_next_unpin(context)));
+        if !matches!(piece, Some(Ok(_))) {
+            self.rest = None;
+        }
+        Poll::Ready(piece)
+    }
+}
+
+impl Drop for Watched {
+    fn drop(&mut self) {
+        let Some(mut rest) = self.rest.take().filter(|_| self.is_coming) else { return };
+        tokio::spawn(tokio::time::timeout(PATIENCE, async move {
+            let mut dropped = 0;
+            while dropped < MAX_BYTES
+                && let Some(Ok(piece)) = rest.next().await
+            {
+                dropped += piece.len();
+            }
+        }));
+    }
+}
