@@ -121,3 +121,10 @@ At 8e72ca0.
 - **2020228:** a loan with a deadline of 4 s lasted 14 s. Its shard was handed over four times in 7 s, and each new leader began the
   deadline afresh. Nothing is lost or doubled, but a stuck member kept its channel for as long as handovers went on. Now `reattach`
   [says how much has passed](138-a-deadline-that-runs-on.md). The test is unchanged.
+
+## Known only from a checkpoint
+
+Seed 3000131: "a move ended too soon". A node was stopped inside a checkpoint, which turned out to be there at its next start. That had the end of
+an exchange of voters, and its log and notes did not, so it reported a change that the simulator had never seen it store. The start syncs what it
+finds, so nothing was at risk, and the assertion could have been taught this. We made the node note the change again instead, before it reports it: one
+small write, and a move's end rests on the log alone. The test is unchanged, and there is no script.

@@ -113,7 +113,8 @@ impl Replica {
         let consensus = Consensus::new(id, log, vote, commit, &state.summary);
         Ok(Replica {
             noted: identity,
-            members_changed_at: identity.members_changed_at,
+            // A checkpoint can be ahead of the notes. A move waits until they too have the change.
+            members_changed_at: identity.members_changed_at.max(state.summary.members_changed_at),
             retired: SpaceId(identity.retired),
             ..Replica::new(shard, consensus, state, host)
         })
