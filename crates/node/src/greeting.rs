@@ -54,6 +54,9 @@ pub struct Greeting {
     /// Why the caller is not taken for a node. Such a greeting says nothing else.
     #[prost(string, tag = "10")]
     pub refusal: String,
+    /// A caller that is turned away before it has said what it is gets a client's [`fatal`], which reads as this.
+    #[prost(message, optional, tag = "11")]
+    pub fatal: Option<runnel_proto::Error>,
     /// The versions that the sender speaks, which [`Greeting::to_frame`] fills in.
     #[prost(uint32, tag = "14")]
     pub oldest: u32,
@@ -68,7 +71,7 @@ impl Greeting {
         line.stream.set_read_timeout(Some(PATIENCE))?;
         line.send(&[&Caller::Node.preamble()[..], &self.to_frame()].concat())?;
         match Greeting::read(&mut line, &mut BytesMut::new()) {
-            Ok(Greeting { refusal, .. }) if !refusal.is_empty() => Err(io::Error::other(refusal)),
+            Ok(greeting) if let Some(why) = greeting.why_refused() => Err(io::Error::other(why.to_owned())),
             // In TLS 1.3 the verdict on the caller's certificate comes after the handshake.
             Err(error) if credentials.is_some() && error.kind() == io::ErrorKind::InvalidData => {
                 Err(runnel_tls::explain(error))
@@ -90,6 +93,11 @@ impl Greeting {
         }
     }
 
+    pub fn why_refused(&self) -> Option<&str> {
+        let why = self.fatal.as_ref().map_or(&self.refusal, |fatal| &fatal.message);
+        (!why.is_empty()).then_some(why)
+    }
+
     pub fn refusing(why: &str) -> Vec<u8> {
         Greeting { refusal: why.into(), ..Greeting::default() }.to_frame()
     }
@@ -104,5 +112,19 @@ impl Greeting {
     /// Version 1 stated none.
     pub fn versions(&self) -> Versions {
         Versions { oldest: self.oldest.max(1), newest: self.newest.max(1) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use runnel_proto::{Code, Error};
+
+    #[test]
+    fn a_node_that_is_turned_away_as_a_client_would_be_reads_why() {
+        let mut bytes = BytesMut::from(&fatal(Error::new(Code::LimitReached, "too slow"))[..]);
+        let frame = frame::split(&mut bytes).unwrap().unwrap();
+        let greeting: Greeting = frame::items(frame).next().unwrap().unwrap();
+        assert_eq!(greeting.why_refused(), Some("too slow"));
     }
 }

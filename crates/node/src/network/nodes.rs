@@ -42,8 +42,8 @@ impl Network {
 
     pub(super) fn greeted(&mut self, key: usize, frame: Bytes, broker: &mut Broker) -> Result<(), Error> {
         let greeting: Greeting = frame::items(frame).next().transpose()?.unwrap_or_default();
-        if let Some(node) = self.connections[key].dialled.filter(|_| !greeting.refusal.is_empty()) {
-            self.complain_of(node, &greeting.refusal);
+        if let Some((node, why)) = self.connections[key].dialled.zip(greeting.why_refused()) {
+            self.complain_of(node, why);
             self.close(key, broker);
             return Ok(());
         }
