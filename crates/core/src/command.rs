@@ -38,6 +38,10 @@ pub enum Command<'a> {
     Describe(&'a [u8]),
     /// Ends a loan, if the group still has it. The record is written in any case, which is all that token 0 does.
     Recall(Key<'a>, GroupId, Token),
+    /// Counts a follow as activity, if the channel has a `ttl`. Nothing else is written.
+    Touch(Key<'a>),
+    /// Makes a lease last at least until then, if the group still has it.
+    Renew(Key<'a>, GroupId, Token, LogTime),
     /// A topic's records have been written again for the settings of this version.
     Swept(TopicId, u64),
     /// The limits that a topic has reached in the whole cluster.
@@ -81,6 +85,10 @@ pub enum Change {
     Borrow {
         turn: u64,
     },
+    /// An attach whose hold belongs to no session, and lapses after so many milliseconds unused.
+    Lease {
+        span: u32,
+    },
     /// With an end that is a time, or else a duration.
     CommitAndSuspend {
         position: Position,
@@ -100,6 +108,8 @@ mod tag {
     pub const RECALL: u8 = 10;
     pub const SWEPT: u8 = 11;
     pub const FULL: u8 = 12;
+    pub const TOUCH: u8 = 14;
+    pub const RENEW: u8 = 15;
     pub const APPEND: u8 = 16;
 }
 
@@ -133,6 +143,17 @@ impl<'a> Command<'a> {
                 out.string(key.name);
                 out.number(group.0);
                 out.number(token.0);
+            }
+            Command::Touch(key) => {
+                out.push(tag::TOUCH);
+                out.number(key.topic.0);
+                out.string(key.name);
+            }
+            Command::Renew(key, group, token, until) => {
+                out.push(tag::RENEW);
+                out.number(key.topic.0);
+                out.string(key.name);
+                [group.0.into(), token.0, until].into_iter().for_each(|number: u64| out.number(number));
             }
             Command::Full(topic, full) => {
                 out.push(tag::FULL);
@@ -182,6 +203,14 @@ impl<'a> Command<'a> {
                 let key = Key { topic: TopicId(reader.number()?), name: reader.string()? };
                 return Ok(Command::Recall(key, GroupId(reader.number()?), Token(reader.number()?)));
             }
+            tag::TOUCH => {
+                return Ok(Command::Touch(Key { topic: TopicId(reader.number()?), name: reader.string()? }));
+            }
+            tag::RENEW => {
+                let key = Key { topic: TopicId(reader.number()?), name: reader.string()? };
+                let (group, token) = (GroupId(reader.number()?), Token(reader.number()?));
+                return Ok(Command::Renew(key, group, token, reader.number()?));
+            }
             tag::FULL => {
                 let (topic, [channels, bytes]) = (TopicId(reader.number()?), reader.array()?);
                 return Ok(Command::Full(topic, Full { of_channels: channels != 0, of_bytes: bytes != 0 }));
@@ -214,6 +243,7 @@ impl<'a> Command<'a> {
     pub fn key(&self) -> Result<Option<Key<'a>>, Malformed> {
         Ok(match *self {
             Command::Call(_, Action::Change(key, ..)) | Command::Recall(key, ..) => Some(key),
+            Command::Touch(key) | Command::Renew(key, ..) => Some(key),
             Command::Call(_, Action::Send(message)) => {
                 let message = Stored::decode(message)?;
                 Some(Key { topic: message.topic, name: message.channel })
@@ -230,6 +260,11 @@ impl Change {
         !matches!(self, Change::Commit(_) | Change::Detach | Change::Resume)
     }
 
+    /// Whether a token in it names the hold on whose behalf it is made.
+    pub fn is_a_holder_s(self) -> bool {
+        !matches!(self, Change::Attach | Change::Borrow { .. } | Change::Lease { .. } | Change::Delete { .. })
+    }
+
     fn to_numbers(self) -> [u64; 3] {
         match self {
             Change::Commit(position) => [1, position.life, position.seq],
@@ -241,6 +276,7 @@ impl Change {
             Change::Fail => [7, 0, 0],
             Change::Delete { force } => [8, force.into(), 0],
             Change::Borrow { turn } => [9, turn, 0],
+            Change::Lease { span } => [12, span.into(), 0],
             Change::CommitAndSuspend { position, is_time, .. } => {
                 [10 + u64::from(is_time), position.life, position.seq]
             }
@@ -263,6 +299,7 @@ impl Change {
                 end: rest.number()?,
                 is_time: kind == 11,
             },
+            12 => Change::Lease { span: first.try_into().map_err(|_| Malformed)? },
             _ => return Err(Malformed),
         })
     }
@@ -354,6 +391,9 @@ mod tests {
                 Command::Topics(&bytes),
                 Command::Describe(&bytes),
                 Command::Recall(key, GroupId(small), Token(a)),
+                Command::Touch(key),
+                Command::Renew(key, GroupId(small), Token(a), b),
+                Command::Call(origin, Action::Change(key, GroupId(small), Token(0), Change::Lease { span: small })),
                 Command::Swept(TopicId(small), b),
                 Command::Full(TopicId(small), Full { of_channels: a % 2 == 0, of_bytes: b % 2 == 0 }),
                 Command::Call(origin, Action::Send(&bytes)),

@@ -35,6 +35,7 @@ pub struct PerConnection {
     /// Holds and loans.
     pub holds: usize,
     /// Calls that wait behind the log. Sends and commits don't count, unless they are retries.
+    /// It may have as many follows besides.
     pub waiting: usize,
     /// How many times a second it may have the cluster described or a pool begun. A status or a renewal counts ten times.
     pub questions: u32,
@@ -76,6 +77,8 @@ pub struct Config {
     pub pool_channels: usize,
     /// How much of the newest messages that wait for pools a leader keeps in memory in each shard.
     pub pool_bytes: usize,
+    /// And of the newest messages of channels that are being followed.
+    pub follow_bytes: usize,
     /// A holder that has lost its connection, or its leader, has this long before a pool may take its channels.
     pub absence: Duration,
     /// Replicas are evened out only when no node has come or gone for this long.
@@ -102,6 +105,7 @@ impl Default for Config {
             move_bytes_per_second: 64 << 20,
             pool_channels: 4_096,
             pool_bytes: 256 << 10,
+            follow_bytes: 1 << 20,
             absence: Duration::from_secs(3),
             calm: Duration::from_secs(3),
             needs_tokens: false,

@@ -5,8 +5,9 @@
 
 use runnel_proto::wire::Cluster;
 
-use crate::channel::{Eras, Record};
+use crate::channel::{Cursor, Eras, Record};
 use crate::codec::Malformed;
+use crate::control::salvage;
 use crate::ids::{GroupId, LogTime, SessionId, TopicId};
 
 /// A shard's state as of one entry of its log, less its channels and its sessions' outcomes.
@@ -125,8 +126,17 @@ impl Summary {
     pub fn read_record(&self, topic: TopicId, bytes: &[u8], record: &mut Record) -> Result<(), Malformed> {
         let Some(eras) = self.eras(topic) else { return record.read(&[]) };
         record.read(bytes)?;
-        record.settle(eras, self.time, |session| self.has_session(session));
+        record.settle(eras, self.time, |cursor| self.has_owner(cursor));
         Ok(())
+    }
+
+    /// A salvage ends leases as it does sessions, since the attach that displaced one may have been lost.
+    #[inline]
+    fn has_owner(&self, cursor: &Cursor) -> bool {
+        match cursor.is_leased() {
+            true => salvage::are_of_one_generation(cursor.token.0, self.tokens),
+            false => self.has_session(cursor.session),
+        }
     }
 
     /// Judges messages of one topic that were applied between two times, and that were all unread,

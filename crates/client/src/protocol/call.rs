@@ -22,11 +22,30 @@ pub(super) struct Call {
     pub caller: Option<Caller>,
     /// Whether it has been handed to the driver, which may or may not have got it to a node.
     pub is_sent: bool,
+    /// It is for a lease, of which the machine knows nothing, and not for one of its holds.
+    pub is_leased: bool,
+    /// For a follow: when its wait is over, however often it is sent.
+    pub waits_until: Option<Instant>,
 }
 
 impl Call {
     pub fn new(wire: wire::Call, caller: Option<Caller>) -> Box<Call> {
-        Box::new(Call { wire, caller, is_sent: false })
+        Box::new(Call { wire, caller, is_sent: false, is_leased: false, waits_until: None })
+    }
+
+    pub fn is_follow(&self) -> bool {
+        self.waits_until.is_some()
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        matches!(self.wire.kind, Some(Kind::Follow(follow)) if follow.wait != 0)
+    }
+
+    /// Leaves a follow only what is left of its wait.
+    pub fn shorten_wait(&mut self, now: Instant) {
+        if let (Some(Kind::Follow(follow)), Some(until)) = (&mut self.wire.kind, self.waits_until) {
+            follow.wait = until.saturating_duration_since(now).as_nanos().div_ceil(1_000_000) as u32;
+        }
     }
 
     pub fn token(&self) -> Token {
@@ -37,8 +56,9 @@ impl Call {
         matches!(self.wire.kind, Some(Kind::Attach(_)))
     }
 
+    /// Whether it gives back one of the machine's holds. A lease lapses by itself.
     pub fn is_detach(&self) -> bool {
-        matches!(self.wire.kind, Some(Kind::Detach(_)))
+        matches!(self.wire.kind, Some(Kind::Detach(_))) && !self.is_leased
     }
 
     pub fn is_renewal(&self) -> bool {

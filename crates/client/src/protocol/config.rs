@@ -33,7 +33,7 @@ pub struct Config {
     pub access: Access,
     /// How many bytes may be on their way to each hold, or buffered for it.
     pub window: u32,
-    /// With this many calls unanswered, new ones are refused with `OVERLOADED`.
+    /// With this many calls unanswered, new ones are refused with `OVERLOADED`. Follows are counted apart.
     pub max_queued_calls: usize,
     /// With this many bytes in unanswered sends, new sends are refused with `OVERLOADED`.
     pub max_queued_bytes: usize,

@@ -2,6 +2,7 @@
 //!
 //! Calls leave in the order of their numbers, from the lowest unanswered one each time the shard is
 //! opened, and never further than `MAX_AWAITED` above that one. The rest wait their turn here.
+//! The shard keeps no outcome for a follow, so one that waits holds nothing back.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Instant;
@@ -55,6 +56,7 @@ pub(super) struct Session {
     /// Counts `Open`s.
     attempt: u64,
     calls: BTreeMap<CallNumber, Box<Call>>,
+    follows: BTreeMap<CallNumber, Box<Call>>,
     last_number: u64,
     /// Calls from this number on have not been sent since the shard was opened.
     unsent: CallNumber,
@@ -84,7 +86,7 @@ impl Session {
     }
 
     pub fn has_calls(&self) -> bool {
-        !self.calls.is_empty()
+        !self.calls.is_empty() || !self.follows.is_empty()
     }
 
     /// Opening costs the shard's leader some work, so it waits until there is a reason.
@@ -105,10 +107,11 @@ impl Session {
     }
 
     /// Returns whether the shard has forgotten the session that the client had.
-    pub fn open(&mut self, connection: ConnectionId, opened: &wire::Opened) -> bool {
+    pub fn open(&mut self, now: Instant, connection: ConnectionId, opened: &wire::Opened) -> bool {
         self.state = State::Open(connection);
         self.term = self.term.max(opened.term);
         self.unsent = CallNumber(0);
+        self.follows.values_mut().for_each(|follow| follow.shorten_wait(now));
         self.id.replace(opened.session).is_some_and(|earlier| earlier != opened.session)
     }
 
@@ -126,25 +129,30 @@ impl Session {
         let number = self.next_number();
         self.last_number = number.0;
         call.wire.number = number.0;
-        self.calls.insert(number, call);
+        if call.is_follow() { &mut self.follows } else { &mut self.calls }.insert(number, call);
         number
     }
 
     pub fn awaits(&self, number: CallNumber) -> bool {
-        self.calls.contains_key(&number)
+        self.calls.contains_key(&number) || self.follows.contains_key(&number)
     }
 
     pub fn get_mut(&mut self, number: CallNumber) -> Option<&mut Call> {
-        self.calls.get_mut(&number).map(Box::as_mut)
+        self.calls.get_mut(&number).or_else(|| self.follows.get_mut(&number)).map(Box::as_mut)
     }
 
     /// Stops awaiting a call.
     pub fn remove(&mut self, number: CallNumber) -> Option<Box<Call>> {
-        self.calls.remove(&number)
+        self.calls.remove(&number).or_else(|| self.follows.remove(&number))
     }
 
     pub fn numbers_where(&self, wanted: impl Fn(&Call) -> bool) -> Vec<CallNumber> {
-        self.calls.iter().filter(|(_, call)| wanted(call)).map(|(&number, _)| number).collect()
+        self.calls
+            .iter()
+            .chain(&self.follows)
+            .filter(|(_, call)| wanted(call))
+            .map(|(&number, _)| number)
+            .collect()
     }
 
     /// Whether sending had to stop for want of answers, and should be tried again.
@@ -154,9 +162,10 @@ impl Session {
 
     /// The next call to send, which from now on counts as sent.
     pub fn next_call(&mut self) -> Option<wire::Call> {
-        let lowest = *self.calls.first_key_value()?.0;
-        let (number, call) = self.calls.range_mut(self.unsent..).next()?;
-        let awaited = number.0 - lowest.0;
+        let lowest = self.calls.first_key_value().map_or(u64::MAX, |(number, _)| number.0);
+        let next = [&mut self.calls, &mut self.follows].map(|calls| calls.range_mut(self.unsent..).next());
+        let (number, call) = next.into_iter().flatten().min_by_key(|(number, _)| **number)?;
+        let awaited = number.0.saturating_sub(lowest);
         self.blocked = awaited > MAX_AWAITED.into();
         if self.blocked {
             return None;

@@ -234,10 +234,15 @@ impl Broker {
 
     fn serve_ready_sets(&mut self) {
         while let Some((connection, shard, turn)) = self.host.clients.next_turn() {
-            let replica = self.replicas.all.get_mut(shard.0 as usize).and_then(Option::as_deref_mut);
+            let replica = match turn {
+                // It may find that it needs an entry.
+                Turn::Follow { .. } => self.replicas.touch(shard),
+                _ => self.replicas.all.get_mut(shard.0 as usize).and_then(Option::as_deref_mut),
+            };
             match (replica.and_then(|replica| replica.leading(&mut self.host)), turn) {
                 (Some(mut leading), Turn::Hold(hold)) => leading.serve_hold(connection, hold),
                 (Some(mut leading), Turn::Page) => leading.serve_page(connection),
+                (Some(mut leading), Turn::Follow { number, .. }) => leading.serve_follow(connection, number),
                 (None, _) => {}
             }
         }

@@ -5,7 +5,8 @@
 //! counts  stamps + 16 * parts + 128 if it has [extras](super::form)
 //! part    messages | bytes | active_at - since
 //! stamp   last - seq | active_at - time
-//! cursor  group | last - committed | token | session | rare
+//! cursor  group | last - committed | token | session | lease | rare
+//! lease   span | lapses_at, only if there is a token and the session is 0
 //! rare    0, or 1 + parked | round | suspended_until | retry_at | attempts,
 //!         or for a loan 3 | round | lent_until | attempts
 //! run     (address - previous address | length)*
@@ -14,7 +15,7 @@
 use runnel_proto::Token;
 
 use super::form::Extras;
-use super::{Cursor, RUN_LENGTH, Record, Run, Stamp};
+use super::{Cursor, NO_SESSION, RUN_LENGTH, Record, Run, Stamp};
 use crate::codec::{Malformed, Put, Reader};
 use crate::ids::{GroupId, SessionId};
 use crate::message::{Address, Location};
@@ -73,6 +74,11 @@ impl Record {
                 [cursor.group.0.into(), self.last - cursor.committed, cursor.token.0, cursor.session.0]
             {
                 out.number(number);
+            }
+            if cursor.is_leased() {
+                [cursor.lease_span.into(), cursor.lapses_at]
+                    .into_iter()
+                    .for_each(|number: u64| out.number(number));
             }
             let rare = [cursor.round, cursor.suspended_until, cursor.retry_at, cursor.attempts.into()];
             if cursor.lent_until != 0 {
@@ -139,6 +145,12 @@ impl Record {
                 session: SessionId(reader.number()?),
                 ..Cursor::default()
             };
+            if cursor.token != Token(0) && cursor.session == NO_SESSION {
+                (cursor.lease_span, cursor.lapses_at) = (reader.number()?, reader.number()?);
+                if !cursor.is_leased() {
+                    return Err(Malformed);
+                }
+            }
             let paused = reader.number::<u8>()?;
             if paused == LOAN {
                 (cursor.round, cursor.lent_until) = (reader.number()?, reader.number()?);

@@ -8,6 +8,7 @@ mod backlog;
 mod encoding;
 mod eras;
 mod form;
+mod lease;
 mod producers;
 mod rules;
 #[cfg(test)]
@@ -22,6 +23,7 @@ pub use backlog::Backlog;
 pub use encoding::{decode_run, encode_run};
 pub use eras::{Era, Eras};
 pub(crate) use form::{decode_form, encode_form};
+pub use lease::{NO_SESSION, lease_slack};
 pub use producers::Producer;
 
 use crate::census::Entry;
@@ -95,6 +97,10 @@ pub struct Cursor {
     pub parked: bool,
     /// If the hold is a loan, the last message that it may have. Otherwise 0.
     pub lent_until: u64,
+    /// If the hold is a lease, how many milliseconds it lasts unused. Otherwise 0.
+    pub lease_span: u32,
+    /// When that lease ends.
+    pub lapses_at: LogTime,
 }
 
 /// Every message up to `seq` was sent by `time`.
@@ -173,6 +179,12 @@ impl Record {
     /// A group's cursor.
     pub fn cursor(&self, group: GroupId) -> Option<&Cursor> {
         self.cursors.iter().find(|cursor| cursor.group == group)
+    }
+
+    /// What a holder is told of its hold.
+    pub fn to_held(&self, cursor: &Cursor) -> wire::Held {
+        let committed = self.exists().then(|| self.position(cursor.committed));
+        wire::Held { token: cursor.token.0, committed, round: cursor.round, paused: Some(cursor.paused()) }
     }
 
     /// The newest messages and where they lie.

@@ -6,7 +6,7 @@
 use runnel_proto::wire::Topic;
 use runnel_proto::{Code, Position, Token};
 
-use super::{Cursor, Era, Eras, RUN_LENGTH, Record, Run, Stamp};
+use super::{Cursor, Era, Eras, NO_SESSION, RUN_LENGTH, Record, Run, Stamp};
 use crate::ids::{GroupId, LogTime, SessionId};
 use crate::message::Location;
 
@@ -29,7 +29,7 @@ impl Record {
     /// Brings the record up to `now`. This is the whole of expiry: nothing is written when a channel
     /// dies, since every replica that settles the record later finds it dead.
     #[inline]
-    pub fn settle(&mut self, eras: &Eras, now: LogTime, is_open: impl Fn(SessionId) -> bool) {
+    pub fn settle(&mut self, eras: &Eras, now: LogTime, has_owner: impl Fn(&Cursor) -> bool) {
         if self.cursors.is_empty() && !self.exists() {
             self.regroup(eras.topic());
         } else if self.era != eras.number() {
@@ -39,7 +39,9 @@ impl Record {
         self.era = eras.number();
         self.age(eras.topic(), now);
         for cursor in &mut self.cursors {
-            if cursor.token != Token(0) && !is_open(cursor.session) {
+            if cursor.token != Token(0)
+                && (cursor.is_leased() && cursor.lapses_at <= now || !has_owner(cursor))
+            {
                 cursor.release();
             }
         }
@@ -88,11 +90,13 @@ impl Record {
 
     /// Only the holds remain.
     fn end_life(&mut self) {
-        let hold = |&Cursor { group, token, session, round, .. }| Cursor {
+        let hold = |&Cursor { group, token, session, round, lease_span, lapses_at, .. }| Cursor {
             group,
             token,
             session,
             round,
+            lease_span,
+            lapses_at,
             ..Cursor::default()
         };
         *self =
@@ -168,7 +172,8 @@ impl Record {
     ) -> Result<(), Code> {
         let cursor =
             self.cursors.iter_mut().find(|cursor| cursor.group == group).ok_or(Code::UnknownGroup)?;
-        *cursor = Cursor { token, session, round: 0, lent_until: 0, ..*cursor };
+        cursor.release();
+        (cursor.token, cursor.session) = (token, session);
         if self.exists() {
             self.active_at = now;
         }
@@ -186,7 +191,7 @@ impl Record {
         let (group, token, session) = hold;
         let cursor = self.cursor(group).ok_or(Code::UnknownGroup)?;
         // The absent holder's session may have been forgotten since, which leaves no token at all.
-        let is_free = cursor.token == offered || cursor.token == Token(0);
+        let is_free = cursor.token == offered && !cursor.is_leased() || cursor.token == Token(0);
         if !is_free || cursor.committed == self.last || cursor.open_at() != 0 {
             return Err(Code::NotAvailable);
         }
@@ -301,6 +306,7 @@ impl Cursor {
 
     /// Ends the hold.
     pub fn release(&mut self) {
-        *self = Cursor { token: Token(0), session: SessionId(0), round: 0, lent_until: 0, ..*self };
+        *self = Cursor { token: Token(0), session: NO_SESSION, round: 0, lent_until: 0, ..*self };
+        (self.lease_span, self.lapses_at) = (0, 0);
     }
 }

@@ -30,6 +30,11 @@ pub(crate) fn first_life(term: u64) -> u64 {
     term / TERMS * LIVES
 }
 
+/// Whether no salvage has come between the giving out of two tokens.
+pub(crate) fn are_of_one_generation(one: u64, other: u64) -> bool {
+    one / LIVES == other / LIVES
+}
+
 /// What is wrong with a cluster, judging by what all of its surviving nodes say.
 #[derive(Debug, Default, PartialEq)]
 pub struct Losses {

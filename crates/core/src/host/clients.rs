@@ -32,6 +32,11 @@ pub enum Turn {
     Hold(HoldId),
     /// The oldest of the connection's `read` and `list` calls in the shard.
     Page,
+    /// One that goes on is as urgent as a hold, and any other as a `read`.
+    Follow {
+        number: u32,
+        goes_on: bool,
+    },
 }
 
 /// What waits for the verdict on an access token.
@@ -56,6 +61,7 @@ pub struct Connection {
     pub holds: usize,
     pub waiting: usize,
     pub attaching: usize,
+    pub follows: usize,
     /// The second in which it last asked something costly, and how much it has asked in that.
     asked: (u64, u32),
     /// Of the newest description that it has.
@@ -148,6 +154,12 @@ impl Clients {
         }
     }
 
+    pub fn count_follows(&mut self, id: ConnectionId, change: isize) {
+        if let Some(connection) = self.all.get_mut(&id) {
+            connection.follows = connection.follows.strict_add_signed(change);
+        }
+    }
+
     #[inline]
     pub fn has_room(&self, id: ConnectionId) -> bool {
         self.all.get(&id).is_some_and(|connection| connection.out.len() + connection.backlog < self.room)
@@ -155,8 +167,8 @@ impl Clients {
 
     pub fn enqueue(&mut self, id: ConnectionId, shard: ShardId, turn: Turn) {
         self.update(id, |connection| match turn {
-            Turn::Hold(_) => connection.ready.push_back((shard, turn)),
-            Turn::Page => connection.pages.push_back((shard, turn)),
+            Turn::Hold(_) | Turn::Follow { goes_on: true, .. } => connection.ready.push_back((shard, turn)),
+            Turn::Page | Turn::Follow { .. } => connection.pages.push_back((shard, turn)),
         });
     }
 

@@ -117,14 +117,13 @@ impl Leading<'_> {
         let change = match kind {
             call::Kind::Send(send) => return self.send(asker, call, send),
             call::Kind::Append(append) => return self.append(asker, call, append),
-            call::Kind::Follow(_) | call::Kind::Lease(_) => {
-                return Err(Error::new(Code::BadRequest, "this node does not know that kind of call"));
-            }
             call::Kind::Commit(position) => Change::Commit(*position),
             call::Kind::Attach(Attach { loan: None, .. }) => Change::Attach,
             call::Kind::Attach(Attach { loan: Some(loan), .. }) => {
                 Change::Borrow { turn: if loan.turn == 0 { DEFAULT_TURN } else { loan.turn.into() } }
             }
+            call::Kind::Lease(0) => Change::Lease { span: limits::DEFAULT_LEASE },
+            call::Kind::Lease(span) => Change::Lease { span: limits::MAX_LEASE.min(*span) },
             call::Kind::Detach(_) => Change::Detach,
             call::Kind::Suspend(suspend) => self.suspension(suspend, token)?,
             call::Kind::Resume(_) => Change::Resume,
@@ -151,7 +150,7 @@ impl Leading<'_> {
         if matches!(change, Change::Commit(_)) {
             self.renew_for_commit(asker.session, target.key, target.group, token);
         } else if change.stops_deliveries() {
-            let wanted = matches!(kind, call::Kind::Attach(_)).then(|| self.want(target, kind));
+            let wanted = attaches(kind).then(|| self.want(target, kind));
             self.await_outcome(asker, Condition::Fence, wanted);
         }
         Ok(())
@@ -240,14 +239,12 @@ impl Leading<'_> {
     fn repeat(&mut self, asker: Asker, call: &Call, kind: &call::Kind) {
         self.host.counters.repeats += 1;
         let condition = match kind {
-            call::Kind::Attach(_) | call::Kind::Suspend(_) | call::Kind::Fail(_) | call::Kind::Delete(_) => {
-                Condition::Fence
-            }
+            _ if attaches(kind) => Condition::Fence,
+            call::Kind::Suspend(_) | call::Kind::Fail(_) | call::Kind::Delete(_) => Condition::Fence,
             call::Kind::Admin(_) => Condition::Spread,
             _ => Condition::None,
         };
-        let may_hold =
-            matches!(kind, call::Kind::Attach(_)) && self.check_rights(asker.connection, call, kind).is_ok();
+        let may_hold = attaches(kind) && self.check_rights(asker.connection, call, kind).is_ok();
         let target = self.target(call, kind).ok().filter(|_| may_hold);
         let wanted = target.map(|target| self.want(target, kind));
         self.await_outcome(asker, condition, wanted);
@@ -262,10 +259,12 @@ impl Leading<'_> {
             call::Kind::Attach(attach) => (attach.window, attach.loan.map(|loan| loan.deadline)),
             call::Kind::Reattach(reattach) => (reattach.window, Some(reattach.deadline)),
             call::Kind::Extend(deadline) => (0, Some(*deadline)),
+            call::Kind::Lease(_) => (0, None),
             _ => unreachable!("the call is about a hold"),
         };
         let window = if window == 0 { limits::DEFAULT_WINDOW } else { window.min(limits::MAX_WINDOW) };
-        Wanted { slot: self.state.table.pin(target.key), group: target.group, window, deadline }
+        let is_lease = matches!(kind, call::Kind::Lease(_));
+        Wanted { slot: self.state.table.pin(target.key), group: target.group, window, deadline, is_lease }
     }
 
     fn ask_to_join(
@@ -310,6 +309,15 @@ impl Leading<'_> {
         }
         let query = match kind {
             call::Kind::Join(join) => return self.ask_to_join(asker, call, join),
+            call::Kind::Follow(follow) => {
+                let Target { key, group } = self.target(call, kind)?;
+                return self.follow(
+                    asker,
+                    key,
+                    (call.token != 0).then_some((group, Token(call.token))),
+                    *follow,
+                );
+            }
             call::Kind::Extend(_) => Query::Extend {
                 asker,
                 wanted: self.want(self.target(call, kind)?, kind),
@@ -374,6 +382,7 @@ impl Leading<'_> {
         let topic = self.topic_of_channel(call)?;
         let group = match kind {
             call::Kind::Read(_) | call::Kind::Inspect(_) | call::Kind::Delete(_) => EVERY_GROUP,
+            call::Kind::Follow(_) if call.token == 0 => EVERY_GROUP,
             call::Kind::Suspend(_) | call::Kind::Resume(_) if call.token == 0 && call.group.is_empty() => {
                 EVERY_GROUP
             }
@@ -383,7 +392,14 @@ impl Leading<'_> {
     }
 }
 
+fn attaches(kind: &call::Kind) -> bool {
+    matches!(kind, call::Kind::Attach(_) | call::Kind::Lease(_))
+}
+
 fn changes_something(kind: &call::Kind) -> bool {
-    use call::Kind::{Describe, Extend, Inspect, Join, List, Read, Reattach};
-    !matches!(kind, Reattach(_) | Extend(_) | Join(_) | Read(_) | Inspect(_) | List(_) | Describe(_))
+    use call::Kind::{Describe, Extend, Follow, Inspect, Join, List, Read, Reattach};
+    !matches!(
+        kind,
+        Reattach(_) | Extend(_) | Join(_) | Read(_) | Follow(_) | Inspect(_) | List(_) | Describe(_)
+    )
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use runnel_proto::limits::{MAX_WINDOW, window_cost};
-use runnel_proto::wire::{self, Credit, Delivery, Finished, Held, Interrupt, answer, event};
+use runnel_proto::wire::{self, Credit, Delivery, Finished, Interrupt, answer, event};
 use runnel_proto::{Code, Position, Token};
 
 use super::Leading;
@@ -40,7 +40,7 @@ impl Leading<'_> {
         taken: Position,
         elapsed: u32,
     ) {
-        let Wanted { slot, group, window, deadline } = wanted;
+        let Wanted { slot, group, window, deadline, .. } = wanted;
         let cursor = record.cursor(group).expect("its token has been checked");
         let holds = &mut self.leader.holds;
         // Any other token's hold ended when this one's attach was applied, and any other
@@ -63,10 +63,7 @@ impl Leading<'_> {
         }
         self.leader.pools.forget(self.state.table.get(slot).0, group);
 
-        let committed = record.exists().then(|| record.position(cursor.committed));
-        let held =
-            Held { token: cursor.token.0, committed, round: cursor.round, paused: Some(cursor.paused()) };
-        self.answer(asker.connection, asker.number, answer::Kind::Held(held));
+        self.answer(asker.connection, asker.number, answer::Kind::Held(record.to_held(cursor)));
         self.wake(id, record);
     }
 
@@ -93,6 +90,7 @@ impl Leading<'_> {
     /// A channel has been changed by something other than a send. `loan_end` is what to tell the member
     /// of a loan that has ended with that.
     pub(super) fn changed(&mut self, Subject { slot, record }: Subject, loan_end: Option<Code>) {
+        self.stir_follows(slot);
         let mut next = Holds::first(&self.state.table, slot);
         while let Some(id) = next {
             next = self.leader.holds.after(id);
@@ -132,6 +130,7 @@ impl Leading<'_> {
     #[inline]
     pub(super) fn appended(&mut self, subject: Subject, seq: u64, message: &[u8], entry: &Bytes) {
         let Subject { slot, record } = subject;
+        self.keep_for_follows(subject, seq, message);
         let (mut next, mut is_taken) = (Holds::first(&self.state.table, slot), false);
         while let Some(id) = next {
             next = self.leader.holds.after(id);

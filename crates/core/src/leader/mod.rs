@@ -1,4 +1,4 @@
-//! What only a shard's leader has: calls on their way into the log, open sessions, holds and pools.
+//! What only a shard's leader has: calls on their way into the log, open sessions, holds, follows and pools.
 //!
 //! None of it is replicated. It is made when a replica wins a term and dropped when it stops
 //! leading, and clients then rebuild it on the next leader from their sessions and tokens.
@@ -13,11 +13,13 @@ mod asker;
 mod batch;
 mod calls;
 mod delivery;
+mod follows;
 mod holds;
 mod loans;
 mod pages;
 mod pools;
 mod queries;
+mod recent;
 mod recount;
 mod rights;
 mod sessions;
@@ -44,6 +46,7 @@ use crate::ids::{ConnectionId, LogTime, Map, TopicId};
 use crate::state::State;
 use crate::storage::JobId;
 use batch::Batches;
+use follows::Follows;
 use holds::Holds;
 use pools::Pools;
 use queries::Query;
@@ -79,6 +82,7 @@ pub struct Leader {
     has_described: bool,
     bindings: Bindings,
     holds: Holds,
+    follows: Follows,
     pools: Pools,
     recount: Option<Recount>,
     /// What it has last said of each topic's limits.
@@ -120,6 +124,7 @@ impl Leader {
             has_described: false,
             bindings: Bindings::new(now),
             holds: Holds::default(),
+            follows: Follows::default(),
             pools: Pools::default(),
             recount: None,
             full: Map::default(),
@@ -147,6 +152,10 @@ impl Leader {
 
     pub fn hold_count(&self) -> usize {
         self.holds.len()
+    }
+
+    pub fn follow_count(&self) -> usize {
+        self.follows.len()
     }
 
     pub fn has_pools(&self) -> bool {
@@ -248,6 +257,7 @@ impl Leading<'_> {
         if self.leader.fenced_until.take_if(|until| *until <= self.host.now || unanimous()).is_some() {
             self.retry_held_back();
         }
+        self.wake_follows();
         self.run_queries();
         self.lend();
     }
@@ -260,6 +270,7 @@ impl Leading<'_> {
         self.take_put_off();
         self.retry_held_back();
         self.wake_due();
+        self.tick_follows();
         self.recall_overruns();
         self.tick_pools();
         self.tick_recount();
@@ -351,5 +362,6 @@ impl Leading<'_> {
             self.unbind(connection);
             self.host.clients.send(connection, event::Kind::Closed(successor));
         }
+        self.release_followed();
     }
 }

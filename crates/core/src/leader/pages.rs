@@ -10,6 +10,7 @@ use runnel_proto::{Code, Error, Position};
 
 use super::Leading;
 use super::asker::Asker;
+use super::follows::FollowId;
 use crate::channel::{Key, Record};
 use crate::host::{Purpose, Turn};
 use crate::ids::{ConnectionId, GroupId, LogTime, TopicId};
@@ -65,6 +66,8 @@ fn page_limit(limit: u32) -> u32 {
 pub enum Reading {
     /// A hold, from a position.
     Backlog(HoldId, Position),
+    /// A follow, from a position.
+    Follow(FollowId, Position),
     /// A `read`, with the channel's name, the first message to consider and the channel's end.
     Messages { asker: Asker, topic: TopicId, name: Bytes, first: Position, end: Position, gone_since: bool },
     /// A `list`, with the records that the index did not have yet.
@@ -187,6 +190,7 @@ impl Leading<'_> {
             Reading::Backlog(id, first) => {
                 self.backlog_read(job, id, first, result).then_some(Stranded::Hold(id))
             }
+            Reading::Follow(id, first) => self.follow_read(id, first, result).map(Stranded::Read),
             Reading::Messages { asker, topic, name, first, end, gone_since } => {
                 let kind = match result {
                     // The oldest held message is late enough, so one that has gone may have been too.
@@ -281,7 +285,7 @@ pub enum Stranded {
     Read(Asker),
 }
 
-fn not_held(oldest: Position, end: Position) -> Error {
+pub(super) fn not_held(oldest: Position, end: Position) -> Error {
     let held = if oldest > end {
         "no message is".to_owned()
     } else {

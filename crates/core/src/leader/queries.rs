@@ -8,6 +8,7 @@ use runnel_proto::{Code, Error, Position, Token};
 
 use super::Leading;
 use super::asker::Asker;
+use super::follows::FollowId;
 use super::pages::PageCall;
 use super::pools::Scope;
 use crate::channel::{Key, Record};
@@ -18,6 +19,9 @@ use crate::state::{Outcome, SlotId};
 /// A change of topics is answered when every node that is there has heard of it, or after this long.
 const SPREAD_PATIENCE: Duration = Duration::from_secs(1);
 
+/// What `inspect` calls the holder of a lease, which has no connection to give it a name.
+const LEASE_HOLDER: &str = "lease";
+
 /// A hold that is asked for.
 #[derive(Clone, Copy, Debug)]
 pub struct Wanted {
@@ -26,6 +30,8 @@ pub struct Wanted {
     pub window: u32,
     /// `None` for a named attach. A `reattach` does not say whether it is for a loan.
     pub deadline: Option<u32>,
+    /// The leader keeps nothing for a lease, and only says where it stands.
+    pub is_lease: bool,
 }
 
 /// What must be so before an outcome is told.
@@ -46,6 +52,7 @@ pub enum Query {
     Reattach { asker: Asker, wanted: Wanted, token: Token, round: u64, taken: Position },
     Extend { asker: Asker, wanted: Wanted, token: Token },
     Join { asker: Asker, scope: Scope, member: u64, room: u32 },
+    Follow { asker: Asker, slot: SlotId, id: FollowId },
     Inspect(Asker, SlotId),
     Describe(Asker),
     Page(PageCall),
@@ -57,7 +64,7 @@ impl Query {
             Query::Open { .. } | Query::Join { .. } | Query::Describe(_) => None,
             Query::Outcome { wanted, .. } => wanted.map(|wanted| wanted.slot),
             Query::Reattach { wanted, .. } | Query::Extend { wanted, .. } => Some(wanted.slot),
-            Query::Inspect(_, slot) => Some(*slot),
+            Query::Inspect(_, slot) | Query::Follow { slot, .. } => Some(*slot),
             Query::Page(page) => page.slot(),
         }
     }
@@ -80,6 +87,7 @@ impl Query {
             | Query::Reattach { asker, .. }
             | Query::Extend { asker, .. }
             | Query::Join { asker, .. }
+            | Query::Follow { asker, .. }
             | Query::Page(PageCall { asker, .. }) => Some(asker),
             Query::Inspect(asker, _) | Query::Describe(asker) => Some(asker),
         }
@@ -157,6 +165,12 @@ impl Leading<'_> {
             }
             Query::Extend { asker, wanted, token } => self.extend(asker, wanted, token),
             Query::Join { asker, scope, member, room } => self.join(asker, scope, member, room),
+            Query::Follow { id, .. } => {
+                // It may go behind the log again, and must not count twice.
+                self.waited(connection, is_attach);
+                self.resume_follow(id);
+                return slot.into_iter().for_each(|slot| self.state.table.unpin(slot));
+            }
             Query::Inspect(asker, slot) => self.inspect(asker, slot),
             Query::Describe(asker) => {
                 let cluster =
@@ -196,6 +210,14 @@ impl Leading<'_> {
             let message = "the call was refused when it was first sent, and later calls have overtaken it";
             return self.refuse(connection, number, Error::new(Code::Overloaded, message));
         };
+        if let (Outcome::Attached(token), Some(Wanted { slot, group, is_lease: true, .. })) =
+            (outcome, wanted)
+        {
+            // If it is over already, its first use is told so.
+            let record = self.state.record(slot);
+            let held = record.cursor(group).map(|cursor| record.to_held(cursor)).unwrap_or_default();
+            return self.answer(connection, number, answer::Kind::Held(Held { token: token.0, ..held }));
+        }
         let mut why_lost = Code::HoldLost;
         if let (Outcome::Attached(token), Some(wanted)) = (outcome, wanted) {
             let mut record = self.state.record(wanted.slot);
@@ -249,7 +271,9 @@ impl Leading<'_> {
                     name: group.name.clone(),
                     committed: position(cursor.committed),
                     unread: record.last - cursor.committed,
-                    holder: holder.map(|connection| connection.name.clone()),
+                    holder: holder
+                        .map(|connection| connection.name.clone())
+                        .or_else(|| cursor.is_leased().then(|| LEASE_HOLDER.into())),
                     paused: Some(cursor.paused()),
                 }
             },

@@ -72,6 +72,9 @@ impl Leading<'_> {
         if matches!(kind, call::Kind::Attach(_)) && connection.holds + connection.attaching >= limits.holds {
             return Err(too_many_holds(limits.holds));
         }
+        if matches!(kind, call::Kind::Follow(_)) && connection.follows >= limits.waiting {
+            return Err(too_many_calls(limits.waiting));
+        }
         if connection.waiting >= limits.waiting {
             return Err(too_many_calls(limits.waiting));
         }

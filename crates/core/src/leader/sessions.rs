@@ -140,7 +140,7 @@ impl Leading<'_> {
         }
     }
 
-    /// Ends a connection's holds here. Their tokens stay good.
+    /// Ends a connection's holds and follows here. Their tokens stay good.
     pub fn unbind(&mut self, connection: ConnectionId) {
         let Some((_, binding)) = self.leader.bindings.of(connection) else { return };
         (binding.connection, binding.away_since) = (None, self.host.now);
@@ -148,6 +148,7 @@ impl Leading<'_> {
         let (holds, pages) = (std::mem::take(&mut binding.holds), std::mem::take(&mut binding.pages));
         self.leader.pools.remove_members(binding.members.drain(..).map(|member| (connection, member)));
         self.leader.bindings.by_connection.remove(&connection);
+        self.drop_follows(connection);
         self.host.clients.count_holds(connection, -(holds.len() as isize));
         for hold in holds {
             let slot = self.leader.holds.remove(hold, &mut self.state.table).slot;

@@ -47,7 +47,16 @@ impl Observer for Watch<'_> {
         }
     }
 
+    fn renewed(&mut self, state: &mut State, subject: Subject) {
+        if let Some(leader) = self.leader.as_deref_mut() {
+            Leading { leader, state, host: self.host }.reconsider(subject.slot, subject.record);
+        }
+    }
+
     fn groups_removed(&mut self, state: &mut State, groups: &[GroupId]) {
+        if let Some(leader) = self.leader.as_deref_mut() {
+            Leading { leader, state, host: self.host }.stir_all_follows();
+        }
         if let Some(leader) = self.leader.as_deref_mut().filter(|_| !groups.is_empty()) {
             let mut leading = Leading { leader, state, host: self.host };
             for hold in leading.leader.holds.in_groups(groups) {

@@ -8,11 +8,11 @@ use runnel_proto::{Code, Token};
 use super::table::WARM_AT_ONCE;
 use super::{Outcome, Pending, SlotId, State};
 use crate::census::Entry;
-use crate::channel::{Cursor, Eras, Record};
+use crate::channel::{Cursor, Eras, NO_SESSION, Record};
 use crate::command::{self, Action, Change, Command, EVERY_GROUP, Membership, Origin};
 use crate::control;
 use crate::counters::Counters;
-use crate::ids::{GroupId, ReplicaId, SessionId, TopicId};
+use crate::ids::{GroupId, LogTime, ReplicaId, SessionId, TopicId};
 use crate::storage::EntryHeader;
 
 /// A call that has just been applied.
@@ -42,6 +42,7 @@ pub trait Observer {
     fn expect(&mut self, _: &State, _: &[SlotId]) {}
     fn call_applied(&mut self, state: &mut State, applied: Applied);
     fn recalled(&mut self, _: &mut State, _: Subject) {}
+    fn renewed(&mut self, _: &mut State, _: Subject) {}
     fn groups_removed(&mut self, state: &mut State, groups: &[GroupId]);
 }
 
@@ -162,11 +163,20 @@ impl State {
                 }
                 Command::Recall(_, group, token) => {
                     let (_, slot) = slots.next().expect(CHECKED);
-                    let mut record = self.record(slot);
-                    let before = self.counted(slot, &record);
-                    record.recall(group, token);
-                    self.put(slot, &mut record, before);
+                    let record = self.amend(slot, |record, _| {
+                        record.recall(group, token);
+                        true
+                    });
                     observer.recalled(self, Subject { slot, record: &record });
+                }
+                Command::Touch(_) => {
+                    let (_, slot) = slots.next().expect(CHECKED);
+                    self.amend(slot, Record::renew_ttl);
+                }
+                Command::Renew(_, group, token, until) => {
+                    let (_, slot) = slots.next().expect(CHECKED);
+                    let record = self.amend(slot, |record, now| record.renew(group, token, now, until));
+                    observer.renewed(self, Subject { slot, record: &record });
                 }
                 Command::Swept(topic, version) => {
                     let swept = self.summary.eras_mut(topic).filter(|eras| eras.census.recount == version);
@@ -228,7 +238,14 @@ impl State {
             Action::Send(message) => self.send(slot, record, entry.locate(message)),
             Action::Append(append) => self.apply_append(slot, record, append, entry, observer.counters()),
             Action::Change(key, group, token, change) => {
-                self.change(key.topic, record, (group, token, origin.session), change)
+                // Any session may act for a lease.
+                let is_leased = record.leased(group, token).is_ok();
+                let session = if is_leased && change.is_a_holder_s() { NO_SESSION } else { origin.session };
+                let result = self.change(key.topic, record, (group, token, session), change);
+                if session == NO_SESSION && result.is_ok() {
+                    record.renew(group, token, self.summary.time, 0);
+                }
+                result
             }
             Action::Admin(_) => unreachable!("it names no channel"),
         };
@@ -240,6 +257,16 @@ impl State {
         let (subject, is_birth) = (Some(Subject { slot, record }), is_absent && record.exists());
         observer
             .call_applied(self, Applied { origin, action, outcome, subject, is_birth, entry: &entry.data });
+    }
+
+    /// Applies a command that is no call. The record is written only if `change` says so.
+    fn amend(&mut self, slot: SlotId, change: impl FnOnce(&mut Record, LogTime) -> bool) -> Record {
+        let mut record = self.record(slot);
+        let before = self.counted(slot, &record);
+        if change(&mut record, self.summary.time) {
+            self.put(slot, &mut record, before);
+        }
+        record
     }
 
     /// A settled record's topic, and what the census has of it.
@@ -274,6 +301,12 @@ impl State {
             Change::Attach => {
                 let token = Token(self.summary.tokens + 1);
                 record.attach(group, token, session, now)?;
+                self.summary.tokens = token.0;
+                return Ok(Outcome::Attached(token));
+            }
+            Change::Lease { span } => {
+                let token = Token(self.summary.tokens + 1);
+                record.lease(group, token, span, now)?;
                 self.summary.tokens = token.0;
                 return Ok(Outcome::Attached(token));
             }

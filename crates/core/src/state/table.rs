@@ -42,6 +42,7 @@ struct Slot {
     /// The topic, the name, then the record. Empty if the slot is free.
     bytes: Box<[u8]>,
     hash: u32,
+    /// With [`FOLLOWED`].
     pins: u32,
     first_hold: HoldId,
     /// The second of its last use, wrapping.
@@ -50,6 +51,9 @@ struct Slot {
     /// How many of `bytes` are unused, at the end. A record grows and shrinks by a few with every call.
     slack: u8,
 }
+
+/// One pin that can be told from the others: the leader has follows that want to hear of changes.
+const FOLLOWED: u32 = 1 << 31;
 
 /// The index has not answered yet.
 const LOADING: u8 = 1;
@@ -294,6 +298,17 @@ impl Table {
 
     pub fn set_first_hold(&mut self, id: SlotId, hold: HoldId) {
         self.slots[id.0 as usize].first_hold = hold;
+    }
+
+    #[inline]
+    pub fn is_followed(&self, id: SlotId) -> bool {
+        self.slots[id.0 as usize].pins & FOLLOWED != 0
+    }
+
+    /// A followed slot is pinned.
+    pub fn set_followed(&mut self, id: SlotId, is_followed: bool) {
+        let pins = &mut self.slots[id.0 as usize].pins;
+        *pins = *pins & !FOLLOWED | if is_followed { FOLLOWED } else { 0 };
     }
 
     /// Whether a slot that has changed since the last checkpoint has an unread message.

@@ -23,6 +23,7 @@ mod expiry;
 mod failover;
 mod floods;
 mod flow;
+mod follows;
 #[cfg(target_os = "linux")]
 mod full_disk;
 #[cfg(target_os = "linux")]
@@ -30,6 +31,7 @@ mod full_index;
 mod growing;
 mod healing;
 mod holds;
+mod leases;
 mod metrics;
 #[cfg(target_os = "linux")]
 mod names;

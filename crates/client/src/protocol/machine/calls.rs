@@ -4,8 +4,9 @@
 //! driver. Once it has ended it is never sent again, but for a detach, which is never reported refused
 //! while it may still be sent.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
+use runnel_proto::limits::MAX_WAIT;
 use runnel_proto::wire::{self, answer, call::Kind};
 use runnel_proto::{Code, Error, ShardId};
 
@@ -23,7 +24,17 @@ impl Machine {
     pub fn call(&mut self, now: Instant, deadline: Instant, operation: Operation) -> CallId {
         let caller = self.new_caller(deadline);
         let is_attach = matches!(operation, Operation::Attach(_));
-        match operation.into_call(self.config.window).and_then(|wire| self.admit(wire, caller)) {
+        let is_leased = matches!(operation, Operation::Leased(..));
+        let call = operation.into_call(self.config.window).map(|wire| {
+            let waits_until = match wire.kind {
+                Some(Kind::Follow(follow)) => {
+                    Some(now + Duration::from_millis(follow.wait.min(MAX_WAIT).into()))
+                }
+                _ => None,
+            };
+            Box::new(Call { wire, caller: Some(caller), is_sent: false, is_leased, waits_until })
+        });
+        match call.and_then(|call| self.admit(call)) {
             Ok(call) => self.route(now, call),
             Err(error) => self.refuse(caller, is_attach, error),
         }
@@ -36,19 +47,18 @@ impl Machine {
     }
 
     /// Counts a call against the bounds on what is queued. It must then be seen to its [`end`](Self::end).
-    pub(super) fn admit(&mut self, wire: wire::Call, caller: Caller) -> Result<Box<Call>, Error> {
+    pub(super) fn admit(&mut self, call: Box<Call>) -> Result<Box<Call>, Error> {
         if self.phase != Phase::Running {
             return Err(Code::Closed.into());
         }
-        let call = Call::new(wire, Some(caller));
-        let is_full = self.queued.calls >= self.config.max_queued_calls
+        let is_full = *self.queued.count_of(&call) >= self.config.max_queued_calls
             || (call.bytes() > 0 && self.queued.bytes >= self.config.max_queued_bytes);
         // There is one detach at most for each hold, and refusing it would free nothing.
         if is_full && !call.is_detach() {
             let message = "the client has too many unanswered calls; wait for some, or raise its bounds";
             return Err(Error::new(Code::Overloaded, message));
         }
-        self.queued.calls += 1;
+        *self.queued.count_of(&call) += 1;
         self.queued.bytes += call.bytes();
         Ok(call)
     }
@@ -76,6 +86,7 @@ impl Machine {
         };
         let caller = call.caller;
         call.wire.shard = shard.0;
+        call.shorten_wait(now);
         let number = self.sessions.entry(shard).or_default().push(call);
         if let Some(caller) = caller {
             self.agenda.set(caller.deadline, Timer::Deadline(shard, number));
@@ -120,7 +131,7 @@ impl Machine {
             }
             (Some(Kind::Reattach(_)), answer) => self.handle_reattached(now, &call, answer),
             (Some(Kind::Detach(_)), Some(answer::Kind::Refused(error)))
-                if error.code() == Code::Overloaded =>
+                if error.code() == Code::Overloaded && call.is_detach() =>
             {
                 self.fail(&call, Failure::Unknown(error));
                 self.postpone_detach(now, call.wire);
@@ -130,7 +141,9 @@ impl Machine {
                 self.note_renewal(now, &call);
                 match &outcome {
                     Ok(Reply::Cluster(cluster)) => self.learn_cluster(now, cluster.clone()),
-                    _ if call.wire.token != 0 => self.handle_hold_outcome(now, &call, &outcome),
+                    _ if call.wire.token != 0 && !call.is_leased => {
+                        self.handle_hold_outcome(now, &call, &outcome)
+                    }
                     _ => {}
                 }
                 self.end(&call, Ending::Done(outcome));
@@ -176,7 +189,7 @@ impl Machine {
     /// Tells the caller, if there is one, and frees what the call counted for.
     pub(super) fn end(&mut self, call: &Call, ending: Ending) {
         if let Some(caller) = call.caller {
-            self.queued.calls -= 1;
+            *self.queued.count_of(call) -= 1;
             self.queued.bytes -= call.bytes();
             self.agenda.emit(Output::Ended(caller.id, ending));
         }

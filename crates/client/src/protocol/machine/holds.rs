@@ -206,7 +206,7 @@ impl Machine {
         let hold = self.hold(id);
         let shard = hold.shard;
         let wire = hold.lost().cloned().map_or_else(|| Ok(hold.call(kind)), Err);
-        match wire.and_then(|wire| self.admit(wire, caller)) {
+        match wire.and_then(|wire| self.admit(Call::new(wire, Some(caller)))) {
             Ok(call) => {
                 if let Some(terms) = self.loans.get_mut(&id).filter(|_| call.is_renewal()) {
                     terms.begin_renewal();

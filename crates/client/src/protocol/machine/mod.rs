@@ -59,7 +59,15 @@ enum Phase {
 #[derive(Debug, Default)]
 struct Queued {
     calls: usize,
+    /// These wait on purpose, so they have a bound of their own and leave room for the rest.
+    follows: usize,
     bytes: usize,
+}
+
+impl Queued {
+    fn count_of(&mut self, call: &Call) -> &mut usize {
+        if call.is_follow() { &mut self.follows } else { &mut self.calls }
+    }
 }
 
 /// One client, as a state machine. See [the module](super).
@@ -175,7 +183,7 @@ impl Machine {
         }
     }
 
-    /// Refuses new calls, leaves every pool and detaches every hold. [`Output::Closed`] follows once the
+    /// Refuses new calls, ends the follows that wait, leaves every pool and detaches every hold. [`Output::Closed`] follows once the
     /// calls made so far have ended, or at `deadline`.
     pub fn close(&mut self, now: Instant, deadline: Instant) {
         if self.phase == Phase::Running {
@@ -186,6 +194,9 @@ impl Machine {
             }
             for hold in self.live_holds() {
                 self.give_up_hold(now, hold, Code::Closed.into());
+            }
+            for shard in self.shards_where(Session::has_calls) {
+                self.give_up_where(shard, Code::Closed, Call::is_waiting);
             }
         }
     }
@@ -215,7 +226,7 @@ impl Machine {
     /// Detaches for a shard that can't be reached are not waited for: it will forget the session.
     fn is_settled(&self) -> bool {
         let is_busy = |session: &Session| matches!(session.state(), State::Open(_)) && session.has_calls();
-        self.queued.calls == 0 && !self.sessions.values().any(is_busy)
+        self.queued.calls + self.queued.follows == 0 && !self.sessions.values().any(is_busy)
     }
 
     fn live_holds(&self) -> Vec<HoldId> {

@@ -161,7 +161,7 @@ impl Machine {
         self.set_seek_timer(shard, None);
         let session = self.session(shard);
         (session.search.doubt, session.search.refusals) = (false, 0);
-        let forgotten = session.open(id, &opened);
+        let forgotten = session.open(now, id, &opened);
         let holds = session.holds.all();
         if forgotten {
             self.give_up_where(shard, Code::SessionForgotten, Call::may_have_taken_effect);

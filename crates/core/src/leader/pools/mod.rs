@@ -6,7 +6,6 @@
 //! will be met by a sweep of the index's unread channels.
 
 mod members;
-mod recent;
 mod waiting;
 
 use std::collections::VecDeque;
@@ -18,6 +17,7 @@ use runnel_proto::{Code, Error, Token};
 
 use super::Leading;
 use super::asker::Asker;
+use super::recent::Recent;
 use super::sweep::Sweep;
 use crate::channel::{Key, Record};
 use crate::config::Instant;
@@ -25,7 +25,6 @@ use crate::ids::{ConnectionId, GroupId, TopicId};
 use crate::state::{SlotId, Subject};
 use crate::storage::{JobId, Records};
 use members::{MemberId, Members};
-use recent::Recent;
 use waiting::{Candidate, Now, Waiting};
 
 /// Each change of a channel is held against every pool of its shard.
@@ -230,6 +229,10 @@ impl Leading<'_> {
             record.cursor(group).filter(|cursor| cursor.committed < record.last && !cursor.parked)?;
         if slot.is_some_and(|slot| self.leader.holds.find(&self.state.table, slot, group).is_some()) {
             return None;
+        }
+        if cursor.is_leased() {
+            let open_at = cursor.open_at().max(cursor.lapses_at);
+            return Some(Candidate { token: cursor.token, absent_until: Instant::ZERO, open_at });
         }
         // A token without a hold is one whose attach has yet to be answered, or whose holder may be back.
         let left = self

@@ -18,7 +18,7 @@ pub struct Candidate {
     pub token: Token,
     /// Until then that holder may come back. The log's time would not do, since it can leap ahead.
     pub absent_until: Instant,
-    /// The end of its suspension or back-off.
+    /// The end of its suspension, back-off or lease.
     pub open_at: LogTime,
 }
 

@@ -4,9 +4,10 @@ use std::fmt::Debug;
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
+use runnel_client::limits::MAX_WAIT;
 use runnel_client::{
-    Bytes, Channel, Client, Code, Failure, GroupInfo, Hold, Message, Outcome, Position, ShardId, Start,
-    TopicChange,
+    Bytes, Channel, Client, Code, Failure, Follow, FollowStart, Followed, GroupInfo, Hold, Message, Outcome,
+    Position, ShardId, Start, TopicChange,
 };
 
 use super::waiting::{QUIET, in_time, millis, until};
@@ -103,4 +104,17 @@ pub fn assert_refused<T: Debug>(outcome: Outcome<T>, code: Code) {
         Err(Failure::Refused(error)) if error.code() == code => assert!(!error.message.is_empty()),
         other => panic!("expected a refusal with {code:?}, and got {other:?}"),
     }
+}
+
+/// A follow from the start, which waits for as long as one can.
+pub fn waiting() -> Follow {
+    Follow { wait: MAX_WAIT, ..Follow::default() }
+}
+
+pub fn going_on(after: Position) -> Follow {
+    Follow { start: Some(FollowStart::After(after)), goes_on: true, ..waiting() }
+}
+
+pub fn followed(answer: &Followed) -> Vec<Position> {
+    answer.messages.iter().filter_map(|message| message.position).collect()
 }

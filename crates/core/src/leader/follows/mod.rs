@@ -1,0 +1,358 @@
+//! Follows: reads that wait on the leader, for any reader or for a lease.
+//!
+//! Every event that could let one move ends in [`Leading::advance`], which decides from the record alone whether
+//! to answer it or what it waits for next. Messages that carry on from the caller's position are committed, and
+//! so are right even from a deposed leader. Anything else is said only after an entry that was proposed since
+//! the call came has been applied. A lease gets messages only while the leader's own lease lasts, as any hold does.
+
+mod parking;
+mod view;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use runnel_proto::limits::{MAX_PAGE_ITEMS, MAX_WAIT, PAGE_BYTES, window_cost};
+use runnel_proto::wire::{self, answer, follow::Start};
+use runnel_proto::{Code, Error, Position, Token};
+
+use super::Leading;
+use super::asker::Asker;
+use super::pages::Reading;
+use super::queries::Query;
+use super::recent::Recent;
+use crate::channel::{Cursor, Key, Record, lease_slack};
+use crate::command::Command;
+use crate::config::Instant;
+use crate::host::Turn;
+use crate::ids::{ConnectionId, GroupId};
+use crate::message::Stored;
+use crate::state::{SlotId, Subject};
+use crate::storage::Missing;
+use parking::{Parking, Spot};
+use view::{Next, View};
+
+/// A follow that goes on shares its connection's turns with holds, so it reads little more than they do.
+const TURN_BYTES: u32 = 256 << 10;
+/// So that a crowd that is due at one instant holds up nobody else.
+const DUE_PER_TICK: usize = 512;
+
+/// A follow's connection, and a number that the leader will not soon use again.
+pub type FollowId = (ConnectionId, u32);
+
+struct Follow {
+    asker: Asker,
+    /// It is pinned.
+    slot: SlotId,
+    lease: Option<(GroupId, Token)>,
+    asked: wire::Follow,
+    deadline: Instant,
+    /// When it last went behind the log. Whenever it is looked at again, all that was acknowledged by then is applied.
+    current_at: Option<Instant>,
+    renewals: u8,
+    wait: Wait,
+}
+
+/// What a follow waits for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Wait {
+    /// The log or the disk, which will call back once.
+    Job,
+    /// Its turn in the connection's ready set, which may still have turns from an earlier term.
+    Turn,
+    Parked(Spot),
+}
+
+#[derive(Default)]
+pub struct Follows {
+    all: BTreeMap<FollowId, Follow>,
+    last_number: u32,
+    parking: Parking,
+    recent: Recent,
+}
+
+impl Follows {
+    pub fn len(&self) -> usize {
+        self.all.len()
+    }
+}
+
+/// Why a follow is looked at.
+enum Occasion {
+    News,
+    /// Its turn has come in its connection's ready set.
+    Turn,
+    /// These have been read for it, and may no longer be what it may have.
+    Read(Vec<wire::Message>),
+}
+
+impl Leading<'_> {
+    pub(super) fn follow(
+        &mut self,
+        asker: Asker,
+        key: Key,
+        lease: Option<(GroupId, Token)>,
+        mut asked: wire::Follow,
+    ) -> Result<(), Error> {
+        if lease.is_some() && matches!(asked.start, Some(Start::AtEnd(_))) {
+            return Err(Error::new(Code::BadRequest, "a lease can't skip to the end; commit that position"));
+        }
+        if asked.max_bytes == 0 || asked.max_bytes as usize > PAGE_BYTES {
+            asked.max_bytes = PAGE_BYTES as u32;
+        }
+        let (slot, follows) = (self.state.table.pin(key), &mut self.leader.follows);
+        follows.last_number = follows.last_number.wrapping_add(1);
+        let id = (asker.connection, follows.last_number);
+        let deadline = self.host.now + Duration::from_millis(asked.wait.min(MAX_WAIT).into());
+        let follow =
+            Follow { asker, slot, lease, asked, deadline, current_at: None, renewals: 0, wait: Wait::Job };
+        follows.all.insert(id, follow);
+        self.host.clients.count_follows(asker.connection, 1);
+        if !asked.goes_on {
+            self.leader.batches.push(Command::Touch(key), self.host.now);
+        }
+        if asked.goes_on && self.state.table.is_loaded(slot) {
+            self.advance(id, Occasion::News);
+        } else {
+            self.go_behind_log(id);
+        }
+        Ok(())
+    }
+
+    /// Answers a follow, or has it wait for the next thing that it needs. It may have ended since it began to wait.
+    fn advance(&mut self, id: FollowId, occasion: Occasion) {
+        let (time, now) = (self.time(), self.host.now);
+        let Follows { all, parking, .. } = &mut self.leader.follows;
+        let Some(follow) = all.get_mut(&id) else { return };
+        if let Wait::Parked(spot) = std::mem::replace(&mut follow.wait, Wait::Job) {
+            parking.leave(id, spot, &mut self.state.table, now);
+        }
+        let Follow { slot, deadline, current_at, .. } = *follow;
+        let record = self.state.record(slot);
+        let view = match follow.lease {
+            Some(lease) => View::of_lease(&record, &follow.asked, lease, time),
+            None => View::of_reader(&record, &follow.asked),
+        };
+        let view = match view {
+            Ok(view) if current_at.is_some() || view.continues && view.next != Next::End => view,
+            Err(error) if current_at.is_some() => return self.end_follow(id, answer::Kind::Refused(error)),
+            _ => return self.go_behind_log(id),
+        };
+        if follow.lease.is_none() {
+            follow.asked.start = Some(Start::After(view.after));
+        }
+        let waits = matches!(view.next, Next::Nothing | Next::Paused(_));
+        if let Some(cursor) = view.cursor
+            && self.renew_lease(id, &cursor, if waits { deadline } else { now })
+        {
+            return self.go_behind_log(id);
+        }
+        let messages = match view.next {
+            _ if waits && now < deadline => {
+                let opens_at = if let Next::Paused(time) = view.next { Some(time) } else { None };
+                return self.park(id, Spot { slot, deadline, opens_at });
+            }
+            _ if waits && current_at < Some(deadline) => return self.go_behind_log(id),
+            Next::Messages if view.cursor.is_some() && !self.has_lease() => {
+                self.host.counters.unleased_deliveries += 1;
+                return self.go_behind_log(id);
+            }
+            Next::Messages => match self.fetch(id, &record, view.after.seq + 1, occasion) {
+                Some(messages) => messages,
+                None => return,
+            },
+            _ => Vec::new(),
+        };
+        if !messages.is_empty() && self.leader.follows.all[&id].asked.wait != 0 {
+            self.leader.follows.parking.linger(slot, &mut self.state.table, now);
+        }
+        self.end_follow(id, answer::Kind::Followed(Box::new(view.answer(&record, messages))));
+    }
+
+    fn follow_mut(&mut self, id: FollowId) -> &mut Follow {
+        self.leader.follows.all.get_mut(&id).expect("it has just been looked at")
+    }
+
+    fn park(&mut self, id: FollowId, spot: Spot) {
+        self.follow_mut(id).wait = Wait::Parked(spot);
+        self.leader.follows.parking.park(id, spot, &mut self.state.table);
+    }
+
+    fn go_behind_log(&mut self, id: FollowId) {
+        let now = self.host.now;
+        let follow = self.follow_mut(id);
+        follow.current_at = Some(now);
+        let (asker, slot) = (follow.asker, follow.slot);
+        self.state.table.pin_again(slot);
+        self.leader.batches.hurry(now);
+        self.wait(Query::Follow { asker, slot, id });
+    }
+
+    /// Proposes a renewal if the lease would not last for its span after an answer at `moment`, and says so.
+    fn renew_lease(&mut self, id: FollowId, cursor: &Cursor, moment: Instant) -> bool {
+        let now = self.host.now;
+        let latest = self.host.clock.latest(now).max(self.time());
+        let ahead = moment.saturating_sub(now).as_millis() as u64 + u64::from(cursor.lease_span);
+        let needed = latest.saturating_add(ahead);
+        if cursor.lapses_at > needed {
+            return false;
+        }
+        // If the log is so slow that the slack is used up on the way, the next has more.
+        let follow = self.follow_mut(id);
+        let (slot, slack) = (follow.slot, lease_slack(cursor.lease_span) * (1 + u64::from(follow.renewals)));
+        follow.renewals = follow.renewals.saturating_add(1);
+        let key = self.state.table.get(slot).0;
+        let renewal = Command::Renew(key, cursor.group, cursor.token, needed.saturating_add(slack));
+        self.leader.batches.push(renewal, now);
+        true
+    }
+
+    /// The messages from `first` on, if they can go out now. If not, the follow waits for its turn or for the disk.
+    fn fetch(
+        &mut self,
+        id: FollowId,
+        record: &Record,
+        first: u64,
+        occasion: Occasion,
+    ) -> Option<Vec<wire::Message>> {
+        let Follow { slot, asked, .. } = self.leader.follows.all[&id];
+        let (position, is_turn) = (record.position(first), matches!(occasion, Occasion::Turn));
+        if let Occasion::Read(mut messages) = occasion {
+            messages.retain(|message| message.position >= Some(position));
+            if messages.first().is_some_and(|message| message.position == Some(position)) {
+                return Some(messages);
+            }
+        }
+        if self.host.clients.has_room(id.0)
+            && let Some(messages) = self.kept(record, first, asked.max_bytes)
+        {
+            return Some(messages);
+        }
+        if is_turn {
+            let mut read = self.plan_read(slot, record, first, MAX_PAGE_ITEMS, 0);
+            read.budget = if asked.goes_on { asked.max_bytes.min(TURN_BYTES) } else { asked.max_bytes };
+            self.start_read(id.0, Reading::Follow(id, position), read);
+        } else {
+            self.follow_mut(id).wait = Wait::Turn;
+            let turn = Turn::Follow { number: id.1, goes_on: asked.goes_on };
+            self.host.clients.enqueue(id.0, self.leader.shard, turn);
+        }
+        None
+    }
+
+    /// A whole answer's messages, if they are all in memory.
+    fn kept(&self, record: &Record, first: u64, max_bytes: u32) -> Option<Vec<wire::Message>> {
+        let (mut messages, mut cost) = (Vec::new(), 0);
+        for position in (first..=record.last).take(MAX_PAGE_ITEMS as usize).map(|seq| record.position(seq)) {
+            let kept = self.leader.follows.recent.get(position)?;
+            let message = Stored::decode(&kept).and_then(|stored| stored.to_wire(position, &kept));
+            let message = message.expect("a leader encoded it");
+            cost += window_cost(&message.body, &message.headers);
+            messages.push(message);
+            if cost >= max_bytes {
+                break;
+            }
+        }
+        Some(messages)
+    }
+
+    fn end_follow(&mut self, id: FollowId, answer: answer::Kind) {
+        let asker = self.drop_follow(id);
+        self.answer(asker.connection, asker.number, answer);
+    }
+
+    fn drop_follow(&mut self, id: FollowId) -> Asker {
+        let (Follows { all, parking, .. }, table) = (&mut self.leader.follows, &mut self.state.table);
+        let follow = all.remove(&id).expect("it has just been looked at");
+        if let Wait::Parked(spot) = follow.wait {
+            parking.leave(id, spot, table, self.host.now);
+        }
+        table.unpin(follow.slot);
+        self.host.clients.count_follows(id.0, -1);
+        follow.asker
+    }
+
+    /// Drops a connection's follows. Its client makes them again wherever it opens the shard next.
+    pub(super) fn drop_follows(&mut self, of: ConnectionId) {
+        while let Some((&id, _)) = self.leader.follows.all.range((of, 0)..=(of, u32::MAX)).next() {
+            self.drop_follow(id);
+        }
+    }
+
+    /// Call when there is no follow left, and will be none.
+    pub(super) fn release_followed(&mut self) {
+        self.leader.follows.parking.clear(&mut self.state.table);
+    }
+
+    /// A follow has come out from behind the log.
+    pub(super) fn resume_follow(&mut self, id: FollowId) {
+        self.advance(id, Occasion::News);
+    }
+
+    /// A follow's turn has come in its connection's ready set.
+    pub fn serve_follow(&mut self, connection: ConnectionId, number: u32) {
+        let id = (connection, number);
+        if self.leader.follows.all.get(&id).is_some_and(|follow| follow.wait == Wait::Turn) {
+            self.advance(id, Occasion::Turn);
+        }
+    }
+
+    /// Takes what has been read for a follow. If messages that are held were not there, ends it and says whose it was.
+    pub(super) fn follow_read(
+        &mut self,
+        id: FollowId,
+        first: Position,
+        result: Result<Vec<wire::Message>, Missing>,
+    ) -> Option<Asker> {
+        let slot = self.leader.follows.all.get(&id)?.slot;
+        if result.is_err() && self.state.record(slot).holds(first) {
+            return Some(self.drop_follow(id));
+        }
+        self.advance(id, Occasion::Read(result.unwrap_or_default()));
+        None
+    }
+
+    /// Call when a channel has got a message, which is at `seq`.
+    #[inline]
+    pub(super) fn keep_for_follows(&mut self, Subject { slot, record }: Subject, seq: u64, message: &[u8]) {
+        if self.state.table.is_followed(slot) {
+            self.leader.follows.recent.keep(record.position(seq), message, self.host.config.follow_bytes);
+            self.leader.follows.parking.stir(slot);
+        }
+    }
+
+    /// Call when a channel has been changed by something other than a send or a commit.
+    pub(super) fn stir_follows(&mut self, slot: SlotId) {
+        if self.state.table.is_followed(slot) {
+            self.leader.follows.parking.stir(slot);
+        }
+    }
+
+    /// Call when topics or groups may have gone.
+    pub(super) fn stir_all_follows(&mut self) {
+        self.leader.follows.parking.stir_all();
+    }
+
+    /// Call after applying, so that one answer has all that the entries brought.
+    #[inline]
+    pub(super) fn wake_follows(&mut self) {
+        while let Some(ids) = self.leader.follows.parking.next_stirred() {
+            ids.into_iter().for_each(|id| self.advance(id, Occasion::News));
+        }
+    }
+
+    pub(super) fn tick_follows(&mut self) {
+        if self.leader.follows.parking.is_empty() {
+            return;
+        }
+        let (time, now) = (self.time(), self.host.now);
+        for _ in 0..DUE_PER_TICK {
+            let Some(id) = self.leader.follows.parking.next_due(time, now) else { break };
+            self.advance(id, Occasion::News);
+        }
+        let Follows { parking, recent, .. } = &mut self.leader.follows;
+        parking.tidy(&mut self.state.table, now);
+        if parking.is_empty() {
+            (*parking, *recent) = Default::default();
+        }
+    }
+}
