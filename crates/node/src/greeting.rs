@@ -71,7 +71,9 @@ impl Greeting {
         line.stream.set_read_timeout(Some(PATIENCE))?;
         line.send(&[&Caller::Node.preamble()[..], &self.to_frame()].concat())?;
         match Greeting::read(&mut line, &mut BytesMut::new()) {
-            Ok(greeting) if let Some(why) = greeting.why_refused() => Err(io::Error::other(why.to_owned())),
+            Ok(ref greeting) if let Some(why) = greeting.why_refused() => {
+                Err(io::Error::other(why.to_owned()))
+            }
             // In TLS 1.3 the verdict on the caller's certificate comes after the handshake.
             Err(error) if credentials.is_some() && error.kind() == io::ErrorKind::InvalidData => {
                 Err(runnel_tls::explain(error))
