@@ -35,6 +35,7 @@ mod replica;
 mod state;
 pub mod storage;
 pub mod summary;
+pub mod trial;
 mod witness;
 
 pub use broker::{Broker, Credential, Start, Verified};

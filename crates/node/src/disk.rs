@@ -13,6 +13,8 @@ use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, bounded, unbounded};
 use runnel_core::storage::{Done, Job};
 use runnel_store::{Batch, Error, LogWriter, Store, WRITING_BYTES};
 
+use crate::queue::Queue;
+
 /// Reads that miss the page cache wait for the device, so there are more of these than it takes in CPU.
 const READERS: usize = 3;
 /// How long background work rests when it has found nothing to do, and how long if nothing is being written either.
@@ -28,8 +30,8 @@ const BACKGROUND_NICENESS: i32 = 10;
 
 pub struct Disk {
     batches: Sender<Batch>,
-    loads: Sender<Job>,
-    reads: Sender<Job>,
+    loads: Arc<Queue<Job>>,
+    reads: Arc<Queue<Job>>,
     writes: Sender<Job>,
     /// Never sent on. The background threads notice that it has gone.
     _running: Sender<()>,
@@ -44,9 +46,11 @@ impl Disk {
         report: impl Fn(Result<Done, Error>) + Clone + Send + 'scope,
         synced: impl Fn(Result<Done, Error>, Duration) + Send + 'scope,
     ) -> io::Result<Disk> {
-        let ((batches, to_sync), (reads, to_read)) = (unbounded::<Batch>(), unbounded::<Job>());
+        let (batches, to_sync) = unbounded::<Batch>();
         let ((writes, to_write), (running, stopped)) = (unbounded::<Job>(), unbounded::<()>());
-        let (loads, to_load) = unbounded::<Job>();
+        let (loads, reads) = (Arc::new(Queue::new()), Arc::new(Queue::new()));
+        // If a thread can't be started, dropping this ends those before it.
+        let disk = Disk { batches, loads, reads, writes, _running: running };
         let worker = Worker { store: Arc::clone(store), report };
         let spawn = |name: &str, work: Box<dyn FnOnce() + Send + 'scope>| {
             // A node that had lost a thread would still look alive to its peers. This is not a panic
@@ -65,10 +69,13 @@ impl Disk {
             has_synced();
         };
         spawn("log", Box::new(move || to_sync.into_iter().for_each(sync)))?;
-        let readers = std::iter::repeat_n([("load", to_load), ("read", to_read)], READERS).flatten();
+        let readers = std::iter::repeat_n([("load", &disk.loads), ("read", &disk.reads)], READERS).flatten();
         for (name, jobs) in readers {
-            let worker = worker.clone();
-            spawn(name, Box::new(move || jobs.into_iter().for_each(|job| worker.run(job))))?;
+            let (worker, jobs) = (worker.clone(), Arc::clone(jobs));
+            spawn(
+                name,
+                Box::new(move || std::iter::from_fn(|| jobs.take()).for_each(|job| worker.run(job))),
+            )?;
         }
         let saver = worker.clone();
         let save = move |job| {
@@ -89,7 +96,7 @@ impl Disk {
             worker.step(Store::reclaim)
         };
         spawn("tidy", Box::new(move || repeat(&stopped, &tidy_bell, tidy)))?;
-        Ok(Disk { batches, loads, reads, writes, _running: running })
+        Ok(disk)
     }
 
     pub fn sync(&self, batch: Batch) {
@@ -97,13 +104,27 @@ impl Disk {
     }
 
     pub fn run(&self, job: Job) {
-        let queue = match job {
+        match job {
             // A whole shard waits for these, so they never queue behind somebody's backlog.
-            Job::Load(..) => &self.loads,
-            Job::Checkpoint(_) | Job::Import(..) => &self.writes,
-            _ => &self.reads,
-        };
-        queue.send(job).expect("the disk's threads outlive this");
+            Job::Load(..) => self.loads.push(job),
+            Job::Checkpoint(_) | Job::Import(..) => {
+                self.writes.send(job).expect("the disk's threads outlive this")
+            }
+            _ => self.reads.push(job),
+        }
+    }
+
+    /// Starts this turn's lookups and reads, on fewer threads if another turn will come `soon`.
+    pub fn wake(&self, soon: bool) {
+        self.loads.wake(soon);
+        self.reads.wake(soon);
+    }
+}
+
+impl Drop for Disk {
+    fn drop(&mut self) {
+        self.loads.close();
+        self.reads.close();
     }
 }
 

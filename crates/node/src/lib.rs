@@ -19,6 +19,7 @@ mod membership;
 mod network;
 mod overload;
 mod pace;
+mod queue;
 mod scribes;
 mod sentry;
 mod versions;

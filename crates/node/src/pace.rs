@@ -7,6 +7,8 @@
 
 use std::time::{Duration, Instant};
 
+use runnel_core::trial;
+
 /// The longest that turns are kept apart. A message meets this about four times, for half of it each.
 const MOST: Duration = Duration::from_millis(2);
 /// Gathering begins at the first of these numbers of entries to a sync, and is at its most at the second.
@@ -18,15 +20,30 @@ pub struct Pace {
     turn_began: Instant,
     entries: u64,
     entries_per_sync: f64,
+    /// How long the latest turns took.
+    turn: Duration,
 }
 
 impl Pace {
     pub fn new() -> Pace {
-        Pace { turn_began: Instant::now(), entries: 0, entries_per_sync: 0.0 }
+        Pace { turn_began: Instant::now(), entries: 0, entries_per_sync: 0.0, turn: Duration::ZERO }
     }
 
     pub fn turn_begins(&mut self, now: Instant) {
         self.turn_began = now;
+    }
+
+    pub fn turn_ends(&mut self) {
+        self.turn = self.turn.mul_f64(1.0 - WEIGHT) + self.turn_began.elapsed().mul_f64(WEIGHT);
+    }
+
+    /// Whether turns end well before the next would begin.
+    pub fn has_time(&self) -> bool {
+        self.turn < MOST * 3 / 4
+    }
+
+    pub fn is_gathering(&self) -> bool {
+        self.entries_per_sync >= ENTRIES.1
     }
 
     /// A batch goes to be synced, and the node has appended `entries` in all.
@@ -40,8 +57,13 @@ impl Pace {
     pub fn gather(&self) {
         let busyness = ((self.entries_per_sync - ENTRIES.0) / (ENTRIES.1 - ENTRIES.0)).clamp(0.0, 1.0);
 
-        if let Some(rest) = MOST.mul_f64(busyness).checked_sub(self.turn_began.elapsed()) {
-            std::thread::sleep(rest);
+        let most = if trial::has(trial::SHORT_GATHERING) { MOST / 2 } else { MOST };
+        let end = self.turn_began + most.mul_f64(busyness);
+        while trial::has(trial::SPIN) && Instant::now() < end {
+            std::hint::spin_loop();
+        }
+        if let Some(rest) = end.checked_duration_since(Instant::now()) {
+            std::thread::park_timeout(rest);
         }
     }
 }

@@ -201,6 +201,8 @@ impl Leading<'_> {
             if all.iter().any(|pool| pool.scope.covers(key)) {
                 recent.keep(record.position(seq), message, self.host.config.pool_bytes);
             }
+        } else if crate::trial::has(crate::trial::KEEP) {
+            recent.keep(record.position(seq), message, self.host.config.pool_bytes / 8);
         }
     }
 

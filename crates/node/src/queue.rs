@@ -1,0 +1,62 @@
+//! Jobs for a few threads, which are woken only as far as the work needs them.
+//!
+//! Most lookups and reads find the page cache, and then cost less than it does to wake a thread. So a
+//! busy engine wakes one for several. If any are left at its next turn, the thread is waiting for a
+//! device or a core, and each of them gets a thread of its own.
+
+use std::collections::VecDeque;
+
+use parking_lot::{Condvar, Mutex};
+
+/// A thread is woken for each so many new jobs.
+const SHARE: usize = 8;
+
+pub struct Queue<T> {
+    state: Mutex<State<T>>,
+    wanted: Condvar,
+}
+
+struct State<T> {
+    jobs: VecDeque<T>,
+    /// How many have come since the last [`Queue::wake`].
+    new: usize,
+    is_closed: bool,
+}
+
+impl<T> Queue<T> {
+    pub fn new() -> Queue<T> {
+        Queue {
+            state: Mutex::new(State { jobs: VecDeque::new(), new: 0, is_closed: false }),
+            wanted: Condvar::new(),
+        }
+    }
+
+    /// Adds a job, which may wait for [`Queue::wake`].
+    pub fn push(&self, job: T) {
+        let mut state = self.state.lock();
+        state.jobs.push_back(job);
+        state.new += 1;
+    }
+
+    /// Ends a turn. Jobs share a thread only if another turn will come `soon`.
+    pub fn wake(&self, soon: bool) {
+        let (waiting, new) = {
+            let mut state = self.state.lock();
+            (state.jobs.len(), std::mem::take(&mut state.new))
+        };
+        let threads = if soon && waiting <= new { waiting.div_ceil(SHARE) } else { waiting };
+        (0..threads).take_while(|_| self.wanted.notify_one()).for_each(drop);
+    }
+
+    /// Waits for a job. Gives none once the queue is closed and empty.
+    pub fn take(&self) -> Option<T> {
+        let mut state = self.state.lock();
+        self.wanted.wait_while(&mut state, |state| state.jobs.is_empty() && !state.is_closed);
+        state.jobs.pop_front()
+    }
+
+    pub fn close(&self) {
+        self.state.lock().is_closed = true;
+        self.wanted.notify_all();
+    }
+}
