@@ -48,18 +48,21 @@ impl Scrubber {
         if self.round.is_empty() {
             self.round = view.catalog.segments.keys().map(|segment| segment.at(0)).collect();
         }
-        let mut spent = 0;
+        // To seek is to look into every table of the index, and a kept segment may have a piece for each message.
+        let (mut spent, mut open) = (0, None);
         while spent < MESSAGE_BYTES
             && let Some(from) = self.round.pop()
         {
             spent += READ_OVERHEAD_BYTES;
-            let Some(piece) = contents::pieces(&*view.index, from).next().transpose()? else { continue };
+            let mut pieces = open.take().unwrap_or_else(|| contents::pieces(&*view.index, from));
+            let Some(piece) = pieces.next().transpose()? else { continue };
             let first = piece.items[0].location.address;
             // A checkpoint may have put another piece before the one that was begun.
             let checked = if first == from { self.checked } else { 0 };
             let stopped = check(parts, &view, &piece, checked, &mut spent, done)?;
             self.checked = stopped.unwrap_or(0);
             self.round.push(Address(first.0 + u64::from(stopped.is_none())));
+            open = stopped.is_none().then_some(pieces);
         }
         Ok(!self.round.is_empty())
     }

@@ -2,10 +2,10 @@
 
 use runnel_core::message::Location;
 use runnel_core::storage::{Done, Job, JobId, List, Missing, Read};
-use runnel_store::Error;
 use runnel_store::memory::Drive;
+use runnel_store::{Error, Options};
 
-use crate::rig::{HISTORY, Rig, SPACE, TINY, TOPIC, read_messages, run, tidy};
+use crate::rig::{HISTORY, IDLE, Rig, SPACE, TINY, TOPIC, read_messages, run, tidy};
 
 pub fn flip(drive: &Drive, Location { address, length }: Location) {
     drive.flip_bit(&format!("{:010}.log", address.0 >> 32), u64::from(address.0 as u32 + length - 1) * 8);
@@ -109,6 +109,22 @@ fn a_scrub_takes_a_large_piece_in_steps_and_misses_nothing() {
     rig.checkpoint().unwrap();
     let steps = std::iter::repeat_with(|| rig.store.scrub(&mut Vec::new()).unwrap()).take_while(|&more| more);
     assert!(steps.count() > 2);
+    assert_eq!(rig.counter("scrubbed_bytes"), bytes);
+}
+
+#[test]
+fn a_scrub_misses_none_of_a_segments_many_pieces() {
+    let options = Options { segment_bytes: 1 << 20, ..TINY };
+    let mut rig = Rig::new(Drive::new(0).open(options).unwrap(), IDLE, HISTORY);
+    let mut bytes = 0;
+    for _ in 0..400 {
+        for _ in 0..3 {
+            rig.send("chat", 500);
+            bytes += u64::from(rig.last_entry.1.length);
+        }
+        rig.checkpoint().unwrap();
+    }
+    while rig.store.scrub(&mut Vec::new()).unwrap() {}
     assert_eq!(rig.counter("scrubbed_bytes"), bytes);
 }
 
