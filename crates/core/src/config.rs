@@ -77,6 +77,8 @@ pub struct Config {
     pub pool_channels: usize,
     /// How much of the newest messages that wait for pools a leader keeps in memory in each shard.
     pub pool_bytes: usize,
+    /// The same without pools, for messages that come just ahead of their holder.
+    pub recent_bytes: usize,
     /// And of the newest messages of channels that are being followed.
     pub follow_bytes: usize,
     /// A holder that has lost its connection, or its leader, has this long before a pool may take its channels.
@@ -105,6 +107,7 @@ impl Default for Config {
             move_bytes_per_second: 64 << 20,
             pool_channels: 4_096,
             pool_bytes: 256 << 10,
+            recent_bytes: 32 << 10,
             follow_bytes: 1 << 20,
             absence: Duration::from_secs(3),
             calm: Duration::from_secs(3),

@@ -35,7 +35,6 @@ mod replica;
 mod state;
 pub mod storage;
 pub mod summary;
-pub mod trial;
 mod witness;
 
 pub use broker::{Broker, Credential, Start, Verified};

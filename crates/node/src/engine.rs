@@ -13,7 +13,7 @@ use std::time::{Duration, Instant, SystemTime};
 use crossbeam_channel::{Receiver, Sender};
 use mio::{Events, Poll, Token, Waker};
 use runnel_core::storage::Done;
-use runnel_core::{Broker, Start, notes, trial};
+use runnel_core::{Broker, Start, notes};
 use runnel_proto::wire::Cluster;
 use runnel_store::{Folder, LogBuffer, Opened, Options, Store};
 
@@ -106,18 +106,12 @@ pub fn run(
     let network = Network::new(poll.registry().try_clone()?, listener, node, config)?;
     std::thread::scope(|scope| {
         let (reporter, syncer) = (mailbox.clone(), mailbox.clone());
-        let engine = std::thread::current();
         let disk = Disk::start(
             scope,
             &store,
             writer,
             move |result| reporter.post(News::Disk(result)),
-            move |result, took| {
-                syncer.post(News::Synced(result, took));
-                if trial::has(trial::PROMPT_SYNC) {
-                    engine.unpark();
-                }
-            },
+            move |result, took| syncer.post(News::Synced(result, took)),
         )?;
         let (is_syncing, was_whole) = (false, false);
         Engine {
@@ -184,11 +178,10 @@ impl Engine<'_> {
                 self.disk.sync(batch);
             }
             self.network.write_to_nodes(&mut self.broker, &report_dial);
-            self.network.write_to_clients(&mut self.broker, trial::has(trial::OWN_WRITES) && pace.has_time());
+            self.network.write_to_clients(&mut self.broker);
             self.broker.do_chores(|chores| crew.run(chores));
             std::iter::from_fn(|| self.broker.poll_job()).for_each(|job| self.disk.run(job));
-            self.disk.wake(trial::has(trial::SHARED_JOBS) && pace.is_gathering());
-            pace.turn_ends();
+            self.disk.wake(pace.is_gathering());
 
             if stop.load(Ordering::Relaxed) {
                 self.broker.prepare_to_stop();
@@ -228,8 +221,6 @@ impl Engine<'_> {
     }
 
     fn keep_house(&mut self) -> Result<(), Error> {
-        let chosen = std::env::var_os("RUNNEL_TRIAL").and_then(|path| std::fs::read_to_string(path).ok());
-        chosen.and_then(|text| text.trim().parse().ok()).into_iter().for_each(trial::choose);
         self.network.sweep(&mut self.broker);
         if let Some(entry) = self.broker.unreadable() {
             return Err(runnel_store::Error::Unreadable(entry).into());

@@ -7,8 +7,6 @@
 
 use std::time::{Duration, Instant};
 
-use runnel_core::trial;
-
 /// The longest that turns are kept apart. A message meets this about four times, for half of it each.
 const MOST: Duration = Duration::from_millis(2);
 /// Gathering begins at the first of these numbers of entries to a sync, and is at its most at the second.
@@ -20,30 +18,15 @@ pub struct Pace {
     turn_began: Instant,
     entries: u64,
     entries_per_sync: f64,
-    /// How long the latest turns took.
-    turn: Duration,
 }
 
 impl Pace {
     pub fn new() -> Pace {
-        Pace { turn_began: Instant::now(), entries: 0, entries_per_sync: 0.0, turn: Duration::ZERO }
+        Pace { turn_began: Instant::now(), entries: 0, entries_per_sync: 0.0 }
     }
 
     pub fn turn_begins(&mut self, now: Instant) {
         self.turn_began = now;
-    }
-
-    pub fn turn_ends(&mut self) {
-        self.turn = self.turn.mul_f64(1.0 - WEIGHT) + self.turn_began.elapsed().mul_f64(WEIGHT);
-    }
-
-    /// Whether turns end well before the next would begin.
-    pub fn has_time(&self) -> bool {
-        self.turn < MOST * 3 / 4
-    }
-
-    pub fn is_gathering(&self) -> bool {
-        self.entries_per_sync >= ENTRIES.1
     }
 
     /// A batch goes to be synced, and the node has appended `entries` in all.
@@ -53,17 +36,17 @@ impl Pace {
         self.entries_per_sync += (added.min(2.0 * ENTRIES.1) - self.entries_per_sync) * WEIGHT;
     }
 
+    /// Whether so much is in flight that one turn follows another.
+    pub fn is_gathering(&self) -> bool {
+        self.entries_per_sync >= ENTRIES.1
+    }
+
     /// Sleeps for what is left of the time between turns. Sockets that fill meanwhile wake nobody.
     pub fn gather(&self) {
         let busyness = ((self.entries_per_sync - ENTRIES.0) / (ENTRIES.1 - ENTRIES.0)).clamp(0.0, 1.0);
 
-        let most = if trial::has(trial::SHORT_GATHERING) { MOST / 2 } else { MOST };
-        let end = self.turn_began + most.mul_f64(busyness);
-        while trial::has(trial::SPIN) && Instant::now() < end {
-            std::hint::spin_loop();
-        }
-        if let Some(rest) = end.checked_duration_since(Instant::now()) {
-            std::thread::park_timeout(rest);
+        if let Some(rest) = MOST.mul_f64(busyness).checked_sub(self.turn_began.elapsed()) {
+            std::thread::sleep(rest);
         }
     }
 }

@@ -31,17 +31,15 @@ impl Scribes {
     }
 
     /// Has the outlets flushed, now or in a moment.
-    pub fn flush(&self, mut outlets: Vec<Arc<Outlet>>, has_time: bool) {
+    pub fn flush(&self, mut outlets: Vec<Arc<Outlet>>) {
         // Threads that are behind are short of cores, and the engine must not run ahead of them.
         if outlets.len() < WORTH_A_THREAD || self.0.len() > 4 * THREADS {
             return flush(outlets);
         }
-        let own = outlets.split_off(outlets.len().saturating_sub(if has_time { SHARE } else { 0 }));
         for shares in (1..=outlets.len().div_ceil(SHARE)).rev() {
             let share = outlets.split_off(outlets.len() - outlets.len() / shares);
             self.0.send(share).expect("the threads outlive this");
         }
-        flush(own);
     }
 }
 

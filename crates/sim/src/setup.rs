@@ -45,7 +45,7 @@ pub struct Setup {
 }
 
 impl Setup {
-    /// One shard, the production limits and exact clocks, for a script.
+    /// One shard, the production limits and exact clocks, for a script. Every backlog is read from disk.
     pub fn plain(nodes: u32, seed: u64) -> Setup {
         Setup {
             seed,
@@ -53,7 +53,7 @@ impl Setup {
             zones: 0,
             has_balancer: false,
             shards: 1,
-            config: Config::default(),
+            config: Config { recent_bytes: 0, ..Config::default() },
             options: Options { segment_bytes: 64 << 10, min_free_bytes: 64 << 10, ..Options::default() },
             latency: micros(100)..millis(1),
             disk_latency: micros(200)..millis(2),
@@ -81,7 +81,9 @@ impl Setup {
         };
         // In half of the runs descriptions are only offered. That takes no draw, so a seed keeps its faults.
         let described_shards = if config.cache_bytes.is_multiple_of(2) { 0 } else { config.described_shards };
-        let config = Config { described_shards, ..config };
+        // Likewise, in a quarter a few messages stay in memory. In the rest every backlog is read from disk.
+        let recent_bytes = if config.checkpoint_bytes.is_multiple_of(4) { 1 << 10 } else { 0 };
+        let config = Config { recent_bytes, described_shards, ..config };
         let options = Options {
             segment_bytes: 512 * chance.scaled(8..128) as u32,
             chunk_bytes: chance.scaled(256..32 << 10) as usize,

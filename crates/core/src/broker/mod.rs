@@ -320,8 +320,7 @@ impl Broker {
 
     /// When the next turn must begin, if nothing happens before.
     pub fn next_turn_at(&self) -> Instant {
-        let is_paced = crate::trial::has(crate::trial::PACED_CHECKPOINT) && self.host.is_busy;
-        let has_work = self.checkpoints.is_collecting() && !is_paced
+        let has_work = self.checkpoints.is_collecting()
             || !self.replicas.touched.is_empty()
             || self.host.clients.may_have_turns();
         if self.host.health.serving && has_work {

@@ -149,8 +149,19 @@ impl Leading<'_> {
             }
         }
         if !is_taken {
-            self.keep_for_loan(subject, seq, message);
+            self.keep_untaken(subject, seq, message);
         }
+    }
+
+    /// Spares an attach that is just behind its message a read from disk. A loan takes longer to come,
+    /// so pools have more kept, and only their own.
+    fn keep_untaken(&mut self, Subject { slot, record }: Subject, seq: u64, message: &[u8]) {
+        let limit = match &self.leader.pools {
+            pools if pools.is_empty() => self.host.config.recent_bytes,
+            pools if pools.cover(self.state.table.get(slot).0) => self.host.config.pool_bytes,
+            _ => return,
+        };
+        self.leader.untaken.keep(record.position(seq), message, limit);
     }
 
     #[inline]
@@ -263,7 +274,7 @@ impl Leading<'_> {
             Err(_) if record.is_closed() => self.rewake(id),
             Err(wait) => self.leader.holds.set_wait(id, wait),
             Ok(_) if !self.has_lease() => self.await_lease(id),
-            Ok(first) if let Some(kept) = self.leader.pools.recent.get(record.position(first)) => {
+            Ok(first) if let Some(kept) = self.leader.untaken.get(record.position(first)) => {
                 let message =
                     Stored::decode(&kept).and_then(|stored| stored.to_wire(record.position(first), &kept));
                 self.push(id, message.expect("a leader encoded it"));

@@ -50,6 +50,7 @@ use follows::Follows;
 use holds::Holds;
 use pools::Pools;
 use queries::Query;
+use recent::Recent;
 use recount::Recount;
 use sessions::Bindings;
 use stopwatch::Stopwatch;
@@ -84,6 +85,8 @@ pub struct Leader {
     holds: Holds,
     follows: Follows,
     pools: Pools,
+    /// The newest messages that no holder took at once.
+    untaken: Recent,
     recount: Option<Recount>,
     /// What it has last said of each topic's limits.
     full: Map<TopicId, Full>,
@@ -126,6 +129,7 @@ impl Leader {
             holds: Holds::default(),
             follows: Follows::default(),
             pools: Pools::default(),
+            untaken: Recent::default(),
             recount: None,
             full: Map::default(),
             deaths: None,

@@ -1,4 +1,4 @@
-//! The newest messages of some channels, so that a loan or a follow need not begin with a read from disk.
+//! The newest messages of some channels, so that an attach, a loan or a follow need not begin with a read from disk.
 //!
 //! A position names one message for good, so nothing here can be stale. Whatever is missing is read as any backlog is.
 

@@ -17,12 +17,11 @@ use runnel_proto::{Code, Error, Token};
 
 use super::Leading;
 use super::asker::Asker;
-use super::recent::Recent;
 use super::sweep::Sweep;
 use crate::channel::{Key, Record};
 use crate::config::Instant;
 use crate::ids::{ConnectionId, GroupId, TopicId};
-use crate::state::{SlotId, Subject};
+use crate::state::SlotId;
 use crate::storage::{JobId, Records};
 use members::{MemberId, Members};
 use waiting::{Candidate, Now, Waiting};
@@ -70,13 +69,17 @@ pub struct Pool {
 pub struct Pools {
     all: Vec<Pool>,
     offers: u64,
-    pub recent: Recent,
 }
 
 impl Pools {
     #[inline]
     pub fn is_empty(&self) -> bool {
         self.all.is_empty()
+    }
+
+    /// Whether one of them is for a channel.
+    pub fn cover(&self, key: Key) -> bool {
+        self.all.iter().any(|pool| pool.scope.covers(key))
     }
 
     pub fn has(&self, scope: &Scope) -> bool {
@@ -120,9 +123,6 @@ impl Pools {
             }
         }
         self.all.retain(|pool| !pool.members.is_empty());
-        if self.all.is_empty() {
-            self.recent = Recent::default();
-        }
     }
 }
 
@@ -189,20 +189,6 @@ impl Leading<'_> {
             self.host
                 .clients
                 .send(id.0, event::Kind::Rejoin(Rejoin { shard: self.leader.shard.0, member: id.1 }));
-        }
-    }
-
-    /// Call when a channel has got a message that no holder has taken.
-    #[inline]
-    pub(super) fn keep_for_loan(&mut self, Subject { slot, record }: Subject, seq: u64, message: &[u8]) {
-        let Pools { all, recent, .. } = &mut self.leader.pools;
-        if !all.is_empty() {
-            let key = self.state.table.get(slot).0;
-            if all.iter().any(|pool| pool.scope.covers(key)) {
-                recent.keep(record.position(seq), message, self.host.config.pool_bytes);
-            }
-        } else if crate::trial::has(crate::trial::KEEP) {
-            recent.keep(record.position(seq), message, self.host.config.pool_bytes / 8);
         }
     }
 
