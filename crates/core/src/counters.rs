@@ -32,9 +32,9 @@ counters! {
     commits,
     /// Messages pushed straight from the entry that carried them.
     live_deliveries,
-    /// Messages pushed after waiting on disk.
+    /// Messages pushed after waiting.
     backlog_deliveries,
-    /// Messages that were kept in memory for a loan, and pushed from there.
+    /// Those of them that were still in memory.
     kept_deliveries,
     /// Suspensions, on the leader.
     suspensions,

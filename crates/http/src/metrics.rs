@@ -28,7 +28,7 @@ const COUNTERS: &[(&str, &str)] = &[
     ("sends", "Messages acknowledged."),
     ("commits", "Commits acknowledged."),
     ("live_deliveries", "Messages pushed to a holder that was caught up."),
-    ("backlog_deliveries", "Messages pushed after waiting on disk."),
+    ("backlog_deliveries", "Messages pushed after waiting."),
     ("births", "Channels that began a life."),
     ("deaths", "Channels that expired or were deleted."),
     ("suspensions", "Suspensions. They are not failures."),
@@ -146,7 +146,7 @@ impl Page<'_> {
         self.histogram("acknowledgment", "From reading a send to answering it.", timings.acknowledgment)?;
         let live = "From reading a send to pushing it to a holder that was caught up.";
         self.histogram("live_delivery", live, timings.live_delivery)?;
-        let backlog = "The age of a message that is pushed after waiting on disk.";
+        let backlog = "The age of a message that is pushed after waiting.";
         self.histogram("backlog_delivery", backlog, timings.backlog_delivery)?;
         self.histogram("sync", "Writing and syncing one batch of the log.", timings.sync)
     }

@@ -60,3 +60,37 @@ impl<T> Queue<T> {
         self.wanted.notify_all();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn a_job_behind_one_that_hangs_gets_another_thread_at_the_next_turn() {
+        const PATIENCE: Duration = Duration::from_secs(30);
+        let (queue, (begin, begun), hang) = (Queue::new(), mpsc::channel(), Mutex::new(()));
+        let work = || {
+            while let Some(job) = queue.take() {
+                begin.send(job).unwrap();
+                drop(hang.lock());
+            }
+        };
+        std::thread::scope(|scope| {
+            let hanging = hang.lock();
+            (0..3).for_each(|_| drop(scope.spawn(work)));
+            // If they are not asleep by then, the test is only the weaker for it.
+            std::thread::sleep(Duration::from_millis(50));
+            (0..3).for_each(|job| queue.push(job));
+            queue.wake(true);
+            let first = begun.recv_timeout(PATIENCE);
+            queue.wake(true);
+            let all = [first, begun.recv_timeout(PATIENCE), begun.recv_timeout(PATIENCE)];
+            drop(hanging);
+            queue.close();
+            assert!(all.iter().all(Result::is_ok), "{all:?}");
+        });
+    }
+}

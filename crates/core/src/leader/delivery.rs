@@ -1,8 +1,9 @@
 //! Pushing messages to holders.
 //!
 //! A message for a holder that is caught up goes out straight from the entry that carries it. Any
-//! other stays on disk, and its hold goes into the connection's ready set. Every event that could let
-//! a hold move ends in [`Leading::wake`], which decides from the record alone what it waits for next.
+//! other waits on disk, the newest in memory too, and its hold goes into the connection's ready set.
+//! Every event that could let a hold move ends in [`Leading::wake`], which decides from the record
+//! alone what it waits for next.
 
 use std::time::Duration;
 
@@ -173,6 +174,13 @@ impl Leading<'_> {
         self.host.clients.send(hold.connection, event::Kind::Delivery(delivery));
     }
 
+    fn push_waiting(&mut self, id: HoldId, message: wire::Message) {
+        let waited = self.host.clock.earliest(self.host.now).saturating_sub(message.time);
+        self.host.timings.backlog_delivery.get_or_insert_default().record(Duration::from_millis(waited), 1);
+        self.host.counters.backlog_deliveries += 1;
+        self.push(id, message);
+    }
+
     /// The message that a hold may get next, or what it must wait for.
     #[inline]
     fn next_step(&mut self, id: HoldId, record: &Record) -> Result<u64, Wait> {
@@ -277,7 +285,7 @@ impl Leading<'_> {
             Ok(first) if let Some(kept) = self.leader.untaken.get(record.position(first)) => {
                 let message =
                     Stored::decode(&kept).and_then(|stored| stored.to_wire(record.position(first), &kept));
-                self.push(id, message.expect("a leader encoded it"));
+                self.push_waiting(id, message.expect("a leader encoded it"));
                 self.host.counters.kept_deliveries += 1;
                 self.leader.holds.set_wait(id, Wait::Nothing);
                 self.wake(id, &record);
@@ -310,13 +318,9 @@ impl Leading<'_> {
                 return false;
             }
             Ok(messages) => {
-                let time = self.host.clock.earliest(self.host.now);
                 for message in messages {
                     if self.next_step(id, &record).ok().map(|seq| record.position(seq)) == message.position {
-                        let waited = Duration::from_millis(time.saturating_sub(message.time));
-                        self.host.timings.backlog_delivery.get_or_insert_default().record(waited, 1);
-                        self.push(id, message);
-                        self.host.counters.backlog_deliveries += 1;
+                        self.push_waiting(id, message);
                     }
                 }
             }
