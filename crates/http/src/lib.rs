@@ -1,6 +1,6 @@
 //! A node's HTTP server: streams, metrics, probes and the console. `docs/monitoring.md` lists the routes.
 //!
-//! It has a thread of its own, and starts before the node, so that it answers while that is founding. It knows its
+//! It has threads of its own, and starts before the node, so that it answers while that is founding. It knows its
 //! own node by the [`Vitals`], and the rest of the cluster only as any client does.
 
 mod access;
@@ -15,16 +15,25 @@ use std::io;
 use std::net::TcpListener;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::time::{Duration, Instant};
 
 use axum::middleware::{from_fn_with_state, map_response};
 use axum::routing::get;
 use axum::{Extension, Router, http::StatusCode};
 use runnel_auth::Verifier;
 use runnel_node::Vitals;
+use rustix::event::{PollFd, PollFlags};
 use tokio_rustls::rustls::ServerConfig;
 
+use listener::Roster;
 use problem::Problem;
 pub use streams::Origins;
+
+/// Or half of the cores. The broker has the others.
+const MAX_THREADS: usize = 4;
+const BACKLOG: i32 = 4_096;
+const LAST_WORDS: Duration = Duration::from_secs(1);
 
 /// How the server is set up.
 pub struct Config {
@@ -44,21 +53,53 @@ pub struct Config {
     pub token_keys: Option<Arc<Verifier>>,
     /// The metrics need none even then.
     pub open_metrics: bool,
+    /// The most connections, if the limit on open files allows them.
+    pub max_connections: usize,
+    /// Set when the node is to stop. Live reads then end.
+    pub stop: Arc<AtomicBool>,
 }
 
 /// Serves until the process ends.
-pub fn start(listener: TcpListener, config: Config) -> io::Result<()> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().thread_name("http").build()?;
+pub fn start(listener: TcpListener, config: Config) -> io::Result<Server> {
+    let roster = Arc::new(Roster::new(config.max_connections, config.vitals.sockets(), config.stop.clone()));
+    let server = Server(roster.clone());
+    // The usual 128 would lose most of the readers that come from a node which has died.
+    socket2::SockRef::from(&listener).listen(BACKLOG)?;
     listener.set_nonblocking(true)?;
-    let listener = runtime.block_on(async { tokio::net::TcpListener::from_std(listener) })?;
-    let serve = listener::serve(listener, config.tls.clone().map(Into::into), routes(Arc::new(config)));
-    std::thread::Builder::new().name("http".into()).spawn(move || runtime.block_on(serve)).map(drop)
+    let serve = move || {
+        // The other threads are started only for a caller.
+        let mut door = [PollFd::new(&listener, PollFlags::IN)];
+        while rustix::event::poll(&mut door, None) == Err(rustix::io::Errno::INTR) {}
+        let threads =
+            std::thread::available_parallelism().map_or(1, |cores| cores.get() / 2).clamp(1, MAX_THREADS);
+        let mut runtime = tokio::runtime::Builder::new_multi_thread();
+        runtime.worker_threads(threads).thread_name("http").enable_all().build()?.block_on(async {
+            let (listener, tls) = (tokio::net::TcpListener::from_std(listener)?, config.tls.clone());
+            listener::serve(listener, tls, routes(Arc::new(config), roster.clone()), roster).await;
+            io::Result::Ok(())
+        })
+    };
+    let serve = || serve().inspect_err(|error| tracing::error!(%error, "can't serve HTTP"));
+    std::thread::Builder::new().name("accept".into()).spawn(serve).map(|_| server)
 }
 
-fn routes(config: Arc<Config>) -> Router {
+/// A server that has been started.
+pub struct Server(Arc<Roster>);
+
+impl Server {
+    /// After [`Config::stop`]: gives live reads a moment to end properly, before the process does.
+    pub fn finish(self) {
+        let began = Instant::now();
+        while self.0.is_stopping() && self.0.figures().reads > 0 && began.elapsed() < LAST_WORDS {
+            std::thread::sleep(LAST_WORDS / 100);
+        }
+    }
+}
+
+fn routes(config: Arc<Config>, roster: Arc<Roster>) -> Router {
     let admins_only = from_fn_with_state(config.clone(), access::check_admin);
     let tally = streams::Tally::default();
-    let metrics = get(metrics::scrape).layer(Extension(tally.clone()));
+    let metrics = get(metrics::scrape).layer((Extension(tally.clone()), Extension(roster)));
     let api = console::api(console::Lookouts::new(config.client.clone()))
         .layer(from_fn_with_state(config.clone(), access::check_console))
         .layer(admins_only.clone());

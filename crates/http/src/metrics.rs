@@ -18,6 +18,7 @@ use runnel_client::{NodeStatus, ReplicaRole, ReplicaStatus};
 use runnel_proto::timing::BOUNDS;
 use runnel_proto::wire::{Timing, TopicCensus};
 
+use crate::listener::{Figures, Roster};
 use crate::streams::Tally;
 use crate::{Config, probes};
 
@@ -80,16 +81,24 @@ struct Scrape {
     /// Its size, and what is free.
     disk: Option<(f64, f64)>,
     stream_requests: BTreeMap<u16, u64>,
+    http: Figures,
 }
 
 pub async fn scrape(
     State(config): State<Arc<Config>>,
     Extension(tally): Extension<Tally>,
+    Extension(roster): Extension<Arc<Roster>>,
 ) -> impl IntoResponse {
     let (state, status) = probes::look(&config.vitals).await;
     let disk = tokio::task::spawn_blocking(move || disk(&config.data)).await.ok().flatten();
     let (mut registry, mut page) = (Registry::default(), String::new());
-    registry.register_collector(Box::new(Scrape { state, status, disk, stream_requests: tally.by_status() }));
+    registry.register_collector(Box::new(Scrape {
+        state,
+        status,
+        disk,
+        stream_requests: tally.by_status(),
+        http: roster.figures(),
+    }));
     text::encode(&mut page, &registry).expect("a string takes anything");
     ([(header::CONTENT_TYPE, CONTENT_TYPE)], page)
 }
@@ -110,6 +119,15 @@ impl Collector for Scrape {
             "version",
             [(env!("CARGO_PKG_VERSION"), 1.0)],
         )?;
+        let Figures { connections, reads, unwritten_bytes, cuts } = self.http;
+        page.gauge("http_connections", "HTTP connections.", connections as f64)?;
+        page.gauge("http_live_reads", "Long-polls and event streams under way.", reads as f64)?;
+        page.gauge(
+            "http_unwritten_bytes",
+            "Answers that wait for their callers to read.",
+            unwritten_bytes as f64,
+        )?;
+        page.counter("http_cuts", "Answers given up because their callers did not read.", cuts)?;
         if let Some((size, free)) = self.disk {
             page.gauge("disk_size_bytes", "The size of the data folder's file system.", size)?;
             page.gauge("disk_free_bytes", "What is free of it.", free)?;
@@ -125,10 +143,7 @@ impl Page<'_> {
     fn status(&mut self, status: &NodeStatus) -> fmt::Result {
         self.gauge("node_id", "The node's number in its cluster.", status.node.into())?;
         for (name, help) in COUNTERS {
-            let Some(count) = status.counters.get(*name) else { continue };
-            let name = format!("runnel_{name}");
-            let mut counter = self.0.encode_descriptor(&name, help, None, MetricType::Counter)?;
-            counter.encode_counter::<NoLabelSet, _, u64>(count, None)?;
+            status.counters.get(*name).map_or(Ok(()), |&count| self.counter(name, help, count))?;
         }
         for (name, source, help) in SIZES {
             status.counters.get(*source).map_or(Ok(()), |&size| self.gauge(name, help, size as f64))?;
@@ -184,6 +199,12 @@ impl Page<'_> {
             "follower",
             lags.iter().map(|(node, &most)| (&node[..], most)),
         )
+    }
+
+    fn counter(&mut self, name: &str, help: &str, count: u64) -> fmt::Result {
+        self.0
+            .encode_descriptor(&format!("runnel_{name}"), help, None, MetricType::Counter)?
+            .encode_counter::<NoLabelSet, _, u64>(&count, None)
     }
 
     fn gauge(&mut self, name: &str, help: &str, value: f64) -> fmt::Result {

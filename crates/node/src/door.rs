@@ -100,7 +100,7 @@ impl Keeper {
     }
 
     fn begin(self: &Arc<Self>, stream: TcpStream, from: IpAddr) {
-        let (most, keeper) = (self.limits.room(true).unauthenticated, self.clone());
+        let (most, keeper) = (self.limits.room(true, 0).unauthenticated, self.clone());
         let mut lobby = self.lobby.lock();
         lobby.enter(from, |ticket| {
             let handshake = async move {

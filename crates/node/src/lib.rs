@@ -35,7 +35,7 @@ use runnel_store::{Folder, Identity};
 
 pub use config::Config;
 use founding::Aim;
-pub use limits::Limits;
+pub use limits::{Limits, Sockets};
 use membership::Membership;
 pub use vitals::{Phase, Vitals};
 

@@ -1,5 +1,6 @@
 //! How much of a node callers can take up with connections alone.
 
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use runnel_proto::limits::{MAX_FRAME_BYTES, MAX_MESSAGE_BYTES};
@@ -58,10 +59,9 @@ impl Limits {
         }
     }
 
-    /// The numbers of connections that the limit on open files allows just now.
-    pub(crate) fn room(&self, has_tls: bool) -> Room {
-        let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-        let all = (files - RESERVED_FILES.min(files / 2)).min(1 << KEY_BITS) as usize;
+    /// The numbers of connections that the limit on open files allows just now, beside so many of HTTP.
+    pub(crate) fn room(&self, has_tls: bool, http: usize) -> Room {
+        let all = files_for_sockets().saturating_sub(http);
         let unauthenticated = self.unauthenticated.min(all / 4).max(1);
         let sockets = if has_tls { all.saturating_sub(unauthenticated) } else { all };
         // The rest is for other nodes, and for telling a caller that there is no room.
@@ -75,4 +75,31 @@ pub(crate) struct Room {
     pub sockets: usize,
     pub clients: usize,
     pub unauthenticated: usize,
+}
+
+/// How many sockets the engine and the HTTP server have, which share the process's limit on open files.
+#[derive(Debug, Default)]
+pub struct Sockets {
+    pub(crate) engine: AtomicUsize,
+    pub(crate) http: AtomicUsize,
+}
+
+impl Sockets {
+    /// Says how many the HTTP server has.
+    pub fn set_http(&self, open: usize) {
+        self.http.store(open, Relaxed);
+    }
+
+    /// How many it may have just now. That leaves the engine twice what it has and a sixteenth of all, and however
+    /// many the engine has, probes get a few of the store's.
+    pub fn room_for_http(&self) -> usize {
+        let all = files_for_sockets();
+        let left = (all - all / 16).saturating_sub(2 * self.engine.load(Relaxed));
+        left.max(all.min(RESERVED_FILES as usize) / 4)
+    }
+}
+
+fn files_for_sockets() -> usize {
+    let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    (files - RESERVED_FILES.min(files / 2)).min(1 << KEY_BITS) as usize
 }

@@ -111,6 +111,7 @@ pub struct Network {
     tls: Option<Arc<Credentials>>,
     limits: Limits,
     room: Room,
+    sockets: Arc<crate::Sockets>,
     lobby: Lobby<usize>,
     /// The sums over all connections.
     welcomed: usize,
@@ -152,7 +153,8 @@ impl Network {
             is_knocked_at: false,
             tls: config.tls.clone(),
             limits: config.limits,
-            room: config.limits.room(config.tls.is_some()),
+            room: config.limits.room(config.tls.is_some(), 0),
+            sockets: config.vitals.sockets(),
             lobby: Lobby::new(),
             welcomed: 0,
             half_sent: 0,

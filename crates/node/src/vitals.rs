@@ -7,6 +7,8 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use runnel_proto::wire::NodeStatus;
 
+use crate::Sockets;
+
 /// What a node is busy with.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Phase {
@@ -21,7 +23,7 @@ pub enum Phase {
 
 /// Shared between a node and whoever watches it.
 #[derive(Debug, Default)]
-pub struct Vitals(Mutex<Signs>);
+pub struct Vitals(Mutex<Signs>, Arc<Sockets>);
 
 #[derive(Debug, Default)]
 struct Signs {
@@ -48,6 +50,11 @@ impl Vitals {
         let status = signs.status.clone().filter(|(at, _)| *at >= since);
         signs.is_wanted |= status.is_none();
         status.map(|(_, status)| status)
+    }
+
+    /// What its open files are used for.
+    pub fn sockets(&self) -> Arc<Sockets> {
+        self.1.clone()
     }
 
     pub(crate) fn start(&self) {

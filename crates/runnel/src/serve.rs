@@ -24,6 +24,7 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 use tracing_subscriber::EnvFilter;
 
 const DEFAULT_LISTEN: &str = "127.0.0.1:7400";
+const DEFAULT_HTTP_CONNECTIONS: u32 = 50_000;
 /// At `info` the index's library reports every checkpoint.
 const DEFAULT_LOG: &str = "info,lsm_tree=warn";
 /// Asked for where the system sets no ceiling, since macOS refuses "unlimited".
@@ -110,6 +111,10 @@ pub struct Settings {
     /// The most clients [default: 50000]
     #[arg(long, env = "RUNNEL_MAX_CONNECTIONS", value_name = "N", help_heading = "Limits")]
     pub max_connections: Option<usize>,
+    /// The most HTTP connections [default: 50000]
+    #[arg(long, env = "RUNNEL_MAX_HTTP_CONNECTIONS", value_name = "N", help_heading = "Limits")]
+    #[arg(value_parser = clap::value_parser!(u32).range(8..))]
+    pub max_http_connections: Option<u32>,
     /// The most callers that have yet to prove who they are [default: 4096]
     #[arg(long, env = "RUNNEL_MAX_UNAUTHENTICATED", value_name = "N", help_heading = "Limits")]
     pub max_unauthenticated: Option<usize>,
@@ -245,6 +250,7 @@ impl Settings {
             max_waiting_calls: self.max_waiting_calls.or(fallback.max_waiting_calls),
             max_questions: self.max_questions.or(fallback.max_questions),
             max_connections: self.max_connections.or(fallback.max_connections),
+            max_http_connections: self.max_http_connections.or(fallback.max_http_connections),
             max_unauthenticated: self.max_unauthenticated.or(fallback.max_unauthenticated),
             handshake_time: self.handshake_time.or(fallback.handshake_time),
             max_hello_bytes: self.max_hello_bytes.or(fallback.max_hello_bytes),
@@ -266,12 +272,18 @@ pub fn run(Args { mut settings, config }: Args) -> Result<()> {
     for signal in [SIGINT, SIGTERM] {
         signal_hook::flag::register(signal, Arc::clone(&stop))?;
     }
-    serve_http(settings, &config)?;
-    Ok(runnel_node::run(config, stop)?)
+    let http = serve_http(settings, &config, stop.clone())?;
+    runnel_node::run(config, stop)?;
+    http.into_iter().for_each(runnel_http::Server::finish);
+    Ok(())
 }
 
-fn serve_http(settings: Settings, node: &runnel_node::Config) -> Result<()> {
-    let Some(address) = settings.http.filter(|address| !address.is_empty()) else { return Ok(()) };
+fn serve_http(
+    settings: Settings,
+    node: &runnel_node::Config,
+    stop: Arc<AtomicBool>,
+) -> Result<Option<runnel_http::Server>> {
+    let Some(address) = settings.http.filter(|address| !address.is_empty()) else { return Ok(None) };
     let listener = TcpListener::bind(&address).with_context(|| {
         format!("can't listen on {address}; stop what runs there, or choose another --http")
     })?;
@@ -290,6 +302,8 @@ fn serve_http(settings: Settings, node: &runnel_node::Config) -> Result<()> {
         client,
         token_keys: node.token_keys.clone(),
         open_metrics: settings.open_metrics,
+        max_connections: settings.max_http_connections.unwrap_or(DEFAULT_HTTP_CONNECTIONS) as usize,
+        stop,
         tls: node.tls.as_ref().map(Credentials::web_server_config),
     };
     let is_guarded = config.tls.is_some() && config.token_keys.is_some();
@@ -302,7 +316,7 @@ fn serve_http(settings: Settings, node: &runnel_node::Config) -> Result<()> {
         tracing::warn!("{danger}");
     }
     tracing::info!(address = %listener.local_addr()?, "serving streams, metrics, probes and the console");
-    Ok(runnel_http::start(listener, config)?)
+    Ok(Some(runnel_http::start(listener, config)?))
 }
 
 /// The allocator would keep what is freed for 4 s, which is longer than from one checkpoint to the next.

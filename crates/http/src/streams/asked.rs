@@ -1,6 +1,8 @@
 //! A request's head: which channel, who asks, and the parameters. The channel is had only by naming the action that
 //! the caller must have been granted on it.
 
+use std::sync::Arc;
+
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderName, Method, StatusCode, Uri};
 use percent_encoding::percent_decode_str;
@@ -10,6 +12,7 @@ use runnel_proto::name;
 
 use super::caller::{Caller, Tokens};
 use super::headers;
+use crate::listener::Exchange;
 use crate::{Problem, access};
 
 /// The protocol keeps paths that begin so for subscriptions.
@@ -30,6 +33,7 @@ pub struct Asked {
     pub headers: HeaderMap,
     pub family: Family,
     pub caller: Caller,
+    pub exchange: Arc<Exchange>,
     topic: Bytes,
     name: Bytes,
     parameters: Vec<(String, String)>,
@@ -37,12 +41,14 @@ pub struct Asked {
 
 impl Asked {
     pub fn new(head: Parts, tokens: &Tokens) -> Result<Asked, Problem> {
-        let Parts { method, uri, headers, .. } = head;
+        let Parts { method, uri, headers, mut extensions, .. } = head;
         let parameters: Vec<_> =
             form_urlencoded::parse(uri.query().unwrap_or("").as_bytes()).into_owned().collect();
         // An EventSource can't set a header.
         let token = access::bearer(&headers).or(only(&parameters, "access_token")?);
         let caller = tokens.admit(token.unwrap_or(""))?;
+        let exchange: Arc<Exchange> = extensions.remove().expect("the listener adds it");
+        exchange.trust();
 
         let (family, topic, name) = target(uri.path());
         name::check_label("topic", &topic)?;
@@ -53,7 +59,7 @@ impl Asked {
         if headers::FORK.iter().any(|&name| headers.contains_key(name)) {
             return Err(Problem::new(StatusCode::NOT_IMPLEMENTED, "forks are not supported"));
         }
-        Ok(Asked { method, uri, headers, family, caller, topic, name, parameters })
+        Ok(Asked { method, uri, headers, family, caller, exchange, topic, name, parameters })
     }
 
     /// The channel, if the caller may do this to it.

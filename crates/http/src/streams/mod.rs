@@ -10,6 +10,7 @@ mod chunk;
 mod headers;
 mod json;
 mod leftovers;
+mod live;
 mod offset;
 mod origins;
 mod read;
@@ -39,6 +40,7 @@ pub struct Streams {
     client: OnceLock<Result<Client, Failure>>,
     tokens: caller::Tokens,
     bodies: body::Bodies,
+    feeds: Arc<live::Feeds>,
 }
 
 impl Streams {
@@ -60,6 +62,7 @@ pub fn routes(config: Arc<Config>, tally: Tally) -> Router {
         client: OnceLock::new(),
         tokens: caller::Tokens::new(config.token_keys.clone()),
         bodies: body::Bodies::default(),
+        feeds: Arc::default(),
     };
     Router::new()
         .route("/v1/stream/{*channel}", any(answer))
@@ -78,13 +81,17 @@ async fn answer(State(streams): State<Arc<Streams>>, request: Request) -> Result
         Method::POST => write::append(&streams, &asked, body).await,
         Method::DELETE => write::delete(&streams, &asked).await,
         Method::HEAD => read::head(&streams, &asked).await,
-        Method::GET => match asked.parameter("live")? {
-            None => read::catch_up(&streams, &asked).await,
-            Some(_) => Err(Problem::bad_request("`live` must be long-poll or sse")),
-        },
+        Method::GET => live::resume(&asked, get(&streams, &asked)).await,
         _ => {
             let problem = Problem::new(StatusCode::METHOD_NOT_ALLOWED, format!("a stream takes {METHODS}"));
             Ok(([(header::ALLOW, METHODS)], problem).into_response())
         }
+    }
+}
+
+async fn get(streams: &Streams, asked: &Asked) -> Result<Response, Problem> {
+    match live::Live::begin(asked)? {
+        Some(live) => live::read(streams, asked, live).await,
+        None => read::catch_up(streams, asked).await,
     }
 }

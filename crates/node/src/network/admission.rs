@@ -4,6 +4,7 @@
 //! is over a limit is told which, and the log says so once a minute.
 
 use std::io;
+use std::sync::atomic::Ordering::Relaxed;
 
 use mio::net::TcpStream;
 use runnel_core::ids::ConnectionId;
@@ -23,7 +24,8 @@ const SWEEP_REFUSALS: usize = 256;
 impl Network {
     /// With TLS, the door does this.
     pub(super) fn accept(&mut self, broker: &mut Broker) {
-        self.room = self.limits.room(self.tls.is_some());
+        self.sockets.engine.store(self.connections.len(), Relaxed);
+        self.room = self.limits.room(self.tls.is_some(), self.sockets.http.load(Relaxed));
         self.is_knocked_at = false;
         for _ in 0..TURN_ACCEPTS {
             match self.listener.as_ref().map(|listener| listener.accept()) {

@@ -1,0 +1,85 @@
+//! One request, from its head until the last of its answer has been written. Handlers find it in the extensions.
+
+use std::sync::{Arc, OnceLock};
+use std::task::{Context, Poll};
+
+use futures_util::future::AbortHandle;
+use futures_util::task::AtomicWaker;
+use parking_lot::Mutex;
+use runnel_client::{Code, Error};
+use tokio::time::Instant;
+
+use super::roster::Seat;
+use super::tasks;
+
+type Condition = Box<dyn Fn() -> Result<(), Error> + Send + Sync>;
+
+pub struct Exchange {
+    pub(super) seat: Arc<Seat>,
+    key: usize,
+    pub(super) cutter: AbortHandle,
+    /// Of the task that answers.
+    pub(super) waker: AtomicWaker,
+    /// While a piece of the answer waits to be written: by when it must be.
+    pub(super) due: Mutex<Option<Instant>>,
+    /// For a live read: whether it may go on.
+    condition: OnceLock<Condition>,
+}
+
+impl Exchange {
+    pub(super) fn begin(seat: Arc<Seat>) -> Arc<Exchange> {
+        seat.begin(|key| Exchange {
+            seat: seat.clone(),
+            key,
+            cutter: tasks::own_cutter(),
+            waker: AtomicWaker::new(),
+            due: Mutex::default(),
+            condition: OnceLock::new(),
+        })
+    }
+
+    /// The caller has been let in, so its connection may stay open for longer between requests.
+    pub fn trust(&self) {
+        self.seat.trust();
+    }
+
+    /// Makes it a live read, which no other caller displaces, and which is over once the condition fails or the node
+    /// stops. It may be called once.
+    pub fn keep(
+        &self,
+        condition: impl Fn() -> Result<(), Error> + Send + Sync + 'static,
+    ) -> Result<(), Error> {
+        self.confirm()?;
+        self.seat.begin_read()?;
+        assert!(self.condition.set(Box::new(condition)).is_ok(), "a request is one live read at most");
+        Ok(())
+    }
+
+    /// Ready with the reason once the live read is over. The task is woken for that within a second.
+    pub fn poll_over(&self, context: &mut Context<'_>) -> Poll<Error> {
+        self.waker.register(context.waker());
+        self.confirm().err().map_or(Poll::Pending, Poll::Ready)
+    }
+
+    fn confirm(&self) -> Result<(), Error> {
+        if self.seat.roster.is_stopping() {
+            return Err(Error::new(Code::Unavailable, "the node is stopping; go on at another"));
+        }
+        self.condition.get().map_or(Ok(()), |condition| condition())
+    }
+
+    pub(super) fn review(&self, now: Instant) {
+        if self.due.lock().is_some_and(|due| now >= due) {
+            self.seat.roster.unwritten.lock().cuts += 1;
+            self.cutter.abort();
+        } else if self.confirm().is_err() {
+            self.waker.wake();
+        }
+    }
+}
+
+impl Drop for Exchange {
+    fn drop(&mut self) {
+        self.seat.end(self.key, self.condition.get().is_some());
+    }
+}

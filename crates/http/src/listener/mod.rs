@@ -1,0 +1,116 @@
+//! Connections. However slow or many the callers are, a probe gets through and a live read goes on.
+//!
+//! The [`Roster`] knows who is connected and who must go to make room. An [`Exchange`] is one request until the last of
+//! its answer has been written, and [`outflow`] bounds what waits to be written. A sweep keeps time for all three.
+
+mod exchange;
+mod outflow;
+mod roster;
+mod tasks;
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::http::{HeaderValue, Request, header};
+use hyper::body::Incoming;
+use hyper::server::conn::{http1, http2};
+use hyper::service::{Service, service_fn};
+use hyper_util::rt::TokioIo;
+use hyper_util::service::TowerToHyperService;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpStream};
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::rustls::ServerConfig;
+
+pub use exchange::Exchange;
+use outflow::Paced;
+use roster::Seat;
+pub use roster::{Figures, Roster};
+
+const MAX_HEAD_BYTES: usize = 32 << 10;
+/// Under way on one HTTP/2 connection.
+const MAX_REQUESTS: u32 = 256;
+/// What TLS, and again the system, may hold that is not yet on its way to a caller.
+const MAX_UNSENT_BYTES: usize = 16 << 10;
+/// After the system has had no socket to give.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+const HTTP2: &[u8] = b"h2";
+
+pub async fn serve(
+    listener: TcpListener,
+    tls: Option<Arc<ServerConfig>>,
+    routes: Router,
+    roster: Arc<Roster>,
+) {
+    let tls = tls.map(|tls| {
+        let mut tls = Arc::unwrap_or_clone(tls);
+        tls.alpn_protocols = vec![HTTP2.to_vec(), b"http/1.1".to_vec()];
+        TlsAcceptor::from(Arc::new(tls))
+    });
+    loop {
+        roster.settled().await;
+        let Ok((stream, _)) = listener.accept().await else {
+            tokio::time::sleep(ACCEPT_PAUSE).await;
+            continue;
+        };
+        tune(&stream);
+        let (seat, cuttable) = roster.admit();
+        match tls.clone() {
+            Some(tls) => cuttable.spawn(converse_in_tls(stream, tls, routes.clone(), seat)),
+            None => cuttable.spawn(converse(stream, routes.clone(), seat)),
+        }
+    }
+}
+
+fn tune(stream: &TcpStream) {
+    let _ = stream.set_nodelay(true);
+    // Linux would keep megabytes for a caller that has stopped reading, and for minutes after it has been cut.
+    #[cfg(target_os = "linux")]
+    {
+        let socket = socket2::SockRef::from(stream);
+        let _ = socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES as u32);
+        let _ = socket.set_tcp_user_timeout(Some(outflow::PATIENCE));
+    }
+}
+
+/// What goes wrong here is the caller's doing, and would let anyone fill the log.
+async fn converse_in_tls(stream: TcpStream, tls: TlsAcceptor, routes: Router, seat: Arc<Seat>) {
+    // Each part is boxed, or the task would have room for all of them for as long as it lives.
+    let handshake = Box::pin(tls.accept_with(stream, |tls| tls.set_buffer_limit(Some(MAX_UNSENT_BYTES))));
+    let Ok(stream) = handshake.await.map(Box::new) else { return };
+    if stream.get_ref().1.alpn_protocol() != Some(HTTP2) {
+        return Box::pin(converse(stream, routes, seat)).await;
+    }
+    let mut http = http2::Builder::new(tasks::Executor);
+    http.max_concurrent_streams(MAX_REQUESTS).max_header_list_size(MAX_HEAD_BYTES as u32);
+    let service = service_fn(move |request| answer(request, routes.clone(), seat.clone()));
+    let _ = Box::pin(http.serve_connection(TokioIo::new(stream), service)).await;
+}
+
+async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, routes: Router, seat: Arc<Seat>) {
+    let service = service_fn(move |request| answer(request, routes.clone(), seat.clone()));
+    let mut http = http1::Builder::new();
+    // Without `writev` it might copy an answer, and that would pass for written.
+    http.header_read_timeout(None).max_buf_size(MAX_HEAD_BYTES).writev(true);
+    let _ = http.serve_connection(TokioIo::new(stream), service).await;
+}
+
+async fn answer(
+    mut request: Request<Incoming>,
+    routes: Router,
+    seat: Arc<Seat>,
+) -> Result<axum::http::Response<Paced>, Infallible> {
+    let exchange = Exchange::begin(seat);
+    request.extensions_mut().insert(exchange.clone());
+    // HTTP/2 names the host in the URI.
+    if let Some(host) = request.uri().authority().and_then(|host| HeaderValue::from_str(host.as_str()).ok()) {
+        request.headers_mut().insert(header::HOST, host);
+    }
+    let mut response = TowerToHyperService::new(routes).call(request).await?;
+    if exchange.seat.roster.is_stopping() {
+        response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
+    }
+    Ok(response.map(|body| Paced::new(body, exchange)))
+}

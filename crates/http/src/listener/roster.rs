@@ -1,0 +1,246 @@
+//! Who is connected, and who goes when there is no room.
+//!
+//! A newcomer is never refused, since idle callers could then fail the node's probes and have it killed. It ends the
+//! connection that has been idle longest. One with a live read is never ended for another; instead, live reads may not
+//! take the last places.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use futures_util::future::AbortHandle;
+use parking_lot::Mutex;
+use runnel_client::{Code, Error};
+use runnel_node::Sockets;
+use slab::Slab;
+use tokio::time::Instant;
+
+use super::exchange::Exchange;
+use super::outflow::Unwritten;
+use super::tasks::Cuttable;
+
+/// For a handshake and a request's head, and so also between requests.
+const PATIENCE: Duration = Duration::from_secs(10);
+/// Instead, once a request for a stream has been let in. It is longer than proxies keep an idle connection.
+const KEEP_ALIVE: Duration = Duration::from_secs(75);
+/// So many places, or a quarter, are not for live reads.
+const SPARE: usize = 512;
+/// HTTP/2 has many on one connection.
+const READS_PER_PLACE: usize = 4;
+/// Connections that have been cut, and whose tasks have yet to close them.
+const MAX_LEAVING: usize = 32;
+const SWEEP_EVERY: Duration = Duration::from_millis(250);
+
+pub struct Roster {
+    limit: usize,
+    sockets: Arc<Sockets>,
+    stop: Arc<AtomicBool>,
+    pub(super) unwritten: Mutex<Unwritten>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    connections: Slab<Connection>,
+    /// Those without a live read, each in the order in which they became so.
+    idle: BTreeMap<u64, usize>,
+    busy: BTreeMap<u64, usize>,
+    tickets: u64,
+    exchanges: Slab<Weak<Exchange>>,
+    /// Connections with a live read, and such reads.
+    kept: usize,
+    reads: usize,
+    /// The most connections, when one was last accepted.
+    room: usize,
+    leaving: usize,
+    is_swept: bool,
+}
+
+struct Connection {
+    /// Taken when it is cut.
+    cutter: Option<AbortHandle>,
+    requests: u32,
+    reads: u32,
+    ticket: u64,
+    since: Instant,
+    patience: Duration,
+}
+
+/// For the metrics.
+#[derive(Debug)]
+pub struct Figures {
+    pub connections: usize,
+    pub reads: usize,
+    pub unwritten_bytes: usize,
+    pub cuts: u64,
+}
+
+/// A connection's place.
+pub struct Seat {
+    pub roster: Arc<Roster>,
+    key: usize,
+}
+
+impl Roster {
+    pub fn new(limit: usize, sockets: Arc<Sockets>, stop: Arc<AtomicBool>) -> Roster {
+        Roster { limit, sockets, stop, unwritten: Mutex::default(), state: Mutex::default() }
+    }
+
+    pub fn is_stopping(&self) -> bool {
+        self.stop.load(Ordering::Relaxed)
+    }
+
+    pub fn figures(&self) -> Figures {
+        let (state, unwritten) = (self.state.lock(), self.unwritten.lock());
+        let (connections, reads) = (state.connections.len(), state.reads);
+        Figures { connections, reads, unwritten_bytes: unwritten.bytes, cuts: unwritten.cuts }
+    }
+
+    /// Waits until those that have been cut have given their files back.
+    pub(super) async fn settled(&self) {
+        while self.state.lock().leaving >= MAX_LEAVING {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+    }
+
+    pub(super) fn admit(self: &Arc<Self>) -> (Arc<Seat>, Cuttable) {
+        let (room, task) = (self.limit.min(self.sockets.room_for_http()), Cuttable::new());
+        let mut state = self.state.lock();
+        state.room = room;
+        if state.connections.len() - state.leaving >= room {
+            state.displace();
+        }
+        let (cutter, since) = (Some(task.cutter()), Instant::now());
+        let connection = Connection { cutter, requests: 0, reads: 0, ticket: 0, since, patience: PATIENCE };
+        let key = state.connections.insert(connection);
+        state.enlist(key);
+        self.sockets.set_http(state.connections.len());
+        if !std::mem::replace(&mut state.is_swept, true) {
+            tokio::spawn(self.clone().sweep());
+        }
+        (Arc::new(Seat { roster: self.clone(), key }), task)
+    }
+
+    /// Runs for as long as anyone is connected. Each round looks at a quarter of the exchanges.
+    async fn sweep(self: Arc<Self>) {
+        for round in (0..4).cycle() {
+            tokio::time::sleep(SWEEP_EVERY).await;
+            let (now, is_stopping) = (Instant::now(), self.is_stopping());
+            let exchanges: Vec<_> = {
+                let mut state = self.state.lock();
+                if state.connections.is_empty() {
+                    return state.is_swept = false;
+                }
+                state.cut_idle(now);
+                let due = state.exchanges.iter().filter(|(key, _)| is_stopping || key % 4 == round);
+                due.map(|(_, exchange)| exchange.clone()).collect()
+            };
+            exchanges.iter().filter_map(Weak::upgrade).for_each(|exchange| exchange.review(now));
+        }
+    }
+}
+
+impl State {
+    fn spare(&self) -> usize {
+        SPARE.min(self.room.div_ceil(4))
+    }
+
+    /// A newcomer is idle too, so if only a few are, they are the ones to protect.
+    fn displace(&mut self) {
+        let (idle, busy) = (self.idle.values().next(), self.busy.values().next());
+        let oldest = if self.idle.len() > self.spare() / 4 { idle } else { busy.or(idle) };
+        if let Some(&key) = oldest {
+            self.cut(key);
+        }
+    }
+
+    fn cut_idle(&mut self, now: Instant) {
+        let idle = self.idle.values().map(|&key| (key, &self.connections[key]));
+        let overdue = idle
+            .take_while(|(_, connection)| now >= connection.since + PATIENCE)
+            .filter(|(_, connection)| now >= connection.since + connection.patience);
+        overdue.map(|(key, _)| key).collect::<Vec<_>>().into_iter().for_each(|key| self.cut(key));
+    }
+
+    fn cut(&mut self, key: usize) {
+        self.change(key, |connection| connection.cutter.take().into_iter().for_each(|task| task.abort()));
+    }
+
+    fn change(&mut self, key: usize, change: impl FnOnce(&mut Connection)) {
+        self.delist(key);
+        change(&mut self.connections[key]);
+        self.enlist(key);
+    }
+
+    fn enlist(&mut self, key: usize) {
+        self.tickets += 1;
+        let connection = &mut self.connections[key];
+        (connection.ticket, connection.since) = (self.tickets, Instant::now());
+        self.reads += connection.reads as usize;
+        match connection {
+            Connection { cutter: None, .. } => self.leaving += 1,
+            Connection { reads: 1.., .. } => self.kept += 1,
+            Connection { requests: 1.., .. } => drop(self.busy.insert(self.tickets, key)),
+            _ => drop(self.idle.insert(self.tickets, key)),
+        }
+    }
+
+    fn delist(&mut self, key: usize) {
+        let connection = &self.connections[key];
+        self.reads -= connection.reads as usize;
+        match connection {
+            Connection { cutter: None, .. } => self.leaving -= 1,
+            Connection { reads: 1.., .. } => self.kept -= 1,
+            Connection { requests: 1.., ticket, .. } => drop(self.busy.remove(ticket)),
+            Connection { ticket, .. } => drop(self.idle.remove(ticket)),
+        }
+    }
+}
+
+impl Seat {
+    /// `make` is given the exchange's key.
+    pub(super) fn begin(&self, make: impl FnOnce(usize) -> Exchange) -> Arc<Exchange> {
+        let mut state = self.roster.state.lock();
+        state.change(self.key, |connection| connection.requests += 1);
+        let entry = state.exchanges.vacant_entry();
+        let exchange = Arc::new(make(entry.key()));
+        entry.insert(Arc::downgrade(&exchange));
+        exchange
+    }
+
+    pub(super) fn trust(&self) {
+        self.roster.state.lock().connections[self.key].patience = KEEP_ALIVE;
+    }
+
+    pub(super) fn begin_read(&self) -> Result<(), Error> {
+        let mut state = self.roster.state.lock();
+        let places = state.room - state.spare();
+        let needs_place = state.connections[self.key].reads == 0;
+        if (needs_place && state.kept >= places) || state.reads >= READS_PER_PLACE * self.roster.limit {
+            let message = "the node has all the live readers that it can; try another, or raise \
+                           --max-http-connections and the limit on open files";
+            return Err(Error::new(Code::Overloaded, message));
+        }
+        state.change(self.key, |connection| connection.reads += 1);
+        Ok(())
+    }
+
+    pub(super) fn end(&self, exchange: usize, was_read: bool) {
+        let mut state = self.roster.state.lock();
+        state.exchanges.remove(exchange);
+        state.change(self.key, |connection| {
+            connection.requests -= 1;
+            connection.reads -= u32::from(was_read);
+        });
+    }
+}
+
+impl Drop for Seat {
+    fn drop(&mut self) {
+        let mut state = self.roster.state.lock();
+        state.delist(self.key);
+        state.connections.remove(self.key);
+        self.roster.sockets.set_http(state.connections.len());
+    }
+}

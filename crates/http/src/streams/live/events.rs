@@ -1,0 +1,226 @@
+//! Server-sent events. A step is a `data` event if it has messages, and then a `control` event.
+//!
+//! Both have the offset as their id, so an `EventSource` that is cut anywhere comes back for exactly what
+//! it lacks. The stream ends of itself only between steps.
+
+use std::convert::Infallible;
+use std::io::Write;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::http::{HeaderValue, header};
+use axum::response::{IntoResponse, Response};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use futures_util::stream::{self, BoxStream, Stream, StreamExt};
+use runnel_client::{Bytes, Form};
+use serde_json::{Value, json};
+use tokio::time::{Instant, Sleep};
+
+use super::cursor::Cursor;
+use super::step::{Source, Step};
+use crate::Problem;
+use crate::listener::Exchange;
+use crate::streams::{headers, json};
+
+/// Ends the id of the event which says that the channel is closed.
+pub const CLOSED_ID: &str = ";closed";
+/// Keeps proxies from closing a quiet stream, and lets either end notice that the other has gone.
+const HEARTBEAT: Duration = Duration::from_secs(15);
+/// Steps are copied into one write up to this. A larger event is not copied for each reader.
+const WRITE_BYTES: usize = 16 << 10;
+const HEADERS: [(&str, &str); 3] = [
+    ("content-type", "text/event-stream"),
+    ("cache-control", "no-cache, no-store, no-transform"),
+    ("x-accel-buffering", "no"),
+];
+
+pub fn respond(exchange: Arc<Exchange>, cursor: Cursor, first: Step, source: impl Source) -> Response {
+    let is_text = is_text(&first.chunk.form);
+    let writer = Writer { source, cursor, is_text, next: Some(Arc::new(first)), is_done: false };
+    let writes = stream::unfold(writer, async |mut writer| Some((writer.next().await?, writer)));
+    let heartbeat = Box::pin(tokio::time::sleep(HEARTBEAT));
+    let events = Events { exchange, writes: Some(writes.boxed()), rest: None, heartbeat, is_quiet: true };
+    let mut response = (HEADERS, Body::from_stream(events.map(Ok::<_, Infallible>))).into_response();
+    if !is_text {
+        response.headers_mut().insert(headers::SSE_ENCODING, HeaderValue::from_static("base64"));
+    }
+    response
+}
+
+/// A stream that ends at once, with its connection, so that the next try may reach another node.
+pub fn only_end(problem: &Problem) -> Response {
+    (HEADERS, [(header::CONNECTION, "close")], ended(problem)).into_response()
+}
+
+fn ended(problem: &Problem) -> Bytes {
+    let reason = json!({ "code": problem.code, "error": problem.message });
+    format!("event: problem\ndata:{reason}\n\n").into()
+}
+
+fn is_text(form: &Form) -> bool {
+    json::is_json(&form.content_type)
+        || form.content_type.get(..5).is_some_and(|kind| kind.eq_ignore_ascii_case("text/"))
+}
+
+/// Bytes to write, and any that must follow them at once.
+type Writing = (Bytes, Option<Bytes>);
+
+struct Events {
+    exchange: Arc<Exchange>,
+    /// Gone once the read is over.
+    writes: Option<BoxStream<'static, Writing>>,
+    rest: Option<Bytes>,
+    heartbeat: Pin<Box<Sleep>>,
+    /// Since the heartbeat was last due.
+    is_quiet: bool,
+}
+
+impl Stream for Events {
+    type Item = Bytes;
+
+    fn poll_next(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Bytes>> {
+        let events = self.get_mut();
+        let (None, Some(writes)) = (&events.rest, &mut events.writes) else {
+            return Poll::Ready(events.rest.take());
+        };
+        if let Poll::Ready(why) = events.exchange.poll_over(context) {
+            events.writes = None;
+            return Poll::Ready(Some(ended(&why.into())));
+        }
+        if let Poll::Ready(writing) = writes.poll_next_unpin(context) {
+            let (first, rest) = writing.unzip();
+            (events.rest, events.is_quiet) = (rest.flatten(), false);
+            return Poll::Ready(first);
+        }
+        loop {
+            ready!(events.heartbeat.as_mut().poll(context));
+            events.heartbeat.as_mut().reset(Instant::now() + HEARTBEAT);
+            if std::mem::replace(&mut events.is_quiet, true) {
+                return Poll::Ready(Some(Bytes::from_static(b":\n\n")));
+            }
+        }
+    }
+}
+
+struct Writer<S> {
+    source: S,
+    cursor: Cursor,
+    /// As the response's head has said.
+    is_text: bool,
+    /// Taken from the source and not yet written.
+    next: Option<Arc<Step>>,
+    is_done: bool,
+}
+
+impl<S: Source> Writer<S> {
+    async fn next(&mut self) -> Option<Writing> {
+        while self.next.is_none() && !self.is_done {
+            match self.source.next().await {
+                Ok(step) => self.next = step.is_news.then_some(step),
+                Err(problem) => {
+                    self.is_done = true;
+                    return Some((ended(&problem), None));
+                }
+            }
+        }
+        self.next.is_some().then(|| self.gather())
+    }
+
+    fn gather(&mut self) -> Writing {
+        let mut text = Vec::new();
+        while let Some(step) = self.next.take() {
+            // A holder's read goes on into the channel's next life, which may be of another type. The reader must
+            // come back for a head that says so.
+            if !step.chunk.messages.is_empty() && is_text(&step.chunk.form) != self.is_text {
+                self.is_done = true;
+                text.extend(ended(&Problem::unavailable("the content type has changed; go on from here")));
+                break;
+            }
+            let data = step.event.get_or_init(|| data(&step)).clone();
+            if !text.is_empty() && text.len() + data.len() > WRITE_BYTES {
+                self.next = Some(step);
+                break;
+            }
+            self.is_done = step.chunk.is_last();
+            if data.len() > WRITE_BYTES {
+                control(&step, self.cursor, &mut text);
+                return (data, Some(text.into()));
+            }
+            text.reserve(data.len() + 200);
+            text.extend_from_slice(&data);
+            control(&step, self.cursor, &mut text);
+            if !self.is_done {
+                self.next = self.source.at_hand().filter(|step| step.is_news);
+            }
+        }
+        (text.into(), None)
+    }
+}
+
+fn data(step: &Step) -> Bytes {
+    if step.chunk.messages.is_empty() {
+        return Bytes::new();
+    }
+    let (body, mut text) = (step.chunk.body(), format!("id:{}\nevent: data\n", step.offset).into_bytes());
+    match is_text(&step.chunk.form) {
+        true => put_lines(&body, &mut text),
+        false => put_lines(BASE64_STANDARD.encode(&body).as_bytes(), &mut text),
+    }
+    text.push(b'\n');
+    text.shrink_to_fit();
+    text.into()
+}
+
+/// A reader takes CR, LF and CRLF alike for a line's end, so none may be left in a line. It drops one leading space.
+fn put_lines(mut body: &[u8], text: &mut Vec<u8>) {
+    text.reserve(body.len() + 8);
+    loop {
+        let (line, rest) = body.split_at(memchr::memchr2(b'\r', b'\n', body).unwrap_or(body.len()));
+        text.extend_from_slice(if line.starts_with(b" ") { b"data: " } else { b"data:" });
+        text.extend_from_slice(line);
+        text.push(b'\n');
+        body = match rest {
+            [b'\r', b'\n', rest @ ..] | [_, rest @ ..] => rest,
+            [] => return,
+        };
+    }
+}
+
+fn control(step: &Step, cursor: Cursor, text: &mut Vec<u8>) {
+    let (chunk, offset) = (&step.chunk, &step.offset);
+    let mut put = |part: std::fmt::Arguments| text.write_fmt(part).expect("a vector takes anything");
+    put(format_args!("id:{offset}{}\n", if chunk.is_last() { CLOSED_ID } else { "" }));
+    put(format_args!("event: control\ndata:{{\"streamNextOffset\":\"{offset}\""));
+    match chunk.is_last() {
+        true => put(format_args!(",\"streamClosed\":true")),
+        false => put(format_args!(",\"streamCursor\":\"{}\"", cursor.now())),
+    }
+    if chunk.is_up_to_date() {
+        put(format_args!(",\"upToDate\":true"));
+    }
+    for (name, value) in &step.notes {
+        put(format_args!(",{}:{value}", Value::from(name.as_str())));
+    }
+    put(format_args!("}}\n\n"));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use proptest::prelude::*;
+
+    proptest! {
+        #[test]
+        fn any_text_comes_back_whole_with_its_line_ends_as_line_feeds(body in "( |\r|\n|:|data:|é){0,12}") {
+            let mut text = Vec::new();
+            put_lines(body.as_bytes(), &mut text);
+            let text = String::from_utf8(text).unwrap();
+            let values = text.split_terminator(['\r', '\n']).map(|line| line.strip_prefix("data:").unwrap());
+            let lines: Vec<_> = values.map(|value| value.strip_prefix(' ').unwrap_or(value)).collect();
+            prop_assert_eq!(lines.join("\n"), body.replace("\r\n", "\n").replace('\r', "\n"));
+        }
+    }
+}

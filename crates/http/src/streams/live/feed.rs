@@ -1,0 +1,248 @@
+//! One follow for all of a node's readers of a channel, and a ring of the steps that some of them have yet to take.
+//!
+//! A feed asks for more only when a reader waits at its head, so it goes at the pace of the fastest. It waits for no
+//! other: a reader that falls off the ring is told so, and reads for itself.
+
+use std::collections::{HashMap, VecDeque};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+use runnel_client::{Bytes, Channel, Client, Code, Error, Follow, FollowStart, Position, wire};
+use tokio::sync::Notify;
+
+use super::step::{STEP_BYTES, Step};
+use crate::Problem;
+use crate::streams::chunk::Chunk;
+
+/// One outlives its readers until its follow is answered, since that can't be taken back from the leader.
+const MAX_FEEDS: usize = 200_000;
+/// Of one ring, apart from its newest step, and of all rings.
+const RING_BYTES: usize = 1 << 20;
+const ALL_BYTES: usize = 64 << 20;
+const STEP_COST: usize = 512;
+/// In milliseconds. A channel that has expired is noticed when a wait ends.
+const WAIT: u32 = 20_000;
+
+/// A channel, and one life of it.
+type Key = (Channel, u64);
+
+#[derive(Default)]
+pub struct Feeds {
+    all: Mutex<HashMap<Key, Weak<Feed>>>,
+    bytes: AtomicUsize,
+}
+
+struct Feed {
+    feeds: Arc<Feeds>,
+    key: Key,
+    client: Client,
+    state: Mutex<State>,
+    changed: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    /// Each step begins where the one before it ends, and the last ends at `head`.
+    ring: VecDeque<Entry>,
+    bytes: usize,
+    head: Position,
+    readers: usize,
+    is_asking: bool,
+    /// Why nothing more will come.
+    end: Option<Box<Problem>>,
+}
+
+struct Entry {
+    step: Arc<Step>,
+    bytes: usize,
+    /// The readers that it had when this came, less those that have taken it.
+    awaited: usize,
+}
+
+pub enum Found {
+    Step(Arc<Step>),
+    /// The reader must read for itself.
+    Gone,
+    Failed(Problem),
+    NotYet,
+}
+
+pub struct Subscription {
+    feed: Arc<Feed>,
+    /// The feed's head at the time. Steps before it don't await this reader.
+    since: Position,
+}
+
+impl Feeds {
+    /// For a reader that has just been at the channel's end.
+    pub fn subscribe(
+        self: &Arc<Self>,
+        client: &Client,
+        channel: &Channel,
+        at: Position,
+    ) -> Result<Subscription, Error> {
+        let (key, mut all) = ((channel.clone(), at.life), self.all.lock());
+        let feed = match all.get(&key).and_then(Weak::upgrade) {
+            Some(feed) => feed,
+            None if all.len() >= MAX_FEEDS => {
+                return Err(Error::new(Code::Overloaded, "the node follows all the channels that it can"));
+            }
+            None => {
+                let (feeds, client, state) = (self.clone(), client.clone(), Mutex::default());
+                let feed = Arc::new(Feed { feeds, key: key.clone(), client, state, changed: Notify::new() });
+                feed.state.lock().head = at;
+                all.insert(key, Arc::downgrade(&feed));
+                feed
+            }
+        };
+        drop(all);
+        let since = {
+            let mut state = feed.state.lock();
+            state.readers += 1;
+            state.head
+        };
+        Ok(Subscription { feed, since })
+    }
+}
+
+impl Subscription {
+    /// Waits for the step that follows `at`. `None` means that the reader must read for itself.
+    pub async fn after(&self, at: Position) -> Result<Option<Arc<Step>>, Problem> {
+        loop {
+            let changed = self.feed.changed.notified();
+            match self.find(at, true) {
+                Found::Step(step) => return Ok(Some(step)),
+                Found::Gone => return Ok(None),
+                Found::Failed(problem) => return Err(problem),
+                Found::NotYet => changed.await,
+            }
+        }
+    }
+
+    pub fn look(&self, at: Position) -> Found {
+        self.find(at, false)
+    }
+
+    fn find(&self, at: Position, will_wait: bool) -> Found {
+        let (feed, state) = (&self.feed, &mut *self.feed.state.lock());
+        // A closure without messages ends where it begins.
+        let index = state.ring.partition_point(|Entry { step, .. }| {
+            step.chunk.next() < at || (step.chunk.next() == at && !step.chunk.is_last())
+        });
+        match state.ring.get_mut(index) {
+            Some(Entry { step, awaited, .. }) if step.chunk.after <= at => {
+                let step = step.clone();
+                *awaited = awaited.saturating_sub((step.chunk.after >= self.since).into());
+                if *awaited == 0 || feed.feeds.bytes.load(Relaxed) > ALL_BYTES {
+                    (0..=index).for_each(|_| state.drop_oldest(&feed.feeds));
+                }
+                Found::Step(if step.chunk.after == at { step } else { Arc::new(rest_of(&step.chunk, at)) })
+            }
+            _ if at < state.head => Found::Gone,
+            _ => match state.end.as_deref() {
+                // It speaks of the head, and this reader is further.
+                Some(_) if at > state.head => Found::Gone,
+                Some(problem) => Found::Failed(problem.clone()),
+                None => {
+                    if will_wait && !std::mem::replace(&mut state.is_asking, true) {
+                        // Nobody else wants what lies between.
+                        if state.readers == 1 && at > state.head {
+                            (0..state.ring.len()).for_each(|_| state.drop_oldest(&feed.feeds));
+                            state.head = at;
+                        }
+                        tokio::spawn(feed.clone().ask(state.head));
+                    }
+                    Found::NotYet
+                }
+            },
+        }
+    }
+}
+
+impl Drop for Subscription {
+    fn drop(&mut self) {
+        self.feed.state.lock().readers -= 1;
+    }
+}
+
+impl Feed {
+    async fn ask(self: Arc<Self>, head: Position) {
+        let start = Some(FollowStart::After(head));
+        let follow = Follow { start, max_bytes: STEP_BYTES, goes_on: true, ..Follow::default() };
+        let mut wait = WAIT;
+        let answer = loop {
+            match self.client.follow(&self.key.0, Follow { wait, ..follow }).await.map_err(Problem::from) {
+                // A new leader begins the wait again, and the deadline may pass for that alone.
+                Err(problem) if wait > 0 && problem.status.is_server_error() => wait = 0,
+                answer => break answer.map(|followed| Step::new(own(followed.into()))),
+            }
+        };
+        if answer.is_err() {
+            self.withdraw();
+        }
+        let mut state = self.state.lock();
+        state.is_asking = false;
+        match answer {
+            Ok(step) if step.is_news => state.push(step, &self.feeds),
+            Ok(_) => {}
+            Err(problem) => state.end = Some(problem.into()),
+        }
+        drop(state);
+        self.changed.notify_waiters();
+    }
+
+    /// Later readers get another feed.
+    fn withdraw(&self) {
+        let mut all = self.feeds.all.lock();
+        if all.get(&self.key).is_some_and(|feed| std::ptr::eq(feed.as_ptr(), self)) {
+            all.remove(&self.key);
+        }
+    }
+}
+
+impl Drop for Feed {
+    fn drop(&mut self) {
+        self.withdraw();
+        self.feeds.bytes.fetch_sub(self.state.get_mut().bytes, Relaxed);
+    }
+}
+
+impl State {
+    fn push(&mut self, step: Step, feeds: &Feeds) {
+        while self.bytes > RING_BYTES {
+            self.drop_oldest(feeds);
+        }
+        // Each body is there twice once it has been written as an event.
+        let cost = |message: &wire::Message| size_of::<wire::Message>() + 2 * message.body.len();
+        let bytes = STEP_COST + step.chunk.messages.iter().map(cost).sum::<usize>();
+        (self.head, self.bytes) = (step.chunk.next(), self.bytes + bytes);
+        feeds.bytes.fetch_add(bytes, Relaxed);
+        self.ring.push_back(Entry { step: Arc::new(step), bytes, awaited: self.readers });
+        if self.readers == 0 {
+            self.drop_oldest(feeds);
+        }
+    }
+
+    fn drop_oldest(&mut self, feeds: &Feeds) {
+        let bytes = self.ring.pop_front().map_or(0, |entry| entry.bytes);
+        self.bytes -= bytes;
+        feeds.bytes.fetch_sub(bytes, Relaxed);
+    }
+}
+
+/// A message would keep all of the frame that it came in.
+fn own(mut chunk: Chunk) -> Chunk {
+    for message in &mut chunk.messages {
+        message.body = Bytes::copy_from_slice(&message.body);
+        for header in &mut message.headers {
+            header.value = Bytes::copy_from_slice(&header.value);
+        }
+    }
+    chunk
+}
+
+fn rest_of(chunk: &Chunk, at: Position) -> Step {
+    let messages = chunk.messages.iter().filter(|message| message.position > Some(at)).cloned().collect();
+    Step::new(Chunk { messages, form: chunk.form.clone(), after: at, end: chunk.end })
+}

@@ -1,0 +1,88 @@
+//! The reads that wait: long-poll and server-sent events. Both write the [`Step`]s that some [`Source`] gives.
+
+mod cursor;
+mod events;
+mod feed;
+mod poll;
+mod reader;
+mod step;
+
+use std::sync::Arc;
+
+use axum::http::{HeaderName, StatusCode};
+use axum::response::{IntoResponse, Response};
+use runnel_auth::Action;
+
+use super::Streams;
+use super::asked::Asked;
+use super::offset::Offset;
+use crate::Problem;
+use cursor::Cursor;
+pub use feed::Feeds;
+use reader::Reader;
+pub use step::{Source, Step};
+
+const LAST_EVENT_ID: HeaderName = HeaderName::from_static("last-event-id");
+
+/// A live read that the node has room for.
+pub struct Live {
+    is_sse: bool,
+    cursor: Cursor,
+}
+
+impl Live {
+    /// `None` if the request is not for a live read.
+    pub fn begin(asked: &Asked) -> Result<Option<Live>, Problem> {
+        let is_sse = match asked.parameter("live")? {
+            None => return Ok(None),
+            Some("sse") => true,
+            Some("long-poll") => false,
+            Some(_) => return Err(Problem::bad_request("`live` must be long-poll or sse")),
+        };
+        let (cursor, caller) = (Cursor::after(asked.parameter("cursor")?), asked.caller.clone());
+        asked.exchange.keep(move || caller.confirm())?;
+        Ok(Some(Live { is_sse, cursor }))
+    }
+
+    /// `first` is from a read that did not wait, so that a refusal has had its status.
+    pub async fn respond(self, asked: &Asked, first: Step, source: impl Source) -> Result<Response, Problem> {
+        match self.is_sse {
+            true => Ok(events::respond(asked.exchange.clone(), self.cursor, first, source)),
+            false => poll::respond(asked, self.cursor, first, source).await,
+        }
+    }
+}
+
+/// Where to start. An `EventSource` comes back with the URL that it began with, and says in a header how far it got.
+pub fn offset(asked: &Asked) -> Result<Option<&str>, Problem> {
+    Ok(asked.header(&LAST_EVENT_ID)?.filter(|id| !id.is_empty()).or(asked.parameter("offset")?))
+}
+
+/// Answers a GET by `read`, but for an `EventSource` that has come back. That takes any status but 200 to mean never
+/// again, and any end of a 200 to mean try again.
+pub async fn resume(
+    asked: &Asked,
+    read: impl Future<Output = Result<Response, Problem>>,
+) -> Result<Response, Problem> {
+    let Some(id) =
+        asked.header(&LAST_EVENT_ID)?.filter(|_| matches!(asked.parameter("live"), Ok(Some("sse"))))
+    else {
+        return read.await;
+    };
+    if id.ends_with(events::CLOSED_ID) {
+        return Ok(StatusCode::NO_CONTENT.into_response());
+    }
+    match read.await {
+        Err(problem) if problem.status.is_server_error() => Ok(events::only_end(&problem)),
+        answer => answer,
+    }
+}
+
+/// A live read without a hold.
+pub async fn read(streams: &Streams, asked: &Asked, live: Live) -> Result<Response, Problem> {
+    let channel = asked.channel(Action::Consume)?;
+    let offset = offset(asked)?.ok_or_else(|| Problem::bad_request("a live read needs an `offset`"))?;
+    let (feeds, offset) = (Arc::clone(&streams.feeds), Offset::parse(Some(offset))?);
+    let (first, reader) = Reader::open(feeds, streams.client()?.clone(), channel, offset).await?;
+    live.respond(asked, first, reader).await
+}

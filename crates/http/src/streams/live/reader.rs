@@ -1,0 +1,64 @@
+//! A live reader without a hold. At a channel's end it shares a feed, and behind it reads pages of its own.
+//!
+//! It knows nothing but its position, and takes only what follows that. So whichever way a step comes, and whatever
+//! becomes of leaders meanwhile, no message is missed or given twice.
+
+use std::sync::Arc;
+
+use runnel_client::{Channel, Client, Follow, FollowStart, Position};
+
+use super::feed::{Feeds, Found, Subscription};
+use super::step::{STEP_BYTES, Source, Step};
+use crate::Problem;
+use crate::streams::offset::Offset;
+
+pub struct Reader {
+    feeds: Arc<Feeds>,
+    client: Client,
+    channel: Channel,
+    at: Position,
+    is_behind: bool,
+    subscription: Option<Subscription>,
+}
+
+impl Reader {
+    /// The first step has everything that was acknowledged before it, or says that it is not up to date.
+    pub async fn open(
+        feeds: Arc<Feeds>,
+        client: Client,
+        channel: Channel,
+        offset: Offset,
+    ) -> Result<(Step, Reader), Problem> {
+        let follow = Follow { start: offset.start(), max_bytes: STEP_BYTES, ..Follow::default() };
+        let first = Step::new(client.follow(&channel, follow).await?.into());
+        let (at, is_behind) = (first.chunk.next(), !first.chunk.is_up_to_date());
+        Ok((first, Reader { feeds, client, channel, at, is_behind, subscription: None }))
+    }
+}
+
+impl Source for Reader {
+    async fn next(&mut self) -> Result<Arc<Step>, Problem> {
+        if !self.is_behind {
+            let subscription = match &mut self.subscription {
+                Some(subscription) => subscription,
+                none => none.insert(self.feeds.subscribe(&self.client, &self.channel, self.at)?),
+            };
+            if let Some(step) = subscription.after(self.at).await? {
+                self.at = step.chunk.next();
+                return Ok(step);
+            }
+            self.subscription = None;
+        }
+        let start = Some(FollowStart::After(self.at));
+        let follow = Follow { start, max_bytes: STEP_BYTES, goes_on: true, ..Follow::default() };
+        let step = Step::new(self.client.follow(&self.channel, follow).await?.into());
+        (self.at, self.is_behind) = (step.chunk.next(), !step.chunk.is_up_to_date());
+        Ok(Arc::new(step))
+    }
+
+    fn at_hand(&mut self) -> Option<Arc<Step>> {
+        let Found::Step(step) = self.subscription.as_ref()?.look(self.at) else { return None };
+        self.at = step.chunk.next();
+        Some(step)
+    }
+}

@@ -1,0 +1,50 @@
+//! What a live read is made of, and where that comes from.
+
+use std::sync::{Arc, OnceLock};
+
+use runnel_client::Bytes;
+use serde_json::{Map, Value};
+
+use crate::Problem;
+use crate::streams::chunk::Chunk;
+
+/// The most that a live read asks for at once, so about the most that a reader holds who has stopped reading.
+pub const STEP_BYTES: u32 = 64 << 10;
+
+/// A chunk as a live reader is given it. Many may be given the same.
+pub struct Step {
+    pub chunk: Chunk,
+    /// From which the reader can go on once it has this.
+    pub offset: String,
+    /// More fields for the control event.
+    pub notes: Map<String, Value>,
+    /// If not, it only says that a wait has ended, and nobody is told.
+    pub is_news: bool,
+    /// Its messages as a body and as an event, each made by the first reader who needs it.
+    pub(super) body: OnceLock<Bytes>,
+    pub(super) event: OnceLock<Bytes>,
+}
+
+impl Step {
+    pub fn new(chunk: Chunk) -> Step {
+        Step {
+            offset: chunk.next().to_string(),
+            notes: Map::new(),
+            is_news: !chunk.messages.is_empty() || chunk.is_last(),
+            body: OnceLock::new(),
+            event: OnceLock::new(),
+            chunk,
+        }
+    }
+}
+
+/// It is asked for more only when the reader has taken what it gave, and not after an error or a channel's last step.
+pub trait Source: Send + 'static {
+    /// Waits for the next step. The future is dropped unfinished only when the read ends.
+    fn next(&mut self) -> impl Future<Output = Result<Arc<Step>, Problem>> + Send;
+
+    /// The next step if it is at hand, so that one write can carry several.
+    fn at_hand(&mut self) -> Option<Arc<Step>> {
+        None
+    }
+}
