@@ -115,3 +115,39 @@ impl From<Receipt> for Appended {
         Appended { verdict: (kind / 2) as i32, end, closed: kind % 2 == 1, producer }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use proptest::prelude::*;
+    use runnel_proto::wire::form::Expiry;
+
+    proptest! {
+        #[test]
+        fn an_append_round_trips_and_no_part_of_one_passes(
+            mode in 0..3, bodies: Vec<Vec<u8>>, content_type: String, closed: bool, order: Vec<u8>,
+            expiry: Option<(bool, u64)>, producer: Option<(Vec<u8>, u64, u64)>, cut: prop::sample::Index,
+        ) {
+            let expiry = expiry.map(|(is_ttl, it)| if is_ttl { Expiry::Ttl(it) } else { Expiry::ExpiresAt(it) });
+            let form = wire::Form { content_type, closed, expiry };
+            let call = wire::Append {
+                mode,
+                messages: bodies.iter().map(|body| wire::Send { body: body.clone().into(), headers: vec![] }).collect(),
+                form: Some(form.clone()),
+                order: order.clone().into(),
+                producer: producer.map(|(id, epoch, seq)| wire::Producer { id: id.into(), epoch, seq }),
+            };
+            let (key, mut bytes) = (Key { topic: TopicId(3), name: b"chat" }, Vec::new());
+            Append::encode(&mut bytes, key, 7, &call);
+            prop_assert_eq!(Append::check(&bytes), Ok(key));
+            prop_assert!(Append::check(&bytes[..cut.index(bytes.len())]).is_err());
+
+            let owner = bytes::Bytes::from(bytes);
+            let append = Append::decode(&owner).unwrap();
+            let (producer, count) = (call.producer.as_ref().map(Producer::from), bodies.len() as u64);
+            prop_assert_eq!(&append.terms, &Terms { mode: call.mode(), form, order: &order, producer, count });
+            let body = |message| Stored::verify(message).unwrap().to_wire(Position::START, &owner).unwrap().body;
+            prop_assert_eq!(append.messages().map(body).collect::<Vec<_>>(), bodies);
+        }
+    }
+}

@@ -6,11 +6,14 @@ macro_rules! counters {
         #[derive(Clone, Debug, Default)]
         pub struct Counters {
             $($(#[$doc])* pub $name: u64,)*
+            /// What calls have left for a checkpoint beyond what a send does, in sends. Not shown.
+            pub(crate) bulk: u64,
         }
 
         impl Counters {
             pub(crate) fn add(&mut self, other: &Counters) {
                 $(self.$name += other.$name;)*
+                self.bulk += other.bulk;
             }
 
             /// Each counter with its name.
@@ -68,7 +71,7 @@ counters! {
     sessions_forgotten,
     /// Entries appended.
     entries,
-    /// Calls applied, on every replica. An append counts once for each of its messages.
+    /// Calls applied, on every replica.
     calls_applied,
     /// Entries replaced by those of a later leader.
     entries_overwritten,

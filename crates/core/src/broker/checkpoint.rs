@@ -51,7 +51,7 @@ impl Checkpoints {
 const CALL_BYTES: u64 = 128;
 
 fn work(tally: &Tally, counters: &Counters) -> u64 {
-    tally.bytes + CALL_BYTES * counters.calls_applied
+    tally.bytes + CALL_BYTES * (counters.calls_applied + counters.bulk)
 }
 
 impl Broker {

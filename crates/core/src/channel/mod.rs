@@ -3,6 +3,8 @@
 //! Everything here is a pure function of the record, the topic's settings and the log's time, so
 //! every replica comes to the same result. Holds, connections and storage are not known here.
 
+#[cfg(test)]
+mod append_tests;
 mod appending;
 mod backlog;
 mod encoding;

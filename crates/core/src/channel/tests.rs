@@ -4,10 +4,11 @@ use std::error::Error;
 
 use goldenscript::{Argument, Command};
 use proptest::prelude::*;
-use runnel_proto::wire::{Group, Topic};
+use runnel_proto::wire::form::Expiry;
+use runnel_proto::wire::{Form, Group, Topic};
 use runnel_proto::{Code, NEVER, Token};
 
-use super::{Era, Eras, Record};
+use super::{Era, Eras, Record, Terms};
 use crate::ids::{GroupId, SessionId};
 use crate::message::{Address, Location};
 
@@ -59,6 +60,11 @@ impl Shard {
                 Location { address: Address(now), length: 9 },
                 &mut self.lives,
             )?),
+            "create" => {
+                let expiry = Some(if b % 2 == 0 { Expiry::Ttl(a) } else { Expiry::ExpiresAt(now + a) });
+                let terms = Terms { form: Form { expiry, ..Form::default() }, ..Terms::default() };
+                record.accept(&terms, &settings, now, &mut self.lives)?;
+            }
             "attach" => {
                 self.tokens += 1;
                 record.attach(GroupId(1), Token(self.tokens), SESSION, now)?;
@@ -132,7 +138,7 @@ fn settings_that_change_back_and_forth_leave_few_eras() {
 
 proptest! {
     #[test]
-    fn forgetting_eras_changes_no_record(steps in prop::collection::vec((0..15u8, 0..90u64, 0..90u64), 0..120)) {
+    fn forgetting_eras_changes_no_record(steps in prop::collection::vec((0..17u8, 0..90u64, 0..90u64), 0..120)) {
         let (mut forgetful, mut mindful) = (Shard::new(), Shard::new());
         // Every record that was ever stored, as if its channel had lain dormant since.
         let mut dormant = Vec::new();
@@ -145,6 +151,7 @@ proptest! {
                 6 | 7 => ("commit", [token, record.life, record.last.saturating_sub(a % 2)]),
                 8 => ("suspend", [token, now + a, 0]),
                 9 => ("resume", [token, 0, 0]),
+                15 | 16 => ("create", [a, b, 0]),
                 _ => {
                     let long = |time| if time % 7 == 0 { NEVER } else { 2 * time };
                     let groups = if kind >= 13 { b as u32 % 4 } else { mindful.eras.topic().groups.len() as u32 };
@@ -167,7 +174,7 @@ proptest! {
 
     /// One replica may have dropped or rewritten a record at any moment at which another has not.
     #[test]
-    fn settling_early_changes_no_later_answer(steps in prop::collection::vec((0..8u8, 0..90u64, 0..90u64), 0..120)) {
+    fn settling_early_changes_no_later_answer(steps in prop::collection::vec((0..9u8, 0..90u64, 0..90u64), 0..120)) {
         let (mut lazy, mut eager) = (Shard::new(), Shard::new());
         for (kind, a, b) in steps {
             let (record, token) = (lazy.record(), lazy.tokens);
@@ -177,6 +184,7 @@ proptest! {
                 4 => ("settings", [a, b, 1 + b % 2]),
                 5 => ("attach", [0; 3]),
                 6 => ("commit", [token, record.life, record.last.saturating_sub(a % 2)]),
+                8 => ("create", [a, b, 0]),
                 _ => ("suspend", [token, lazy.now + a, 0]),
             };
             prop_assert_eq!(lazy.act(verb, numbers), eager.act(verb, numbers));

@@ -54,8 +54,7 @@ impl State {
         if is_accepted(verdict) {
             eras.census.admit(eras.topic(), !record.exists(), terms.count != 0, time)?;
             record.accept(terms, eras.topic(), time, &mut lives)?;
-            // Each message costs memory until the next checkpoint, which comes by this count.
-            counters.calls_applied += terms.count.saturating_sub(1);
+            counters.bulk += terms.count.saturating_sub(1);
             let history = eras.topic().history;
             self.summary.lives = lives;
             for location in append.messages().map(|message| entry.locate(message)) {

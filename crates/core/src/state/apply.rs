@@ -81,6 +81,7 @@ impl State {
         (self.summary.index, self.summary.term) = (entry.header.index, entry.header.term);
         self.release(&entry);
         observer.counters().calls_applied += entry.slots.len() as u64;
+        observer.counters().bulk += self.table.take_bulk();
         observer.counters().evictions += self.table.sweep(entry.slots.len());
         Some(membership)
     }

@@ -221,6 +221,20 @@ impl Session {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use proptest::prelude::*;
+    use runnel_proto::wire::Appended;
+
+    proptest! {
+        #[test]
+        fn a_verdict_survives_a_checkpoint(
+            verdict in 0..10, closed: bool, life: u64, seq in 0..=1u64 << 53, producer in 0..=1u64 << 53,
+        ) {
+            let appended = Appended { verdict, end: (life != 0).then(|| Position::new(life, seq)), closed, producer };
+            let session = Session { last: 1, outcomes: [(1, Outcome::Appended(appended.into()))].into(), ..Session::default() };
+            let Outcome::Appended(receipt) = Session::decode(&session.encode()).unwrap().outcomes[0].1 else { panic!() };
+            prop_assert_eq!(Appended::from(receipt), appended);
+        }
+    }
 
     #[test]
     fn outcomes_survive_a_checkpoint_until_the_client_stops_awaiting_them() {

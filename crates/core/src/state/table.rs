@@ -36,6 +36,8 @@ const SLOT_OVERHEAD: u64 = size_of::<Slot>() as u64 + 16;
 /// Allocators round up to this anyway.
 const GRAIN: usize = 16;
 const MAX_SLACK: usize = 96;
+/// A record must stay until it is saved, so one with many producers counts as a send for each so many bytes.
+const BULK_BYTES: usize = 512;
 
 #[derive(Default)]
 struct Slot {
@@ -113,6 +115,7 @@ pub struct Table {
     owed: usize,
     bytes: u64,
     held_bytes: u64,
+    bulk: u64,
     scratch: Vec<u8>,
     pub eviction: Eviction,
 }
@@ -263,7 +266,13 @@ impl Table {
         if slot.flags & DIRTY == 0 {
             slot.flags |= DIRTY;
             self.dirty.push(id);
+            self.bulk += (slot.bytes.len() / BULK_BYTES) as u64;
         }
+    }
+
+    /// What the large records that have become unsaved since the last call count as.
+    pub fn take_bulk(&mut self) -> u64 {
+        std::mem::take(&mut self.bulk)
     }
 
     #[inline]
@@ -429,6 +438,27 @@ impl Table {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::channel::{Producer, Terms};
+
+    #[test]
+    fn a_record_with_many_producers_is_counted_as_it_grows_and_brings_the_checkpoint_nearer() {
+        let (mut table, mut record) = (Table::new(1), Record::default());
+        let key = Key { topic: TopicId(1), name: b"busy" };
+        let id = table.pin(key);
+        table.loaded(key, &[]).unwrap();
+        for number in 0..1_000u128 {
+            let producer = Some(Producer { id: number.to_le_bytes(), epoch: 0, seq: 0 });
+            record.accept(&Terms { producer, ..Terms::default() }, &Default::default(), 1, &mut 0).unwrap();
+            table.put(id, &record);
+            assert_eq!(Record::decode(table.get(id).1).as_ref(), Ok(&record));
+        }
+        assert!((19_000..19_200).contains(&table.bytes()), "{}", table.bytes());
+        table.begin_saving();
+        (0..3).for_each(|_| table.put(id, &record));
+        assert_eq!((table.take_bulk(), table.take_bulk()), (37, 0));
+        table.put(id, &Record::default());
+        assert!(table.bytes() < 100);
+    }
 
     #[test]
     fn a_quiet_table_gives_back_all_but_what_is_pinned_or_unsaved() {

@@ -4,6 +4,7 @@
 
 mod harness;
 
+mod appends;
 mod bad_input;
 mod calls;
 mod census;

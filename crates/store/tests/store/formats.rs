@@ -2,11 +2,12 @@
 
 use std::fs;
 
+use runnel_core::append::Append;
 use runnel_core::census::Full;
-use runnel_core::channel::Key;
+use runnel_core::channel::{Key, Record};
 use runnel_core::command::{Action, Change, Command, Membership, Origin};
 use runnel_core::ids::{GroupId, ReplicaId, SessionId, SpaceId, TopicId};
-use runnel_core::message::Stored;
+use runnel_core::message::{Address, Location, Stored};
 use runnel_core::storage::{EntryHeader, Log, Mark};
 use runnel_proto::{Position, Token, wire};
 use runnel_store::{Folder, Identity};
@@ -117,4 +118,33 @@ fn the_commands_of_an_entry() {
         "0c010100",
     ];
     assert_eq!(encoded, expected);
+}
+
+#[test]
+fn an_append_and_the_record_that_it_makes() {
+    let expiry = Some(wire::form::Expiry::Ttl(300));
+    let call = wire::Append {
+        mode: wire::append::Mode::New.into(),
+        messages: vec![wire::Send { body: "hi".into(), headers: Vec::new() }],
+        form: Some(wire::Form { content_type: "a/b".into(), closed: true, expiry }),
+        order: "09".into(),
+        producer: Some(wire::Producer { id: "p".into(), epoch: 5, seq: 0 }),
+    };
+    let (mut append, mut command) = (Vec::new(), Vec::new());
+    Append::encode(&mut append, Key { topic: TopicId(1), name: b"chat" }, 1_000, &call);
+    let origin = Origin { session: SessionId(2), number: 3, awaited: 1 };
+    Command::Call(origin, Action::Append(&append)).encode(&mut command);
+    assert_eq!(hex(&command), "CMD");
+
+    let (topic, location) = (wire::Topic::default(), Location { address: Address(7), length: 9 });
+    let (mut plain, mut formed) = (Record::default(), Record::default());
+    plain.send(&topic, 1_000, location, &mut 3).unwrap();
+    formed.accept(&Append::decode(&append).unwrap().terms, &topic, 1_000, &mut 3).unwrap();
+    formed.push(topic.history, 1_000, location);
+    let encoded = [plain, formed].map(|record| {
+        let mut bytes = Vec::new();
+        record.encode(&mut bytes);
+        hex(&bytes)
+    });
+    assert_eq!(encoded, ["PLAIN", "FORMED"]);
 }
