@@ -135,6 +135,7 @@ async fn a_holder_is_told_of_the_end_once_behind_the_last_message() {
     let mut names = names_in(&client, shard, "default", "chat");
     let [live, slow, skipped, empty] = [(); 4].map(|()| names.next().unwrap());
     let mut session = Session::open(&cluster, shard, "default").await;
+    session.socket.drain();
 
     let token = session.attach(&live, 0);
     let end = client.append(&live[..], closing(numbers(1..=3))).await.unwrap().end;

@@ -134,7 +134,10 @@ fn an_append_and_the_record_that_it_makes() {
     Append::encode(&mut append, Key { topic: TopicId(1), name: b"chat" }, 1_000, &call);
     let origin = Origin { session: SessionId(2), number: 3, awaited: 1 };
     Command::Call(origin, Action::Append(&append)).encode(&mut command);
-    assert_eq!(hex(&command), "CMD");
+    assert_eq!(
+        hex(&command),
+        "10020301350104636861740203ac0203612f6202303901879b441d19e520bedecc62a6b021b95d0500010f4b4c4964010463686174e807006869"
+    );
 
     let (topic, location) = (wire::Topic::default(), Location { address: Address(7), length: 9 });
     let (mut plain, mut formed) = (Record::default(), Record::default());
@@ -146,5 +149,11 @@ fn an_append_and_the_record_that_it_makes() {
         record.encode(&mut bytes);
         hex(&bytes)
     });
-    assert_eq!(encoded, ["PLAIN", "FORMED"]);
+    assert_eq!(
+        encoded,
+        [
+            "000401e80701010000000709",
+            "000401e80701810100000003ac0203612f6202303901879b441d19e520bedecc62a6b021b95d0500000709"
+        ]
+    );
 }
