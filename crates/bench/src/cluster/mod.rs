@@ -165,6 +165,7 @@ impl LocalCluster {
             true => Tls::of_node(Credentials::follow(Files::in_folder(&self.certificates_of(node)))?),
             false => Tls::with_authority(authority.certificate_file())?,
         };
+        self.http(node).into_iter().for_each(|http| secured::set(http, Some(tls.clone())));
         secured::set(self.address(node), Some(tls));
         Ok(())
     }
@@ -396,7 +397,11 @@ impl Drop for LocalCluster {
         for node in self.nodes() {
             let _ = self.kill(node);
         }
-        self.options.addresses.iter().for_each(|&address| secured::set(address, None));
+        self.options
+            .addresses
+            .iter()
+            .chain(&self.options.http)
+            .for_each(|&address| secured::set(address, None));
     }
 }
 

@@ -48,6 +48,8 @@ mod rights;
 mod scenarios;
 mod serve;
 mod stopping;
+mod stream_access;
+mod streams;
 mod tls;
 mod tokens;
 mod topics;

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 use runnel_auth::{Action, Grant, KeySet, Names, Signer};
+use runnel_bench::cluster::Options;
 use runnel_client::{Builder, Client, NodeId, ShardId, Tls};
 use runnel_proto::frame::Caller;
 use runnel_proto::wire::{Hello, request};
@@ -42,6 +43,10 @@ pub fn hello_with(token: &str) -> Hello {
 
 impl Guarded {
     pub fn start(nodes: usize, flags: &[&str]) -> Guarded {
+        Guarded::start_with(nodes, |options| options.serve_args.extend(flags.iter().map(Into::into)))
+    }
+
+    pub fn start_with(nodes: usize, adjust: impl FnOnce(&mut Options)) -> Guarded {
         let (signer, folder) = (Signer::generate(), tempfile::tempdir().unwrap());
         let (mut keys, file) = (KeySet::default(), folder.path().join("token-keys.json"));
         keys.add(&signer);
@@ -50,7 +55,7 @@ impl Guarded {
         let cluster = Cluster::start_with(nodes, |options| {
             (options.tls, options.as_node) = (true, true);
             options.serve_args = vec![format!("--shards={nodes}").into(), "--token-keys".into(), file.into()];
-            options.serve_args.extend(flags.iter().map(Into::into));
+            adjust(options);
         });
         Guarded { cluster, signer, folder }
     }

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use runnel_bench::cluster::http_addresses;
-pub use runnel_bench::cluster::web::request;
+pub use runnel_bench::cluster::web::{Response, request};
 
 use super::Cluster;
 
@@ -13,6 +13,26 @@ pub fn watched_cluster(nodes: usize) -> (Cluster, Vec<SocketAddr>) {
         Cluster::start_with(nodes, |options| options.http = http_addresses(&options.addresses).unwrap());
     let http = cluster.nodes().filter_map(|node| cluster.http(node)).collect();
     (cluster, http)
+}
+
+/// A request that must be answered with this status.
+#[track_caller]
+pub fn expect(
+    status: u16,
+    address: SocketAddr,
+    route: &str,
+    headers: &[(&str, &str)],
+    body: &str,
+) -> Response {
+    let response = request(address, route, headers, body).unwrap();
+    assert_eq!(response.status, status, "{route} {headers:?}: {response:?}");
+    response
+}
+
+/// The stable code in the body of a failure.
+#[track_caller]
+pub fn code(response: Response) -> String {
+    serde_json::from_str::<serde_json::Value>(&response.body).unwrap()["code"].as_str().unwrap().into()
 }
 
 /// Its status and its word, or nothing if nobody listens.
