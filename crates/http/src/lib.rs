@@ -109,6 +109,7 @@ fn routes(config: Arc<Config>, roster: Arc<Roster>) -> Router {
         .merge(streams::routes(config.clone(), tally).with_state(()))
         .layer(from_fn_with_state(config.clone(), access::check_host))
         .merge(console::files().with_state(()))
+        .route("/v1/openapi.json", get(streams::describe))
         .route("/healthz", get(probes::health))
         .route("/readyz", get(probes::readiness))
         .fallback(async || Problem::new(StatusCode::NOT_FOUND, "there is no such page"))

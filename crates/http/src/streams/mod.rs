@@ -7,11 +7,13 @@ mod asked;
 mod body;
 mod caller;
 mod chunk;
+mod extensions;
 mod headers;
 mod json;
 mod leftovers;
 mod live;
 mod offset;
+mod openapi;
 mod origins;
 mod read;
 mod tally;
@@ -29,6 +31,7 @@ use runnel_client::{Client, Failure};
 
 use crate::{Config, Problem};
 use asked::Asked;
+pub use openapi::describe;
 pub use origins::Origins;
 pub use tally::Tally;
 
@@ -76,6 +79,9 @@ pub fn routes(config: Arc<Config>, tally: Tally) -> Router {
 async fn answer(State(streams): State<Arc<Streams>>, request: Request) -> Result<Response, Problem> {
     let (head, body) = request.into_parts();
     let asked = Asked::new(head, &streams.tokens)?;
+    if let Some(call) = extensions::call(&asked)? {
+        return extensions::make_call(&streams, &asked, call, body).await;
+    }
     match asked.method {
         Method::PUT => write::create(&streams, &asked, body).await,
         Method::POST => write::append(&streams, &asked, body).await,
@@ -90,6 +96,9 @@ async fn answer(State(streams): State<Arc<Streams>>, request: Request) -> Result
 }
 
 async fn get(streams: &Streams, asked: &Asked) -> Result<Response, Problem> {
+    if extensions::is_own_read(asked)? {
+        return extensions::read(streams.client()?, asked).await;
+    }
     match live::Live::begin(asked)? {
         Some(live) => live::read(streams, asked, live).await,
         None => read::catch_up(streams, asked).await,

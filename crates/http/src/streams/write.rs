@@ -12,7 +12,7 @@ use runnel_client::{
 };
 
 use super::asked::{Asked, Family};
-use super::{Streams, headers, json};
+use super::{Streams, extensions, headers, json};
 use crate::Problem;
 
 /// A producer has several requests under way, on connections of their own and perhaps to different nodes. One that
@@ -47,7 +47,9 @@ pub async fn create(streams: &Streams, asked: &Asked, body: Body) -> Result<Resp
 pub async fn append(streams: &Streams, asked: &Asked, body: Body) -> Result<Response, Problem> {
     let channel = asked.channel(Action::Send)?;
     let body = streams.bodies.receive(&asked.headers, body).await?;
+    let is_list = extensions::lists_messages(asked)? && !body.bytes.is_empty();
     let form = match content_type(asked) {
+        _ if is_list => form(asked, "")?,
         Ok(None) if !body.bytes.is_empty() => {
             return Err(Problem::bad_request("a body needs a Content-Type"));
         }
@@ -55,7 +57,7 @@ pub async fn append(streams: &Streams, asked: &Asked, body: Body) -> Result<Resp
         _ if body.bytes.is_empty() => form(asked, "")?,
         content_type => form(asked, content_type?.unwrap_or_default())?,
     };
-    let messages = messages(&form, &body.bytes)?;
+    let messages = if is_list { extensions::sends(&body.bytes)? } else { messages(&form, &body.bytes)? };
     if messages.is_empty() && !(form.closed && body.bytes.is_empty()) {
         return Err(Problem::bad_request("there is nothing to append; only a POST that closes may be empty"));
     }

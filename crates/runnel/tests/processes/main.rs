@@ -32,6 +32,8 @@ mod full_index;
 mod growing;
 mod healing;
 mod holds;
+mod http_calls;
+mod http_holds;
 mod leases;
 mod metrics;
 #[cfg(target_os = "linux")]

@@ -20,7 +20,7 @@ use crate::Problem;
 use cursor::Cursor;
 pub use feed::Feeds;
 use reader::Reader;
-pub use step::{Source, Step};
+pub use step::{STEP_BYTES, Source, Step};
 
 const LAST_EVENT_ID: HeaderName = HeaderName::from_static("last-event-id");
 

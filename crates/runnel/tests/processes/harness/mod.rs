@@ -4,6 +4,7 @@
 
 mod cluster;
 pub mod guarded;
+pub mod holder;
 #[cfg(target_os = "linux")]
 pub mod isolation;
 mod ledger;

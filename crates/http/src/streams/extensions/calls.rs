@@ -1,0 +1,120 @@
+//! The requests with `?call=`. Each is one call of the native protocol, and needs the same rights.
+
+use std::time::{Duration, SystemTime};
+
+use axum::Json;
+use axum::body::Body;
+use axum::http::{Method, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use runnel_auth::Action;
+use runnel_client::protocol::Suspension;
+use runnel_client::{Client, Paused, Position};
+
+use super::{hold, shapes};
+use crate::Problem;
+use crate::streams::asked::Asked;
+use crate::streams::{Streams, headers};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Call {
+    Attach,
+    Commit,
+    Suspend,
+    Resume,
+    Fail,
+    Detach,
+    Inspect,
+}
+
+pub const CALLS: [(&str, Method, Call); 7] = [
+    ("attach", Method::POST, Call::Attach),
+    ("commit", Method::POST, Call::Commit),
+    ("suspend", Method::POST, Call::Suspend),
+    ("resume", Method::POST, Call::Resume),
+    ("fail", Method::POST, Call::Fail),
+    ("detach", Method::POST, Call::Detach),
+    ("inspect", Method::GET, Call::Inspect),
+];
+
+pub async fn make_call(
+    streams: &Streams,
+    asked: &Asked,
+    name: &str,
+    body: Body,
+) -> Result<Response, Problem> {
+    let Some((_, method, call)) = CALLS.into_iter().find(|(known, ..)| *known == name) else {
+        let names = CALLS.map(|(name, ..)| name).join(", ");
+        return Err(Problem::bad_request(format!("`call` must be one of {names}")));
+    };
+    if asked.method != method {
+        let problem = Problem::new(StatusCode::METHOD_NOT_ALLOWED, format!("{name} is a {method}"));
+        return Ok(([(header::ALLOW, method.as_str())], problem).into_response());
+    }
+    // Its sender would take the 2xx to mean that it was appended.
+    if !streams.bodies.receive(&asked.headers, body).await?.bytes.is_empty() {
+        return Err(Problem::bad_request("a call has no body"));
+    }
+    asked.caller.confirm()?;
+    let client = streams.client()?;
+    let consumed = || hold::channel(asked, Action::Consume);
+    let lease = |token| consumed().map(|channel| client.leased(channel, token));
+    match (call, hold::named(asked)?) {
+        (Call::Inspect, _) => {
+            return Ok(Json(shapes::channel(&client.inspect(consumed()?).await?)).into_response());
+        }
+        (Call::Attach, None) => {
+            return Ok(Json(shapes::held(hold::attach(client, asked, &consumed()?).await?)).into_response());
+        }
+        (Call::Attach, Some(_)) => {
+            return Err(Problem::bad_request("an attach begins a hold, and names none"));
+        }
+        (Call::Commit, Some((token, position))) => lease(token)?.commit(to_commit(position)?).await?,
+        (Call::Suspend, Some((token, position))) => {
+            let commit = asked.flag("commit")?.then(|| to_commit(position)).transpose()?;
+            return Ok(paused(lease(token)?.suspend(suspension(asked)?, commit).await?));
+        }
+        (Call::Suspend, None) => return suspend_as_operator(client, asked).await.map(paused),
+        (Call::Resume, Some((token, _))) => lease(token)?.resume().await?,
+        (Call::Resume, None) => client.resume(hold::channel(asked, Action::Admin)?).await?,
+        (Call::Fail, Some((token, _))) => return Ok(paused(lease(token)?.fail().await?)),
+        (Call::Detach, Some((token, _))) => lease(token)?.detach().await?,
+        (Call::Commit | Call::Fail | Call::Detach, None) => return Err(no_hold()),
+    }
+    Ok(StatusCode::NO_CONTENT.into_response())
+}
+
+async fn suspend_as_operator(client: &Client, asked: &Asked) -> Result<Paused, Problem> {
+    let channel = hold::channel(asked, Action::Admin)?;
+    if asked.flag("commit")? {
+        return Err(no_hold());
+    }
+    Ok(match suspension(asked)? {
+        Suspension::For(span) => client.suspend_for(channel, span).await?,
+        Suspension::Until(time) => client.suspend_until(channel, SystemTime::UNIX_EPOCH + time).await?,
+    })
+}
+
+fn suspension(asked: &Asked) -> Result<Suspension, Problem> {
+    let millis = |text| headers::number(text).map(Duration::from_millis);
+    let suspension = match (asked.parameter("for")?, asked.parameter("until")?) {
+        (Some("ever"), None) => Some(Suspension::For(Duration::MAX)),
+        (Some(span), None) => millis(span).map(Suspension::For),
+        (None, Some(time)) => millis(time).map(Suspension::Until),
+        _ => None,
+    };
+    suspension.ok_or_else(|| {
+        Problem::bad_request("give for=MILLISECONDS, for=ever or until=MILLISECONDS since 1970")
+    })
+}
+
+fn to_commit(position: Option<Position>) -> Result<Position, Problem> {
+    position.ok_or_else(|| Problem::bad_request("to commit with `hold`, give `position`"))
+}
+
+fn no_hold() -> Problem {
+    Problem::bad_request("name the hold, with a holder's `offset` or with `hold`")
+}
+
+fn paused(paused: Paused) -> Response {
+    Json(shapes::paused(paused)).into_response()
+}

@@ -1,0 +1,134 @@
+//! A read with follows of its own: a holder's, or one of messages one by one.
+
+use std::sync::Arc;
+
+use axum::http::StatusCode;
+use axum::response::Response;
+use runnel_auth::Action;
+use runnel_client::{Channel, Client, Follow, FollowStart, Form, Position};
+
+use super::hold::{self, HeldOffset};
+use super::shapes;
+use crate::Problem;
+use crate::streams::asked::Asked;
+use crate::streams::chunk::Chunk;
+use crate::streams::headers;
+use crate::streams::live::{self, Live, STEP_BYTES, Source, Step};
+use crate::streams::offset::Offset;
+
+/// In milliseconds. A follow keeps its lease to the end of its wait, also if the reader has gone.
+const WAIT: u32 = 10_000;
+
+/// Attaches, if the request names a group and nothing that it has got to.
+pub async fn read(client: &Client, asked: &Asked) -> Result<Response, Problem> {
+    let channel = hold::channel(asked, Action::Consume)?;
+    let (offset, has_group) = (live::offset(asked)?, asked.parameter("group")?.is_some());
+    let attaches = has_group && matches!(offset, None | Some("-1"));
+    let (lists_messages, live) = (shapes::lists_messages(asked)?, Live::begin(asked)?);
+    let place = match offset {
+        _ if attaches => Place::Held(hold::attach(client, asked, &channel).await?.into()),
+        Some(offset) if has_group || hold::is_held(offset) => Place::Held(offset.parse()?),
+        offset => Place::Plain(Offset::parse(offset)?.start()),
+    };
+    let mut reader = Reader { client: client.clone(), channel, place, lists_messages };
+    let max_bytes = if live.is_some() { STEP_BYTES } else { 0 };
+    let first = reader.follow(Follow { max_bytes, ..Follow::default() }).await;
+    if !attaches {
+        return respond(asked, live, first?, reader).await;
+    }
+    // The caller must learn of its hold at once, or whatever gives up on the request would attach again. And it
+    // must not be told of a refusal, which would say that nobody has been displaced.
+    let mut first = first.unwrap_or_else(|_| reader.nothing_yet());
+    first.is_news = true;
+    let unknown = |problem| Problem { status: StatusCode::GATEWAY_TIMEOUT, ..problem };
+    respond(asked, live, first, reader).await.map_err(unknown)
+}
+
+async fn respond(
+    asked: &Asked,
+    live: Option<Live>,
+    first: Step,
+    reader: Reader,
+) -> Result<Response, Problem> {
+    if let Some(live) = live {
+        return live.respond(asked, first, reader).await;
+    }
+    let mut response = first.chunk.response();
+    response.headers_mut().insert(headers::NEXT_OFFSET, headers::value(first.offset));
+    Ok(response)
+}
+
+/// How far a reader has got.
+enum Place {
+    Plain(Option<FollowStart>),
+    Held(HeldOffset),
+}
+
+struct Reader {
+    client: Client,
+    channel: Channel,
+    place: Place,
+    lists_messages: bool,
+}
+
+impl Reader {
+    async fn follow(&mut self, follow: Follow) -> Result<Step, Problem> {
+        let followed = match self.place {
+            Place::Plain(start) => self.client.follow(&self.channel, Follow { start, ..follow }),
+            Place::Held(HeldOffset { position, token, round }) => {
+                let follow = Follow { start: Some(FollowStart::After(position)), round, ..follow };
+                self.client.leased(&self.channel, token).follow(follow)
+            }
+        };
+        let followed = followed.await?;
+        let (held, mut chunk) = (followed.held, Chunk::from(followed));
+        self.place = match held {
+            Some(held) => Place::Held(HeldOffset { position: chunk.next(), ..held.into() }),
+            None => Place::Plain(Some(FollowStart::After(chunk.next()))),
+        };
+        // A paused group has all that it may. Were it told that there is more, a client would ask again at once.
+        if chunk.messages.is_empty() && !chunk.is_up_to_date() {
+            (chunk.end, chunk.form.closed) = (chunk.after, false);
+        }
+        Ok(self.step(chunk))
+    }
+
+    /// Tells a holder its offset, and that it is not up to date.
+    fn nothing_yet(&self) -> Step {
+        let Place::Held(HeldOffset { position, .. }) = self.place else { unreachable!("it has attached") };
+        self.step(Chunk {
+            messages: Vec::new(),
+            form: Form::default(),
+            after: position,
+            end: position.next(),
+        })
+    }
+
+    /// Messages one by one are a JSON stream of their descriptions.
+    fn step(&self, mut chunk: Chunk) -> Step {
+        if self.lists_messages {
+            chunk.form.content_type = "application/json".into();
+            for message in &mut chunk.messages {
+                let offset = self.offset(message.position.unwrap_or_default());
+                message.body = shapes::message(message, offset).to_string().into();
+            }
+        }
+        let mut step = Step::new(chunk);
+        step.offset = self.offset(step.chunk.next());
+        step
+    }
+
+    fn offset(&self, position: Position) -> String {
+        match self.place {
+            Place::Plain(_) => position.to_string(),
+            Place::Held(held) => HeldOffset { position, ..held }.to_string(),
+        }
+    }
+}
+
+impl Source for Reader {
+    async fn next(&mut self) -> Result<Arc<Step>, Problem> {
+        let follow = Follow { wait: WAIT, max_bytes: STEP_BYTES, goes_on: true, ..Follow::default() };
+        self.follow(follow).await.map(Arc::new)
+    }
+}
