@@ -20,7 +20,9 @@ __all__ = ["page"]
 
 ADMIN = "--admin --topic *"
 BODY = "a-private-body"
-OPEN = ["GET /healthz", "GET /readyz", "GET /", "GET /console/main.js"]
+OPEN = ["GET /healthz", "GET /readyz", "GET /", "GET /console/main.js", "GET /v1/openapi.json"]
+# These go by a channel's rights, and the Rust tests `stream_access` and `http_calls` try them.
+STREAMS = {"/v1/stream/{*channel}", "/v1/topics/{topic}/{*channel}"}
 NAMED = "?topic=default&name=alice/chat"
 GUARDED = ["GET /metrics", "GET /api/cluster", "POST /api/resume", "POST /api/suspend"]
 GUARDED += [f"GET /api/{route}{NAMED}" for route in ["search", "channel", "messages"]]
@@ -86,7 +88,7 @@ async def node(tmp_path: Path) -> AsyncIterator[Node]:
 
 def test_no_route_is_left_out_here() -> None:
     sources = "".join(file.read_text() for file in (ROOT / "crates/http/src").rglob("*.rs"))
-    tried = {route.split()[1].split("?")[0] for route in OPEN + GUARDED}
+    tried = {route.split()[1].split("?")[0] for route in OPEN + GUARDED} | STREAMS
     assert tried >= set(re.findall(r'\.route\(\s*"([^"]+)"', sources)) > {"/metrics"}
 
 
@@ -114,7 +116,7 @@ async def test_only_an_admin_of_everything_gets_past_the_probes_and_the_page(nod
         assert [node.ask(route, token)[0] for route in OPEN] == [200] * len(OPEN)
         for route in GUARDED:
             answered, text = node.ask(route, token)
-            assert (answered, list(json.loads(text))) == (status, ["error"]), (route, token)
+            assert (answered, list(json.loads(text))) == (status, ["code", "error"]), (route, token)
     assert not node.is_suspended()
     assert [node.ask(route, admin)[0] for route in GUARDED] == [200] * len(GUARDED)
     assert node.is_suspended()

@@ -27,8 +27,10 @@ OWN = "--send --consume --channel alice/chat"
 STOPPED = "This tab has stopped."
 PAGE = """<!doctype html><script type="module">
 const { node, channel, token } = Object.fromEntries(new URLSearchParams(location.search));
-const show = (text) => document.body.append(Object.assign(document.createElement("p"), { textContent: text }));
-%s</script>"""
+const show = (text) => (document.body.appendChild(document.createElement("p")).textContent = text);
+%s
+window.send = send;
+</script>"""
 
 
 @pytest.fixture
@@ -75,6 +77,8 @@ async def test_a_page_of_another_origin_holds_its_one_channel(
     # Each start of the node sends one more message.
     async with node.running():
         first = await open_tab("alice/chat")
+        await shows(first, BODY)
+        await first.evaluate("send('Hello')")
         await shows(first, BODY, "Hello")
         await until(is_committed)
     async with node.running():
@@ -87,15 +91,15 @@ async def test_a_page_of_another_origin_holds_its_one_channel(
         post = """([url, token]) => fetch(url, {
             method: "POST", body: "1", headers: { Authorization: `Bearer ${token}`, "Stream-Seq": "a" },
         }).then((answer) => [answer.status, answer.headers.has("Stream-Next-Offset")])"""
-        await shows(second, "Hello")
         assert await first.evaluate(post, [f"{base}/v1/topics/default/alice/chat", token]) == [204, True]
         assert await first.evaluate(post, [f"{base}/v1/topics/default/alice/chat2", token]) == [403, False]
-        await shows(second, "Hello", "1")
+        await shows(second, "1")
         await shows(first, BODY, "Hello", BODY, STOPPED)
 
         node.call("send bob/chat private")
-        await shows(await open_tab("bob/chat"), STOPPED)
-        assert json.loads(node.call("channel inspect bob/chat --json"))["last"].endswith("01")
+        third = await open_tab("bob/chat")
+        await shows(third, STOPPED)
+        assert await third.evaluate("send('Hello').then((answer) => answer.status)") == 403
 
 
 async def test_the_description_is_valid_and_answers_are_as_it_says(node: Node) -> None:

@@ -73,7 +73,7 @@ mod tests {
                 .join("/")
         };
         let paths = &description()["paths"];
-        let routed = literals(&[".route("]).into_iter().filter(|path| path.starts_with("/v1/"));
+        let routed = literals(&["route("]).into_iter().filter(|path| path.starts_with("/v1/"));
         assert_eq!(keys(paths).map(shape).collect::<BTreeSet<_>>(), routed.map(shape).collect());
         for path in keys(paths).filter(|path| path.contains('{')) {
             let described = keys(&paths[&path]).filter(|key| key != "summary" && key != "parameters");

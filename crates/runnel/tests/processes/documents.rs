@@ -5,6 +5,7 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use runnel_client::{Code, Failure};
 
@@ -94,6 +95,27 @@ async fn the_commands_for_a_cluster_on_this_machine_succeed() {
             }
             let ended = run(&mut runnel(&command)).await;
             assert_eq!(ended.status, Some(0), "runnel {command}\n{}", ended.stderr);
+        }
+    })
+    .await;
+}
+
+/// Those that name no other machine run in one shell, since they share variables. A live read would never end, so one that has been
+/// answered is cut short.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_requests_with_curl_succeed() {
+    const PRELUDE: &str = r#"curl() {
+        if [[ $* != *live=sse* ]]; then command curl --noproxy '*' -sS --fail-with-body "$@"
+        else grep -m 1 '^event: control' < <(command curl --noproxy '*' -sSN --max-time 20 "$@" 2>&-); fi
+    }"#;
+    isolated(async |_| {
+        let folder = tempfile::tempdir().unwrap();
+        let _dev = dev(folder.path());
+        let is_request = |block: &String| block.contains("curl ") && !block.contains(".example");
+        let script: String = blocks("sh").into_iter().filter(is_request).collect();
+        let printed = run(Command::new("bash").args(["-euc", &format!("{PRELUDE}\n{script}")])).await.ok();
+        for promised in [r#"[{"text": "Hel"},{"text": "lo"}]"#, r#""unread":0"#, r#""body_base64":"/w==""#] {
+            assert!(printed.contains(promised), "{promised} is not in {printed}");
         }
     })
     .await;

@@ -128,7 +128,9 @@ async fn a_token_for_one_channel_holds_that_and_reaches_no_other() {
         routes
     };
     for route in routes("own2", &theirs) {
-        [(401, ""), (403, &own), (403, &admin)].map(|(status, token)| ask(status, token, &route));
+        for (status, token) in [(401, ""), (403, &own), (403, &admin)] {
+            ask(status, token, &route);
+        }
     }
     ask(409, &own, &format!("GET own?offset={theirs}"));
     ask(409, &own, &format!("POST own?call=commit&offset={theirs}"));
