@@ -283,6 +283,7 @@ impl Change {
         }
     }
 
+    #[inline(always)]
     fn from_numbers([kind, first, second]: [u64; 3], rest: &mut Reader) -> Result<Change, Malformed> {
         Ok(match kind {
             1 => Change::Commit(Position::new(first, second)),

@@ -86,15 +86,23 @@ impl Summary {
     }
 
     /// A topic's settings, unless it has been deleted.
+    #[inline]
     pub fn eras(&self, topic: TopicId) -> Option<&Eras> {
-        let at = self.topics.binary_search_by_key(&topic.0, |eras| eras.topic().id).ok()?;
-        Some(&self.topics[at])
+        self.topics.get(self.place_of(topic)?)
     }
 
     #[inline]
     pub(crate) fn eras_mut(&mut self, topic: TopicId) -> Option<&mut Eras> {
-        let at = self.topics.binary_search_by_key(&topic.0, |eras| eras.topic().id).ok()?;
-        Some(&mut self.topics[at])
+        self.place_of(topic).map(|at| &mut self.topics[at])
+    }
+
+    /// Each call asks several times. Among a few, to try all is faster than to halve, where each step waits for the last.
+    #[inline(always)]
+    fn place_of(&self, topic: TopicId) -> Option<usize> {
+        match self.topics.len() {
+            ..=8 => self.topics.iter().position(|eras| eras.topic().id == topic.0),
+            _ => self.topics.binary_search_by_key(&topic.0, |eras| eras.topic().id).ok(),
+        }
     }
 
     /// The groups of all topics.

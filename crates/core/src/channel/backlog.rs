@@ -74,7 +74,9 @@ impl Backlog {
     #[inline]
     pub(super) fn encode(&self, latest: LogTime, out: &mut Vec<u8>) {
         for part in &self.0 {
-            [part.count, part.bytes, latest - part.since].into_iter().for_each(|number| out.number(number));
+            out.number(part.count);
+            out.number(part.bytes);
+            out.number(latest - part.since);
         }
     }
 

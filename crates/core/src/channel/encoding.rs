@@ -58,11 +58,11 @@ fn read_run(bytes: &[u8], run: &mut Run) -> Result<(), Malformed> {
 impl Record {
     /// Appends the record's encoding.
     pub fn encode(&self, out: &mut Vec<u8>) {
-        for number in
-            [2 * u64::from(self.era) + u64::from(self.is_uncounted), self.life, self.last, self.active_at]
-        {
-            out.number(number);
-        }
+        // Not as loops over arrays: those are stored by the number and copied whole, which stalls the processor.
+        out.number(2 * u64::from(self.era) + u64::from(self.is_uncounted));
+        out.number(self.life);
+        out.number(self.last);
+        out.number(self.active_at);
         self.encode_stamp(out, self.aged);
         let flag = if self.extras.is_some() { HAS_EXTRAS } else { 0 };
         out.number((self.stamps.len() + 16 * self.backlog.parts()) as u64 + u64::from(flag));
@@ -70,11 +70,10 @@ impl Record {
         self.backlog.encode(self.active_at, out);
         out.number(self.cursors.len() as u64);
         for cursor in &self.cursors {
-            for number in
-                [cursor.group.0.into(), self.last - cursor.committed, cursor.token.0, cursor.session.0]
-            {
-                out.number(number);
-            }
+            out.number(cursor.group.0);
+            out.number(self.last - cursor.committed);
+            out.number(cursor.token.0);
+            out.number(cursor.session.0);
             if cursor.is_leased() {
                 [cursor.lease_span.into(), cursor.lapses_at]
                     .into_iter()
@@ -86,7 +85,7 @@ impl Record {
                 [cursor.round, cursor.lent_until, cursor.attempts.into()]
                     .into_iter()
                     .for_each(|number| out.number(number));
-            } else if rare == [0; 4] && !cursor.parked {
+            } else if rare[0] | rare[1] | rare[2] | rare[3] == 0 && !cursor.parked {
                 out.push(0);
             } else {
                 out.push(1 + u8::from(cursor.parked));

@@ -24,10 +24,11 @@ impl State {
     pub(super) fn send(
         &mut self,
         slot: SlotId,
+        topic: TopicId,
         record: &mut Record,
         location: Location,
     ) -> Result<Outcome, Code> {
-        let (topic, time, mut lives) = (self.table.get(slot).0.topic, self.summary.time, self.summary.lives);
+        let (time, mut lives) = (self.summary.time, self.summary.lives);
         let eras = self.summary.eras(topic).ok_or(Code::UnknownTopic)?;
         eras.census.admit(eras.topic(), !record.exists(), true, time)?;
         let run = record.send(eras.topic(), time, location, &mut lives)?;

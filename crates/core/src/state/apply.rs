@@ -212,7 +212,7 @@ impl State {
                     self.summary
                         .read_record(key.topic, bytes, &mut record)
                         .expect("a record is checked when it is loaded");
-                    self.apply_call(origin, action, (slot, &mut record), entry, observer);
+                    self.apply_call(origin, action, (slot, key.topic, &mut record), entry, observer);
                 }
             }
         }
@@ -223,11 +223,11 @@ impl State {
         &mut self,
         origin: Origin,
         action: Action,
-        (slot, record): (SlotId, &mut Record),
+        (slot, topic, record): (SlotId, TopicId, &mut Record),
         entry: &Pending,
         observer: &mut impl Observer,
     ) {
-        let before = self.counted(slot, record);
+        let before = self.counted(topic, record);
         let is_absent = !record.exists();
         if is_absent
             && matches!(action, Action::Send(_))
@@ -236,7 +236,7 @@ impl State {
             observer.counters().sends_meeting_expiry += 1;
         }
         let result = match action {
-            Action::Send(message) => self.send(slot, record, entry.locate(message)),
+            Action::Send(message) => self.send(slot, topic, record, entry.locate(message)),
             Action::Append(append) => self.apply_append(slot, record, append, entry, observer.counters()),
             Action::Change(key, group, token, change) => {
                 // Any session may act for a lease.
@@ -263,7 +263,7 @@ impl State {
     /// Applies a command that is no call. The record is written only if `change` says so.
     fn amend(&mut self, slot: SlotId, change: impl FnOnce(&mut Record, LogTime) -> bool) -> Record {
         let mut record = self.record(slot);
-        let before = self.counted(slot, &record);
+        let before = self.counted(self.table.get(slot).0.topic, &record);
         if change(&mut record, self.summary.time) {
             self.put(slot, &mut record, before);
         }
@@ -272,8 +272,7 @@ impl State {
 
     /// A settled record's topic, and what the census has of it.
     #[inline]
-    fn counted(&self, slot: SlotId, record: &Record) -> (TopicId, Option<Entry>) {
-        let topic = self.table.get(slot).0.topic;
+    fn counted(&self, topic: TopicId, record: &Record) -> (TopicId, Option<Entry>) {
         (topic, self.summary.eras(topic).and_then(|eras| record.census_entry(eras.topic())))
     }
 
