@@ -34,6 +34,10 @@ fn step() -> impl Strategy<Value = Step> {
     ]
 }
 
+fn append() -> impl Strategy<Value = Step> {
+    strategies::append().boxed().prop_map(|kind| Step::Request(0, kind.into()))
+}
+
 fn create_topic(node: &mut Node, name: &str, add_groups: Vec<String>) {
     let change = TopicChange { name: name.into(), add_groups, ..TopicChange::default() };
     let create = call::Kind::Admin(wire::Admin { kind: Some(admin::Kind::CreateTopic(change)) });
@@ -88,6 +92,12 @@ proptest! {
 
     #[test]
     fn no_requests_harm_a_leader(steps in vec(step(), 1..200)) {
+        let memory = allocation_counter::measure(|| play(steps));
+        prop_assert!(memory.bytes_max < MAX_MEMORY, "{memory:?}");
+    }
+
+    #[test]
+    fn nor_do_they_among_appends(steps in vec(prop_oneof![3 => step(), 1 => append()], 1..200)) {
         let memory = allocation_counter::measure(|| play(steps));
         prop_assert!(memory.bytes_max < MAX_MEMORY, "{memory:?}");
     }

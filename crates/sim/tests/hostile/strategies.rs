@@ -6,6 +6,7 @@ use proptest::option;
 use proptest::prelude::*;
 use proptest::sample::select;
 use runnel_proto::Position;
+use runnel_proto::wire::form::Expiry;
 use runnel_proto::wire::{self, Empty, admin, call, read, request, suspend};
 
 use crate::node::{EPOCH, SHARD};
@@ -125,6 +126,24 @@ prop_compose! {
         let is_control = matches!(kind, Some(call::Kind::Admin(_) | call::Kind::Describe(_)));
         let (shard, number) = (shard.unwrap_or(if is_control { 0 } else { SHARD }), number.unwrap_or(0));
         wire::Call { shard, number, awaited, topic: topic.into(), channel, group: group.into(), token, kind }
+    }
+}
+
+prop_compose! {
+    /// Of the channel that most other calls name.
+    pub fn append()(
+        topic in select(vec!["default", "default", "streams"]),
+        (mode, messages) in (select(vec![0, 0, 0, 1, 2, 3, -1]), vec(send(), 0..4)),
+        (content_type, closed) in (select(vec!["", "", "a/b", "A/B;c", ";", "\n"]), prop::bool::weighted(0.15)),
+        expiry in option::of(prop_oneof![number().prop_map(Expiry::Ttl), number().prop_map(Expiry::ExpiresAt)]),
+        order in prop_oneof![3 => Just(Bytes::new()), 1 => channel()],
+        producer in option::weighted(0.4, (channel(), number(), prop_oneof![Just(0), number()])),
+    ) -> request::Kind {
+        let form = Some(wire::Form { content_type: content_type.into(), closed, expiry });
+        let producer = producer.map(|(id, epoch, seq)| wire::Producer { id, epoch, seq });
+        let kind = Some(call::Kind::Append(Box::new(wire::Append { mode, messages, form, order, producer })));
+        let (topic, channel) = (topic.into(), "chat".into());
+        request::Kind::Call(wire::Call { shard: SHARD, topic, channel, kind, ..wire::Call::default() })
     }
 }
 
