@@ -6,28 +6,52 @@ use axum::body::{Body, BodyDataStream};
 use axum::http::{HeaderMap, StatusCode, header};
 use futures_util::StreamExt;
 use runnel_client::limits::MAX_MESSAGE_BYTES;
-use runnel_client::{Bytes, Code, Error};
+use runnel_client::{Bytes, Code, Error, wire};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
 use crate::Problem;
 
-const ALL_BYTES: usize = 64 << 20;
-/// So much of each body is not counted, so that callers who hold all the room don't stop small appends.
-const FREE_BYTES: usize = 8 << 10;
+/// The beginnings of bodies have a room of their own, so that callers who fill the other don't stop small appends.
+const BEGINNING_BYTES: usize = 8 << 10;
+/// Of each of the two.
+const ROOM_BYTES: usize = 64 << 20;
+/// What a message of an array takes beside its bytes, with the copy that is kept for another try.
+const MESSAGE_BYTES: usize = 2 * size_of::<wire::Send>();
 const PATIENCE: Duration = Duration::from_secs(30);
 
-pub struct Bodies(Semaphore);
+pub struct Bodies([Semaphore; 2]);
 
 /// Keep it for as long as the bytes are in use.
 pub struct Received<'b> {
     pub bytes: Bytes,
-    _room: SemaphorePermit<'b>,
+    rooms: &'b [Semaphore; 2],
+    taken: [SemaphorePermit<'b>; 2],
 }
 
 impl Default for Bodies {
     fn default() -> Bodies {
-        Bodies(Semaphore::new(ALL_BYTES))
+        Bodies([ROOM_BYTES; 2].map(Semaphore::new))
+    }
+}
+
+impl Received<'_> {
+    /// An array of digits takes fifty times its size once it is split.
+    pub fn make_room_for(&mut self, messages: usize) -> Result<(), Error> {
+        let taken: usize = self.taken.iter().map(SemaphorePermit::num_permits).sum();
+        self.grow_to(taken + messages * MESSAGE_BYTES)
+    }
+
+    fn grow_to(&mut self, bytes: usize) -> Result<(), Error> {
+        let full =
+            || Error::new(Code::Overloaded, "the node is receiving all that it can; try again shortly");
+        let beginning = bytes.min(BEGINNING_BYTES);
+        for ((room, taken), bytes) in
+            self.rooms.iter().zip(&mut self.taken).zip([beginning, bytes - beginning])
+        {
+            taken.merge(room.try_acquire_many((bytes - taken.num_permits()) as u32).map_err(|_| full())?);
+        }
+        Ok(())
     }
 }
 
@@ -48,22 +72,17 @@ impl Bodies {
 
     /// Room is taken for what has come, and not for what is announced, which costs the caller nothing.
     async fn gather(&self, mut pieces: BodyDataStream) -> Result<Received<'_>, Problem> {
-        let (mut bytes, mut room) = (Vec::new(), self.take(0)?);
+        let taken = self.0.each_ref().map(|room| room.try_acquire_many(0).expect("it is never closed"));
+        let (mut bytes, mut received) = (Vec::new(), Received { bytes: Bytes::new(), rooms: &self.0, taken });
         while let Some(piece) = pieces.next().await {
             let piece = piece.map_err(|_| Problem::bad_request("the body broke off"))?;
             if bytes.len() + piece.len() > MAX_MESSAGE_BYTES {
                 return Err(too_large());
             }
             bytes.extend_from_slice(&piece);
-            room.merge(self.take(bytes.capacity().saturating_sub(FREE_BYTES) - room.num_permits())?);
+            received.grow_to(bytes.capacity())?;
         }
-        Ok(Received { bytes: bytes.into(), _room: room })
-    }
-
-    fn take(&self, bytes: usize) -> Result<SemaphorePermit<'_>, Error> {
-        let full =
-            || Error::new(Code::Overloaded, "the node is receiving all that it can; try again shortly");
-        self.0.try_acquire_many(bytes as u32).map_err(|_| full())
+        Ok(Received { bytes: bytes.into(), ..received })
     }
 }
 
@@ -87,12 +106,14 @@ mod tests {
         let (bodies, none) = (Bodies::default(), HeaderMap::new());
         let status =
             async |body| bodies.receive(&none, body).await.err().map(|problem| problem.status.as_u16());
-        let sizes = [MAX_MESSAGE_BYTES; 64].into_iter().chain([65 * FREE_BYTES]);
+        let sizes = [MAX_MESSAGE_BYTES; 64].into_iter().chain([65 * BEGINNING_BYTES]);
         let mut hogs: Vec<_> = sizes.map(|bytes| Box::pin(status(stalled(bytes)))).collect();
         hogs.iter_mut().for_each(|hog| assert_eq!(hog.now_or_never(), None));
 
-        assert_eq!(status(vec![0; FREE_BYTES + 1].into()).await, Some(503));
-        assert_eq!(status(vec![0; FREE_BYTES].into()).await, None);
+        assert_eq!(status(vec![0; BEGINNING_BYTES + 1].into()).await, Some(503));
+        assert_eq!(status(vec![0; BEGINNING_BYTES].into()).await, None);
+        let mut array = bodies.receive(&none, "[1,2,3]".into()).await.unwrap();
+        assert!(array.make_room_for(3).is_ok() && array.make_room_for(4_000).is_err());
         for hog in hogs {
             assert_eq!(hog.await, Some(408));
         }

@@ -23,10 +23,11 @@ const MAX_OVERTAKEN: u64 = 64;
 
 pub async fn create(streams: &Streams, asked: &Asked, body: Body) -> Result<Response, Problem> {
     let channel = asked.channel(Action::Send)?;
-    let body = streams.bodies.receive(&asked.headers, body).await?;
+    let mut body = streams.bodies.receive(&asked.headers, body).await?;
     let form = form(asked, content_type(asked)?.unwrap_or(headers::BYTES))?;
     let content_type = [(header::CONTENT_TYPE, headers::content_type(&form))];
     let messages = messages(&form, &body.bytes)?;
+    body.make_room_for(messages.len())?;
     let append = Append { mode: AppendMode::New.into(), messages, form: Some(form), ..Append::default() };
     asked.caller.confirm()?;
     let appended = streams.client()?.append(channel, append).await?;
@@ -46,7 +47,7 @@ pub async fn create(streams: &Streams, asked: &Asked, body: Body) -> Result<Resp
 
 pub async fn append(streams: &Streams, asked: &Asked, body: Body) -> Result<Response, Problem> {
     let channel = asked.channel(Action::Send)?;
-    let body = streams.bodies.receive(&asked.headers, body).await?;
+    let mut body = streams.bodies.receive(&asked.headers, body).await?;
     let is_list = extensions::lists_messages(asked)? && !body.bytes.is_empty();
     let form = match content_type(asked) {
         _ if is_list => form(asked, "")?,
@@ -58,6 +59,7 @@ pub async fn append(streams: &Streams, asked: &Asked, body: Body) -> Result<Resp
         content_type => form(asked, content_type?.unwrap_or_default())?,
     };
     let messages = if is_list { extensions::sends(&body.bytes)? } else { messages(&form, &body.bytes)? };
+    body.make_room_for(messages.len())?;
     if messages.is_empty() && !(form.closed && body.bytes.is_empty()) {
         return Err(Problem::bad_request("there is nothing to append; only a POST that closes may be empty"));
     }
