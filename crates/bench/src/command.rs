@@ -10,13 +10,17 @@ use humantime_serde::re::humantime::Timestamp;
 
 use crate::load::Share;
 use crate::measure::meter;
+use crate::readers;
 use crate::report::{Measurements, Report};
 use crate::run::{self, Brokers, Options};
 use crate::scenario::Scenario;
 
 /// Runs a scenario, checks every answer, and reports what it measured.
 #[derive(Clone, Debug, clap::Args)]
+#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
 pub struct Args {
+    #[command(subcommand)]
+    other: Option<Other>,
     /// A scenario file, such as scenarios/smoke.toml
     #[arg(required_unless_present_any = ["merge", "meter"])]
     scenario: Option<PathBuf>,
@@ -70,11 +74,20 @@ pub struct Args {
     usage: Vec<PathBuf>,
 }
 
+#[derive(Clone, Debug, clap::Subcommand)]
+enum Other {
+    /// Hold many readers of server-sent events on one node, and measure their memory and their waits
+    Readers(readers::Args),
+}
+
 /// Fails with an error if the run could not be made, and with the exit code if it found a violation.
 ///
 /// A scenario with partitions replaces the process with the same command in a network namespace, so call
 /// this before doing anything else, and outside any tokio runtime.
 pub fn run(args: Args) -> Result<ExitCode> {
+    if let Some(Other::Readers(args)) = args.other {
+        return readers::run(args);
+    }
     if !args.meter.is_empty() {
         return meter::run(&args.meter).map(|()| ExitCode::SUCCESS);
     }

@@ -12,6 +12,7 @@ mod load;
 mod machine;
 mod measure;
 mod progress;
+mod readers;
 mod report;
 mod run;
 mod scenario;

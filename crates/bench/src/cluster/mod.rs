@@ -11,6 +11,7 @@ pub mod disk;
 mod keeper;
 pub mod probe;
 pub mod secured;
+pub mod streams;
 pub mod web;
 
 use std::collections::BTreeSet;

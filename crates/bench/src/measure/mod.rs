@@ -7,5 +7,5 @@ mod usage;
 mod waits;
 
 pub use tally::{ClassId, Second, Tally};
-pub use usage::{Meter, Usage, cpu_seconds};
+pub use usage::{Meter, Usage, cpu_seconds, rss_bytes};
 pub use waits::{NEVER_MS, Waits};

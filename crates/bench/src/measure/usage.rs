@@ -98,6 +98,11 @@ pub fn cpu_seconds(pid: u32) -> Option<f64> {
     read_process(pid).map(|process| process.cpu_s)
 }
 
+/// A process's resident memory.
+pub fn rss_bytes(pid: u32) -> Option<u64> {
+    read_process(pid).map(|process| process.rss_bytes)
+}
+
 fn read_process(pid: u32) -> Option<Process> {
     let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
     // The second field is a name that may hold spaces. The rest are numbered as in proc(5).
