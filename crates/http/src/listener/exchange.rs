@@ -20,7 +20,7 @@ pub struct Exchange {
     pub(super) cutter: AbortHandle,
     /// Of the task that answers.
     pub(super) waker: AtomicWaker,
-    /// While a piece of the answer waits to be written: by when it must be.
+    /// While a piece of the answer waits to be written: by when more of it must be.
     pub(super) due: Mutex<Option<Instant>>,
     /// For a live read: whether it may go on.
     condition: OnceLock<Condition>,
@@ -61,6 +61,10 @@ impl Exchange {
         self.confirm().err().map_or(Poll::Pending, Poll::Ready)
     }
 
+    pub(super) fn is_live(&self) -> bool {
+        self.condition.get().is_some()
+    }
+
     fn confirm(&self) -> Result<(), Error> {
         if self.seat.roster.is_stopping() {
             return Err(Error::new(Code::Unavailable, "the node is stopping; go on at another"));
@@ -80,6 +84,6 @@ impl Exchange {
 
 impl Drop for Exchange {
     fn drop(&mut self) {
-        self.seat.end(self.key, self.condition.get().is_some());
+        self.seat.end(self.key, self.is_live());
     }
 }

@@ -6,15 +6,19 @@
 mod exchange;
 mod outflow;
 mod roster;
+mod takeover;
 mod tasks;
 
 use std::convert::Infallible;
+use std::future::poll_fn;
+use std::pin::Pin;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use axum::Router;
-use axum::http::{HeaderValue, Request, header};
-use hyper::body::Incoming;
+use axum::http::{HeaderValue, Request, Response, Version, header};
+use hyper::body::{Body, Incoming};
 use hyper::server::conn::{http1, http2};
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::TokioIo;
@@ -25,7 +29,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConfig;
 
 pub use exchange::Exchange;
-use outflow::Paced;
+use outflow::{Heir, Paced};
 use roster::Seat;
 pub use roster::{Figures, Roster};
 
@@ -85,32 +89,51 @@ async fn converse_in_tls(stream: TcpStream, tls: TlsAcceptor, routes: Router, se
     }
     let mut http = http2::Builder::new(tasks::Executor);
     http.max_concurrent_streams(MAX_REQUESTS).max_header_list_size(MAX_HEAD_BYTES as u32);
-    let service = service_fn(move |request| answer(request, routes.clone(), seat.clone()));
+    let service = service_fn(move |request| Box::pin(answer(request, routes.clone(), seat.clone(), None)));
     let _ = Box::pin(http.serve_connection(TokioIo::new(stream), service)).await;
 }
 
 async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, routes: Router, seat: Arc<Seat>) {
-    let service = service_fn(move |request| answer(request, routes.clone(), seat.clone()));
+    if let Some((stream, rest)) = Box::pin(until_taken_over(stream, routes, seat)).await {
+        let _ = takeover::write_rest(stream, rest).await;
+    }
+}
+
+async fn until_taken_over<S: AsyncRead + AsyncWrite + Unpin>(
+    stream: S,
+    routes: Router,
+    seat: Arc<Seat>,
+) -> Option<(S, Paced)> {
+    let heir = Heir::default();
+    let service = service_fn(|request| answer(request, routes.clone(), seat.clone(), Some(heir.clone())));
     let mut http = http1::Builder::new();
     // Without `writev` it might copy an answer, and that would pass for written.
     http.header_read_timeout(None).max_buf_size(MAX_HEAD_BYTES).writev(true);
-    let _ = http.serve_connection(TokioIo::new(stream), service).await;
+    let mut connection = http.serve_connection(TokioIo::new(stream), service);
+    let rest = poll_fn(|context| match Pin::new(&mut connection).poll(context) {
+        Poll::Ready(_) => Poll::Ready(None),
+        Poll::Pending => heir.lock().take().map_or(Poll::Pending, |rest| Poll::Ready(Some(rest))),
+    });
+    rest.await.map(|rest| (connection.into_parts().io.into_inner(), rest))
 }
 
 async fn answer(
     mut request: Request<Incoming>,
     routes: Router,
     seat: Arc<Seat>,
-) -> Result<axum::http::Response<Paced>, Infallible> {
-    let exchange = Exchange::begin(seat);
+    heir: Option<Heir>,
+) -> Result<Response<Paced>, Infallible> {
+    let (exchange, version) = (Exchange::begin(seat), request.version());
     request.extensions_mut().insert(exchange.clone());
     // HTTP/2 names the host in the URI.
     if let Some(host) = request.uri().authority().and_then(|host| HeaderValue::from_str(host.as_str()).ok()) {
         request.headers_mut().insert(header::HOST, host);
     }
     let mut response = TowerToHyperService::new(routes).call(request).await?;
-    if exchange.seat.roster.is_stopping() {
+    let is_in_chunks = version == Version::HTTP_11 && response.size_hint().exact().is_none();
+    let heir = heir.filter(|_| is_in_chunks && exchange.is_live());
+    if heir.is_some() || exchange.seat.roster.is_stopping() {
         response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
     }
-    Ok(response.map(|body| Paced::new(body, exchange)))
+    Ok(response.map(|body| Paced::new(body, exchange, heir)))
 }

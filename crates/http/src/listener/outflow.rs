@@ -1,7 +1,7 @@
 //! Bounds on what waits to be written to callers.
 //!
 //! An answer is asked for its next piece only when the last has been written, so a caller that stops reading holds
-//! one. It is cut when that has waited too long, or sooner if all pieces together are too much and its is the oldest.
+//! one. It is cut when that has not moved for too long, or sooner if all pieces together are too much and its is the oldest.
 
 use std::collections::{BTreeMap, HashMap};
 use std::pin::Pin;
@@ -12,13 +12,13 @@ use std::time::Duration;
 use axum::body::{Body, Bytes};
 use futures_util::future::AbortHandle;
 use hyper::body::{Buf, Frame, SizeHint};
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::exchange::Exchange;
 
-/// For a piece, and a second more for each `SLOWEST_RATE` bytes of it.
+/// For any of a piece to be taken.
 pub const PATIENCE: Duration = Duration::from_secs(30);
-const SLOWEST_RATE: usize = 16 << 10;
 const ALL_BYTES: usize = 256 << 20;
 /// A piece up to this is not counted. It is less than its connection costs anyway.
 const FREE_BYTES: usize = 4 << 10;
@@ -74,11 +74,15 @@ pub struct Piece {
 
 impl Piece {
     fn new(bytes: Bytes, exchange: Arc<Exchange>) -> Piece {
-        let patience = PATIENCE + Duration::from_secs((bytes.len() / SLOWEST_RATE) as u64);
-        *exchange.due.lock() = Some(Instant::now() + patience);
+        *exchange.due.lock() = Some(Instant::now() + PATIENCE);
         let count = || exchange.seat.roster.unwritten.lock().add(&bytes, exchange.cutter.clone());
         let ticket = (bytes.len() > FREE_BYTES).then(count);
         Piece { bytes, ticket, exchange }
+    }
+
+    /// Drops it, for a writer that will ask for the next without being woken.
+    pub fn written(self) {
+        self.exchange.waker.take();
     }
 }
 
@@ -93,6 +97,9 @@ impl Buf for Piece {
 
     fn advance(&mut self, count: usize) {
         self.bytes.advance(count);
+        if count > 0 && !self.bytes.is_empty() {
+            *self.exchange.due.lock() = Some(Instant::now() + PATIENCE);
+        }
     }
 }
 
@@ -110,11 +117,16 @@ impl Drop for Piece {
 pub struct Paced {
     body: Body,
     exchange: Arc<Exchange>,
+    has_begun: bool,
+    heir: Option<Heir>,
 }
 
+/// Where the rest of a body is put once its first piece, and so all before that, has been written.
+pub type Heir = Arc<Mutex<Option<Paced>>>;
+
 impl Paced {
-    pub fn new(body: Body, exchange: Arc<Exchange>) -> Paced {
-        Paced { body, exchange }
+    pub fn new(body: Body, exchange: Arc<Exchange>, heir: Option<Heir>) -> Paced {
+        Paced { body, exchange, has_begun: false, heir }
     }
 }
 
@@ -130,7 +142,15 @@ impl hyper::body::Body for Paced {
         if self.exchange.due.lock().is_some() {
             return Poll::Pending;
         }
+        if self.has_begun
+            && let Some(heir) = self.heir.take()
+        {
+            let never = Body::from_stream(futures_util::stream::pending::<Result<Bytes, axum::Error>>());
+            *heir.lock() =
+                Some(Paced::new(std::mem::replace(&mut self.body, never), self.exchange.clone(), None));
+        }
         let frame = ready!(Pin::new(&mut self.body).poll_frame(context)?);
+        self.has_begun = true;
         Poll::Ready(frame.map(|frame| Ok(frame.map_data(|bytes| Piece::new(bytes, self.exchange.clone())))))
     }
 

@@ -35,6 +35,7 @@ mod holds;
 mod http_calls;
 mod http_holds;
 mod leases;
+mod live_reads;
 mod metrics;
 #[cfg(target_os = "linux")]
 mod names;

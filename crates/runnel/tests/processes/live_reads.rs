@@ -1,0 +1,313 @@
+//! Long-polls and server-sent events: through a failover, past readers that stop, and until a token or a node ends them.
+
+use std::collections::BTreeSet;
+use std::net::{SocketAddr, TcpStream};
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use runnel_auth::{Action, KeySet, Signer};
+use runnel_bench::cluster::http_addresses;
+use runnel_bench::cluster::streams::{Connection, Event, Events, Route, text};
+use runnel_client::{Client, NodeId, Position};
+use serde_json::Value;
+
+use crate::harness::guarded::{Guarded, LONG, on_prefix, sign};
+use crate::harness::program::{Running, runnel};
+use crate::harness::web::{Scrape, probe, request, watched_cluster};
+use crate::harness::*;
+
+const JSON: (&str, &str) = ("content-type", "application/json");
+
+fn plain(address: SocketAddr) -> Route {
+    Route { address, tls: None, http2: false }
+}
+
+fn create(address: SocketAddr, name: &str) {
+    assert_eq!(request(address, &format!("PUT /v1/stream/{name}"), &[JSON], "").unwrap().status, 201);
+}
+
+async fn send(client: &Client, name: &str, body: impl ToString) -> Position {
+    client.send(("streams", name), body.to_string()).await.unwrap()
+}
+
+async fn open_on(connection: &mut Connection, name: &str, headers: &[(&str, &str)]) -> Events {
+    let answer = connection.ask(&format!("GET /v1/stream/{name}?offset=-1&live=sse"), headers, "").await;
+    Events::of(answer.unwrap()).await.unwrap()
+}
+
+async fn open(address: SocketAddr, name: &str, headers: &[(&str, &str)]) -> Events {
+    open_on(&mut plain(address).connect().await.unwrap(), name, headers).await
+}
+
+async fn until_event(events: &mut Events, kind: &str) -> Event {
+    let wait = async {
+        loop {
+            let event = events.next().await.unwrap().expect("it goes on");
+            if event.kind == kind {
+                return event;
+            }
+            assert_ne!(event.kind, "problem", "{event:?}");
+        }
+    };
+    in_time(kind, wait).await
+}
+
+/// The numbers with which the messages of a `data` event begin.
+fn numbers(event: &Event) -> Vec<u64> {
+    let messages: Vec<Value> = serde_json::from_str(&event.data).unwrap();
+    messages.iter().map(|message| message.as_u64().or(message[0].as_u64()).unwrap()).collect()
+}
+
+async fn take_numbers(events: &mut Events, wanted: std::ops::Range<u64>) {
+    let mut taken = vec![];
+    while taken.len() < wanted.clone().count() {
+        taken.extend(numbers(&until_event(events, "data").await));
+    }
+    assert_eq!(taken, Vec::from_iter(wanted));
+}
+
+async fn assert_ends_with(events: &mut Events, code: &str) {
+    let problem: Value = serde_json::from_str(&until_event(events, "problem").await.data).unwrap();
+    assert_eq!(problem["code"], code);
+    assert!(in_time("the end", events.next()).await.unwrap().is_none());
+}
+
+fn figure(address: SocketAddr, name: &str) -> f64 {
+    Scrape::of(&[address]).sum(name)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn readers_miss_nothing_and_get_nothing_twice_when_the_leader_is_killed() {
+    const COUNT: u64 = 600;
+    let (mut cluster, http) = watched_cluster(3);
+    let client = cluster.client().await;
+    create(http[0], "answer");
+    let leader = cluster.leader(client.locate(("streams", "answer")).unwrap().shard).await;
+    let [near, far] = [leader, cluster.others(leader)[0]].map(|node| cluster.http(node).unwrap());
+
+    // These are never disconnected. Some come late, and so join a feed in the middle.
+    let mut readers = Vec::from_iter((0..20).map(|number| {
+        tokio::spawn(async move {
+            tokio::time::sleep(Duration::from_millis(40 * number)).await;
+            take_numbers(&mut open(far, "answer", &[]).await, 0..COUNT).await;
+        })
+    }));
+    readers.push(tokio::spawn(async move {
+        let (mut connection, mut offset, mut taken) =
+            (plain(far).connect().await.unwrap(), "-1".into(), vec![]);
+        while taken.len() < COUNT as usize {
+            let route = format!("GET /v1/stream/answer?live=long-poll&offset={offset}");
+            let answer = connection.ask(&route, &[], "").await.unwrap();
+            offset = String::from(answer.headers()["stream-next-offset"].to_str().unwrap());
+            if answer.status() != 204 {
+                taken.extend(serde_json::from_str::<Vec<u64>>(&text(answer).await.unwrap()).unwrap());
+            }
+        }
+        assert_eq!(taken, Vec::from_iter(0..COUNT));
+    }));
+    // This one loses its node too, and does what an EventSource does.
+    let mut events = open(near, "answer", &[]).await;
+    readers.push(tokio::spawn(async move {
+        let (mut id, mut taken) = (String::new(), vec![]);
+        while let Ok(Some(event)) = events.next().await {
+            taken.extend(if event.kind == "data" { numbers(&event) } else { vec![] });
+            id = event.id;
+        }
+        assert!(!taken.is_empty() && taken == Vec::from_iter(0..taken.len() as u64), "{taken:?}");
+        take_numbers(&mut open(far, "answer", &[("last-event-id", &id)]).await, taken.len() as u64..COUNT)
+            .await;
+    }));
+
+    let mut sends = vec![];
+    for number in 0..COUNT {
+        sends.push(client.send(("streams", "answer"), number.to_string()));
+        tokio::time::sleep(Duration::from_millis(2)).await;
+        if number == COUNT / 2 {
+            sends.remove(0).await.unwrap();
+            cluster.kill(leader).unwrap();
+        }
+    }
+    assert!(join_all(sends).await.iter().all(Result::is_ok));
+    in_time("the readers", join_all(readers)).await.into_iter().for_each(Result::unwrap);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn readers_of_one_channel_share_one_follow_and_learn_of_its_closure_and_its_deletion() {
+    let (cluster, http) = watched_cluster(1);
+    let (client, node) = (cluster.client().await, http[0]);
+    create(node, "room");
+    let mut readers = join_all((0..100).map(|_| open(node, "room", &[]))).await;
+    for number in 0..10 {
+        send(&client, "room", number).await;
+        join_all(readers.iter_mut().map(|events| take_numbers(events, number..number + 1))).await;
+    }
+    until("one follow waits", async || cluster.status(NodeId(1)).await.counters["follows"] == 1).await;
+
+    request(node, "POST /v1/stream/room", &[("stream-closed", "true")], "").unwrap();
+    let mut ids = BTreeSet::new();
+    for events in &mut readers {
+        until_event(events, "control").await;
+        let last = until_event(events, "control").await;
+        assert!(last.data.contains("\"streamClosed\":true") && events.next().await.unwrap().is_none());
+        ids.insert(last.id);
+    }
+    let again = [("last-event-id", &ids.first().unwrap()[..])];
+    assert_eq!(request(node, "GET /v1/stream/room?offset=-1&live=sse", &again, "").unwrap().status, 204);
+
+    create(node, "gone");
+    let mut events = open(node, "gone", &[]).await;
+    request(node, "DELETE /v1/stream/gone", &[], "").unwrap();
+    assert_ends_with(&mut events, "NO_SUCH_CHANNEL").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn readers_that_stop_hold_one_piece_each_hinder_nobody_and_are_cut() {
+    const STALLED: usize = 100;
+    const COUNT: u64 = 2_000;
+    let (cluster, http) = watched_cluster(1);
+    let (client, node) = (cluster.client().await, http[0]);
+    create(node, "flood");
+    let mut stalled = join_all((0..STALLED).map(|_| open(node, "flood", &[]))).await;
+    let (mut late, mut prompt) = (stalled.pop().unwrap(), open(node, "flood", &[]).await);
+
+    // Each is owed 32 MiB.
+    let filling = "x".repeat(16 << 10);
+    let write = async {
+        for number in 0..COUNT {
+            send(&client, "flood", format!("[{number},\"{filling}\"]")).await;
+        }
+    };
+    let wake = async {
+        take_numbers(&mut prompt, 0..COUNT / 4).await;
+        tokio::join!(take_numbers(&mut prompt, COUNT / 4..COUNT), take_numbers(&mut late, 0..COUNT))
+    };
+    let watch = async {
+        let mut most: f64 = 0.0;
+        until("those that stopped are cut", async || {
+            let scrape = tokio::task::spawn_blocking(move || Scrape::of(&[node])).await.unwrap();
+            most = most.max(scrape.sum("http_unwritten_bytes"));
+            scrape.sum("http_live_reads") == 2.0
+        })
+        .await;
+        assert!(most > 0.0 && most < (STALLED * (96 << 10)) as f64, "{most} bytes waited");
+    };
+    tokio::join!(write, wake, watch);
+    assert_eq!(figure(node, "http_unwritten_bytes"), 0.0);
+
+    let (mut events, mut id, mut taken) = (stalled.pop().unwrap(), String::new(), 0);
+    while let Ok(Some(event)) = in_time("what was on its way", events.next()).await {
+        taken += if event.kind == "data" { numbers(&event).len() as u64 } else { 0 };
+        id = event.id;
+    }
+    take_numbers(&mut open(node, "flood", &[("last-event-id", &id)]).await, taken..COUNT).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn answers_that_nobody_reads_are_bounded_together() {
+    let (cluster, http) = watched_cluster(1);
+    let (client, node) = (cluster.client().await, http[0]);
+    send(&client, "large", "x".repeat(1_000_000)).await;
+    let mut unread = vec![];
+    for _ in 0..400 {
+        let mut socket = TcpStream::connect(node).unwrap();
+        std::io::Write::write_all(&mut socket, b"GET /v1/stream/large HTTP/1.1\r\nHost: localhost\r\n\r\n")
+            .unwrap();
+        socket.peek(&mut [0]).unwrap();
+        unread.push(socket);
+    }
+    assert!(figure(node, "http_unwritten_bytes") <= f64::from(256 << 20));
+    assert!(figure(node, "http_cuts_total") > 0.0);
+    assert_eq!(request(node, "GET /v1/stream/large", &[], "").unwrap().body.len(), 1_000_000);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn idle_callers_displace_no_reader_and_readers_no_probe() {
+    let cluster = Cluster::start_with(1, |options| {
+        options.http = http_addresses(&options.addresses).unwrap();
+        options.serve_args.push("--max-http-connections=64".into());
+    });
+    let (client, node) = (cluster.client().await, cluster.http(NodeId(1)).unwrap());
+    create(node, "full");
+    let mut readers = join_all((0..48).map(|_| open(node, "full", &[]))).await;
+    let refusal = request(node, "GET /v1/stream/full?offset=now&live=long-poll", &[], "").unwrap();
+    assert!(refusal.status == 503 && refusal.body.contains("--max-http-connections"), "{refusal:?}");
+    // A status would make an EventSource give up for good.
+    let id = until_event(&mut readers[0], "control").await.id;
+    assert_ends_with(&mut open(node, "full", &[("last-event-id", &id)]).await, "OVERLOADED").await;
+
+    let _idle: Vec<_> = (0..500).map(|_| TcpStream::connect(node).unwrap()).collect();
+    assert_eq!(probe(node, "/readyz"), Some((200, "serving".into())));
+    assert!(figure(node, "http_connections") <= 64.0);
+    send(&client, "full", 0).await;
+    join_all(readers.iter_mut().map(|events| take_numbers(events, 0..1))).await;
+    drop(readers);
+    until("their places are free", async || figure(node, "http_live_reads") == 0.0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn on_one_http2_connection_each_read_ends_alone_for_its_token_its_key_or_not_reading() {
+    let address = runnel_bench::cluster::free_addresses(1).unwrap()[0];
+    let guarded = Guarded::start(1, &["--http", &address.to_string()]);
+    let client = guarded.cluster.client().await;
+    let route = Route { address, tls: guarded.cluster.tls(), http2: true };
+    let mut connection = route.connect().await.unwrap();
+    let grants = [on_prefix(Action::Consume, "streams", "")];
+    let bearer = |life| format!("Bearer {}", sign(&guarded.signer, "page", life, &grants));
+    send(&client, "quiet", 0).await;
+    send(&client, "flood", 0).await;
+
+    let mut lasting = open_on(&mut connection, "quiet", &[("authorization", &bearer(LONG))]).await;
+    let mut stalled = open_on(&mut connection, "flood", &[("authorization", &bearer(LONG))]).await;
+    join_all((0..8).map(|_| send(&client, "flood", "x".repeat(500_000)))).await;
+    let short = bearer(Duration::from_secs(4));
+    assert_ends_with(
+        &mut open_on(&mut connection, "quiet", &[("authorization", &short)]).await,
+        "TOKEN_EXPIRED",
+    )
+    .await;
+
+    let admin = format!("Bearer {}", guarded.token("watcher", &[on_prefix(Action::Admin, "*", "")]));
+    until("the read that stopped is cut", async || {
+        let metrics = connection.ask("GET /metrics", &[("authorization", &admin)], "").await.unwrap();
+        text(metrics).await.unwrap().contains("runnel_http_cuts_total 1\n")
+    })
+    .await;
+    while let Ok(event) = in_time("the reset", stalled.next()).await {
+        assert!(event.is_some(), "it must not look like a proper end");
+    }
+    // The other has had only its first message, and heartbeats.
+    until_event(&mut lasting, "").await;
+
+    let mut keys = KeySet::default();
+    keys.add(&Signer::generate());
+    std::fs::write(guarded.keys_file(), keys.to_json()).unwrap();
+    assert_ends_with(&mut lasting, "UNAUTHENTICATED").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_stops_ends_its_live_reads_properly() {
+    let (mut cluster, http) = watched_cluster(1);
+    create(http[0], "answer");
+    let mut events = open(http[0], "answer", &[]).await;
+    let node = http[0];
+    let poll =
+        std::thread::spawn(move || request(node, "GET /v1/stream/answer?offset=-1&live=long-poll", &[], ""));
+    // Its first read is done once the node has answered a later one.
+    until("both wait", async || figure(node, "http_live_reads") == 2.0).await;
+    request(node, "GET /v1/stream/answer", &[], "").unwrap();
+
+    assert!(cluster.stop(NodeId(1), PATIENCE).unwrap().success());
+    assert_ends_with(&mut events, "UNAVAILABLE").await;
+    assert_eq!(poll.join().unwrap().unwrap().status, 204);
+}
+
+#[test]
+fn the_benchmark_of_readers_finds_every_message_in_each_case() {
+    let _turn = Turn::wait();
+    for case in ["own", "shared --http2", "stalled --tls"] {
+        let words = format!("bench readers {case} --readers 150 --warm-up 0s --measure 2s --json");
+        let printed = Running::start(&mut runnel(&words)).end_by_itself().ok();
+        let report: Value = serde_json::from_str(printed.lines().last().unwrap()).unwrap();
+        assert!(report["violations"] == 0 && report["events_per_s"].as_f64() > Some(0.0), "{report}");
+    }
+}
