@@ -54,6 +54,7 @@ const COUNTERS: &[(&str, &str)] = &[
 const SIZES: &[(&str, &str, &str)] = &[
     ("connections", "connections", "Clients' connections."),
     ("holds", "holds", "Channels that have a holder, for each group."),
+    ("follows", "follows", "Reads that are waiting for a message, or for their turn."),
     ("disk_nearly_full", "disk_nearly_full", "1 while sends are refused for want of disk."),
     ("cache_bytes", "cached_bytes", "Memory taken by cached channels."),
     ("segment_bytes", "held_segment_bytes", "Disk taken by the log."),

@@ -2,6 +2,7 @@
 
 mod calls;
 mod connections;
+mod follows;
 mod holds;
 mod members;
 mod pools;

@@ -8,7 +8,7 @@ use runnel_proto::wire::form::Expiry;
 use runnel_proto::wire::{Form, Group, Topic};
 use runnel_proto::{Code, NEVER, Token};
 
-use super::{Era, Eras, Record, Terms};
+use super::{Era, Eras, NO_SESSION, Record, Terms};
 use crate::ids::{GroupId, SessionId};
 use crate::message::{Address, Location};
 
@@ -50,7 +50,8 @@ impl Shard {
 
     fn act(&mut self, verb: &str, [a, b, c]: [u64; 3]) -> Result<(), Code> {
         let (mut record, settings, now) = (self.record(), self.eras.topic().clone(), self.now);
-        let hold = (GroupId(1), Token(a), SESSION);
+        let session = if record.leased(GroupId(1), Token(a)).is_ok() { NO_SESSION } else { SESSION };
+        let hold = (GroupId(1), Token(a), session);
         match verb {
             "at" => self.now = a,
             "settings" => self.eras.change(&topic(a, b, c as u32), now),
@@ -68,6 +69,15 @@ impl Shard {
             "attach" => {
                 self.tokens += 1;
                 record.attach(GroupId(1), Token(self.tokens), SESSION, now)?;
+            }
+            "lease" => {
+                self.tokens += 1;
+                record.lease(GroupId(1), Token(self.tokens), a as u32, now)?;
+            }
+            "renew" => record.renew(hold.0, hold.1, now, b).then_some(()).ok_or(Code::HoldLost)?,
+            "borrow" => {
+                record.borrow((GroupId(1), Token(self.tokens + 1), SESSION), Token(a), 9, now)?;
+                self.tokens += 1;
             }
             "commit" => record.commit(hold, runnel_proto::Position::new(b, c), now, self.lives)?,
             "suspend" => record.held(hold.0, hold.1, hold.2)?.suspend(b),
@@ -102,6 +112,9 @@ impl goldenscript::Runner for Shard {
         };
         for cursor in &record.cursors {
             line += &format!(", group {} at {}", cursor.group, cursor.committed);
+            if cursor.is_leased() {
+                line += &format!(" leased as {} until {}", cursor.token, cursor.lapses_at);
+            }
             line += &match cursor.open_at() {
                 0 => String::new(),
                 runnel_proto::NEVER => " parked".into(),

@@ -40,7 +40,6 @@ impl Leading<'_> {
     /// An append has taken effect, so its messages are the channel's last.
     #[inline(never)]
     pub(super) fn append_applied(&mut self, subject: Subject, bytes: &[u8], entry: &Bytes) {
-        self.stir_follows(subject.slot);
         let append = Append::decode(bytes).expect("it has been applied");
         self.host.counters.sends += append.terms.count;
         let first = subject.record.last + 1 - append.terms.count;

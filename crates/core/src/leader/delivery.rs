@@ -90,7 +90,7 @@ impl Leading<'_> {
     /// A channel has been changed by something other than a send. `loan_end` is what to tell the member
     /// of a loan that has ended with that.
     pub(super) fn changed(&mut self, Subject { slot, record }: Subject, loan_end: Option<Code>) {
-        self.stir_follows(slot);
+        self.stir_follows(slot, record);
         let mut next = Holds::first(&self.state.table, slot);
         while let Some(id) = next {
             next = self.leader.holds.after(id);

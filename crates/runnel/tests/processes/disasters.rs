@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use runnel_bench::cluster::{disk, free_addresses};
-use runnel_client::{Client, Code, Failure, NodeId, ShardId};
+use runnel_client::{Client, Code, Failure, NodeId, ShardId, Token};
 
 use crate::harness::program::{Ended, Running, run, runnel};
 use crate::harness::*;
@@ -92,6 +92,26 @@ async fn a_cluster_is_restored_from_a_backup_of_its_stopped_nodes_with_one_machi
     cluster.until_whole();
     ledger.write(&client).await;
     cluster.led_by(C, async || ledger.verify(&client).await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_salvage_revives_no_lease_whose_displacement_was_lost() {
+    let (mut cluster, client, _) = set(3, 1).await;
+    let lease = async |client: &Client| Token(client.lease("leased", 10 * PATIENCE).await.unwrap().token);
+    let displaced = lease(&client).await;
+    operate(&cluster, "cluster wait").await.ok();
+    cluster.kill(C).unwrap();
+    lease(&client).await;
+    for node in [A, B] {
+        cluster.kill(node).unwrap();
+        disk::wipe(&cluster.folder(node)).unwrap();
+    }
+    [C, A, B].into_iter().for_each(|node| cluster.start_node(node).unwrap());
+    salvage(&cluster, &[]).await;
+    until_healthy(&cluster, 3).await;
+
+    assert_refused(client.leased("leased", displaced).resume().await, Code::HoldLost);
+    client.leased("leased", lease(&client).await).resume().await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -6,7 +6,8 @@ use std::net::{IpAddr, Ipv4Addr};
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use runnel_client::{Client, NodeId, Position, ShardId};
+use runnel_client::protocol::Suspension;
+use runnel_client::{Client, Follow, NodeId, Position, ShardId, Token};
 use runnel_proto::wire::{Empty, Reattach, answer, call, event};
 
 use crate::harness::isolation::{Namespaces, isolated};
@@ -121,6 +122,37 @@ async fn a_leader_is_cut_off_from_its_peers_but_not_its_clients_while_the_channe
         take(&mut hold, &[later]).await;
         let group = group(&agent, "chat").await;
         assert_eq!((group.holder.as_deref(), group.unread), (Some("elsewhere"), 6));
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leader_that_is_cut_off_from_its_peers_gives_a_lease_nothing_and_no_reader_a_stale_end() {
+    isolated(async |network| {
+        let mut cluster = Cluster::start(3);
+        let client = cluster.client().await;
+        let shard = client.locate("chat").unwrap().shard;
+        let sent = send_numbers(&client, "chat", 3).await;
+        let token = client.lease("chat", Duration::from_secs(600)).await.unwrap().token;
+        let mut stranded = Session::open(&cluster, shard, "default").await;
+        cut_off_from_peers(&network, &cluster, cluster.leader(shard).await);
+
+        // It still takes itself for the leader, but its lease is over and a successor may have been elected.
+        tokio::time::sleep(Duration::from_millis(400)).await;
+        for (token, after) in [(token, sent[0]), (0, sent[2]), (0, sent[2].next())] {
+            stranded.start("chat", token, Some(call::Kind::Follow(Follow { wait: 1, ..going_on(after) })));
+        }
+        let lease = client.leased("chat", Token(token));
+        lease.suspend(Suspension::For(Duration::MAX), None).await.unwrap();
+        let answer =
+            stranded.socket.drain().into_iter().find(|event| matches!(event, event::Kind::Answer(_)));
+        assert_eq!(answer, None);
+
+        network.heal();
+        cluster.until_whole();
+        assert_eq!(followed(&lease.follow(Follow::default()).await.unwrap()), []);
+        lease.resume().await.unwrap();
+        assert_eq!(followed(&lease.follow(Follow::default()).await.unwrap()), sent);
     })
     .await;
 }

@@ -25,6 +25,8 @@ pub struct Node {
     pub newest_token: u64,
     /// While this is set, listings of the index that have been read wait in it.
     pub late_listings: Option<Vec<Done>>,
+    /// The same for messages.
+    pub late_reads: Option<Vec<Done>>,
     drive: Drive,
     disk: Opened,
     now: Duration,
@@ -61,7 +63,16 @@ impl Node {
         );
         let start = Start { config, cluster, node: NodeId(1), disk: 1, seed: now.as_millis() as u64, now };
         let broker = Broker::start(start, std::mem::take(&mut disk.recovered)).unwrap();
-        let mut node = Node { broker, newest_token: 0, late_listings: None, drive, disk, now, calls: 0 };
+        let mut node = Node {
+            broker,
+            newest_token: 0,
+            late_listings: None,
+            late_reads: None,
+            drive,
+            disk,
+            now,
+            calls: 0,
+        };
         node.run(START_TURNS);
         node
     }
@@ -94,6 +105,9 @@ impl Node {
         std::iter::from_fn(|| broker.poll_job()).for_each(|job| store.run(job, &mut done).unwrap());
         if let Some(late) = &mut self.late_listings {
             late.extend(done.extract_if(.., |done| matches!(done, Done::Listed(..))));
+        }
+        if let Some(late) = &mut self.late_reads {
+            late.extend(done.extract_if(.., |done| matches!(done, Done::Read(..))));
         }
         done.into_iter().for_each(|done| broker.handle_done(done));
         assert_eq!((broker.distrust(), broker.counters().damaged_replicas), (None, 0));

@@ -85,6 +85,7 @@ fn play(steps: Vec<Step>) {
     connections.into_iter().for_each(|connection| node.broker.handle_disconnected(connection));
     assert_serves(&mut node);
     assert_eq!(node.broker.status().counters["holds"], 0);
+    assert_eq!(node.broker.status().counters["follows"], 0);
 }
 
 proptest! {

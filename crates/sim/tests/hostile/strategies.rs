@@ -47,6 +47,20 @@ fn send() -> impl Strategy<Value = wire::Send> {
     })
 }
 
+fn follow() -> impl Strategy<Value = wire::Follow> {
+    use wire::follow::Start;
+    let start = prop_oneof![4 => position().prop_map(Start::After), 1 => Just(Start::AtEnd(Empty {}))];
+    (option::weighted(0.8, start), small_number(), small_number(), any::<bool>(), number())
+        .prop_map(|(start, wait, max_bytes, goes_on, round)| wire::Follow {
+            start,
+            wait,
+            max_bytes,
+            goes_on,
+            round,
+        })
+        .boxed()
+}
+
 prop_compose! {
     fn topic_change()(
         name in label(),
@@ -98,6 +112,8 @@ fn call_kind() -> impl Strategy<Value = call::Kind> {
         3 => (number(), prefix(), small_number())
             .prop_map(|(member, prefix, room)| Kind::Join(wire::Join { member, prefix, room })),
         2 => small_number().prop_map(Kind::Extend),
+        2 => small_number().prop_map(Kind::Lease),
+        6 => follow().prop_map(Kind::Follow),
         3 => (small_number(), number(), option::of(position()), small_number(), small_number()).prop_map(|(window, round, taken, deadline, elapsed)| {
             Kind::Reattach(wire::Reattach { window, round, taken, deadline, elapsed })
         }),

@@ -4,7 +4,7 @@ use std::fs;
 
 use runnel_core::append::Append;
 use runnel_core::census::Full;
-use runnel_core::channel::{Key, Record};
+use runnel_core::channel::{Eras, Key, Record};
 use runnel_core::command::{Action, Change, Command, Membership, Origin};
 use runnel_core::ids::{GroupId, ReplicaId, SessionId, SpaceId, TopicId};
 use runnel_core::message::{Address, Location, Stored};
@@ -88,7 +88,10 @@ fn the_commands_of_an_entry() {
         change(Change::Delete { force: true }),
         change(Change::Borrow { turn: 5 }),
         change(Change::CommitAndSuspend { position: Position::new(5, 6), end: 7, is_time: true }),
+        change(Change::Lease { span: 5 }),
         Command::Recall(key, GroupId(2), Token(4)),
+        Command::Touch(key),
+        Command::Renew(key, GroupId(2), Token(4), 5),
         Command::Swept(TopicId(1), 2),
         Command::Full(TopicId(1), Full { of_channels: true, of_bytes: false }),
     ];
@@ -113,7 +116,10 @@ fn the_commands_of_an_entry() {
         "050203010104636861740204080100",
         "050203010104636861740204090500",
         "0502030101046368617402040b050607",
+        "0502030101046368617402040c0500",
         "0a0104636861740204",
+        "0e010463686174",
+        "0f010463686174020405",
         "0b0102",
         "0c010100",
     ];
@@ -156,4 +162,17 @@ fn an_append_and_the_record_that_it_makes() {
             "000401e80701810100000003ac0203612f6202303901879b441d19e520bedecc62a6b021b95d0500000709"
         ]
     );
+}
+
+#[test]
+fn a_lease_in_a_record() {
+    let groups = vec![wire::Group { id: 2, name: "g".into() }];
+    let eras = Eras::new(wire::Topic { groups, ..wire::Topic::default() }, 0);
+    let (mut record, mut bytes) = (Record::default(), Vec::new());
+    record.settle(&eras, 0, |_| true);
+    record.lease(GroupId(2), Token(4), 8, 5).unwrap();
+    record.encode(&mut bytes);
+    assert_eq!(hex(&bytes), "000000000000010200040008f70700");
+    record.settle(&eras, 1_015, |_| true);
+    assert!(record.is_vacant());
 }

@@ -5,36 +5,33 @@
 //! so are right even from a deposed leader. Anything else is said only after an entry that was proposed since
 //! the call came has been applied. A lease gets messages only while the leader's own lease lasts, as any hold does.
 
+mod messages;
 mod parking;
 mod view;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use runnel_proto::limits::{MAX_PAGE_ITEMS, MAX_WAIT, PAGE_BYTES, window_cost};
+use runnel_proto::limits::{MAX_WAIT, PAGE_BYTES};
 use runnel_proto::wire::{self, answer, follow::Start};
-use runnel_proto::{Code, Error, Position, Token};
+use runnel_proto::{Code, Error, Token};
 
 use super::Leading;
 use super::asker::Asker;
-use super::pages::Reading;
 use super::queries::Query;
 use super::recent::Recent;
 use crate::channel::{Cursor, Key, Record, lease_slack};
 use crate::command::Command;
 use crate::config::Instant;
-use crate::host::Turn;
 use crate::ids::{ConnectionId, GroupId};
-use crate::message::Stored;
-use crate::state::{SlotId, Subject};
-use crate::storage::Missing;
-use parking::{Parking, Spot};
+use crate::state::SlotId;
+use parking::{Concern, Parking, Spot};
 use view::{Next, View};
 
-/// A follow that goes on shares its connection's turns with holds, so it reads little more than they do.
-const TURN_BYTES: u32 = 256 << 10;
 /// So that a crowd that is due at one instant holds up nobody else.
 const DUE_PER_TICK: usize = 512;
+/// On one channel. A lease needs one, and the rest is room for those that nobody awaits any more.
+const MAX_PARKED_FOR_LEASES: usize = 256;
 
 /// A follow's connection, and a number that the leader will not soon use again.
 pub type FollowId = (ConnectionId, u32);
@@ -149,7 +146,7 @@ impl Leading<'_> {
         let messages = match view.next {
             _ if waits && now < deadline => {
                 let opens_at = if let Next::Paused(time) = view.next { Some(time) } else { None };
-                return self.park(id, Spot { slot, deadline, opens_at });
+                return self.park(id, Spot { slot, is_lease: view.cursor.is_some(), deadline, opens_at });
             }
             _ if waits && current_at < Some(deadline) => return self.go_behind_log(id),
             Next::Messages if view.cursor.is_some() && !self.has_lease() => {
@@ -173,6 +170,13 @@ impl Leading<'_> {
     }
 
     fn park(&mut self, id: FollowId, spot: Spot) {
+        if spot.is_lease
+            && self.leader.follows.parking.on(spot.slot, Concern::Leases).count() >= MAX_PARKED_FOR_LEASES
+        {
+            let why =
+                format!("{MAX_PARKED_FOR_LEASES} follows are waiting for this channel's leases; await them");
+            return self.end_follow(id, answer::Kind::Refused(Error::new(Code::Overloaded, why)));
+        }
         self.follow_mut(id).wait = Wait::Parked(spot);
         self.leader.follows.parking.park(id, spot, &mut self.state.table);
     }
@@ -204,55 +208,6 @@ impl Leading<'_> {
         let renewal = Command::Renew(key, cursor.group, cursor.token, needed.saturating_add(slack));
         self.leader.batches.push(renewal, now);
         true
-    }
-
-    /// The messages from `first` on, if they can go out now. If not, the follow waits for its turn or for the disk.
-    fn fetch(
-        &mut self,
-        id: FollowId,
-        record: &Record,
-        first: u64,
-        occasion: Occasion,
-    ) -> Option<Vec<wire::Message>> {
-        let Follow { slot, asked, .. } = self.leader.follows.all[&id];
-        let (position, is_turn) = (record.position(first), matches!(occasion, Occasion::Turn));
-        if let Occasion::Read(mut messages) = occasion {
-            messages.retain(|message| message.position >= Some(position));
-            if messages.first().is_some_and(|message| message.position == Some(position)) {
-                return Some(messages);
-            }
-        }
-        if self.host.clients.has_room(id.0)
-            && let Some(messages) = self.kept(record, first, asked.max_bytes)
-        {
-            return Some(messages);
-        }
-        if is_turn {
-            let mut read = self.plan_read(slot, record, first, MAX_PAGE_ITEMS, 0);
-            read.budget = if asked.goes_on { asked.max_bytes.min(TURN_BYTES) } else { asked.max_bytes };
-            self.start_read(id.0, Reading::Follow(id, position), read);
-        } else {
-            self.follow_mut(id).wait = Wait::Turn;
-            let turn = Turn::Follow { number: id.1, goes_on: asked.goes_on };
-            self.host.clients.enqueue(id.0, self.leader.shard, turn);
-        }
-        None
-    }
-
-    /// A whole answer's messages, if they are all in memory.
-    fn kept(&self, record: &Record, first: u64, max_bytes: u32) -> Option<Vec<wire::Message>> {
-        let (mut messages, mut cost) = (Vec::new(), 0);
-        for position in (first..=record.last).take(MAX_PAGE_ITEMS as usize).map(|seq| record.position(seq)) {
-            let kept = self.leader.follows.recent.get(position)?;
-            let message = Stored::decode(&kept).and_then(|stored| stored.to_wire(position, &kept));
-            let message = message.expect("a leader encoded it");
-            cost += window_cost(&message.body, &message.headers);
-            messages.push(message);
-            if cost >= max_bytes {
-                break;
-            }
-        }
-        Some(messages)
     }
 
     fn end_follow(&mut self, id: FollowId, answer: answer::Kind) {
@@ -288,42 +243,11 @@ impl Leading<'_> {
         self.advance(id, Occasion::News);
     }
 
-    /// A follow's turn has come in its connection's ready set.
-    pub fn serve_follow(&mut self, connection: ConnectionId, number: u32) {
-        let id = (connection, number);
-        if self.leader.follows.all.get(&id).is_some_and(|follow| follow.wait == Wait::Turn) {
-            self.advance(id, Occasion::Turn);
-        }
-    }
-
-    /// Takes what has been read for a follow. If messages that are held were not there, ends it and says whose it was.
-    pub(super) fn follow_read(
-        &mut self,
-        id: FollowId,
-        first: Position,
-        result: Result<Vec<wire::Message>, Missing>,
-    ) -> Option<Asker> {
-        let slot = self.leader.follows.all.get(&id)?.slot;
-        if result.is_err() && self.state.record(slot).holds(first) {
-            return Some(self.drop_follow(id));
-        }
-        self.advance(id, Occasion::Read(result.unwrap_or_default()));
-        None
-    }
-
-    /// Call when a channel has got a message, which is at `seq`.
-    #[inline]
-    pub(super) fn keep_for_follows(&mut self, Subject { slot, record }: Subject, seq: u64, message: &[u8]) {
-        if self.state.table.is_followed(slot) {
-            self.leader.follows.recent.keep(record.position(seq), message, self.host.config.follow_bytes);
-            self.leader.follows.parking.stir(slot);
-        }
-    }
-
     /// Call when a channel has been changed by something other than a send or a commit.
-    pub(super) fn stir_follows(&mut self, slot: SlotId) {
+    pub(super) fn stir_follows(&mut self, slot: SlotId, record: &Record) {
         if self.state.table.is_followed(slot) {
-            self.leader.follows.parking.stir(slot);
+            let is_over = record.is_closed() || !record.exists();
+            self.leader.follows.parking.stir(slot, if is_over { Concern::All } else { Concern::Leases });
         }
     }
 

@@ -16,17 +16,25 @@ const LINGER: Duration = Duration::from_secs(1);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Spot {
     pub slot: SlotId,
+    pub is_lease: bool,
     pub deadline: Instant,
     /// The end of a pause, if nothing else keeps messages from it.
     pub opens_at: Option<LogTime>,
 }
 
+/// Whom a change of a channel concerns. Whatever concerns readers ends their follows, and leases have few. So no
+/// call can be repeated to have a crowd looked at again and again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Concern {
+    Leases,
+    All,
+}
+
 #[derive(Default)]
 struct Followed {
     left_at: Instant,
-    /// Whether it is in each of those lists.
     is_lingering: bool,
-    is_stirred: bool,
+    stirred: Option<Concern>,
 }
 
 #[derive(Default)]
@@ -35,7 +43,7 @@ pub struct Parking {
     channels: Map<SlotId, Followed>,
     lingering: VecDeque<(Instant, SlotId)>,
     stirred: Vec<SlotId>,
-    by_channel: BTreeSet<(SlotId, FollowId)>,
+    by_channel: BTreeSet<(SlotId, bool, FollowId)>,
     by_deadline: BTreeSet<(Instant, FollowId)>,
     by_opening: BTreeSet<(LogTime, FollowId)>,
 }
@@ -52,13 +60,13 @@ impl Parking {
 
     pub fn park(&mut self, id: FollowId, spot: Spot, table: &mut Table) {
         self.channel(spot.slot, table);
-        self.by_channel.insert((spot.slot, id));
+        self.by_channel.insert((spot.slot, spot.is_lease, id));
         self.by_deadline.insert((spot.deadline, id));
         self.by_opening.extend(spot.opens_at.map(|time| (time, id)));
     }
 
     pub fn leave(&mut self, id: FollowId, spot: Spot, table: &mut Table, now: Instant) {
-        self.by_channel.remove(&(spot.slot, id));
+        self.by_channel.remove(&(spot.slot, spot.is_lease, id));
         self.by_deadline.remove(&(spot.deadline, id));
         spot.opens_at.into_iter().for_each(|time| _ = self.by_opening.remove(&(time, id)));
         self.linger(spot.slot, table, now);
@@ -73,29 +81,35 @@ impl Parking {
         }
     }
 
-    fn on(&self, slot: SlotId) -> impl Iterator<Item = FollowId> + '_ {
-        let from = self.by_channel.range((slot, FollowId::default())..);
-        from.take_while(move |(other, _)| *other == slot).map(|&(_, id)| id)
+    pub fn on(&self, slot: SlotId, concern: Concern) -> impl Iterator<Item = FollowId> + '_ {
+        let from = self.by_channel.range((slot, concern == Concern::Leases, FollowId::default())..);
+        from.take_while(move |(other, ..)| *other == slot).map(|&(.., id)| id)
     }
 
     /// Notes that a followed channel has changed.
-    pub fn stir(&mut self, slot: SlotId) {
+    pub fn stir(&mut self, slot: SlotId, concern: Concern) {
         let channel = self.channels.get_mut(&slot).expect("the table says that it is followed");
-        if !std::mem::replace(&mut channel.is_stirred, true) {
+        if channel.stirred.is_none() {
             self.stirred.push(slot);
         }
+        channel.stirred = channel.stirred.max(Some(concern));
     }
 
     pub fn stir_all(&mut self) {
-        self.channels.keys().copied().collect::<Vec<_>>().into_iter().for_each(|slot| self.stir(slot));
+        self.channels
+            .keys()
+            .copied()
+            .collect::<Vec<_>>()
+            .into_iter()
+            .for_each(|slot| self.stir(slot, Concern::All));
     }
 
     /// The follows that are parked on a channel which has changed.
     #[inline]
     pub fn next_stirred(&mut self) -> Option<Vec<FollowId>> {
         let slot = self.stirred.pop()?;
-        self.channels.entry(slot).and_modify(|channel| channel.is_stirred = false);
-        Some(self.on(slot).collect())
+        let concern = self.channels.get_mut(&slot).and_then(|channel| channel.stirred.take());
+        Some(concern.into_iter().flat_map(|concern| self.on(slot, concern)).collect())
     }
 
     /// A follow whose time has come. It stays due until it leaves.
@@ -107,7 +121,7 @@ impl Parking {
     /// Lets go of the channels that no follow has come back to.
     pub fn tidy(&mut self, table: &mut Table, now: Instant) {
         while let Some((_, slot)) = self.lingering.pop_front_if(|(until, _)| *until <= now) {
-            let is_parked_on = self.on(slot).next().is_some();
+            let is_parked_on = self.on(slot, Concern::All).next().is_some();
             let channel = self.channels.get_mut(&slot).expect("it lingers");
             if is_parked_on {
                 channel.is_lingering = false;
