@@ -13,8 +13,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 /// Simulates a Runnel cluster under faults, once for each seed.
 #[derive(Parser)]
 struct Arguments {
-    /// One seed, or ranges such as 0..1000,1000000..1001000. From 1000000 on, members change, and from
-    /// 2000000 on there are pools. One seed is told of in full, as RUST_LOG says.
+    /// One seed, or ranges such as 0..1000,1000000..1001000. From 1000000 on, members change, from
+    /// 2000000 on there are pools, and from 4000000 on streams. One seed is told of in full, as RUST_LOG says.
     #[arg(long, required = true, value_delimiter = ',', value_parser = parse_seeds)]
     seeds: Vec<Range<u64>>,
 }

@@ -9,7 +9,7 @@ use runnel_check::history::{self, Name};
 use runnel_client::protocol::{HoldOperation, Operation};
 use runnel_client::{ChannelInfo, Code, Failure, Outcome, Position, Reply, ShardId, Start, TopicChange};
 use runnel_proto::NodeId;
-use runnel_proto::name::DEFAULT;
+use runnel_proto::name::{DEFAULT, STREAMS};
 
 use crate::agenda::millis;
 use crate::coverage::Coverage;
@@ -60,6 +60,9 @@ impl World {
 
     pub(crate) fn judge(&mut self) {
         self.node_ids().into_iter().for_each(|node| self.end_process(node));
+        if self.setup().has_model {
+            std::mem::take(self.model()).judge(&mut self.coverage);
+        }
         let report = runnel_check::check(&self.history);
         let mut broken = report.verdicts.iter().flat_map(|verdict| &verdict.violations).chain(&report.flaws);
         if let Some(first) = broken.next() {
@@ -102,7 +105,7 @@ impl World {
     fn await_owed(&mut self, reader: ClientId, id: HoldId) {
         let (subject, limit) = (self.hold(id).subject.clone(), self.now() + PATIENCE);
         let full_before = self.window_full_for(id);
-        while subject.is_recorded() && self.hold(id).lost.is_none() {
+        while *subject.topic != *UNRECORDED_TOPIC && self.hold(id).lost.is_none() {
             let (info, hold) = (self.look_at(reader, &subject), self.hold(id));
             let is_served = info.groups.iter().any(|group| {
                 let is_paused =
@@ -184,7 +187,7 @@ impl World {
                 .expect("the topic exists");
         }
         _ = self.insist(|world| world.administer(client, Operation::DeleteTopic(UNRECORDED_TOPIC.into())));
-        for subject in subjects {
+        for subject in subjects.iter().filter(|subject| *subject.topic != *STREAMS) {
             self.insist(|world| world.call(client, subject, None, Operation::Resume))
                 .expect("a resume is taken");
         }

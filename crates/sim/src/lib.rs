@@ -3,6 +3,7 @@
 //!
 //! - [`World`] is the machines, the wires between them and what can be done to both. A test can
 //!   script it. All the while its `audit` asserts what clients can't see.
+//! - In a world with `streams`, a `model` replays the log and judges every answer by it.
 //! - [`simulate`] draws a world from a seed, puts a `workload`, a `nemesis` and perhaps an `operator`
 //!   on it, and then ends it as a script would: it heals, requires progress, reads everything back and
 //!   judges the history.
@@ -17,6 +18,7 @@ mod ending;
 mod endurance;
 mod haunting;
 mod lending;
+mod model;
 mod nemesis;
 mod operator;
 mod pools;
@@ -24,11 +26,14 @@ mod record;
 mod rest;
 mod run;
 mod setup;
+mod streams;
 mod workload;
 mod world;
 
 pub use coverage::Coverage;
 pub use record::Subject;
-pub use run::{CHANGING, Campaign, Failure, POOLED, RESTORING, Transcript, simulate, simulate_all};
+pub use run::{
+    CHANGING, Campaign, Failure, POOLED, RESTORING, STREAMING, Transcript, simulate, simulate_all,
+};
 pub use setup::Setup;
 pub use world::{Backup, ClientId, Damage, HoldId, Terms, Ticket, WorkerId, World};

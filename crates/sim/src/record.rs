@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use runnel_check::history::{self, Actor, Body, Name, Operation as Line, ReadStart, SuspendEnd, Time};
 use runnel_client::protocol::{HoldOperation, Operation, Suspension};
-use runnel_client::{Channel, Failure, Held, Outcome, Reply, Start};
-use runnel_proto::wire::Header;
+use runnel_client::{Channel, Failure, Held, Outcome, Position, Reply, Start};
+use runnel_proto::name::STREAMS;
+use runnel_proto::wire::{Follow, Header};
 
 use crate::agenda::Moment;
 
@@ -17,6 +18,8 @@ pub const CLOCK_TOLERANCE: Duration = Duration::from_millis(400);
 pub const PATIENCE: Duration = Duration::from_secs(10);
 /// A history can't tell of a topic's deletion, so the one topic that gets deleted is left out of it.
 pub const UNRECORDED_TOPIC: &str = "scratch";
+/// A topic with groups whose channels are closed, expire early and are leased. A history can't tell of that.
+pub const FEEDS: &str = "feeds";
 /// The one group that is added and removed while a world runs.
 pub const PASSING_GROUP: &str = "passing";
 
@@ -36,7 +39,7 @@ impl Subject {
     }
 
     pub(crate) fn is_recorded(&self) -> bool {
-        *self.topic != *UNRECORDED_TOPIC
+        ![UNRECORDED_TOPIC, FEEDS, STREAMS].contains(&&*self.topic)
     }
 
     /// As the library names it. No group means the default, or for an operator every group.
@@ -63,11 +66,20 @@ fn suspend(by: Actor, suspension: Suspension) -> Line {
     Line::Suspend { by, end, outcome: history::Outcome::Unknown }
 }
 
-/// The line of a call that has just been made, unless a history has none for it. An attach has its own.
-pub fn asked(operation: &Operation, group: Option<&Name>) -> Option<Line> {
+/// The lines of a call that has just been made, unless a history has none for it. An attach has its own.
+pub fn asked(operation: &Operation, group: Option<&Name>) -> Option<Vec<Line>> {
     use history::Outcome::Unknown;
     let by = group.cloned().map_or(Actor::EveryGroup, Actor::Group);
-    Some(match *operation {
+    Some(vec![match *operation {
+        Operation::Append(_, ref append) => {
+            let bodies = append.messages.iter().map(|send| body(&send.body, &send.headers));
+            let is_plain = append.mode == 0 && append.form.is_none() && append.producer.is_none();
+            let lines = bodies.map(|body| Line::Send { body, outcome: Unknown });
+            return (is_plain && append.order.is_empty()).then(|| lines.collect());
+        }
+        Operation::Follow(_, follow) if follow == Follow::default() => {
+            Line::Read { start: ReadStart::Oldest, limit: 0, outcome: Unknown }
+        }
         Operation::Send(_, ref bytes, ref headers) => {
             Line::Send { body: body(bytes, headers), outcome: Unknown }
         }
@@ -85,7 +97,7 @@ pub fn asked(operation: &Operation, group: Option<&Name>) -> Option<Line> {
             Line::Read { start, limit, outcome: Unknown }
         }
         _ => return None,
-    })
+    }])
 }
 
 pub fn asked_for_hold(operation: HoldOperation, hold: history::HoldId) -> Vec<Line> {
@@ -105,8 +117,8 @@ pub fn asked_for_hold(operation: HoldOperation, hold: history::HoldId) -> Vec<Li
     }]
 }
 
-/// Fills in how a call ended. `held` is the answer to an attach.
-pub fn ended(line: &mut Line, ending: &Outcome<Reply>, held: Option<Held>) {
+/// Fills in how a call ended. `held` is the answer to an attach, and `later` lines of the call follow this one.
+pub fn ended(line: &mut Line, ending: &Outcome<Reply>, held: Option<Held>, later: u64) {
     fn outcome<T>(ending: &Outcome<Reply>, answer: impl FnOnce(&Reply) -> Option<T>) -> history::Outcome<T> {
         match ending {
             Ok(reply) => history::Outcome::Ok(answer(reply).expect("an answer fits its call")),
@@ -120,6 +132,17 @@ pub fn ended(line: &mut Line, ending: &Outcome<Reply>, held: Option<Held>) {
         };
     }
     match line {
+        Line::Send { outcome: slot, .. } if matches!(ending, Ok(Reply::Appended(_))) => {
+            let back = |end: Position| Position::new(end.life, end.seq - later);
+            fill!(slot, Reply::Appended(it) => history::Sent { position: back(it.end?) })
+        }
+        Line::Read { outcome: slot, .. } if matches!(ending, Ok(Reply::Followed(_))) => {
+            let seen = |message: &runnel_proto::wire::Message| history::Message {
+                position: message.position.unwrap_or_default(),
+                body: body(&message.body, &message.headers),
+            };
+            fill!(slot, Reply::Followed(it) => history::Page { messages: it.messages.iter().map(seen).collect(), end: it.end? })
+        }
         Line::Send { outcome: slot, .. } => fill!(slot, Reply::Sent(at) => history::Sent { position: *at }),
         Line::Attach { outcome: slot, .. } => {
             let attached = |held: Held| history::Attached {

@@ -7,6 +7,7 @@ use rayon::prelude::*;
 use runnel_check::history;
 use runnel_client::protocol::Operation;
 use runnel_client::{Code, Failure as CallFailure};
+use runnel_proto::name::STREAMS;
 
 use crate::agenda::{Moment, millis};
 use crate::chance::Chance;
@@ -14,6 +15,7 @@ use crate::coverage::Coverage;
 use crate::nemesis::Nemesis;
 use crate::operator::Operator;
 use crate::setup::Setup;
+use crate::streams::Streams;
 use crate::workload::Workload;
 use crate::world::{News, World};
 
@@ -23,6 +25,8 @@ pub const CHANGING: u64 = 1_000_000;
 pub const POOLED: u64 = 2_000_000;
 /// The million seeds from this one on change members, and then bring removed nodes back from copies of their disks.
 pub const RESTORING: u64 = 3_000_000;
+/// The seeds from this one on append, follow and lease. Two in three have pools, and members change in every fourth.
+pub const STREAMING: u64 = 4_000_000;
 
 /// All that a seed did.
 #[derive(Debug, PartialEq)]
@@ -57,14 +61,17 @@ pub struct Campaign {
 pub fn simulate(seed: u64) -> Transcript {
     let mut chance = Chance::new(seed);
     let restores = (RESTORING..RESTORING + 1_000_000).contains(&seed);
-    let has_pools = seed >= POOLED && !restores;
-    let is_changing = if has_pools { seed.is_multiple_of(4) } else { seed >= CHANGING };
+    let has_streams = seed >= STREAMING;
+    let has_pools = if has_streams { !seed.is_multiple_of(3) } else { seed >= POOLED && !restores };
+    let is_changing = if has_pools || has_streams { seed.is_multiple_of(4) } else { seed >= CHANGING };
     let setup = if is_changing { Setup::draw_changing(&mut chance) } else { Setup::draw(&mut chance) };
     let setup = if has_pools { setup.for_pools(&mut chance) } else { setup };
+    let setup = if has_streams { setup.for_streams(&mut chance) } else { setup };
     let mut workload = Workload::draw(chance.fork());
     if has_pools {
         workload.add_pools(chance.fork());
     }
+    let mut streams = has_streams.then(|| workload.add_streams(chance.fork()));
     tracing::info!("{setup:?} {:?}", workload.topics);
     let mut world = if chance.one_in(8) {
         // Faults begin while the cluster is being founded.
@@ -81,6 +88,7 @@ pub fn simulate(seed: u64) -> Transcript {
         world
     };
     workload.begin(&mut world);
+    streams.iter_mut().for_each(|streams| streams.begin(&world));
 
     let mut nemesis = Nemesis::draw(chance.fork(), world.now() + chance.span(millis(1)..millis(2_000)));
     let mut storm_ends = world.now() + millis(chance.within(3_000..14_000));
@@ -92,11 +100,16 @@ pub fn simulate(seed: u64) -> Transcript {
         nemesis.slacken(chance.pick(&[1, 1, 2, 4]));
     }
     let storm = (Some(&mut nemesis).filter(|_| !chance.one_in(20)), operator.as_mut());
-    run(&mut world, &mut workload, storm, storm_ends);
+    run(&mut world, (&mut workload, streams.as_mut()), storm, storm_ends);
     nemesis.retire(&mut world);
     operator.into_iter().for_each(|operator| operator.retire(&mut world));
     world.heal();
-    run(&mut world, &mut workload, (None, None), storm_ends + chance.span(millis(100)..millis(3_000)));
+    run(
+        &mut world,
+        (&mut workload, streams.as_mut()),
+        (None, None),
+        storm_ends + chance.span(millis(100)..millis(3_000)),
+    );
     world.free_clients();
 
     if is_changing {
@@ -105,6 +118,11 @@ pub fn simulate(seed: u64) -> Transcript {
     }
     world.await_whole();
     create_topics(&workload, &mut world);
+    if let Some(streams) = &mut streams {
+        streams.go_on_in_calm(&mut world);
+        streams.assert_leases_lapse(&mut world);
+        workload.subjects.extend(streams.subjects.iter().filter(|it| *it.topic == *STREAMS).cloned());
+    }
     if has_pools {
         world.assert_nothing_is_forgotten(&workload.subjects, &mut chance);
         if chance.one_in(4) {
@@ -139,18 +157,26 @@ fn create_topics(workload: &Workload, world: &mut World) {
     world.close_client(client);
 }
 
+type Load<'a> = (&'a mut Workload, Option<&'a mut Streams>);
 type Storm<'a> = (Option<&'a mut Nemesis>, Option<&'a mut Operator>);
 
-fn run(world: &mut World, workload: &mut Workload, (mut nemesis, mut operator): Storm, until: Moment) {
+fn run(world: &mut World, (workload, mut streams): Load, (mut nemesis, mut operator): Storm, until: Moment) {
     world.news.clear();
     while world.now() < until {
         let plot_at = nemesis.as_ref().and_then(|nemesis| nemesis.agenda.earliest());
         let errand_at = operator.as_ref().and_then(|operator| operator.agenda.earliest());
-        let next =
-            [workload.agenda.earliest(), plot_at, errand_at].into_iter().flatten().fold(until, Moment::min);
+        let stream_at = streams.as_ref().and_then(|streams| streams.agenda.earliest());
+        let next = [workload.agenda.earliest(), stream_at, plot_at, errand_at]
+            .into_iter()
+            .flatten()
+            .fold(until, Moment::min);
         if !world.step(next) {
             if let Some((_, intent)) = workload.agenda.next_by(next) {
                 workload.carry_out(intent, world);
+            } else if let Some(streams) = streams.as_deref_mut()
+                && let Some((_, intent)) = streams.agenda.next_by(next)
+            {
+                streams.carry_out(intent, world);
             } else if let Some(nemesis) = nemesis.as_deref_mut()
                 && let Some((_, plot)) = nemesis.agenda.next_by(next)
             {
@@ -165,6 +191,9 @@ fn run(world: &mut World, workload: &mut Workload, (mut nemesis, mut operator): 
         while let Some(news) = world.news.pop_front() {
             if let News::Took(hold, position) = news {
                 workload.took(hold, position, world);
+            }
+            if let (News::Ended, Some(streams)) = (news, streams.as_deref_mut()) {
+                streams.collect(world);
             }
             nemesis.iter_mut().for_each(|nemesis| nemesis.hear(news, world));
         }

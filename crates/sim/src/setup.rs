@@ -24,6 +24,8 @@ pub struct Setup {
     pub zones: u32,
     /// Whether clients also have an address that leads to any member, as a load balancer's does.
     pub has_balancer: bool,
+    /// Whether every answer is also judged by a replay of the log, as those to appends, follows and leases must be.
+    pub has_model: bool,
     /// Not counting the control group.
     pub shards: u32,
     /// Every broker's limits.
@@ -52,6 +54,7 @@ impl Setup {
             nodes,
             zones: 0,
             has_balancer: false,
+            has_model: false,
             shards: 1,
             config: Config::default(),
             options: Options { segment_bytes: 64 << 10, min_free_bytes: 64 << 10, ..Options::default() },
@@ -93,6 +96,7 @@ impl Setup {
             nodes,
             zones: 0,
             has_balancer: false,
+            has_model: false,
             // So that every node has a replica.
             shards: nodes.saturating_sub(2).max(chance.within(1..4) as u32),
             config,
@@ -133,6 +137,12 @@ impl Setup {
             config: Config { pool_channels, pool_bytes: 128 * pool_channels, absence, ..self.config },
             ..self
         }
+    }
+
+    /// For a cluster with follows: so few messages are kept for them that they often go to the disk.
+    pub(crate) fn for_streams(self, chance: &mut Chance) -> Setup {
+        let follow_bytes = chance.scaled(128..256 << 10) as usize;
+        Setup { has_model: true, config: Config { follow_bytes, ..self.config }, ..self }
     }
 
     /// The zone of the founder with this number, counting from 0.

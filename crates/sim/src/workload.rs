@@ -14,7 +14,8 @@ use runnel_proto::name::DEFAULT;
 use crate::agenda::{Agenda, Moment, micros, millis};
 use crate::chance::Chance;
 use crate::pools::Pools;
-use crate::record::{EPOCH, PASSING_GROUP, Subject, UNRECORDED_TOPIC};
+use crate::record::{EPOCH, FEEDS, PASSING_GROUP, Subject, UNRECORDED_TOPIC};
+use crate::streams::Streams;
 use crate::world::{ClientId, HoldId, World};
 
 #[derive(Clone, Copy, Debug)]
@@ -150,6 +151,19 @@ impl Workload {
             self.actions.retain(|action| !matches!(action, Action::Attach) || chance.one_in(8));
         }
         self.pools = Some(Pools::draw(chance));
+    }
+
+    /// Adds the topic `feeds`, and gives applications that use it beside this workload.
+    pub fn add_streams(&mut self, mut chance: Chance) -> Streams {
+        let feeds = draw_topic(FEEDS, &mut chance);
+        let feeds = TopicChange { idle: feeds.idle.map(|idle| 4 * idle), ..feeds };
+        let streams = Streams::draw(chance.fork(), &feeds, self.subjects.clone());
+        for subject in streams.subjects.iter().filter(|subject| *subject.topic == *FEEDS) {
+            let at = chance.scaled(1..self.subjects.len() as u64 + 1) as usize;
+            self.subjects.insert(at.min(self.subjects.len()), subject.clone());
+        }
+        self.topics.push(feeds);
+        streams
     }
 
     /// Makes its calls so many times rarer.

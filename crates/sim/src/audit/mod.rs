@@ -29,7 +29,7 @@ use foldhash::HashMap;
 use runnel_core::ids::{ConnectionId, SessionId};
 use runnel_core::storage::{Logged, Mark};
 use runnel_proto::wire::{Answer, Call, Cluster, Request, answer, call, event, request};
-use runnel_proto::{NodeId, ShardId};
+use runnel_proto::{NodeId, ShardId, Token};
 
 pub use copies::{Copies, Tap};
 pub use descriptions::{Descriptions, witness_lists};
@@ -40,6 +40,7 @@ pub use states::States;
 
 use crate::agenda::Moment;
 use crate::coverage::Coverage;
+use crate::model::{Exchange, Model, Said};
 use crate::setup::{PROMPT, Setup};
 use copies::CallKey;
 use fences::Fences;
@@ -51,14 +52,15 @@ pub struct Audit {
     pub copies: Copies,
     pub descriptions: Descriptions,
     pub groups: Groups,
+    pub model: Option<Model>,
     pub notes: Notes,
     pub offers: Offers,
     pub states: States,
     fences: Fences,
     pub windows: Windows,
     witnesses: Witnesses,
-    /// The calls that brokers have been handed and have not answered.
-    calls: HashMap<(ConnectionId, ShardId, u64), Call>,
+    /// The calls that brokers have been handed and have not answered, each with when it came.
+    calls: HashMap<(ConnectionId, ShardId, u64), (Call, Moment)>,
     sessions: HashMap<(ConnectionId, ShardId), SessionId>,
 }
 
@@ -72,6 +74,7 @@ impl Audit {
             copies,
             descriptions,
             groups,
+            model: setup.has_model.then(Model::default),
             notes,
             offers,
             states,
@@ -84,8 +87,9 @@ impl Audit {
     }
 
     /// Takes what a node's recovery has read, some of which is old.
-    pub fn recovered(&mut self, node: NodeId, spaces: &mut Spaces, appends: &[Logged]) {
+    pub fn recovered(&mut self, node: NodeId, spaces: &mut Spaces, appends: &[Logged], now: Moment) {
         spaces.learn(appends);
+        self.model.iter_mut().for_each(|model| model.logs.stored(spaces, appends, now));
         self.copies.synced(node, spaces.entries(appends), &self.groups);
         self.groups.stored(spaces, appends);
         self.notes.recovered(node, appends);
@@ -97,9 +101,11 @@ impl Audit {
         (node, mark): (NodeId, Mark),
         spaces: &mut Spaces,
         appends: &[Logged],
+        now: Moment,
         coverage: &mut Coverage,
     ) -> Vec<(ShardId, u64)> {
         let deleted = spaces.learn(appends);
+        self.model.iter_mut().for_each(|model| model.logs.stored(spaces, appends, now));
         let entries = spaces.entries(appends);
         let places = entries.iter().map(|(shard, header, _)| (*shard, header.index)).collect();
         self.copies.synced(node, entries, &self.groups);
@@ -121,7 +127,8 @@ impl Audit {
     pub fn asked(&mut self, connection: ConnectionId, request: &Request, now: Moment) {
         match &request.kind {
             Some(request::Kind::Call(call)) => {
-                drop(self.calls.insert((connection, ShardId(call.shard), call.number), call.clone()))
+                self.model.iter_mut().for_each(|model| model.asked(call));
+                self.calls.insert((connection, ShardId(call.shard), call.number), (call.clone(), now));
             }
             Some(request::Kind::Credit(credit)) => self.windows.credited(connection, credit, now),
             _ => {}
@@ -137,11 +144,21 @@ impl Audit {
                 event::Kind::Opened(opened) => {
                     self.sessions.insert((connection, ShardId(opened.shard)), SessionId(opened.session));
                 }
-                event::Kind::Answer(answer) => answered.extend(self.answered(connection, answer, coverage)),
+                event::Kind::Answer(answer) => {
+                    answered.extend(self.answered(connection, answer, now, coverage))
+                }
                 event::Kind::Delivery(delivery) => {
                     self.copies.assert_message(delivery.message.as_ref().expect("a delivery has a message"));
                     self.fences.assert_open(&delivery, &self.copies, now, coverage);
                     self.windows.assert_room(connection, &delivery, now);
+                    if let Some(model) = &mut self.model {
+                        model.said(ShardId(delivery.shard), connection, Said::Delivery(delivery), now);
+                    }
+                }
+                event::Kind::Finished(finished) => {
+                    if let Some(model) = &mut self.model {
+                        model.said(ShardId(finished.shard), connection, Said::Finished(finished), now);
+                    }
                 }
                 _ => {}
             }
@@ -153,13 +170,24 @@ impl Audit {
         &mut self,
         connection: ConnectionId,
         answer: Answer,
+        now: Moment,
         coverage: &mut Coverage,
     ) -> Option<(CallKey, Call, answer::Kind)> {
         let (shard, number) = (ShardId(answer.shard), answer.number);
-        let (call, answer) = (self.calls.remove(&(connection, shard, number))?, answer.kind?);
+        let ((call, asked_at), answer) = (self.calls.remove(&(connection, shard, number))?, answer.kind?);
         let key = (shard, self.sessions[&(connection, shard)], number);
+        if let Some(model) = &mut self.model {
+            let exchange = Exchange { session: key.1, call: call.clone(), asked_at, answer: answer.clone() };
+            model.said(shard, connection, Said::Answer(Box::new(exchange)), now);
+        }
         match &answer {
+            answer::Kind::Followed(followed) => {
+                followed.messages.iter().for_each(|read| self.copies.assert_message(read))
+            }
             answer::Kind::Held(held) => {
+                self.offers.leases.extend(
+                    matches!(call.kind, Some(call::Kind::Lease(_))).then_some((shard, Token(held.token))),
+                );
                 self.fences.granted(&call, held);
                 self.windows.granted(connection, &call, held);
             }
@@ -168,9 +196,16 @@ impl Audit {
             }
             _ => {}
         }
-        let is_logged =
-            matches!(answer, answer::Kind::Sent(_) | answer::Kind::Done(_) | answer::Kind::Paused(_))
-                || matches!((&call.kind, &answer), (Some(call::Kind::Attach(_)), answer::Kind::Held(_)));
+        let is_logged = matches!(
+            answer,
+            answer::Kind::Sent(_)
+                | answer::Kind::Appended(_)
+                | answer::Kind::Done(_)
+                | answer::Kind::Paused(_)
+        ) || matches!(
+            (&call.kind, &answer),
+            (Some(call::Kind::Attach(_) | call::Kind::Lease(_)), answer::Kind::Held(_))
+        );
         let writes_nothing = matches!(call.kind, Some(call::Kind::Join(_) | call::Kind::Extend(_)));
         (is_logged && !writes_nothing).then(|| {
             self.copies.assert_call(key);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use runnel_proto::wire::{Offer, answer, event};
 use runnel_proto::{NodeId, ShardId, Token};
 
@@ -13,6 +13,8 @@ use crate::coverage::Coverage;
 pub struct Offers {
     /// When a node last granted a hold, or delivered to it.
     served: HashMap<(NodeId, ShardId, Token), Moment>,
+    /// These are not awaited, but lapse. The model judges that.
+    pub leases: HashSet<(ShardId, Token)>,
     absence: Duration,
 }
 
@@ -33,6 +35,7 @@ impl Offers {
         for event in events.clone() {
             if let &event::Kind::Offer(ref offer @ Offer { shard, token, .. }) = event
                 && let Some(&at) = self.served.get(&(node, ShardId(shard), Token(token)))
+                && !self.leases.contains(&(ShardId(shard), Token(token)))
             {
                 coverage.reach("offers_over_absent_holders");
                 assert!(

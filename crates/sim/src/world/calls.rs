@@ -3,14 +3,16 @@
 use std::time::Duration;
 
 use runnel_check::history::{self, Name, Operation as Line};
-use runnel_client::protocol::{CallId, HoldOperation, Operation};
-use runnel_client::{Channel, ChannelInfo, Header, Outcome, Reply};
+use runnel_client::protocol::{CallId, HoldOperation, LeaseOperation, Operation};
+use runnel_client::{Channel, ChannelInfo, Header, Outcome, Reply, limits, wire};
 
 use super::ClientId;
 use super::World;
 use super::clients::{Hold, HoldId};
 use crate::agenda::millis;
 use crate::record::{self, Subject};
+
+const MOST_LINES: u64 = 64;
 
 /// A call that has been made.
 #[derive(Clone, Copy, Debug)]
@@ -34,19 +36,31 @@ impl World {
     ) -> Ticket {
         let (now, deadline) = (self.instant(), self.client(client).deadline);
         let operation = operation(subject.to_channel(group));
-        let line =
-            record::asked(&operation, group).expect("a history has a line for every call on a channel");
-        let call = self.client(client).machine.call(now, now + deadline, operation);
-        self.made(Ticket(client, call), Some((subject, line)), None)
+        let lines = record::asked(&operation, group);
+        assert!(lines.is_some() || !subject.is_recorded(), "a history has no line for {operation:?}");
+        let wait = match operation {
+            Operation::Follow(_, follow) | Operation::Leased(.., LeaseOperation::Follow(follow)) => {
+                follow.wait
+            }
+            _ => 0,
+        };
+        let call = self.client(client).machine.call(now, now + deadline + millis(wait.into()), operation);
+        self.made(Ticket(client, call), lines.into_iter().flatten().map(|line| (subject, line)), None)
     }
 
-    /// Sends a message unlike any other, of at least so many bytes. Now and then it has a header.
-    pub fn send(&mut self, client: ClientId, subject: &Subject, bytes: usize) -> Ticket {
+    /// A message unlike any other, of at least so many bytes. Now and then it has a header.
+    pub fn new_message(&mut self, bytes: usize) -> wire::Send {
         self.bodies += 1;
         let number = self.bodies.to_string();
         let body = [number.as_str(), &".".repeat(bytes.saturating_sub(number.len()))].concat().into();
         let header = || Header { name: "number".into(), value: number.into() };
         let headers = self.bodies.is_multiple_of(5).then(header).into_iter().collect();
+        wire::Send { body, headers }
+    }
+
+    /// Sends a [new message](World::new_message).
+    pub fn send(&mut self, client: ClientId, subject: &Subject, bytes: usize) -> Ticket {
+        let wire::Send { body, headers } = self.new_message(bytes);
         self.call(client, subject, None, |channel| Operation::Send(channel, body, headers))
     }
 
@@ -95,8 +109,8 @@ impl World {
                 channel: subject.channel.clone(),
                 start,
                 end: start,
-                // A commit that rides with a suspension has a line of its own.
-                number: Some(2 * call.0 + part),
+                // A commit that rides with a suspension has a line of its own, and so has each message of an append.
+                number: Some(MOST_LINES * call.0 + part),
                 operation,
             },
         );
@@ -115,6 +129,11 @@ impl World {
         self.clients[client.0 as usize].ended.get(&call).is_some_and(Result::is_err)
     }
 
+    /// How long a call was given, beyond any wait of its own.
+    pub(crate) fn patience(&self, Ticket(client, _): Ticket) -> Duration {
+        self.clients[client.0 as usize].deadline
+    }
+
     pub(crate) fn have_all_calls_ended(&self) -> bool {
         self.clients.iter().all(|client| client.pending.is_empty())
     }
@@ -122,7 +141,9 @@ impl World {
     /// Lets time pass until a call ends, and not a moment longer. An attach gives [`Reply::Done`].
     pub fn outcome(&mut self, ticket: Ticket) -> Outcome<Reply> {
         let Ticket(client, call) = ticket;
-        let limit = self.now + self.client(client).deadline + millis(1);
+        // Only a follow has more time, and only a world with a model has follows.
+        let wait = if self.setup.has_model { limits::MAX_WAIT } else { 0 };
+        let limit = self.now + self.client(client).deadline + millis(u64::from(wait) + 1);
         while !self.has_ended(ticket) {
             assert!(self.step(limit), "a call has outlived its deadline");
         }

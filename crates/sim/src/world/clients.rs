@@ -126,6 +126,11 @@ impl World {
         &self.holds[id.0 as usize]
     }
 
+    /// Every loan that has been taken, the oldest first.
+    pub(crate) fn loans(&self) -> impl Iterator<Item = &Hold> {
+        self.holds.iter().filter(|hold| hold.is_loan)
+    }
+
     /// The holds that a client's application has.
     pub(crate) fn holds_of(&self, id: ClientId) -> Vec<HoldId> {
         self.clients[id.0 as usize].holds.values().copied().collect()
@@ -202,8 +207,8 @@ impl World {
             Ending::Done(outcome) => (outcome, None),
             Ending::Attached(outcome) => (outcome.clone().map(|_| Reply::Done), outcome.ok()),
         };
-        for mut line in lines {
-            record::ended(&mut line.operation, &outcome, attached.map(|(_, held)| held));
+        for (later, mut line) in (0..lines.len() as u64).rev().zip(lines) {
+            record::ended(&mut line.operation, &outcome, attached.map(|(_, held)| held), later);
             self.note(history::Event::Call(history::Call { end: record::time(self.now), ..line }));
         }
         if let (Some(hold), Some((live, held))) = (hold, attached) {

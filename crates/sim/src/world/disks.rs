@@ -109,7 +109,8 @@ impl World {
         let synced = self.with_trap(id, Work::Sync, |node| storage(node).writer.write(batch))?;
         let Done::Synced(_, mark) = synced else { unreachable!("a write gives a sync") };
         let node = &mut self.nodes[id.0 as usize - 1];
-        let places = self.audit.synced((id, mark), &mut storage(node).spaces, &appends, &mut self.coverage);
+        let places =
+            self.audit.synced((id, mark), &mut storage(node).spaces, &appends, self.now, &mut self.coverage);
         node.past.synced(mark, places.into_iter(), self.now);
         done.push(synced);
         Ok(())
@@ -138,6 +139,7 @@ impl World {
         for (space, summary) in saved {
             let (shard, replica) = storage.spaces.owner(space).expect("a space is noted before it is saved");
             self.audit.groups.saved((shard, replica), space, summary.index);
+            self.audit.model.iter_mut().for_each(|it| it.logs.known((shard, replica, space), summary.index));
             self.audit.states.saved((id, &storage.store), (shard, space), summary, &mut self.coverage);
         }
         Ok(())

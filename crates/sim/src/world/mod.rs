@@ -44,6 +44,7 @@ use crate::agenda::{Agenda, Moment, millis};
 use crate::audit::Audit;
 use crate::chance::Chance;
 use crate::coverage::Coverage;
+use crate::model::Model;
 use crate::record::{self, CLOCK_TOLERANCE, PATIENCE};
 use crate::setup::Setup;
 use clients::Client;
@@ -182,6 +183,10 @@ impl World {
 
     pub(crate) fn setup(&self) -> &Setup {
         &self.setup
+    }
+
+    pub(crate) fn model(&mut self) -> &mut Model {
+        self.audit.model.as_mut().expect("the setup has one")
     }
 
     /// Lets the next event happen. If none is due by `limit`, goes on to then and says false.

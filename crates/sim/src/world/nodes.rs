@@ -196,7 +196,7 @@ impl World {
             };
         tracing::info!(mark = ?recovered.mark, "starts");
         let mut storage = Storage::new(store, buffer, writer);
-        self.audit.recovered(id, &mut storage.spaces, &recovered.log);
+        self.audit.recovered(id, &mut storage.spaces, &recovered.log, self.now);
         self.node(id).past.mark = recovered.mark;
         let (config, cluster, disk) =
             (self.setup.config.clone(), self.node(id).given.clone(), self.node(id).disk);

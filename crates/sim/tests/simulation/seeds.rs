@@ -1,6 +1,6 @@
 //! Drawn simulations. Look into a failure with `cargo run --release -p runnel-sim --example run -- --seeds N`.
 
-use runnel_sim::{CHANGING, POOLED, RESTORING, simulate, simulate_all};
+use runnel_sim::{CHANGING, POOLED, RESTORING, STREAMING, simulate, simulate_all};
 
 /// Each of these once failed. Journal entries 041, 096 and 108 say why, and at which commit.
 const ONCE_FAILED: &[u64] = &[
@@ -10,8 +10,13 @@ const ONCE_FAILED: &[u64] = &[
 
 #[test]
 fn drawn_seeds_keep_every_promise_and_reach_every_rare_branch() {
-    let campaign =
-        simulate_all(&[0..2_000, CHANGING..CHANGING + 200, POOLED..POOLED + 400, RESTORING..RESTORING + 60]);
+    let campaign = simulate_all(&[
+        0..2_000,
+        CHANGING..CHANGING + 200,
+        POOLED..POOLED + 400,
+        RESTORING..RESTORING + 60,
+        STREAMING..STREAMING + 300,
+    ]);
     assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
     assert_eq!(campaign.coverage.missed(), [""; 0], "\n{}", campaign.coverage);
 }
@@ -24,7 +29,9 @@ fn seeds_that_once_failed_pass() {
 #[test]
 fn a_seed_replays_identically_and_no_other_does() {
     let on_a_new_thread = |seed| std::thread::spawn(move || simulate(seed)).join().unwrap();
-    for seed in (0..25).chain(CHANGING..CHANGING + 5).chain(POOLED..POOLED + 8) {
+    for seed in
+        (0..25).chain(CHANGING..CHANGING + 5).chain(POOLED..POOLED + 8).chain(STREAMING..STREAMING + 6)
+    {
         let first = simulate(seed);
         assert!(first == on_a_new_thread(seed), "seed {seed} went two ways");
         assert_ne!(first.digest, simulate(seed + 1).digest);

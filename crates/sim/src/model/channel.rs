@@ -1,0 +1,243 @@
+//! One channel as the documents describe it. It shares no rule with the broker's record.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use runnel_core::channel::Terms;
+use runnel_proto::wire::append::Mode;
+use runnel_proto::wire::appended::Verdict;
+use runnel_proto::wire::form::Expiry;
+use runnel_proto::wire::{Appended, Form, Paused, Topic};
+use runnel_proto::{Code, NEVER, Position};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Owner {
+    Session(u64),
+    /// To a session, up to a message.
+    Loan(u64, u64),
+    Lease {
+        span: u64,
+        lapses_at: u64,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Hold {
+    pub token: u64,
+    pub round: u64,
+    pub owner: Owner,
+}
+
+/// One group's part.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Cursor {
+    pub committed: u64,
+    pub hold: Option<Hold>,
+    pub paused: Paused,
+}
+
+/// What goes when a channel dies.
+#[derive(Clone, Debug, Default)]
+pub struct Life {
+    /// 0 if there is none.
+    pub number: u64,
+    pub last: u64,
+    pub active_at: u64,
+    pub form: Form,
+    order: Vec<u8>,
+    /// The last epoch and seq of each.
+    producers: BTreeMap<[u8; 16], (u64, u64)>,
+    /// The last message that is older than `history`, and the later ones in their steps, each with its time.
+    aged: u64,
+    steps: Vec<(u64, u64)>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Channel {
+    pub topic: Rc<Topic>,
+    pub life: Life,
+    /// By the group's id.
+    pub cursors: BTreeMap<u32, Cursor>,
+}
+
+impl Cursor {
+    pub fn opens_at(&self) -> u64 {
+        if self.paused.parked { NEVER } else { self.paused.suspended_until.max(self.paused.retry_at) }
+    }
+
+    pub fn hand_back(&mut self) {
+        self.hold.take_if(|hold| matches!(hold.owner, Owner::Loan(..)));
+        self.hold.iter_mut().for_each(|hold| hold.round += 1);
+    }
+
+    /// The hold with this token, or why there is none.
+    pub fn fence(&self, token: u64, is_its_owner: impl Fn(Owner) -> bool) -> Result<Hold, Code> {
+        match self.hold {
+            Some(hold) if hold.token == token && is_its_owner(hold.owner) => Ok(hold),
+            Some(hold) if hold.token > token => Err(Code::Displaced),
+            _ => Err(Code::HoldLost),
+        }
+    }
+
+    /// Has a lease last until its span and its slack from now, and at least `until`.
+    pub fn renew(&mut self, token: u64, now: u64, until: u64) {
+        if let Some(hold) = self.hold.as_mut().filter(|hold| hold.token == token)
+            && let Owner::Lease { span, lapses_at } = &mut hold.owner
+        {
+            *lapses_at = (now + *span * 5 / 4 + 1_000).max(until).max(*lapses_at);
+        }
+    }
+}
+
+fn essence(form: &Form) -> String {
+    form.content_type.split(';').next().unwrap_or_default().trim().to_lowercase()
+}
+
+impl Channel {
+    pub fn new(topic: Rc<Topic>) -> Channel {
+        let cursors = topic.groups.iter().map(|group| (group.id, Cursor::default())).collect();
+        Channel { topic, life: Life::default(), cursors }
+    }
+
+    pub fn exists(&self) -> bool {
+        self.life.number != 0
+    }
+
+    pub fn at(&self, seq: u64) -> Position {
+        Position::new(self.life.number, seq)
+    }
+
+    pub fn end(&self) -> Option<Position> {
+        self.exists().then(|| self.at(self.life.last))
+    }
+
+    pub fn form(&self) -> Option<&Form> {
+        Some(&self.life.form).filter(|&form| *form != Form::default())
+    }
+
+    pub fn cursor(&self, group: &[u8]) -> Option<&Cursor> {
+        self.cursors.get(&self.topic.group(group)?.id)
+    }
+
+    pub fn unread(&self) -> u64 {
+        self.cursors.values().map(|cursor| self.life.last - cursor.committed).max().unwrap_or(0)
+    }
+
+    /// The last message that is no longer held.
+    pub fn gone(&self) -> u64 {
+        self.life.aged.min(self.life.last - self.unread())
+    }
+
+    pub fn is_past_its_expiry(&self, now: u64) -> bool {
+        match self.life.form.expiry {
+            Some(Expiry::Ttl(ttl)) => self.life.active_at + ttl < now,
+            Some(Expiry::ExpiresAt(time)) => time < now,
+            None => false,
+        }
+    }
+
+    /// Lets time pass. `is_forgotten` says whether a session has ended.
+    pub fn age(&mut self, now: u64, is_forgotten: impl Fn(u64) -> bool) {
+        for Cursor { paused, hold, .. } in self.cursors.values_mut() {
+            for end in
+                [&mut paused.suspended_until, &mut paused.retry_at].into_iter().filter(|end| **end <= now)
+            {
+                *end = 0;
+            }
+            hold.take_if(|hold| match hold.owner {
+                Owner::Session(session) | Owner::Loan(session, _) => is_forgotten(session),
+                Owner::Lease { lapses_at, .. } => lapses_at <= now,
+            });
+        }
+        let is_due =
+            self.is_past_its_expiry(now) || self.life.active_at.saturating_add(self.topic.idle) < now;
+        let is_suspended = self.cursors.values().any(|cursor| cursor.paused.suspended_until != 0);
+        if self.exists() && is_due && !is_suspended && self.unread() == 0 {
+            self.die();
+        }
+        while self.life.steps.first().is_some_and(|(_, time)| time.saturating_add(self.topic.history) < now) {
+            self.life.aged = self.life.steps.remove(0).0;
+        }
+    }
+
+    pub fn die(&mut self) {
+        self.life = Life::default();
+        self.cursors
+            .values_mut()
+            .for_each(|cursor| *cursor = Cursor { hold: cursor.hold, ..Cursor::default() });
+    }
+
+    pub fn set_topic(&mut self, topic: Rc<Topic>) {
+        let new = Cursor { committed: self.gone(), ..Cursor::default() };
+        let cursor = |id| (id, self.cursors.get(&id).copied().unwrap_or(new));
+        self.cursors = topic.groups.iter().map(|group| cursor(group.id)).collect();
+        self.topic = topic;
+    }
+
+    /// The checks come in the order in which the protocol gives them.
+    fn verdict(&self, terms: &Terms) -> Result<Verdict, Code> {
+        let Life { form, order, producers, .. } = &self.life;
+        if terms.mode == Mode::Existing && !self.exists() {
+            return Err(Code::NoSuchChannel);
+        }
+        if terms.mode == Mode::New && self.exists() {
+            let [has, wants] = [form, &terms.form].map(|form| (essence(form), form.closed, form.expiry));
+            return Ok(if has == wants { Verdict::Exists } else { Verdict::OtherForm });
+        }
+        let counts = terms.producer.map(|it| ((it.epoch, it.seq), producers.get(&it.id).copied()));
+        let is_typed = |form: &Form| !form.content_type.is_empty();
+        let differs = is_typed(form) && is_typed(&terms.form) && essence(form) != essence(&terms.form);
+        Ok(match counts {
+            Some((this, Some(last))) if this.0 < last.0 => Verdict::StaleEpoch,
+            Some((this, Some(last))) if this <= last => Verdict::Repeated,
+            None if form.closed && terms.form.closed && terms.count == 0 => Verdict::Repeated,
+            _ if form.closed => Verdict::IsClosed,
+            _ if differs && terms.count > 0 => Verdict::OtherForm,
+            Some(((epoch, 1..), Some(last))) if epoch > last.0 => Verdict::EpochBegunLate,
+            Some(((_, seq @ 1..), last)) if last.is_none_or(|last| seq > last.1 + 1) => Verdict::Gap,
+            _ if !terms.order.is_empty() && *terms.order <= **order => Verdict::OutOfOrder,
+            _ if self.exists() => Verdict::Added,
+            _ => Verdict::Created,
+        })
+    }
+
+    /// `lives` counts the shard's births.
+    pub fn append(&mut self, terms: &Terms, now: u64, lives: &mut u64) -> Result<Appended, Code> {
+        let verdict = self.verdict(terms)?;
+        if matches!(verdict, Verdict::Added | Verdict::Created) {
+            let limit = self.topic.max_unread_messages;
+            if limit != 0 && terms.count != 0 && self.unread() + terms.count > limit {
+                return Err(Code::LimitReached);
+            }
+            if verdict == Verdict::Created {
+                *lives += 1;
+                (self.life.number, self.life.form) = (*lives, terms.form.clone());
+            }
+            self.life.add(terms, now, (self.topic.history / 4).max(1));
+        }
+        let last = terms.producer.and_then(|producer| self.life.producers.get(&producer.id));
+        let producer = last.map_or(0, |&(epoch, seq)| match verdict {
+            Verdict::StaleEpoch => epoch,
+            Verdict::Gap => seq + 1,
+            _ => seq,
+        });
+        Ok(Appended { verdict: verdict.into(), end: self.end(), closed: self.life.form.closed, producer })
+    }
+}
+
+impl Life {
+    /// Messages leave the history in steps of `width`, of which a channel has eight at most.
+    fn add(&mut self, terms: &Terms, now: u64, width: u64) {
+        (self.last, self.active_at) = (self.last + terms.count, now);
+        self.form.closed |= terms.form.closed;
+        self.producers.extend(terms.producer.map(|it| (it.id, (it.epoch, it.seq))));
+        if !terms.order.is_empty() {
+            self.order = terms.order.into();
+        }
+        if terms.count != 0 {
+            self.steps.pop_if(|(_, time)| *time / width == now / width);
+            self.steps.push((self.last, now));
+            self.steps.drain(..self.steps.len().saturating_sub(8));
+        }
+    }
+}

@@ -1,0 +1,326 @@
+//! Takes one shard's log through the model, and keeps each outcome, message and state on the way.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use prost::Message as _;
+use runnel_check::history::Body;
+use runnel_core::append::Append;
+use runnel_core::channel::{Key, Terms};
+use runnel_core::command::{self, Action, Change, Command, EVERY_GROUP};
+use runnel_core::ids::SessionId;
+use runnel_core::message::Stored;
+use runnel_proto::wire::appended::Verdict;
+use runnel_proto::wire::form::Expiry;
+use runnel_proto::wire::{Cluster, Empty, Held, Paused, Topic, answer};
+use runnel_proto::{Code, Position};
+
+use super::channel::{Channel, Cursor, Hold, Owner};
+use super::log::Entry;
+use crate::agenda::Moment;
+use crate::coverage::Coverage;
+use crate::record::{self, CLOCK_TOLERANCE, EPOCH};
+
+/// Of an attach, only the token counts.
+pub type Outcome = Result<answer::Kind, Code>;
+/// A topic's id, and a name in it.
+pub type Name = (u32, Bytes);
+
+pub struct Message {
+    pub channel: Name,
+    pub body: Body,
+    /// Its entry's place. Places count the log's entries from 0.
+    pub place: usize,
+}
+
+/// A channel as a command has left it.
+pub struct Step {
+    pub place: usize,
+    pub channel: Channel,
+    pub is_deletion: bool,
+}
+
+#[derive(Default)]
+pub struct Replay {
+    /// For each place: when it was all on a disk, and the log's time.
+    pub times: Vec<(Moment, u64)>,
+    pub outcomes: HashMap<(SessionId, u64), (usize, Outcome)>,
+    pub messages: BTreeMap<Position, Message>,
+    pub steps: BTreeMap<Name, Vec<Step>>,
+    pub touches: BTreeMap<Bytes, u64>,
+    pub topics: BTreeMap<u32, Rc<Topic>>,
+    topics_version: u64,
+    /// The place at which each session ended.
+    forgotten: BTreeMap<u64, usize>,
+    /// The life in which each body was stored last.
+    bodies: HashMap<Body, u64>,
+    lives: u64,
+    tokens: u64,
+    now: u64,
+}
+
+/// The time of day as the log counts it.
+pub fn log_time(at: Moment) -> u64 {
+    (EPOCH + at).as_millis() as u64
+}
+
+impl Replay {
+    pub fn of(entries: Vec<Entry>, coverage: &mut Coverage) -> Replay {
+        let mut replay = Replay::default();
+        for Entry { written_at, data } in entries {
+            let (time, commands) = command::decode_entry(&data);
+            assert!(
+                time <= log_time(written_at + CLOCK_TOLERANCE),
+                "the log's time is ahead at {written_at:?}"
+            );
+            replay.now = replay.now.max(time);
+            let before = replay.times.last().map_or(Moment::ZERO, |(at, _)| *at);
+            replay.times.push((written_at.max(before), replay.now));
+            commands.for_each(|command| replay.apply(command.expect("a leader encoded it"), &data, coverage));
+        }
+        replay
+    }
+
+    /// The last step of a channel up to a place.
+    pub fn step(&self, name: &Name, place: usize) -> Option<&Step> {
+        let steps = self.steps.get(name)?;
+        steps[..steps.partition_point(|step| step.place <= place)].last()
+    }
+
+    /// A channel at a place.
+    pub fn state(&self, name: &Name, place: usize) -> Channel {
+        let Some(step) = self.step(name, place) else { return Channel::new(self.topics[&name.0].clone()) };
+        let mut channel = step.channel.clone();
+        channel
+            .age(self.times[place].1, |session| self.forgotten.get(&session).is_some_and(|at| *at <= place));
+        channel
+    }
+
+    fn apply(&mut self, command: Command, data: &Bytes, coverage: &mut Coverage) {
+        let now = self.now;
+        match command {
+            Command::Forget(session) => _ = self.forgotten.entry(session.0).or_insert(self.times.len() - 1),
+            Command::Topics(bytes) => self.set_topics(Cluster::decode(bytes).expect("a leader encoded it")),
+            Command::Recall(key, group, token) => self.amend(key, coverage, |channel| {
+                let is_it = |hold: &mut Hold| hold.token == token.0 && matches!(hold.owner, Owner::Loan(..));
+                channel.cursors.entry(group.0).and_modify(|cursor| _ = cursor.hold.take_if(is_it));
+            }),
+            Command::Touch(key) => {
+                *self.touches.entry(Bytes::copy_from_slice(key.name)).or_default() += 1;
+                self.amend(key, coverage, |channel| {
+                    if let Some(Expiry::Ttl(_)) = channel.life.form.expiry {
+                        channel.life.active_at = now;
+                    }
+                })
+            }
+            Command::Renew(key, group, token, until) => {
+                coverage.reach("leases_renewed_by_follows");
+                self.amend(key, coverage, |channel| {
+                    channel.cursors.entry(group.0).and_modify(|cursor| cursor.renew(token.0, now, until));
+                })
+            }
+            Command::Call(origin, action) => {
+                let outcome = self.call(origin.session.0, action, data, coverage);
+                let again =
+                    self.outcomes.insert((origin.session, origin.number), (self.times.len() - 1, outcome));
+                assert!(again.is_none(), "a call is in the log twice: {origin:?}");
+            }
+            _ => {}
+        }
+    }
+
+    fn set_topics(&mut self, cluster: Cluster) {
+        if cluster.version <= self.topics_version {
+            return;
+        }
+        self.topics_version = cluster.version;
+        self.topics = cluster.topics.into_iter().map(|topic| (topic.id, Rc::new(topic))).collect();
+        for ((topic, _), steps) in &mut self.steps {
+            let mut channel = steps.last().expect("it has had a call").channel.clone();
+            if let Some(topic) = self.topics.get(topic).filter(|&topic| *topic != channel.topic) {
+                channel.age(self.now, |session| self.forgotten.contains_key(&session));
+                channel.set_topic(topic.clone());
+                steps.push(Step { place: self.times.len() - 1, channel, is_deletion: false });
+            }
+        }
+    }
+
+    fn load(&self, key: Key, coverage: &mut Coverage) -> Result<(Name, Channel), Code> {
+        let topic = self.topics.get(&key.topic.0).ok_or(Code::UnknownTopic)?;
+        let name = (key.topic.0, Bytes::copy_from_slice(key.name));
+        let Some(Step { channel: before, .. }) = self.step(&name, usize::MAX) else {
+            return Ok((name, Channel::new(topic.clone())));
+        };
+        let mut channel = before.clone();
+        channel.age(self.now, |session| self.forgotten.contains_key(&session));
+        if before.is_past_its_expiry(self.now) {
+            coverage.reach(if channel.exists() { "expiries_put_off" } else { "expiries_by_form" });
+        }
+        let leases = |channel: &Channel| channel.cursors.values().filter(|it| is_leased(it)).count();
+        if leases(&channel) < leases(before) {
+            coverage.reach("leases_lapsed");
+        }
+        Ok((name, channel))
+    }
+
+    fn keep(&mut self, name: Name, channel: Channel, is_deletion: bool) {
+        self.steps.entry(name).or_default().push(Step { place: self.times.len() - 1, channel, is_deletion });
+    }
+
+    fn amend(&mut self, key: Key, coverage: &mut Coverage, change: impl FnOnce(&mut Channel)) {
+        if let Ok((name, mut channel)) = self.load(key, coverage) {
+            change(&mut channel);
+            self.keep(name, channel, false);
+        }
+    }
+
+    fn call(&mut self, session: u64, action: Action, data: &Bytes, coverage: &mut Coverage) -> Outcome {
+        match action {
+            Action::Send(message) => {
+                let Stored { topic, channel, .. } = Stored::decode(message).expect("a leader encoded it");
+                let terms = Terms { count: 1, ..Terms::default() };
+                match self.append(
+                    Key { topic, name: channel },
+                    &terms,
+                    vec![body(message, data)],
+                    coverage,
+                )? {
+                    answer::Kind::Appended(it) if it.verdict() != Verdict::IsClosed => {
+                        Ok(answer::Kind::Sent(it.end.expect("it has a message")))
+                    }
+                    _ => Err(Code::ChannelClosed),
+                }
+            }
+            Action::Append(bytes) => {
+                let append = Append::decode(bytes).expect("a leader encoded it");
+                let bodies = append.messages().map(|message| body(message, data)).collect();
+                self.append(append.key, &append.terms, bodies, coverage)
+            }
+            Action::Change(key, group, token, change) => {
+                let (name, mut channel) = self.load(key, coverage)?;
+                let answer = self.change(&mut channel, (group.0, token.0, session), change)?;
+                self.keep(name, channel, matches!(change, Change::Delete { .. }));
+                Ok(answer)
+            }
+            Action::Admin(_) => unreachable!("the control group is not replayed"),
+        }
+    }
+
+    fn append(&mut self, key: Key, terms: &Terms, bodies: Vec<Body>, coverage: &mut Coverage) -> Outcome {
+        let (name, mut channel) = self.load(key, coverage)?;
+        let before = channel.life.last;
+        let appended = channel.append(terms, self.now, &mut self.lives)?;
+        for (seq, body) in (before + 1..=channel.life.last).zip(bodies) {
+            // A new life knows no producer, and so takes its first append again.
+            let earlier = self.bodies.insert(body, channel.life.number);
+            let is_once = earlier.is_none_or(|life| terms.producer.is_some() && life != channel.life.number);
+            assert!(is_once, "a message is stored twice: {name:?} at {}", channel.at(seq));
+            let message = Message { channel: name.clone(), body, place: self.times.len() - 1 };
+            self.messages.insert(channel.at(seq), message);
+        }
+        self.keep(name, channel, false);
+        Ok(answer::Kind::Appended(appended))
+    }
+
+    fn change(&mut self, channel: &mut Channel, caller: (u32, u64, u64), change: Change) -> Outcome {
+        let ((group, token, session), now) = (caller, self.now);
+        let done = answer::Kind::Done(Empty {});
+        if let Change::Delete { force } = change {
+            if !channel.exists() || !force && channel.unread() > 0 {
+                return Err(if channel.exists() { Code::Unread } else { Code::NoSuchChannel });
+            }
+            channel.cursors.values_mut().for_each(Cursor::hand_back);
+            channel.die();
+            return Ok(done);
+        }
+        if token == 0 && group == EVERY_GROUP.0 {
+            let groups: Vec<u32> = channel.topic.groups.iter().map(|group| group.id).collect();
+            let outcomes = groups.into_iter().map(|group| self.change(channel, (group, 0, session), change));
+            return Vec::from_iter(outcomes).pop().unwrap_or(Err(Code::UnknownGroup));
+        }
+        let Channel { topic, life, cursors } = channel;
+        let cursor = cursors.get_mut(&group).ok_or(Code::UnknownGroup)?;
+        let owner = match change {
+            Change::Attach => Some(Owner::Session(session)),
+            Change::Lease { span } => Some(Owner::Lease { span: span.into(), lapses_at: 0 }),
+            Change::Borrow { turn } => {
+                let is_free = cursor.hold.is_none_or(|hold| hold.token == token) && !is_leased(cursor);
+                if !is_free || cursor.committed == life.last || cursor.opens_at() != 0 {
+                    return Err(Code::NotAvailable);
+                }
+                Some(Owner::Loan(session, cursor.committed + turn))
+            }
+            _ => None,
+        };
+        if let Some(owner) = owner {
+            self.tokens += 1;
+            cursor.hold = Some(Hold { token: self.tokens, round: 0, owner });
+            cursor.renew(self.tokens, now, 0);
+            life.active_at = if life.number == 0 { 0 } else { now };
+            return Ok(answer::Kind::Held(Held { token: self.tokens, ..Held::default() }));
+        }
+        if token != 0 {
+            cursor.fence(token, |owner| match owner {
+                Owner::Session(owner) | Owner::Loan(owner, _) => owner == session,
+                Owner::Lease { .. } => true,
+            })?;
+        }
+        if let Change::Commit(position) | Change::CommitAndSuspend { position, .. } = change {
+            let end = if life.number == 0 { (self.lives, u64::MAX) } else { (life.number, life.last) };
+            if (position.life, position.seq) > end {
+                return Err(Code::BeyondEnd);
+            }
+            if life.number != 0 && position.life == life.number {
+                if position.seq > cursor.committed {
+                    (cursor.committed, cursor.paused.attempts) = (position.seq, 0);
+                }
+                let has_had = |until: u64| cursor.committed >= until.min(life.last);
+                cursor.hold.take_if(|hold| matches!(hold.owner, Owner::Loan(_, until) if has_had(until)));
+                life.active_at = now;
+            }
+        }
+        let answer = match change {
+            Change::SuspendUntil(end) | Change::CommitAndSuspend { end, is_time: true, .. } => {
+                suspend(cursor, if end > now { end } else { 0 })
+            }
+            Change::SuspendFor(span) | Change::CommitAndSuspend { end: span, .. } => {
+                suspend(cursor, span.saturating_add(now + 1))
+            }
+            Change::Fail if cursor.committed == life.last => return Err(Code::NothingUnread),
+            Change::Fail => {
+                let paused = &mut cursor.paused;
+                paused.retry_at = now + 1 + (topic.backoff << paused.attempts.min(20)).min(topic.max_backoff);
+                paused.attempts += 1;
+                paused.parked |= (1..=paused.attempts).contains(&topic.max_attempts);
+                cursor.hand_back();
+                answer::Kind::Paused(cursor.paused)
+            }
+            _ => done,
+        };
+        match change {
+            Change::Resume => cursor.paused = Paused::default(),
+            Change::Detach => cursor.hold = None,
+            _ => {}
+        }
+        cursor.renew(token, now, 0);
+        Ok(answer)
+    }
+}
+
+fn suspend(cursor: &mut Cursor, until: u64) -> answer::Kind {
+    cursor.paused.suspended_until = until;
+    cursor.hand_back();
+    answer::Kind::Paused(cursor.paused)
+}
+
+pub fn is_leased(cursor: &Cursor) -> bool {
+    cursor.hold.is_some_and(|hold| matches!(hold.owner, Owner::Lease { .. }))
+}
+
+fn body(message: &[u8], data: &Bytes) -> Body {
+    let message = Stored::decode(message).and_then(|sent| sent.to_wire(Position::START, data));
+    let message = message.expect("a leader encoded it");
+    record::body(&message.body, &message.headers)
+}
