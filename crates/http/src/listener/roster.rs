@@ -28,6 +28,11 @@ const KEEP_ALIVE: Duration = Duration::from_secs(75);
 const SPARE: usize = 512;
 /// HTTP/2 has many on one connection.
 const READS_PER_PLACE: usize = 4;
+/// Of requests other than live reads. With more under way in all, a connection that has many of them is cut when it
+/// adds one. A caller that has never been let in has the lower bound.
+const MAX_REQUESTS: usize = 65_536;
+const MAX_STRANGERS_REQUESTS: usize = 4_096;
+const MANY_REQUESTS: u32 = 8;
 /// Connections that have been cut, and whose tasks have yet to close them.
 const MAX_LEAVING: usize = 32;
 const SWEEP_EVERY: Duration = Duration::from_millis(250);
@@ -64,7 +69,7 @@ struct Connection {
     reads: u32,
     ticket: u64,
     since: Instant,
-    patience: Duration,
+    is_trusted: bool,
 }
 
 /// For the metrics.
@@ -112,7 +117,7 @@ impl Roster {
             state.displace();
         }
         let (cutter, since) = (Some(task.cutter()), Instant::now());
-        let connection = Connection { cutter, requests: 0, reads: 0, ticket: 0, since, patience: PATIENCE };
+        let connection = Connection { cutter, requests: 0, reads: 0, ticket: 0, since, is_trusted: false };
         let key = state.connections.insert(connection);
         state.enlist(key);
         self.sockets.set_http(state.connections.len());
@@ -159,7 +164,7 @@ impl State {
         let idle = self.idle.values().map(|&key| (key, &self.connections[key]));
         let overdue = idle
             .take_while(|(_, connection)| now >= connection.since + PATIENCE)
-            .filter(|(_, connection)| now >= connection.since + connection.patience);
+            .filter(|(_, connection)| !connection.is_trusted || now >= connection.since + KEEP_ALIVE);
         overdue.map(|(key, _)| key).collect::<Vec<_>>().into_iter().for_each(|key| self.cut(key));
     }
 
@@ -203,6 +208,11 @@ impl Seat {
     pub(super) fn begin(&self, make: impl FnOnce(usize) -> Exchange) -> Arc<Exchange> {
         let mut state = self.roster.state.lock();
         state.change(self.key, |connection| connection.requests += 1);
+        let Connection { requests, reads, is_trusted, .. } = state.connections[self.key];
+        let most = if is_trusted { MAX_REQUESTS } else { MAX_STRANGERS_REQUESTS };
+        if requests - reads > MANY_REQUESTS && state.exchanges.len() - state.reads >= most {
+            state.cut(self.key);
+        }
         let entry = state.exchanges.vacant_entry();
         let exchange = Arc::new(make(entry.key()));
         entry.insert(Arc::downgrade(&exchange));
@@ -210,7 +220,7 @@ impl Seat {
     }
 
     pub(super) fn trust(&self) {
-        self.roster.state.lock().connections[self.key].patience = KEEP_ALIVE;
+        self.roster.state.lock().connections[self.key].is_trusted = true;
     }
 
     pub(super) fn begin_read(&self) -> Result<(), Error> {
@@ -242,5 +252,47 @@ impl Drop for Seat {
         state.delist(self.key);
         state.connections.remove(self.key);
         self.roster.sockets.set_http(state.connections.len());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn roster() -> Arc<Roster> {
+        Arc::new(Roster::new(200, Arc::default(), Arc::default()))
+    }
+
+    /// A connection that begins so many requests, and finishes none.
+    fn connect(roster: &Arc<Roster>, requests: usize, is_trusted: bool) -> AbortHandle {
+        let (seat, task) = roster.admit();
+        let cutter = task.cutter();
+        task.spawn(async move {
+            is_trusted.then(|| seat.trust());
+            let _begun: Vec<_> = (0..requests).map(|_| Exchange::begin(seat.clone())).collect();
+            std::future::pending().await
+        });
+        cutter
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_idle_connection_lasts_longer_if_its_caller_has_been_let_in() {
+        let roster = roster();
+        let all =
+            [(0, false), (0, true), (1, false)].map(|(requests, trust)| connect(&roster, requests, trust));
+        tokio::time::sleep(PATIENCE + 2 * SWEEP_EVERY).await;
+        assert_eq!(all.each_ref().map(AbortHandle::is_aborted), [true, false, false]);
+        tokio::time::sleep(KEEP_ALIVE).await;
+        assert_eq!(all.each_ref().map(AbortHandle::is_aborted), [true, true, false]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn strangers_with_many_requests_each_are_bounded_and_hinder_no_other() {
+        let roster = roster();
+        (0..100).for_each(|_| drop(connect(&roster, 256, false)));
+        let others = [connect(&roster, 1, false), connect(&roster, 256, true)];
+        tokio::time::sleep(SWEEP_EVERY).await;
+        assert_eq!(roster.state.lock().exchanges.len(), MAX_STRANGERS_REQUESTS + 1 + 256);
+        assert!(!others.iter().any(AbortHandle::is_aborted));
     }
 }

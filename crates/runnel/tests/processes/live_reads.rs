@@ -245,6 +245,29 @@ async fn idle_callers_displace_no_reader_and_readers_no_probe() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[cfg(target_os = "linux")]
+async fn readers_leave_the_broker_its_open_files() {
+    use rustix::process::{Pid, Resource, Rlimit, prlimit};
+
+    let (cluster, http) = watched_cluster(1);
+    let limit = Rlimit { current: Some(400), maximum: Some(400) };
+    prlimit(Pid::from_raw(cluster.pid(NodeId(1)).unwrap() as i32), Resource::Nofile, limit).unwrap();
+    create(http[0], "full");
+    let mut readers = vec![];
+    for _ in 0..400 {
+        let mut connection = plain(http[0]).connect().await.unwrap();
+        let answer = connection.ask("GET /v1/stream/full?offset=-1&live=sse", &[], "");
+        readers.extend(Events::of(in_time("an answer", answer).await.unwrap()).await);
+    }
+    assert!((100..200).contains(&readers.len()), "{} got in", readers.len());
+
+    let _idle: Vec<_> = (0..400).map(|_| TcpStream::connect(http[0]).unwrap()).collect();
+    assert_eq!(probe(http[0], "/readyz"), Some((200, "serving".into())));
+    send(&cluster.client().await, "full", 0).await;
+    join_all(readers.iter_mut().map(|events| take_numbers(events, 0..1))).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn on_one_http2_connection_each_read_ends_alone_for_its_token_its_key_or_not_reading() {
     let address = runnel_bench::cluster::free_addresses(1).unwrap()[0];
     let guarded = Guarded::start(1, &["--http", &address.to_string()]);
