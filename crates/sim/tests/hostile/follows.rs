@@ -129,18 +129,21 @@ fn only_a_follow_that_does_not_go_on_renews_a_ttl_and_one_that_waits_finds_the_c
 #[test]
 fn what_was_read_for_a_lease_is_judged_again_before_it_goes_out() {
     let commit = Kind::Commit(Position::new(1, 1));
-    for (is_the_holder_s, change, answers) in [
+    let cases = [
         (false, suspend(), &[][..]),
         (false, Kind::Attach(wire::Attach::default()), &["DISPLACED"]),
         (false, Kind::Delete(wire::Delete { force: true }), &[]),
         (true, Kind::Fail(Empty {}), &[]),
         (true, commit, &["[2]"]),
-    ] {
+    ];
+    for ((is_the_holder_s, change, answers), goes_on) in
+        cases.iter().flat_map(|case| [(case.clone(), true), (case.clone(), false)])
+    {
         let mut scene = Scene::new();
         scene.start(0, append(1, Form::default()));
         let token = scene.lease(60_000);
         scene.node.late_reads = Some(Vec::new());
-        scene.start(token, Kind::Follow(after(0)));
+        scene.start(token, Kind::Follow(Follow { goes_on, ..after(0) }));
         scene.run(5);
         scene.start(if is_the_holder_s { token } else { 0 }, change);
         scene.run(5);
