@@ -4,10 +4,11 @@ use std::error::Error;
 
 use goldenscript::{Argument, Command};
 use proptest::prelude::*;
-use runnel_proto::wire::{Group, Topic};
+use runnel_proto::wire::form::Expiry;
+use runnel_proto::wire::{Form, Group, Topic};
 use runnel_proto::{Code, NEVER, Token};
 
-use super::{Era, Eras, Record};
+use super::{Era, Eras, NO_SESSION, Record, Terms};
 use crate::ids::{GroupId, SessionId};
 use crate::message::{Address, Location};
 
@@ -49,7 +50,8 @@ impl Shard {
 
     fn act(&mut self, verb: &str, [a, b, c]: [u64; 3]) -> Result<(), Code> {
         let (mut record, settings, now) = (self.record(), self.eras.topic().clone(), self.now);
-        let hold = (GroupId(1), Token(a), SESSION);
+        let session = if record.leased(GroupId(1), Token(a)).is_ok() { NO_SESSION } else { SESSION };
+        let hold = (GroupId(1), Token(a), session);
         match verb {
             "at" => self.now = a,
             "settings" => self.eras.change(&topic(a, b, c as u32), now),
@@ -59,9 +61,23 @@ impl Shard {
                 Location { address: Address(now), length: 9 },
                 &mut self.lives,
             )?),
+            "create" => {
+                let expiry = Some(if b % 2 == 0 { Expiry::Ttl(a) } else { Expiry::ExpiresAt(now + a) });
+                let terms = Terms { form: Form { expiry, ..Form::default() }, ..Terms::default() };
+                record.accept(&terms, &settings, now, &mut self.lives)?;
+            }
             "attach" => {
                 self.tokens += 1;
                 record.attach(GroupId(1), Token(self.tokens), SESSION, now)?;
+            }
+            "lease" => {
+                self.tokens += 1;
+                record.lease(GroupId(1), Token(self.tokens), a as u32, now)?;
+            }
+            "renew" => record.renew(hold.0, hold.1, now, b).then_some(()).ok_or(Code::HoldLost)?,
+            "borrow" => {
+                record.borrow((GroupId(1), Token(self.tokens + 1), SESSION), Token(a), 9, now)?;
+                self.tokens += 1;
             }
             "commit" => record.commit(hold, runnel_proto::Position::new(b, c), now, self.lives)?,
             "suspend" => record.held(hold.0, hold.1, hold.2)?.suspend(b),
@@ -96,6 +112,9 @@ impl goldenscript::Runner for Shard {
         };
         for cursor in &record.cursors {
             line += &format!(", group {} at {}", cursor.group, cursor.committed);
+            if cursor.is_leased() {
+                line += &format!(" leased as {} until {}", cursor.token, cursor.lapses_at);
+            }
             line += &match cursor.open_at() {
                 0 => String::new(),
                 runnel_proto::NEVER => " parked".into(),
@@ -132,7 +151,7 @@ fn settings_that_change_back_and_forth_leave_few_eras() {
 
 proptest! {
     #[test]
-    fn forgetting_eras_changes_no_record(steps in prop::collection::vec((0..15u8, 0..90u64, 0..90u64), 0..120)) {
+    fn forgetting_eras_changes_no_record(steps in prop::collection::vec((0..17u8, 0..90u64, 0..90u64), 0..120)) {
         let (mut forgetful, mut mindful) = (Shard::new(), Shard::new());
         // Every record that was ever stored, as if its channel had lain dormant since.
         let mut dormant = Vec::new();
@@ -145,6 +164,7 @@ proptest! {
                 6 | 7 => ("commit", [token, record.life, record.last.saturating_sub(a % 2)]),
                 8 => ("suspend", [token, now + a, 0]),
                 9 => ("resume", [token, 0, 0]),
+                15 | 16 => ("create", [a, b, 0]),
                 _ => {
                     let long = |time| if time % 7 == 0 { NEVER } else { 2 * time };
                     let groups = if kind >= 13 { b as u32 % 4 } else { mindful.eras.topic().groups.len() as u32 };
@@ -167,7 +187,7 @@ proptest! {
 
     /// One replica may have dropped or rewritten a record at any moment at which another has not.
     #[test]
-    fn settling_early_changes_no_later_answer(steps in prop::collection::vec((0..8u8, 0..90u64, 0..90u64), 0..120)) {
+    fn settling_early_changes_no_later_answer(steps in prop::collection::vec((0..9u8, 0..90u64, 0..90u64), 0..120)) {
         let (mut lazy, mut eager) = (Shard::new(), Shard::new());
         for (kind, a, b) in steps {
             let (record, token) = (lazy.record(), lazy.tokens);
@@ -177,6 +197,7 @@ proptest! {
                 4 => ("settings", [a, b, 1 + b % 2]),
                 5 => ("attach", [0; 3]),
                 6 => ("commit", [token, record.life, record.last.saturating_sub(a % 2)]),
+                8 => ("create", [a, b, 0]),
                 _ => ("suspend", [token, lazy.now + a, 0]),
             };
             prop_assert_eq!(lazy.act(verb, numbers), eager.act(verb, numbers));

@@ -24,10 +24,11 @@ impl State {
     pub(super) fn send(
         &mut self,
         slot: SlotId,
+        topic: TopicId,
         record: &mut Record,
         location: Location,
     ) -> Result<Outcome, Code> {
-        let (topic, time, mut lives) = (self.table.get(slot).0.topic, self.summary.time, self.summary.lives);
+        let (time, mut lives) = (self.summary.time, self.summary.lives);
         let eras = self.summary.eras(topic).ok_or(Code::UnknownTopic)?;
         eras.census.admit(eras.topic(), !record.exists(), true, time)?;
         let run = record.send(eras.topic(), time, location, &mut lives)?;
@@ -54,8 +55,7 @@ impl State {
         if is_accepted(verdict) {
             eras.census.admit(eras.topic(), !record.exists(), terms.count != 0, time)?;
             record.accept(terms, eras.topic(), time, &mut lives)?;
-            // Each message costs memory until the next checkpoint, which comes by this count.
-            counters.calls_applied += terms.count.saturating_sub(1);
+            counters.bulk += terms.count.saturating_sub(1);
             let history = eras.topic().history;
             self.summary.lives = lives;
             for location in append.messages().map(|message| entry.locate(message)) {

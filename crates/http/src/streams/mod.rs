@@ -7,10 +7,13 @@ mod asked;
 mod body;
 mod caller;
 mod chunk;
+mod extensions;
 mod headers;
 mod json;
 mod leftovers;
+mod live;
 mod offset;
+mod openapi;
 mod origins;
 mod read;
 mod tally;
@@ -28,6 +31,7 @@ use runnel_client::{Client, Failure};
 
 use crate::{Config, Problem};
 use asked::Asked;
+pub use openapi::describe;
 pub use origins::Origins;
 pub use tally::Tally;
 
@@ -39,6 +43,7 @@ pub struct Streams {
     client: OnceLock<Result<Client, Failure>>,
     tokens: caller::Tokens,
     bodies: body::Bodies,
+    feeds: Arc<live::Feeds>,
 }
 
 impl Streams {
@@ -60,6 +65,7 @@ pub fn routes(config: Arc<Config>, tally: Tally) -> Router {
         client: OnceLock::new(),
         tokens: caller::Tokens::new(config.token_keys.clone()),
         bodies: body::Bodies::default(),
+        feeds: Arc::default(),
     };
     Router::new()
         .route("/v1/stream/{*channel}", any(answer))
@@ -73,18 +79,28 @@ pub fn routes(config: Arc<Config>, tally: Tally) -> Router {
 async fn answer(State(streams): State<Arc<Streams>>, request: Request) -> Result<Response, Problem> {
     let (head, body) = request.into_parts();
     let asked = Asked::new(head, &streams.tokens)?;
+    if let Some(call) = extensions::call(&asked)? {
+        return extensions::make_call(&streams, &asked, call, body).await;
+    }
     match asked.method {
         Method::PUT => write::create(&streams, &asked, body).await,
         Method::POST => write::append(&streams, &asked, body).await,
         Method::DELETE => write::delete(&streams, &asked).await,
         Method::HEAD => read::head(&streams, &asked).await,
-        Method::GET => match asked.parameter("live")? {
-            None => read::catch_up(&streams, &asked).await,
-            Some(_) => Err(Problem::bad_request("`live` must be long-poll or sse")),
-        },
+        Method::GET => live::resume(&asked, get(&streams, &asked)).await,
         _ => {
             let problem = Problem::new(StatusCode::METHOD_NOT_ALLOWED, format!("a stream takes {METHODS}"));
             Ok(([(header::ALLOW, METHODS)], problem).into_response())
         }
+    }
+}
+
+async fn get(streams: &Streams, asked: &Asked) -> Result<Response, Problem> {
+    if extensions::is_own_read(asked)? {
+        return extensions::read(streams.client()?, asked).await;
+    }
+    match live::Live::begin(asked)? {
+        Some(live) => live::read(streams, asked, live).await,
+        None => read::catch_up(streams, asked).await,
     }
 }

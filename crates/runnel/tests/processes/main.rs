@@ -4,6 +4,7 @@
 
 mod harness;
 
+mod appends;
 mod bad_input;
 mod calls;
 mod census;
@@ -31,7 +32,10 @@ mod full_index;
 mod growing;
 mod healing;
 mod holds;
+mod http_calls;
+mod http_holds;
 mod leases;
+mod live_reads;
 mod metrics;
 #[cfg(target_os = "linux")]
 mod names;
@@ -47,6 +51,8 @@ mod rights;
 mod scenarios;
 mod serve;
 mod stopping;
+mod stream_access;
+mod streams;
 mod tls;
 mod tokens;
 mod topics;

@@ -6,6 +6,7 @@ use proptest::option;
 use proptest::prelude::*;
 use proptest::sample::select;
 use runnel_proto::Position;
+use runnel_proto::wire::form::Expiry;
 use runnel_proto::wire::{self, Empty, admin, call, read, request, suspend};
 
 use crate::node::{EPOCH, SHARD};
@@ -44,6 +45,20 @@ fn send() -> impl Strategy<Value = wire::Send> {
         body: vec![7; bytes].into(),
         headers: vec![wire::Header::default(); headers],
     })
+}
+
+fn follow() -> impl Strategy<Value = wire::Follow> {
+    use wire::follow::Start;
+    let start = prop_oneof![4 => position().prop_map(Start::After), 1 => Just(Start::AtEnd(Empty {}))];
+    (option::weighted(0.8, start), small_number(), small_number(), any::<bool>(), number())
+        .prop_map(|(start, wait, max_bytes, goes_on, round)| wire::Follow {
+            start,
+            wait,
+            max_bytes,
+            goes_on,
+            round,
+        })
+        .boxed()
 }
 
 prop_compose! {
@@ -97,6 +112,8 @@ fn call_kind() -> impl Strategy<Value = call::Kind> {
         3 => (number(), prefix(), small_number())
             .prop_map(|(member, prefix, room)| Kind::Join(wire::Join { member, prefix, room })),
         2 => small_number().prop_map(Kind::Extend),
+        2 => small_number().prop_map(Kind::Lease),
+        6 => follow().prop_map(Kind::Follow),
         3 => (small_number(), number(), option::of(position()), small_number(), small_number()).prop_map(|(window, round, taken, deadline, elapsed)| {
             Kind::Reattach(wire::Reattach { window, round, taken, deadline, elapsed })
         }),
@@ -125,6 +142,24 @@ prop_compose! {
         let is_control = matches!(kind, Some(call::Kind::Admin(_) | call::Kind::Describe(_)));
         let (shard, number) = (shard.unwrap_or(if is_control { 0 } else { SHARD }), number.unwrap_or(0));
         wire::Call { shard, number, awaited, topic: topic.into(), channel, group: group.into(), token, kind }
+    }
+}
+
+prop_compose! {
+    /// Of the channel that most other calls name.
+    pub fn append()(
+        topic in select(vec!["default", "default", "streams"]),
+        (mode, messages) in (select(vec![0, 0, 0, 1, 2, 3, -1]), vec(send(), 0..4)),
+        (content_type, closed) in (select(vec!["", "", "a/b", "A/B;c", ";", "\n"]), prop::bool::weighted(0.15)),
+        expiry in option::of(prop_oneof![number().prop_map(Expiry::Ttl), number().prop_map(Expiry::ExpiresAt)]),
+        order in prop_oneof![3 => Just(Bytes::new()), 1 => channel()],
+        producer in option::weighted(0.4, (channel(), number(), prop_oneof![Just(0), number()])),
+    ) -> request::Kind {
+        let form = Some(wire::Form { content_type: content_type.into(), closed, expiry });
+        let producer = producer.map(|(id, epoch, seq)| wire::Producer { id, epoch, seq });
+        let kind = Some(call::Kind::Append(Box::new(wire::Append { mode, messages, form, order, producer })));
+        let (topic, channel) = (topic.into(), "chat".into());
+        request::Kind::Call(wire::Call { shard: SHARD, topic, channel, kind, ..wire::Call::default() })
     }
 }
 

@@ -2,11 +2,12 @@
 
 use std::fs;
 
+use runnel_core::append::Append;
 use runnel_core::census::Full;
-use runnel_core::channel::Key;
+use runnel_core::channel::{Eras, Key, Record};
 use runnel_core::command::{Action, Change, Command, Membership, Origin};
 use runnel_core::ids::{GroupId, ReplicaId, SessionId, SpaceId, TopicId};
-use runnel_core::message::Stored;
+use runnel_core::message::{Address, Location, Stored};
 use runnel_core::storage::{EntryHeader, Log, Mark};
 use runnel_proto::{Position, Token, wire};
 use runnel_store::{Folder, Identity};
@@ -87,7 +88,10 @@ fn the_commands_of_an_entry() {
         change(Change::Delete { force: true }),
         change(Change::Borrow { turn: 5 }),
         change(Change::CommitAndSuspend { position: Position::new(5, 6), end: 7, is_time: true }),
+        change(Change::Lease { span: 5 }),
         Command::Recall(key, GroupId(2), Token(4)),
+        Command::Touch(key),
+        Command::Renew(key, GroupId(2), Token(4), 5),
         Command::Swept(TopicId(1), 2),
         Command::Full(TopicId(1), Full { of_channels: true, of_bytes: false }),
     ];
@@ -112,9 +116,63 @@ fn the_commands_of_an_entry() {
         "050203010104636861740204080100",
         "050203010104636861740204090500",
         "0502030101046368617402040b050607",
+        "0502030101046368617402040c0500",
         "0a0104636861740204",
+        "0e010463686174",
+        "0f010463686174020405",
         "0b0102",
         "0c010100",
     ];
     assert_eq!(encoded, expected);
+}
+
+#[test]
+fn an_append_and_the_record_that_it_makes() {
+    let expiry = Some(wire::form::Expiry::Ttl(300));
+    let call = wire::Append {
+        mode: wire::append::Mode::New.into(),
+        messages: vec![wire::Send { body: "hi".into(), headers: Vec::new() }],
+        form: Some(wire::Form { content_type: "a/b".into(), closed: true, expiry }),
+        order: "09".into(),
+        producer: Some(wire::Producer { id: "p".into(), epoch: 5, seq: 0 }),
+    };
+    let (mut append, mut command) = (Vec::new(), Vec::new());
+    Append::encode(&mut append, Key { topic: TopicId(1), name: b"chat" }, 1_000, &call);
+    let origin = Origin { session: SessionId(2), number: 3, awaited: 1 };
+    Command::Call(origin, Action::Append(&append)).encode(&mut command);
+    assert_eq!(
+        hex(&command),
+        "10020301350104636861740203ac0203612f6202303901879b441d19e520bedecc62a6b021b95d0500010f4b4c4964010463686174e807006869"
+    );
+
+    let (topic, location) = (wire::Topic::default(), Location { address: Address(7), length: 9 });
+    let (mut plain, mut formed) = (Record::default(), Record::default());
+    plain.send(&topic, 1_000, location, &mut 3).unwrap();
+    formed.accept(&Append::decode(&append).unwrap().terms, &topic, 1_000, &mut 3).unwrap();
+    formed.push(topic.history, 1_000, location);
+    let encoded = [plain, formed].map(|record| {
+        let mut bytes = Vec::new();
+        record.encode(&mut bytes);
+        hex(&bytes)
+    });
+    assert_eq!(
+        encoded,
+        [
+            "000401e80701010000000709",
+            "000401e80701810100000003ac0203612f6202303901879b441d19e520bedecc62a6b021b95d0500000709"
+        ]
+    );
+}
+
+#[test]
+fn a_lease_in_a_record() {
+    let groups = vec![wire::Group { id: 2, name: "g".into() }];
+    let eras = Eras::new(wire::Topic { groups, ..wire::Topic::default() }, 0);
+    let (mut record, mut bytes) = (Record::default(), Vec::new());
+    record.settle(&eras, 0, |_| true);
+    record.lease(GroupId(2), Token(4), 8, 5).unwrap();
+    record.encode(&mut bytes);
+    assert_eq!(hex(&bytes), "000000000000010200040008f70700");
+    record.settle(&eras, 1_015, |_| true);
+    assert!(record.is_vacant());
 }
