@@ -17,6 +17,7 @@ mod openapi;
 mod origins;
 mod read;
 mod tally;
+mod turns;
 mod write;
 
 use std::sync::{Arc, OnceLock};

@@ -1,25 +1,16 @@
 //! PUT, POST and DELETE. The first two are one `append` each, whose conditions the channel's shard decides.
 
-use std::time::Duration;
-
 use axum::body::Body;
 use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use runnel_auth::Action;
 use runnel_client::{
-    Append, AppendMode, Appended, Bytes, Channel, Client, Code, Error, Expiry, Failure, Form, Producer,
-    Verdict, wire,
+    Append, AppendMode, Appended, Bytes, Code, Error, Expiry, Form, Producer, Verdict, wire,
 };
 
 use super::asked::{Asked, Family};
-use super::{Streams, extensions, headers, json};
+use super::{Streams, extensions, headers, json, turns};
 use crate::Problem;
-
-/// A producer has several requests under way, on connections of their own and perhaps to different nodes. One that
-/// has overtaken another is tried again after each of these pauses, in milliseconds, before it is told of a gap.
-const GAP_PAUSES: [u64; 5] = [2, 8, 30, 110, 350];
-/// One that is further ahead has not merely overtaken.
-const MAX_OVERTAKEN: u64 = 64;
 
 pub async fn create(streams: &Streams, asked: &Asked, body: Body) -> Result<Response, Problem> {
     let channel = asked.channel(Action::Send)?;
@@ -68,7 +59,7 @@ pub async fn append(streams: &Streams, asked: &Asked, body: Body) -> Result<Resp
     let producer = producer(asked)?;
     let append = Append { mode: mode.into(), messages, form: Some(form), order, producer: producer.clone() };
     asked.caller.confirm()?;
-    let appended = in_turn(streams.client()?, channel, append).await?;
+    let appended = turns::append(streams.client()?, channel, append).await?;
     Ok(report(&appended, producer, !body.bytes.is_empty()))
 }
 
@@ -76,26 +67,6 @@ pub async fn delete(streams: &Streams, asked: &Asked) -> Result<Response, Proble
     let (channel, force) = (asked.channel(Action::Admin)?, asked.flag("force")?);
     streams.client()?.delete(channel, force).await?;
     Ok(StatusCode::NO_CONTENT.into_response())
-}
-
-async fn in_turn(client: &Client, channel: Channel, append: Append) -> Result<Appended, Failure> {
-    let Some(seq) = append.producer.as_ref().map(|producer| producer.seq) else {
-        return client.append(channel, append).await;
-    };
-    for pause in GAP_PAUSES {
-        let appended = client.append(&channel, append.clone()).await?;
-        let overtaken = match appended.verdict() {
-            Verdict::Gap => seq.saturating_sub(appended.producer),
-            Verdict::EpochBegunLate => seq,
-            _ => 0,
-        };
-        if !(1..=MAX_OVERTAKEN).contains(&overtaken) {
-            return Ok(appended);
-        }
-        // Those that wait together then come back in their order.
-        tokio::time::sleep(Duration::from_millis(pause + 2 * overtaken)).await;
-    }
-    client.append(channel, append).await
 }
 
 fn report(appended: &Appended, producer: Option<Producer>, has_body: bool) -> Response {

@@ -1,0 +1,53 @@
+//! A producer has several requests under way, on connections of their own and perhaps to different nodes. One that has
+//! overtaken another waits for the channel to grow and is tried again, before it is told of a gap.
+
+use std::time::Duration;
+
+use runnel_client::{Append, Appended, Channel, Client, Failure, Follow, FollowStart, Position, Verdict};
+use tokio::time::Instant;
+
+const PATIENCE: Duration = Duration::from_millis(500);
+/// One that is further ahead has not merely overtaken.
+const MAX_OVERTAKEN: u64 = 64;
+/// Other producers make the channel grow too, and each try is written to the log.
+const MAX_TRIES: usize = 16;
+/// Where there is nothing to follow, as before the channel's birth.
+const PAUSE: Duration = Duration::from_millis(30);
+
+pub async fn append(client: &Client, channel: Channel, append: Append) -> Result<Appended, Failure> {
+    let Some(seq) = append.producer.as_ref().map(|producer| producer.seq) else {
+        return client.append(channel, append).await;
+    };
+    let deadline = Instant::now() + PATIENCE;
+    for _ in 1..MAX_TRIES {
+        let appended = client.append(&channel, append.clone()).await?;
+        let overtaken = match appended.verdict() {
+            Verdict::Gap => seq.saturating_sub(appended.producer),
+            Verdict::EpochBegunLate => seq,
+            _ => 0,
+        };
+        if !(1..=MAX_OVERTAKEN).contains(&overtaken) || Instant::now() >= deadline {
+            return Ok(appended);
+        }
+        let growth = growth(client, &channel, appended.end.unwrap_or_default(), overtaken);
+        if let Ok(Err(_)) = tokio::time::timeout_at(deadline, growth).await {
+            tokio::time::sleep(PAUSE).await;
+        }
+    }
+    client.append(channel, append).await
+}
+
+/// Each append that is missing will bring a message at least.
+async fn growth(client: &Client, channel: &Channel, mut end: Position, by: u64) -> Result<(), Failure> {
+    let (enough, wait) = (end.seq + by, PATIENCE.as_millis() as u32);
+    while end.seq < enough {
+        let start = Some(FollowStart::After(end));
+        let follow = Follow { start, wait, max_bytes: 1, goes_on: true, ..Follow::default() };
+        let followed = client.follow(channel, follow).await?;
+        if followed.messages.is_empty() {
+            break;
+        }
+        end = followed.end.unwrap_or_default();
+    }
+    Ok(())
+}
