@@ -20,7 +20,7 @@ Of the 30.1 MiB, 13 came at one moment and were not charged to any node. We did 
 
 So we hand the system less with 12M channels, and are sometimes charged more: the log's threads were charged 2.1 times the bytes that they wrote in one run and 4.7
 times in the next. In the nine minutes, on a busy machine, it was 340 KiB/s against 129, for 6.7 MB of log against 9.0. We suspect large pages of the file system's cache, which count whole
-when one block is dirtied, and have not shown it.
+when one block is dirtied, and had not shown it; [later we did](146-pages-of-a-former-life.md).
 
 We could start the pauses at a quarter of the shortest `history`. The scenario would then write nothing, but only because the round had moved out of its minute, and
 a quiet shard's segments would be reclaimed later. We left it.
