@@ -12,7 +12,7 @@ use super::replay::{Name, Replay, is_leased, log_time};
 use super::{Exchange, Said};
 use crate::agenda::Moment;
 use crate::coverage::Coverage;
-use crate::record::{self, PASSING_GROUP, PATIENCE, UNRECORDED_TOPIC};
+use crate::record::{self, CLOCK_TOLERANCE, PASSING_GROUP, PATIENCE, UNRECORDED_TOPIC};
 
 /// Refusals that only a channel's state can give rise to.
 const OF_THE_STATE: [Code; 9] = [
@@ -154,7 +154,7 @@ impl<'a> Judge<'a> {
     }
 
     fn outcome(&mut self, exchange: &Exchange) {
-        use call::Kind::{Attach, Delete, Fail, Lease, Suspend};
+        use call::Kind::{Append, Attach, Delete, Fail, Lease, Suspend};
         let said = match exchange.answer.clone() {
             answer::Kind::Refused(error) => Err(error.code()),
             answer::Kind::Held(held) => Ok(answer::Kind::Held(Held { token: held.token, ..Held::default() })),
@@ -167,6 +167,12 @@ impl<'a> Judge<'a> {
             Ok(answer::Kind::Appended(appended)) => self.coverage.reach(appended.verdict().as_str_name()),
             Err(Code::ChannelClosed) => self.coverage.reach("sends_to_closed_channels"),
             _ => {}
+        }
+        if matches!(exchange.call.kind, Some(Append(_) | Lease(_))) {
+            // A ttl and a lease count from the log's time, and so end early by as much as that is behind.
+            let (written_at, time) = self.replay.times[*place];
+            let made_at = log_time(written_at.min(exchange.asked_at));
+            assert!(time + 2 * CLOCK_TOLERANCE.as_millis() as u64 >= made_at, "the log's time is behind: {time}\n{exchange:?}");
         }
         self.shown.raise(self.now, *place);
         if said.is_ok()
