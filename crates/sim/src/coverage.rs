@@ -84,6 +84,7 @@ const OWN: &[&str] = &[
     "leases_renewed_by_follows",
     "leases_lapsed",
     "lapsed_leases_lent",
+    "leaders_deposed_unawares",
 ];
 
 /// Counts by their source and name. One that is known and has never moved is 0.

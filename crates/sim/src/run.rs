@@ -102,6 +102,7 @@ pub fn simulate(seed: u64) -> Transcript {
     let storm = (Some(&mut nemesis).filter(|_| !chance.one_in(20)), operator.as_mut());
     run(&mut world, (&mut workload, streams.as_mut()), storm, storm_ends);
     nemesis.retire(&mut world);
+    streams.iter_mut().for_each(|streams| streams.is_stormy = false);
     operator.into_iter().for_each(|operator| operator.retire(&mut world));
     world.heal();
     run(

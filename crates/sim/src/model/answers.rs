@@ -172,7 +172,10 @@ impl<'a> Judge<'a> {
             // A ttl and a lease count from the log's time, and so end early by as much as that is behind.
             let (written_at, time) = self.replay.times[*place];
             let made_at = log_time(written_at.min(exchange.asked_at));
-            assert!(time + 2 * CLOCK_TOLERANCE.as_millis() as u64 >= made_at, "the log's time is behind: {time}\n{exchange:?}");
+            assert!(
+                time + 2 * CLOCK_TOLERANCE.as_millis() as u64 >= made_at,
+                "the log's time is behind: {time}\n{exchange:?}"
+            );
         }
         self.shown.raise(self.now, *place);
         if said.is_ok()

@@ -12,13 +12,13 @@ use std::time::Duration;
 
 use runnel_check::history::Name;
 use runnel_client::protocol::Operation;
-use runnel_client::{Channel, TopicChange};
+use runnel_client::{Channel, NodeId, TopicChange};
 use runnel_proto::name::STREAMS;
 
 use crate::agenda::{Agenda, millis};
 use crate::chance::Chance;
 use crate::record::{FEEDS, PASSING_GROUP, Subject, UNRECORDED_TOPIC};
-use crate::world::{Ticket, World};
+use crate::world::{ClientId, Ticket, World};
 use readers::{Reaction, Reader};
 use writers::{Producer, Writing};
 
@@ -36,6 +36,8 @@ enum Action {
     Lease,
     /// A plain batch or follow on a channel of the ordinary workload, which the history has lines for.
     Recorded,
+    /// A fault, and a flurry of calls on one channel while two nodes lead its shard.
+    Depose,
 }
 
 pub enum Intent {
@@ -43,6 +45,8 @@ pub enum Intent {
     Follow(Reader),
     /// A producer's append, once more.
     Repeat(Writing),
+    ActOn(Subject),
+    Rejoin(NodeId, ClientId),
 }
 
 /// Why a call was made.
@@ -70,6 +74,8 @@ pub struct Streams {
     longest_body: u64,
     /// It rises with each append that has an `order`.
     order: u64,
+    /// Whether there may be faults.
+    pub is_stormy: bool,
 }
 
 impl Streams {
@@ -93,6 +99,7 @@ impl Streams {
             (Follow, 20),
             (Lease, 12),
             (Recorded, 10),
+            (Depose, 4),
         ]);
         actions.extend([Create, Append, Append, Append, Append, Follow, Follow, Lease]);
         Streams {
@@ -110,6 +117,7 @@ impl Streams {
             longest_batch: chance.scaled(3..40),
             longest_body: chance.scaled(16..1_024),
             order: 0,
+            is_stormy: true,
             chance,
         }
     }
@@ -122,6 +130,14 @@ impl Streams {
         match intent {
             Intent::Follow(reader) => self.follow(reader, world),
             Intent::Repeat(writing) => self.write(writing, world),
+            Intent::ActOn(subject) => {
+                let action = self.chance.pick(&[Action::Append, Action::Follow, Action::Lease]);
+                self.act_on(subject, action, world);
+            }
+            Intent::Rejoin(node, client) => {
+                world.rejoin(node);
+                world.unstall(client);
+            }
             Intent::Act => {
                 let longest = if self.chance.one_in(100) { millis(6_000) } else { self.longest_gap };
                 self.later(longest / 256..longest, Intent::Act, world);
@@ -141,7 +157,28 @@ impl Streams {
             true => Subject::new(UNRECORDED_TOPIC, "s0"),
             false => self.subjects[at].clone(),
         };
-        match self.chance.pick(&self.actions) {
+        let action = self.chance.pick(&self.actions);
+        self.act_on(subject, action, world);
+    }
+
+    fn depose(&mut self, subject: Subject, world: &mut World) {
+        let shard = world.cluster().shard_of(subject.topic.as_bytes(), subject.channel.as_bytes());
+        let leader = shard.and_then(|shard| world.leader(shard)).filter(|_| self.is_stormy);
+        let (Some(leader), Some(loyal)) = (leader, self.chance.pick_any(&world.running_clients())) else {
+            return;
+        };
+        world.depose(leader, loyal);
+        world.coverage.reach("leaders_deposed_unawares");
+        self.later(millis(600)..millis(1_500), Intent::Rejoin(leader, loyal), world);
+        for _ in 0..20 {
+            self.agenda
+                .add(world.now() + millis(self.chance.within(0..1_000)), Intent::ActOn(subject.clone()));
+        }
+    }
+
+    fn act_on(&mut self, subject: Subject, action: Action, world: &mut World) {
+        match action {
+            Action::Depose => self.depose(subject, world),
             Action::Create => self.create(subject, world),
             Action::Append => self.append(subject, 1, false, world),
             Action::Batch => {

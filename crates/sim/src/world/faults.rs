@@ -81,6 +81,15 @@ impl World {
         }
     }
 
+    /// Has the others replace a node at once, while it and one client, who hears only from it, know nothing of that.
+    pub fn depose(&mut self, id: NodeId, loyal: ClientId) {
+        for other in self.node_ids().into_iter().filter(|&other| other != id) {
+            self.lose_peer(other, id);
+            self.stall_answers(loyal, other);
+        }
+        self.isolate(id);
+    }
+
     /// Drops the descriptions that are sent to a node, so that it goes on with an old one.
     pub fn withhold_descriptions(&mut self, id: NodeId) {
         self.fault(FaultKind::Network, format!("descriptions to node {id}"));

@@ -10,6 +10,7 @@ mod pools;
 mod quiet;
 mod restored;
 mod seeds;
+mod streams;
 mod witnesses;
 mod zones;
 

@@ -1,0 +1,151 @@
+//! Appends, follows and leases at a change of leader. A leader is deposed and unaware for less than a
+//! second, and few seeds bring the right calls to both leaders in that time.
+
+use std::time::Duration;
+
+use runnel_client::protocol::{LeaseOperation, Operation, Suspension};
+use runnel_client::{
+    Append, Code, Follow, FollowStart, Followed, Outcome, Position, Producer, ReplicaRole, Reply, Token,
+    Verdict,
+};
+use runnel_sim::{ClientId, Setup, Subject, Ticket, World};
+
+use crate::cast::{A, GROUP, SHARD, play_on, seconds};
+
+/// Its topic has a group, and is left to the model.
+fn feed() -> Subject {
+    Subject::new("feeds", "feed")
+}
+
+/// The script gets two clients that have been talking to A, and the position of the feed's one message.
+fn play(script: impl Fn(&mut World, [ClientId; 2], Position)) {
+    play_on(
+        |seed| Setup { has_model: true, ..Setup::plain(3, seed) },
+        |world, client| {
+            let topic = runnel_client::TopicChange { name: "feeds".into(), ..Default::default() };
+            let create = world.administer(client, Operation::CreateTopic(topic));
+            world.outcome(create).unwrap();
+            let other = world.add_client();
+            let first = sent(world, other);
+            world.inspect(client, &feed()).unwrap();
+            script(world, [client, other], first);
+        },
+    );
+}
+
+fn sent(world: &mut World, client: ClientId) -> Position {
+    let send = world.send(client, &feed(), 100);
+    let Ok(Reply::Sent(position)) = world.outcome(send) else { panic!("a send has failed") };
+    position
+}
+
+/// The others elect a leader at once, and `informed` turns to that. A and `loyal` hear nothing of it.
+fn depose(world: &mut World, loyal: ClientId, informed: ClientId) {
+    world.depose(A, loyal);
+    world.stall_requests(informed, A);
+}
+
+/// What `loyal` is told in the end, of a call that reaches A while that still takes itself for the leader.
+fn late(world: &mut World, loyal: ClientId, call: Ticket) -> Outcome<Reply> {
+    let replicas = world.status(A).unwrap().replicas;
+    assert!(replicas.iter().any(|it| it.shard == SHARD.0 && it.role() == ReplicaRole::Leader));
+    world.run_for(seconds(2));
+    world.unstall(loyal);
+    world.outcome(call)
+}
+
+fn after(position: Position, wait: u32, goes_on: bool) -> Follow {
+    Follow { start: Some(FollowStart::After(position)), wait, goes_on, ..Follow::default() }
+}
+
+fn follow(world: &mut World, client: ClientId, follow: Follow) -> Ticket {
+    world.call(client, &feed(), None, |feed| Operation::Follow(feed, follow))
+}
+
+fn followed(outcome: Outcome<Reply>) -> Followed {
+    let Ok(Reply::Followed(followed)) = outcome else { panic!("a follow ended as {outcome:?}") };
+    *followed
+}
+
+fn leased(world: &mut World, client: ClientId) -> Token {
+    let lease = world.call(client, &feed(), Some(&GROUP.into()), |feed| Operation::Lease(feed, seconds(20)));
+    let Ok(Reply::Leased(held)) = world.outcome(lease) else { panic!("a lease is refused") };
+    Token(held.token)
+}
+
+fn follow_for(world: &mut World, client: ClientId, token: Token, follow: Follow) -> Ticket {
+    let operation = |feed| Operation::Leased(feed, token, LeaseOperation::Follow(follow));
+    world.call(client, &feed(), Some(&GROUP.into()), operation)
+}
+
+#[test]
+fn a_deposed_leader_does_not_say_that_a_channel_ends_where_it_did() {
+    for (start, goes_on) in [(0, false), (1, false), (1, true)] {
+        play(|world, [reader, writer], first| {
+            depose(world, reader, writer);
+            let second = sent(world, writer);
+            let read = follow(world, reader, after(Position::new(first.life, start), 0, goes_on));
+            assert_eq!(followed(late(world, reader, read)).end, Some(second));
+        });
+    }
+}
+
+#[test]
+fn a_deposed_leader_gives_a_displaced_lease_nothing() {
+    play(|world, [holder, successor], first| {
+        let token = leased(world, holder);
+        depose(world, holder, successor);
+        leased(world, successor);
+        let read = follow_for(world, holder, token, after(Position::new(first.life, 0), 0, true));
+        assert_eq!(late(world, holder, read).unwrap_err().code(), Code::Displaced);
+    });
+}
+
+#[test]
+fn a_deposed_leader_gives_a_suspended_lease_nothing() {
+    play(|world, [holder, operator], first| {
+        let token = leased(world, holder);
+        depose(world, holder, operator);
+        let suspend =
+            world.call(operator, &feed(), None, |it| Operation::Suspend(it, Suspension::For(seconds(9))));
+        world.outcome(suspend).unwrap();
+        let read = follow_for(world, holder, token, after(Position::new(first.life, 0), 0, true));
+        assert_eq!(followed(late(world, holder, read)).messages, []);
+    });
+}
+
+#[test]
+fn a_follow_that_was_parked_on_a_lost_leader_gets_the_next_message_from_its_successor() {
+    play(|world, [reader, writer], first| {
+        let read = follow(world, reader, after(first, 30_000, true));
+        world.run_for(Duration::from_millis(100));
+        world.cut_power(A);
+        let second = sent(world, writer);
+        world.run_until("the follow is answered", seconds(5), |world| world.has_ended(read));
+        assert_eq!(followed(world.outcome(read)).messages[0].position, Some(second));
+    });
+}
+
+#[test]
+fn a_producer_repeats_through_another_client_and_leader_what_a_lost_one_had_taken() {
+    play(|world, [one, other], first| {
+        let producer = Some(Producer { id: "writer".into(), epoch: 0, seq: 0 });
+        let append = Append {
+            messages: vec![world.new_message(10), world.new_message(10)],
+            producer,
+            ..Append::default()
+        };
+        let end = Some(Position::new(first.life, 3));
+        world.stall_answers(one, A);
+        world.call(one, &feed(), None, |feed| Operation::Append(feed, Box::new(append.clone())));
+        world.run_until("it has taken effect", seconds(1), |world| {
+            world.inspect(other, &feed()).unwrap().last == end
+        });
+        world.kill_client(one);
+        world.cut_power(A);
+        let again = world.call(other, &feed(), None, |feed| Operation::Append(feed, Box::new(append)));
+        let Ok(Reply::Appended(appended)) = world.outcome(again) else { panic!("the repeat has failed") };
+        assert_eq!((appended.verdict(), appended.end), (Verdict::Repeated, end));
+        assert_ne!(world.leader(SHARD), Some(A));
+    });
+}
