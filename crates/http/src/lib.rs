@@ -31,7 +31,7 @@ use problem::Problem;
 pub use streams::Origins;
 
 /// Or half of the cores. The broker has the others.
-const MAX_THREADS: usize = 4;
+const MAX_THREADS: usize = 8;
 const BACKLOG: i32 = 4_096;
 const LAST_WORDS: Duration = Duration::from_secs(1);
 

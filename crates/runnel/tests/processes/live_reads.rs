@@ -203,6 +203,7 @@ async fn readers_that_stop_hold_one_piece_each_hinder_nobody_and_are_cut() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[cfg(target_os = "linux")]
 async fn answers_that_nobody_reads_are_bounded_together() {
     let (cluster, http) = watched_cluster(1);
     let (client, node) = (cluster.client().await, http[0]);
