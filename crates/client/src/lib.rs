@@ -26,6 +26,8 @@
 //! after the committed position. A server with thousands of conversations need not have a task for each.
 //! It can [tag](Pending::tag) its calls, and take all messages and outcomes from one [`Inbox`].
 //!
+//! [`Client::close_channel`] says that no more will come. The holder's stream then ends after the last message.
+//!
 //! # Pools
 //!
 //! [`Client::join`] makes a [`Worker`], which names no channels. It is lent those that have unread messages

@@ -67,6 +67,9 @@ pub enum HoldEvent {
     /// A suspension, a `fail` or a deletion has begun a new round. Everything after the committed
     /// position comes again, once the channel is no longer paused.
     HandedBack(Held),
+    /// The channel is closed, and its messages have all been taken or committed, up to this position. It comes
+    /// once in a round. The hold goes on, for its commits and into the name's next life.
+    Finished(Position),
     /// The hold was a loan, and has ended in the ordinary way. Nothing follows.
     LoanEnded,
     /// The hold is over, for this reason. Nothing follows.

@@ -29,12 +29,20 @@ function groups(channel, now) {
   ], channel.groups);
 }
 
+/** Nothing for a channel that was born of a send and is open. */
+function form({ content_type, closed, ttl, expires_at }) {
+  const expiry = ttl != null ? `expires after ${span(ttl)} idle` : expires_at != null && `expires ${date(expires_at)}`;
+  const remarks = [content_type, expiry].filter(Boolean);
+  return closed || remarks.length ? [figure("Stream", closed ? "Closed" : "Open", remarks.join(" · "))] : [];
+}
+
 function figures(channel, now) {
   const { first, last, unread_since } = channel;
   return h(".figures",
     figure("Last position", position(last), first ? `held from ${position(first)}` : "no message is held"),
     figure("Oldest unread", unread_since ? span(now - unread_since) : "–", `at most · ${size(channel.unread_bytes)} unread`),
     figure("Last active", channel.exists ? `${span(now - channel.active_at)} ago` : "–", channel.exists ? date(channel.active_at) : ""),
+    ...form(channel),
     figure("Shard", channel.shard, `on ${channel.nodes.join(", ")}, led by ${channel.leader}`));
 }
 

@@ -180,6 +180,7 @@ impl Driver<'_> {
                     Event::HandedBack(held) => worker.on_handed_back(slot, &held),
                     Event::Lost(error) => worker.on_lost(slot, &error),
                     Event::Lent(loan) => worker.on_lent(AgentId(agent as u16), ClassId(tag as u16), loan),
+                    Event::Finished(_) => {}
                     Event::LoanEnded => worker.end_loan(slot, HoldEndReason::LoanEnded),
                 }
             }

@@ -35,6 +35,10 @@ struct Activity {
     /// The start of a round that the application has not heard of. It comes before the messages.
     handed_back: Option<Held>,
     messages: VecDeque<Message>,
+    /// The last position of a closed channel, which comes behind the messages up to it.
+    end: Option<Position>,
+    /// The end that the application has taken in this round. A reattach brings it again.
+    taken_end: Option<Position>,
 }
 
 #[derive(Debug, Default)]
@@ -53,7 +57,14 @@ impl Activity {
     fn is_readable(&self) -> bool {
         self.handed_back.is_some()
             || !self.messages.is_empty()
+            || self.end.is_some()
             || matches!(self.state, State::Lost { told: false, .. })
+    }
+
+    fn take_end(&mut self) -> Option<Position> {
+        let end = self.end.take_if(|end| self.messages.front().is_none_or(|next| next.position > *end))?;
+        self.taken_end = Some(end);
+        Some(end)
     }
 }
 
@@ -101,15 +112,25 @@ impl Hold {
         }
     }
 
+    pub fn finish(&mut self, end: Position) {
+        let activity = self.activity.get_or_insert_default();
+        if matches!(activity.state, State::Delivering) && activity.taken_end != Some(end) {
+            activity.end = Some(end);
+        }
+    }
+
     pub fn take(&mut self) -> Option<HoldEvent> {
         let activity = self.activity.as_mut()?;
         activity.announced = false;
         if let State::Lost { reason, told } = &mut activity.state {
             return (!std::mem::replace(told, true)).then(|| HoldEvent::last(reason));
         }
-        let event = match activity.handed_back.take() {
-            Some(held) => Some(HoldEvent::HandedBack(held)),
-            None => self.take_message_if(|_| true).map(HoldEvent::Message),
+        let event = if let Some(held) = activity.handed_back.take() {
+            Some(HoldEvent::HandedBack(held))
+        } else if let Some(end) = activity.take_end() {
+            Some(HoldEvent::Finished(end))
+        } else {
+            self.take_message_if(|_| true).map(HoldEvent::Message)
         };
         self.rest_if_idle();
         event
@@ -134,7 +155,7 @@ impl Hold {
     /// deadline, of which `elapsed` has passed.
     pub fn restart(&mut self, number: CallNumber, window: u32, deadline: u32, elapsed: u32) -> wire::Call {
         let activity = self.activity.get_or_insert_default();
-        activity.messages = VecDeque::new();
+        (activity.messages, activity.end) = (VecDeque::new(), None);
         activity.state = State::Restarting(number);
         self.uncredited = 0;
         self.call(Kind::Reattach(wire::Reattach {
@@ -153,7 +174,7 @@ impl Hold {
         if held.round != self.round {
             self.round = held.round;
             self.taken = Position::START;
-            activity.handed_back = Some(held);
+            (activity.handed_back, activity.taken_end) = (Some(held), None);
         }
         self.rest_if_idle();
     }
@@ -174,7 +195,10 @@ impl Hold {
 
     fn rest_if_idle(&mut self) {
         self.activity.take_if(|activity| {
-            matches!(activity.state, State::Delivering) && !activity.announced && !activity.is_readable()
+            matches!(activity.state, State::Delivering)
+                && !activity.announced
+                && !activity.is_readable()
+                && activity.taken_end.is_none_or(|end| end < self.taken)
         });
     }
 }

@@ -36,6 +36,8 @@ const SENT: Finish<Position> =
     Finish::Reply(|reply| if let Reply::Sent(position) = reply { Some(position) } else { None });
 const APPENDED: Finish<Appended> =
     Finish::Reply(|reply| if let Reply::Appended(appended) = reply { Some(appended) } else { None });
+const CLOSED_AT: Finish<Position> =
+    Finish::Reply(|reply| if let Reply::Appended(appended) = reply { appended.end } else { None });
 const LEASED: Finish<wire::Held> =
     Finish::Reply(|reply| if let Reply::Leased(held) = reply { Some(*held) } else { None });
 const PAGE: Finish<Page> =
@@ -208,6 +210,16 @@ impl Client {
     /// A condition that is not met is an ok outcome, whose [verdict](Appended::verdict) says which.
     pub fn append(&self, channel: impl Into<Channel>, append: Append) -> Pending<Appended> {
         self.call(Operation::Append(channel.into(), Box::new(append)), APPENDED)
+    }
+
+    /// Closes a channel behind the sends made before, and answers with its last position. Later sends are refused
+    /// with `CHANNEL_CLOSED`, and each holder is [told](crate::HoldEvent::Finished) after the last message.
+    ///
+    /// One that does not exist appears, closed and empty. Closing again changes nothing.
+    pub fn close_channel(&self, channel: impl Into<Channel>) -> Pending<Position> {
+        let form = wire::Form { closed: true, ..wire::Form::default() };
+        let append = Append { form: Some(form), ..Append::default() };
+        self.call(Operation::Append(channel.into(), Box::new(append)), CLOSED_AT)
     }
 
     /// Reads without a hold, and can wait for something to read. The deadline counts from the end of that wait.

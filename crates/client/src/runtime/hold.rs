@@ -143,7 +143,8 @@ impl Drop for Holder {
 /// `fail`, and then with a higher [`round`](Message::round). An application that stops taking messages
 /// pauses this channel and no other.
 ///
-/// As a [`Stream`] it gives what [`next`](Self::next) does, and ends after the error.
+/// As a [`Stream`] it gives what [`next`](Self::next) does, and ends after the error. At the end of a closed
+/// channel it ends without one, and may be polled again.
 #[derive(Debug)]
 pub struct Hold {
     holder: Holder,
@@ -157,11 +158,17 @@ impl Hold {
     }
 
     /// The next message, or why the hold is lost. It is safe to cancel, as in a `select!`.
+    ///
+    /// After the last message of a closed channel it gives `CHANNEL_CLOSED`, once. The hold is not lost by that:
+    /// it can commit, and a further call waits for what is handed back, or for the name's next life.
     pub async fn next(&mut self) -> Result<Message, Error> {
-        std::future::poll_fn(|context| self.poll_message(context)).await
+        let message = std::future::poll_fn(|context| self.poll_message(context)).await;
+        message.unwrap_or_else(|| {
+            Err(Error::new(Code::ChannelClosed, "the channel is closed, and has no more messages"))
+        })
     }
 
-    /// Like [`next`](Self::next), but also tells when messages have been handed back.
+    /// Like [`next`](Self::next), but also tells when messages have been handed back, and where a closed channel ends.
     pub async fn next_event(&mut self) -> HoldEvent {
         std::future::poll_fn(|context| self.holder.poll_event(context)).await
     }
@@ -186,12 +193,13 @@ impl Hold {
         self.holder.detach()
     }
 
-    fn poll_message(&mut self, context: &mut Context<'_>) -> Poll<Result<Message, Error>> {
+    fn poll_message(&mut self, context: &mut Context<'_>) -> Poll<Option<Result<Message, Error>>> {
         loop {
             match ready!(self.holder.poll_event(context)) {
-                HoldEvent::Message(message) => return Poll::Ready(Ok(message)),
-                HoldEvent::Lost(reason) => return Poll::Ready(Err(reason)),
-                HoldEvent::LoanEnded => return Poll::Ready(Err(Code::LoanEnded.into())),
+                HoldEvent::Message(message) => return Poll::Ready(Some(Ok(message))),
+                HoldEvent::Finished(_) => return Poll::Ready(None),
+                HoldEvent::Lost(reason) => return Poll::Ready(Some(Err(reason))),
+                HoldEvent::LoanEnded => return Poll::Ready(Some(Err(Code::LoanEnded.into()))),
                 HoldEvent::HandedBack(_) => {}
             }
         }
@@ -206,8 +214,8 @@ impl Stream for Hold {
             return Poll::Ready(None);
         }
         let item = ready!(self.poll_message(context));
-        self.has_stream_ended = item.is_err();
-        Poll::Ready(Some(item))
+        self.has_stream_ended = matches!(item, Some(Err(_)));
+        Poll::Ready(item)
     }
 }
 

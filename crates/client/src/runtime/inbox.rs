@@ -4,7 +4,7 @@ use std::pin::Pin;
 use std::task::{Context, Poll, Waker, ready};
 
 use futures_core::Stream;
-use runnel_proto::Error;
+use runnel_proto::{Error, Position};
 
 use super::clock::now;
 use super::handle::Handle;
@@ -26,6 +26,8 @@ pub enum Event {
     Message(Message),
     /// See [`HoldEvent::HandedBack`].
     HandedBack(Held),
+    /// See [`HoldEvent::Finished`].
+    Finished(Position),
     /// A hold is over, for this reason. Nothing follows, so drop its [`Holder`].
     Lost(Error),
     /// A [tagged](crate::Worker::tag) member's next loan, or why there will be no more. [Tag](Loan::tag) the
@@ -149,6 +151,7 @@ impl Inbox {
                 tag,
                 Event::Lent(loan.map(|(hold, lent)| Loan::new(self.handle.clone(), patience, hold, lent))),
             ),
+            Taken::Hold(tag, HoldEvent::Finished(end)) => (tag, Event::Finished(end)),
             Taken::Hold(tag, HoldEvent::LoanEnded) => (tag, Event::LoanEnded),
             Taken::Hold(tag, HoldEvent::Lost(reason)) => (tag, Event::Lost(reason)),
         }

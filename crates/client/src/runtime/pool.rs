@@ -115,8 +115,9 @@ impl Loan {
         Loan { holder: Holder::new(handle, patience, id), lent, has_stream_ended: false }
     }
 
-    /// The next message, or `None` once the loan has ended in the ordinary way. An error says that it was
-    /// taken away, with `LOAN_OVERRUN` or `DISPLACED` for instance. It is safe to cancel.
+    /// The next message, or `None` once the loan has ended in the ordinary way, and after the last message of a
+    /// closed channel, which can still be committed. An error says that it was taken away, with `LOAN_OVERRUN`
+    /// or `DISPLACED` for instance. It is safe to cancel.
     pub async fn next(&mut self) -> Result<Option<Message>, Error> {
         std::future::poll_fn(|context| self.poll_message(context)).await
     }
@@ -148,7 +149,7 @@ impl Loan {
         loop {
             match ready!(self.holder.poll_event(context)) {
                 HoldEvent::Message(message) => return Poll::Ready(Ok(Some(message))),
-                HoldEvent::LoanEnded => return Poll::Ready(Ok(None)),
+                HoldEvent::LoanEnded | HoldEvent::Finished(_) => return Poll::Ready(Ok(None)),
                 HoldEvent::Lost(reason) => return Poll::Ready(Err(reason)),
                 HoldEvent::HandedBack(_) => {}
             }

@@ -1,6 +1,7 @@
 //! The state machine against scripted nodes, on a clock that moves only when a test says so.
 
 mod calls;
+mod closure;
 mod connections;
 mod follows;
 mod holds;

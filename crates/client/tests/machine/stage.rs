@@ -145,6 +145,7 @@ impl Stage {
         let lines = events.map(|event| match event {
             HoldEvent::Message(message) => format!("{} in round {}", message.position.seq, message.round),
             HoldEvent::HandedBack(held) => format!("handed back for round {}", held.round),
+            HoldEvent::Finished(end) => format!("finished at {}", end.seq),
             HoldEvent::LoanEnded => "loan ended".into(),
             HoldEvent::Lost(reason) => format!("lost {}", reason.code().as_str_name()),
         });
@@ -219,6 +220,10 @@ impl Stage {
                 event::Kind::Delivery(wire::Delivery { shard: 1, token: 5, message: Some(message) }),
             );
         }
+    }
+
+    pub fn finish(&mut self, node: u32, seq: u64) {
+        self.tell(node, event::Kind::Finished(wire::Finished { shard: 1, token: 5, end: Some(at(seq)) }));
     }
 
     pub fn interrupt(&mut self, node: u32, lost: Option<Code>) {

@@ -3,7 +3,7 @@
 use axum::body::Bytes;
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
-use runnel_client::{ChannelInfo, GroupInfo, Message, Position};
+use runnel_client::{ChannelInfo, Expiry, GroupInfo, Message, Position};
 use serde_json::{Value, json};
 
 const SHOWN_BODY_BYTES: usize = 2 << 10;
@@ -39,6 +39,7 @@ pub fn describe(topic: &str, channel: &ChannelInfo) -> Value {
             "parked": paused.parked,
         })
     };
+    let form = channel.form.clone().unwrap_or_default();
     json!({
         "topic": topic,
         "name": String::from_utf8_lossy(&channel.name),
@@ -46,6 +47,10 @@ pub fn describe(topic: &str, channel: &ChannelInfo) -> Value {
         "first": channel.first.map(position),
         "last": channel.last.map(position),
         "active_at": channel.active_at,
+        "content_type": form.content_type,
+        "closed": form.closed,
+        "ttl": if let Some(Expiry::Ttl(ttl)) = form.expiry { Some(ttl) } else { None },
+        "expires_at": if let Some(Expiry::ExpiresAt(time)) = form.expiry { Some(time) } else { None },
         "unread_bytes": channel.unread_bytes,
         "unread_since": channel.unread_since,
         "shard": channel.shard,

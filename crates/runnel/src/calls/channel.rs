@@ -3,7 +3,7 @@
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
-use runnel_client::{ChannelInfo, Client, NEVER, Paused};
+use runnel_client::{Append, AppendMode, ChannelInfo, Client, Expiry, Form, NEVER, Paused};
 use runnel_proto::name::DEFAULT;
 use serde_json::json;
 
@@ -28,6 +28,8 @@ pub enum Command {
         #[arg(long, short)]
         group: Option<String>,
     },
+    /// Refuse further sends. Readers end after the last message
+    Close(Named),
     /// Remove a channel with whatever it holds
     Delete {
         #[command(flatten)]
@@ -79,6 +81,7 @@ pub async fn run(command: Command, connection: &Connection) -> Result<()> {
             client.resume(named.for_group(group)).await?;
             connection.answer(format!("{} is resumed.", named.channel), json::done())
         }
+        Command::Close(named) => close(client, named, connection).await,
         Command::Delete { named, force } => {
             client.delete(named.channel(), force).await?;
             connection.answer(format!("{} is deleted.", named.channel), json::done())
@@ -97,12 +100,14 @@ async fn inspect(client: &Client, named: Named, connection: &Connection) -> Resu
         (Some(first), Some(last)) => {
             say!("messages  {} to {}", units::position(first), units::position(last))?
         }
+        (None, Some(last)) if last.seq == 0 => say!("messages  none has been sent")?,
         (None, Some(last)) => say!("messages  none is held; the last was {}", units::position(last))?,
         (_, None) => say!("messages  none: the channel does not exist, and appears on its first send")?,
     }
     if channel.exists {
         say!("active    {}", units::time(channel.active_at))?;
     }
+    channel.form.as_deref().map_or(Ok(()), show_form)?;
     let nodes: Vec<String> = channel.nodes.iter().map(u32::to_string).collect();
     say!("shard     {} on nodes {}, led by {}\n", channel.shard, nodes.join(", "), channel.leader)?;
     let groups = channel.groups.iter().map(|group| {
@@ -117,6 +122,29 @@ async fn inspect(client: &Client, named: Named, connection: &Connection) -> Resu
         ]
     });
     output::table(["GROUP", "COMMITTED", "UNREAD", "ATTEMPTS", "HOLDER", "PAUSED"], groups)
+}
+
+fn show_form(form: &Form) -> Result<()> {
+    if !form.content_type.is_empty() {
+        say!("type      {}", printable(form.content_type.as_bytes()))?;
+    }
+    if form.closed {
+        say!("closed    yes: it takes no more messages")?;
+    }
+    match form.expiry {
+        Some(Expiry::Ttl(ttl)) => say!("expires   after {} without activity", units::duration(ttl)),
+        Some(Expiry::ExpiresAt(time)) => say!("expires   at {}", units::time(time)),
+        None => Ok(()),
+    }
+}
+
+/// Only one that exists, so that a mistyped name is not taken for success.
+async fn close(client: &Client, named: Named, connection: &Connection) -> Result<()> {
+    let form = Form { closed: true, ..Form::default() };
+    let append = Append { mode: AppendMode::Existing.into(), form: Some(form), ..Append::default() };
+    let end = client.append(named.channel(), append).await?.end.unwrap_or_default();
+    let text = format!("{} is closed, and ends at {}.", named.channel, units::position(end));
+    connection.answer(text, json!({ "outcome": "ok", "position": end.to_string() }))
 }
 
 /// Prints each page as it comes, since a topic may have millions of channels.

@@ -4,7 +4,7 @@
 //! Positions are in the text form that sorts. Times and durations are milliseconds, or "never".
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use runnel_client::{ChannelInfo, Failure, GroupInfo, Message, NEVER, NodeStatus, Paused, Topic};
+use runnel_client::{ChannelInfo, Expiry, Failure, GroupInfo, Message, NEVER, NodeStatus, Paused, Topic};
 use serde_json::{Value, json};
 
 pub fn done() -> Value {
@@ -31,12 +31,17 @@ pub fn message(message: &Message) -> Value {
 }
 
 pub fn channel(channel: &ChannelInfo) -> Value {
+    let form = channel.form.clone().unwrap_or_default();
     json!({
         "name": String::from_utf8_lossy(&channel.name),
         "exists": channel.exists,
         "first": channel.first.map(|position| position.to_string()),
         "last": channel.last.map(|position| position.to_string()),
         "active_at": channel.exists.then_some(channel.active_at),
+        "content_type": Some(&form.content_type).filter(|name| !name.is_empty()),
+        "closed": form.closed,
+        "ttl": if let Some(Expiry::Ttl(ttl)) = form.expiry { Some(millis(ttl)) } else { None },
+        "expires_at": if let Some(Expiry::ExpiresAt(time)) = form.expiry { Some(millis(time)) } else { None },
         "unread_bytes": channel.unread_bytes,
         "unread_since": unless_zero(channel.unread_since),
         "groups": channel.groups.iter().map(group).collect::<Value>(),

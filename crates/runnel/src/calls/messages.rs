@@ -154,7 +154,7 @@ async fn follow(
                 }
             }
             HoldEvent::HandedBack(held) => explain_silence(&held.paused),
-            HoldEvent::LoanEnded => return Ok(()),
+            HoldEvent::Finished(_) | HoldEvent::LoanEnded => return Ok(()),
             HoldEvent::Lost(error) => return Err(Failure::Refused(error).into()),
         }
     }

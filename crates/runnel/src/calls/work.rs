@@ -81,7 +81,7 @@ async fn follow(client: &Client, args: &Work, connection: &Connection) -> Result
                     note!("Lost {}: {why}", printable(channel.name().as_bytes()));
                 }
             }
-            Event::Attached(_) | Event::HandedBack(_) | Event::Done(_) => {}
+            Event::Attached(_) | Event::HandedBack(_) | Event::Finished(_) | Event::Done(_) => {}
         }
     }
     Ok(())

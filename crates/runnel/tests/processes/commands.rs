@@ -6,7 +6,7 @@ use std::os::unix::net::UnixStream;
 use std::process::{Command, Stdio};
 
 use runnel_client::limits::MAX_MESSAGE_BYTES;
-use runnel_client::{NodeId, Position};
+use runnel_client::{Append, Expiry, Form, NodeId, Position};
 use rustix::process::Signal;
 use serde_json::json;
 
@@ -164,6 +164,27 @@ async fn an_operator_inspects_lists_suspends_resumes_and_deletes_channels() {
     shell.run("channel delete chat-2").await.failed(REFUSED, "unread");
     shell.run("channel delete chat-2 --force").await.ok();
     assert_eq!(shell.run("channel list --json").await.json()["name"], "other");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn closing_a_channel_ends_its_tail_and_shows_in_inspect() {
+    let shell = Shell::start();
+    shell.run("channel close chat").await.failed(REFUSED, "NO_SUCH_CHANNEL");
+    let form = Form { content_type: "text/plain".into(), closed: false, expiry: Some(Expiry::Ttl(600_000)) };
+    shell.0.client().await.append("chat", Append { form: Some(form), ..Append::default() }).await.unwrap();
+    let last = shell.run("send chat hello --json").await.json()["position"].clone();
+    let mut tail = Running::start(&mut shell.command("tail chat"));
+    tail.read_until("hello");
+
+    assert_eq!(shell.run("channel close chat --json").await.json()["position"], last);
+    tail.end().await.ok();
+    assert_eq!(shell.unread("chat").await, 0);
+    assert_eq!(shell.run("tail chat").await.ok(), "");
+    shell.run("send chat late").await.failed(REFUSED, "CHANNEL_CLOSED");
+    assert_says(&shell.run("channel inspect chat").await.ok(), &["text/plain", "closed", "after 10m"]);
+    let json = shell.run("channel inspect chat --json").await.json();
+    let form = json!([json["content_type"], json["closed"], json["ttl"], json["expires_at"]]);
+    assert_eq!(form, json!(["text/plain", true, 600_000, null]));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -10,6 +10,7 @@ mod calls;
 mod census;
 #[cfg(target_os = "linux")]
 mod clocks;
+mod closure;
 mod commands;
 #[cfg(target_os = "linux")]
 mod connections;

@@ -240,7 +240,7 @@ impl World {
         let (name, Subject { topic, channel }) = (client.name.clone(), hold.subject.clone());
         let (is_recorded, number) = (hold.subject.is_recorded(), history::HoldId(id.0.into()));
         let event = match client.machine.take(now, live) {
-            None => None,
+            None | Some(HoldEvent::Finished(_)) => None,
             Some(HoldEvent::Message(message)) => {
                 let (position, body) = (message.position, record::body(&message.body, &message.headers));
                 hold.taken.push(position);

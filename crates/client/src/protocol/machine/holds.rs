@@ -163,6 +163,13 @@ impl Machine {
         }
     }
 
+    pub(super) fn handle_finished(&mut self, finished: wire::Finished) {
+        if let Some(id) = self.hold_by_token(ShardId(finished.shard), Token(finished.token)) {
+            self.hold(id).finish(finished.end.unwrap_or_default());
+            self.announce(id);
+        }
+    }
+
     pub(super) fn handle_interrupt(&mut self, now: Instant, interrupt: wire::Interrupt) {
         let Some(id) = self.hold_by_token(ShardId(interrupt.shard), Token(interrupt.token)) else { return };
         match interrupt.lost {

@@ -201,6 +201,7 @@ impl Machine {
         match event {
             event::Kind::Answer(answer) if is_open(answer.shard) => self.handle_answer(now, answer),
             event::Kind::Delivery(delivery) if is_open(delivery.shard) => self.handle_delivery(delivery),
+            event::Kind::Finished(finished) if is_open(finished.shard) => self.handle_finished(finished),
             event::Kind::Interrupt(interrupt) if is_open(interrupt.shard) => {
                 self.handle_interrupt(now, interrupt)
             }
