@@ -34,10 +34,21 @@ const ANSWERS = {
   list: "listing",
   join: "done",
   extend: "done",
+  append: "appended",
+  follow: "followed",
+  lease: "held",
   admin: "done",
   describe: "cluster",
 } as const satisfies Record<CallKind["$case"], AnswerKind["$case"]>;
-const ONLY_LOOK = new Set<CallKind["$case"]>(["read", "inspect", "list", "describe", "reattach", "join"]);
+const ONLY_LOOK = new Set<CallKind["$case"]>([
+  "read",
+  "follow",
+  "inspect",
+  "list",
+  "describe",
+  "reattach",
+  "join",
+]);
 
 export type AnswerTo<K extends CallKind> = AnswerOf<(typeof ANSWERS)[K["$case"]]>;
 
@@ -60,6 +71,8 @@ export class Call<K extends CallKind = CallKind> implements Queued {
   number = 0;
   isSent = false;
   canLinger = false;
+  /** For a follow, when its wait is over, however often it is sent. */
+  waitsUntil: number | undefined;
   /** Absent until the cluster's description has come. */
   session: Session | undefined;
   onEnd: ((ending: Ending) => void) | undefined;

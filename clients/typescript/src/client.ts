@@ -9,13 +9,24 @@ import { Refused, attempt, handled, ignore } from "./errors.js";
 import type { History } from "./history.js";
 import { Hold } from "./hold.js";
 import { Attach } from "./holding.js";
+import { Lease } from "./lease.js";
 import * as limits from "./limits.js";
 import { Member } from "./member.js";
 import { Pool } from "./pool.js";
 import { Recorder } from "./recorder.js";
+import {
+  type AppendOptions,
+  type Appended,
+  type FollowOptions,
+  type Followed,
+  type Outgoing,
+  append,
+  appendedFrom,
+  follow,
+} from "./streams.js";
 import { Tls, type TlsOptions } from "./tls.js";
 import type { ChannelInfo, Location, Message, Page, Paused, Position } from "./values.js";
-import { channelFrom, pageFrom, pausedFrom, positionFrom } from "./values.js";
+import { channelFrom, heldFrom, pageFrom, pausedFrom, positionFrom } from "./values.js";
 import type { Cluster } from "./wire/cluster.js";
 import type * as wire from "./wire/runnel.js";
 
@@ -31,7 +42,7 @@ export interface ClientOptions extends TlsOptions, TokenOptions {
   timeout?: number;
   /** How many bytes may be on their way to each hold, or buffered for it. Default 256 KiB. */
   window?: number;
-  /** With this many calls unanswered, new ones are refused with `OVERLOADED`. Default 262,144. */
+  /** With this many calls unanswered, new ones are refused with `OVERLOADED`. Follows count apart. Default 262,144. */
   maxQueuedCalls?: number;
   /** With this many bytes in unanswered sends, so are new sends. Default 128 MiB. */
   maxQueuedBytes?: number;
@@ -59,6 +70,11 @@ export interface ReadOptions extends ChannelOptions {
   last?: number | undefined;
   /** Of messages in a page, which never has more than 1,000, or much more than 1 MiB. */
   limit?: number | undefined;
+}
+
+export interface LeaseOptions extends GroupOptions {
+  /** The lease lapses after so many milliseconds unused. Default 60,000. */
+  span?: number | undefined;
 }
 
 export interface JoinOptions {
@@ -137,6 +153,33 @@ export class Client implements AsyncDisposable {
   }
 
   /**
+   * Adds up to 10,000 messages or none in one step, on conditions, and can make or close the channel. Together
+   * they may be as large as one. A condition that is not met throws nothing: look at the answer's `verdict`.
+   */
+  append(
+    channel: string,
+    messages: limits.Bytes | Iterable<Outgoing>,
+    options: AppendOptions = {},
+  ): Promise<Appended> {
+    return attempt(() => {
+      const call = append(limits.onChannel(channel, options.topic), messages, options);
+      return this.#engine.ask(call, appendedFrom, options);
+    });
+  }
+
+  /**
+   * Closes a channel behind the sends made before, and answers with its last position. Later sends are refused
+   * with `CHANNEL_CLOSED`, and each holder's loop ends after the last message. One that does not exist appears,
+   * closed and empty. Closing again changes nothing.
+   */
+  closeChannel(channel: string, options: ChannelOptions = {}): Promise<Position> {
+    return attempt(() => {
+      const call = append(limits.onChannel(channel, options.topic), [], { close: true });
+      return this.#engine.ask(call, ({ end }) => positionFrom(end), options);
+    });
+  }
+
+  /**
    * Makes this client the channel's holder, in place of any other. It works before the first send. The
    * timeout and the signal are for the attach alone, and the hold lasts until it is let go of.
    */
@@ -145,6 +188,26 @@ export class Client implements AsyncDisposable {
       const call = new Attach(this.#engine, limits.onChannel(channel, options.topic, options.group));
       return call.ask((holding) => new Hold(holding), options);
     });
+  }
+
+  /** Like `attach`, but the hold belongs to no client. It lasts until it has gone unused for its `span`. */
+  lease(channel: string, options: LeaseOptions = {}): Promise<Lease> {
+    return attempt(() => {
+      const subject = limits.onChannel(channel, options.topic, options.group);
+      const value = limits.span("a span", options.span ?? 60_000, limits.MAX_UINT32) || 1;
+      const convert = (held: wire.Held) =>
+        new Lease(this.#engine, subject, Number(held.token), heldFrom(held));
+      return this.#engine.ask(new Call(subject, { $case: "lease", value } as const), convert, options);
+    });
+  }
+
+  /** The lease with this token, whichever client began it. */
+  leased(
+    channel: string,
+    token: number,
+    { topic, group }: Pick<GroupOptions, "topic" | "group"> = {},
+  ): Lease {
+    return new Lease(this.#engine, limits.onChannel(channel, topic, group), token);
   }
 
   /** Joins the pool that is lent the channels which have unread messages and no holder. */
@@ -201,6 +264,29 @@ export class Client implements AsyncDisposable {
       yield* page.messages;
       if (!page.nextStart) return;
       options = { ...options, start: page.nextStart, last: undefined };
+    }
+  }
+
+  /** Reads without a hold, and can wait for something to read. */
+  follow(channel: string, options: FollowOptions & ChannelOptions = {}): Promise<Followed> {
+    return attempt(() => follow(this.#engine, limits.onChannel(channel, options.topic), options));
+  }
+
+  /** Like `follow`, but goes on until the channel is closed. It takes no hold, and moves nothing. */
+  async *tail(
+    channel: string,
+    options: Pick<FollowOptions, "after" | "maxBytes"> & ChannelOptions = {},
+  ): AsyncGenerator<Message, void> {
+    let answer = await this.follow(channel, options);
+    for (;;) {
+      yield* answer.messages;
+      if (answer.isFinished) return;
+      answer = await this.follow(channel, {
+        ...options,
+        after: answer.nextAfter,
+        wait: Infinity,
+        goesOn: true,
+      });
     }
   }
 
@@ -262,7 +348,7 @@ export class Client implements AsyncDisposable {
     return handled(this.#engine.ready(options).then(({ cluster }) => structuredClone(cluster)));
   }
 
-  /** Refuses new calls, detaches every hold, waits up to the timeout for calls, and disconnects. */
+  /** Refuses new calls, ends holds and waiting follows, waits up to the timeout for calls, and disconnects. */
   close(): Promise<void> {
     return this.#engine.close();
   }

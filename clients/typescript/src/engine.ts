@@ -17,7 +17,7 @@ import { HoldLost, Refused, RunnelError, Unknown, handled } from "./errors.js";
 import * as limits from "./limits.js";
 import { Nodes } from "./nodes.js";
 import type { Recorder, Tape } from "./recorder.js";
-import { Session } from "./session.js";
+import { Session, isFollow } from "./session.js";
 import type { Cluster } from "./wire/cluster.js";
 import type * as wire from "./wire/runnel.js";
 
@@ -56,7 +56,8 @@ export class Engine implements Owner {
   /** Why no node would have the client, when that last happened. */
   #shutOut: Refused | undefined;
   #isClosed = false;
-  #queuedCalls = 0;
+  /** Follows may wait for long, so they take no room from other calls. */
+  readonly #queued = { calls: 0, follows: 0 };
   #queuedBytes = 0;
   #stuckSweeps = 0;
   /** A node has been asked for a newer description since the last sweep. */
@@ -91,17 +92,18 @@ export class Engine implements Owner {
     const delay = limits.timeout(timeout);
     if (!this.isRunning) throw new Refused("CLOSED");
     if (signal?.aborted) throw abortedUnsent(signal);
-    this.#checkRoom(call);
+    const count = isFollow(call) ? "follows" : "calls";
+    this.#checkRoom(call, this.#queued[count]);
     const record = this.settings.recorder?.begin(call, tape);
     const unwatch = signal && onAbort(signal, () => this.#expire(call, signal));
     const timer = setTimeout(() => this.#expire(call), delay);
-    this.#queuedCalls++;
+    this.#queued[count]++;
     this.#queuedBytes += call.size;
     const promise = new Promise<T>((resolve, reject) => {
       call.onEnd = (ending) => {
         clearTimeout(timer);
         unwatch?.();
-        this.#queuedCalls--;
+        this.#queued[count]--;
         this.#queuedBytes -= call.size;
         record?.(ending);
         if (ending instanceof RunnelError) reject(ending);
@@ -143,6 +145,7 @@ export class Engine implements Owner {
     for (const session of this.#sessions.values()) {
       for (const hold of session.holds.values()) hold.giveUp(new HoldLost("CLOSED"));
     }
+    this.#endWaitingFollows();
     while (!this.#isSettled() && performance.now() < deadline) await sleep(CLOSING_POLL_MS);
     this.abort();
   }
@@ -205,6 +208,8 @@ export class Engine implements Owner {
           value.message &&
           this.#openOn(connection, value.shard)?.holds.get(value.token)?.deliver(value.message)
         );
+      case "finished":
+        return this.#openOn(connection, value.shard)?.holds.get(value.token)?.finish(value.end);
       case "interrupt": {
         const hold = this.#openOn(connection, value.shard)?.holds.get(value.token);
         return value.lost ? hold?.lose(new HoldLost(value.lost.code, value.lost.message)) : hold?.restart();
@@ -263,6 +268,16 @@ export class Engine implements Owner {
     this.#started.wake();
   }
 
+  #endWaitingFollows(): void {
+    const routed = [...this.#sessions.values()].flatMap((session) => [...session.calls.values()]);
+    for (const call of [...this.#unrouted, ...routed]) {
+      if (!(call instanceof Call) || call.wire.kind?.$case !== "follow" || !call.wire.kind.value.wait)
+        continue;
+      this.#unrouted.delete(call);
+      call.expire(new Refused("CLOSED"), new Unknown("CLOSED"));
+    }
+  }
+
   /** Whatever another connection says about a shard is from before the session moved. */
   #openOn(connection: Connection, shard: number): Session | undefined {
     const session = this.#sessions.get(shard);
@@ -299,11 +314,11 @@ export class Engine implements Owner {
     }
   }
 
-  #checkRoom(call: Call): void {
+  #checkRoom(call: Call, queued: number): void {
     // Refusing a detach would free nothing, and no offer may go unanswered. Holds and room bound both.
     if (call instanceof Detach || (call.kind.$case === "attach" && call.kind.value.loan)) return;
     const { maxQueuedCalls, maxQueuedBytes } = this.settings;
-    if (this.#queuedCalls >= maxQueuedCalls || (call.size && this.#queuedBytes >= maxQueuedBytes)) {
+    if (queued >= maxQueuedCalls || (call.size && this.#queuedBytes >= maxQueuedBytes)) {
       throw new Refused(
         "OVERLOADED",
         "the client has too many unanswered calls; wait for some, or raise its bounds",
@@ -354,6 +369,6 @@ export class Engine implements Owner {
   /** Detaches for a shard that can't be reached are not waited for: it will forget the session. */
   #isSettled(): boolean {
     const isBusy = (session: Session) => session.isOpen && session.calls.size > 0;
-    return this.#queuedCalls === 0 && ![...this.#sessions.values()].some(isBusy);
+    return this.#queued.calls + this.#queued.follows === 0 && ![...this.#sessions.values()].some(isBusy);
   }
 }

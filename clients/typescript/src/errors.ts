@@ -39,6 +39,15 @@ export class HoldLost extends RunnelError {
   override readonly name = "HoldLost";
 }
 
+/** The channel is closed, and the hold has had all of it. The hold is not lost, and can still commit. */
+export class EndOfChannel extends RunnelError {
+  override readonly name = "EndOfChannel";
+
+  constructor() {
+    super("CHANNEL_CLOSED", "the channel is closed, and has no more messages");
+  }
+}
+
 export function ignore(): void {}
 
 /** A call need not be awaited at once, or at all, so its failure must not end the process. */

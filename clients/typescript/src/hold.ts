@@ -3,10 +3,10 @@
 import { setImmediate as nextTurn } from "node:timers/promises";
 
 import type { CallOptions } from "./calls.js";
-import { type HoldLost, attempt, ignore } from "./errors.js";
+import { EndOfChannel, type HoldLost, attempt, ignore } from "./errors.js";
 import type { Holding } from "./holding.js";
 import * as limits from "./limits.js";
-import { type Held, Message, type Paused, type Position, pausedFrom, textFrom } from "./values.js";
+import { Finished, type Held, Message, type Paused, type Position, pausedFrom, textFrom } from "./values.js";
 
 export interface WaitOptions {
   /** Ends the wait by throwing the signal's reason. That loses nothing. */
@@ -25,6 +25,9 @@ export interface SuspendOptions extends CallOptions {
  * `fail`, and then with a higher `round`. An application that stops taking messages pauses this channel and
  * no other. Once another attach has taken the channel, iterating throws `HoldLost`, and calls are refused
  * and change nothing.
+ *
+ * Iterating ends after the last message of a closed channel. The hold can still commit, and iterating again
+ * waits for what is handed back, or for the name's next life.
  */
 export class Hold implements AsyncIterable<Message>, AsyncDisposable {
   /** @internal */
@@ -63,24 +66,30 @@ export class Hold implements AsyncIterable<Message>, AsyncDisposable {
     return this.holding.lost;
   }
 
+  /** The last position of a closed channel, once iterating has reached it and until the hold goes on. */
+  get finished(): Position | undefined {
+    return this.holding.finished;
+  }
+
   /** Aborted when the hold is over. Give it to work that is only worth doing for the holder. */
   get signal(): AbortSignal {
     return this.holding.signal;
   }
 
   /**
-   * The next message. Throws `HoldLost` if there will be none. To stop waiting use `signal`: the loser of
-   * a `Promise.race` would still take a message.
+   * The next message. Throws `HoldLost` if the hold is over, and `EndOfChannel` once after a closed channel's
+   * last message. To stop waiting use `signal`: the loser of a `Promise.race` would still take a message.
    */
   async next(options: WaitOptions = {}): Promise<Message> {
     for (;;) {
       const event = await this.nextEvent(options);
       if (event instanceof Message) return event;
+      if (event instanceof Finished) throw new EndOfChannel();
     }
   }
 
-  /** Like `next`, but also gives a `Held` when what was uncommitted has been handed back. */
-  async nextEvent({ signal }: WaitOptions = {}): Promise<Message | Held> {
+  /** Like `next`, but gives `Finished` at the end, and a `Held` when messages have been handed back. */
+  async nextEvent({ signal }: WaitOptions = {}): Promise<Message | Held | Finished> {
     const holding = this.holding;
     for (;;) {
       if (!holding.isReadable() && !signal?.aborted) await holding.changed.wait(signal);
@@ -94,11 +103,12 @@ export class Hold implements AsyncIterable<Message>, AsyncDisposable {
     }
   }
 
-  /** The messages, until the hold is let go of. Leaving the loop keeps the hold. */
+  /** The messages, until the channel ends or the hold is let go of. Leaving the loop keeps the hold. */
   async *messages(options: WaitOptions = {}): AsyncGenerator<Message, void> {
     try {
       for (;;) yield await this.next(options);
     } catch (error) {
+      if (error instanceof EndOfChannel) return;
       const { lost, isLetGo } = this.holding;
       if (!lost || error !== lost || !(isLetGo || lost.code === "LOAN_ENDED")) throw error;
     }

@@ -13,7 +13,7 @@ import { HoldLost, Refused, RunnelError, type Unknown, ignore } from "./errors.j
 import * as limits from "./limits.js";
 import type { Tape } from "./recorder.js";
 import type { Session, SessionHold } from "./session.js";
-import { type Held, Message, Position, heldFrom, positionFrom } from "./values.js";
+import { Finished, type Held, Message, Position, heldFrom, positionFrom } from "./values.js";
 import type * as wire from "./wire/runnel.js";
 
 /** A refusal with one of these says that the shard no longer has the hold. */
@@ -30,6 +30,8 @@ export class Holding implements SessionHold {
   /** For a loan, what frees its room. */
   onLetGo: (() => void) | undefined;
   tape: Tape | undefined;
+  /** The end of a closed channel once the application has taken it, until it takes more. */
+  finished: Position | undefined;
   readonly #engine: Engine;
   readonly #session: Session;
   /** For a loan, when it was granted or its last commit or extend ended, and how many are awaited. */
@@ -44,6 +46,8 @@ export class Holding implements SessionHold {
   #back: Message[] = [];
   /** The start of a round that the application has not heard of. It comes before the messages. */
   #handedBack: Held | undefined;
+  /** The end of a closed channel, which comes behind the messages up to it. */
+  #comingEnd: Position | undefined;
   /** Deliveries are dropped until the reattach with this number is answered. */
   #reattach = 0;
   #ended: AbortController | undefined;
@@ -126,21 +130,34 @@ export class Holding implements SessionHold {
     this.changed.wake();
   }
 
+  /** A reattach brings the end again, which is no news if it has been taken in this round. */
+  finish(end: wire.Position | undefined): void {
+    if (this.#reattach || this.finished?.compare(positionFrom(end)) === 0) return;
+    this.#comingEnd = positionFrom(end);
+    this.changed.wake();
+  }
+
   /** Whether there is something to take, or never will be. */
   isReadable(): boolean {
-    return (this.lost ?? this.#handedBack ?? this.#peek()) !== undefined;
+    return (this.lost ?? this.#handedBack ?? this.#comingEnd ?? this.#peek()) !== undefined;
   }
 
   /** Only now does a message count as received by the application. */
-  take(): Message | Held | undefined {
+  take(): Message | Held | Finished | undefined {
     const held = this.#handedBack;
     if (held) {
       this.#handedBack = undefined;
       this.tape?.handBack();
       return held;
     }
-    const message = this.#peek();
+    const [message, end] = [this.#peek(), this.#comingEnd];
+    if (end && (!message || message.position.compare(end) > 0)) {
+      this.#comingEnd = undefined;
+      this.finished = end;
+      return new Finished(end);
+    }
     if (message) {
+      this.finished = undefined;
       this.#consume(message);
       this.tape?.delivery(message);
     }
@@ -202,6 +219,7 @@ export class Holding implements SessionHold {
       this.#round = held.round;
       this.#taken = Position.START;
       this.#handedBack = held;
+      this.finished = undefined;
       this.changed.wake();
     }
   }
@@ -230,6 +248,7 @@ export class Holding implements SessionHold {
   #drop(): void {
     this.#session.withdraw(this.#reattach);
     this.#front.length = this.#back.length = this.#uncredited = 0;
+    this.#comingEnd = undefined;
   }
 
   #end(reason: HoldLost): void {

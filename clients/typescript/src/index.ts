@@ -12,18 +12,31 @@ export type {
   ClientOptions,
   GroupOptions,
   JoinOptions,
+  LeaseOptions,
   ReadOptions,
   SendOptions,
   Servers,
 } from "./client.js";
-export { HoldLost, Refused, RunnelError, Unknown } from "./errors.js";
+export { EndOfChannel, HoldLost, Refused, RunnelError, Unknown } from "./errors.js";
 export { History, type HistoryOptions, now } from "./history.js";
 export { Hold, type SuspendOptions, type WaitOptions } from "./hold.js";
+export { Lease, type LeaseFollowOptions } from "./lease.js";
 export type { Bytes, Headers } from "./limits.js";
 export { nodeStatus, salvage, vouch } from "./node.js";
 export { Loan, Pool, type RunOptions } from "./pool.js";
+export type { AppendOptions, Appended, FollowOptions, Followed, Outgoing, Producer } from "./streams.js";
 export type { TlsOptions } from "./tls.js";
-export { Message, Position } from "./values.js";
-export type { ChannelInfo, GroupInfo, Held, Location, Page, Paused, Topic, TopicSettings } from "./values.js";
+export { Finished, Message, Position } from "./values.js";
+export type {
+  ChannelInfo,
+  Form,
+  GroupInfo,
+  Held,
+  Location,
+  Page,
+  Paused,
+  Topic,
+  TopicSettings,
+} from "./values.js";
 export type { Cluster, Salvage } from "./wire/cluster.js";
 export { Code, type NodeStatus } from "./wire/runnel.js";

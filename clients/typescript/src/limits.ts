@@ -14,6 +14,10 @@ export const MAX_MESSAGE_BYTES = 1 << 20;
 export const MAX_HEADERS = 64;
 export const MAX_NAME_BYTES = 255;
 export const MAX_AWAITED = 65_535;
+export const MAX_APPENDED = 10_000;
+/** What each message of an append but the first counts for beside its bytes. */
+export const APPENDED_OVERHEAD = 16;
+export const MAX_WAIT_MS = 30_000;
 export const DEFAULT_WINDOW = 256 << 10;
 export const MAX_WINDOW = 16 << 20;
 export const DEFAULT_TIMEOUT_MS = 10_000;
@@ -121,10 +125,10 @@ export function onChannel(channel: string, topic?: string, group?: string): Subj
 }
 
 /** A copy, since a retry must send the same bytes whatever the application has done to its own. */
-function copy(bytes: Bytes): Uint8Array {
+export function copy(bytes: Bytes): Uint8Array {
   if (typeof bytes === "string") return Buffer.from(bytes);
   if (bytes instanceof Uint8Array) return Buffer.from(bytes);
-  throw new Refused("BAD_REQUEST", "a body or a header's value must be a string or a Uint8Array");
+  throw new Refused("BAD_REQUEST", "bytes must be given as a string or a Uint8Array");
 }
 
 export function sizeOf(body: Uint8Array, headers: Iterable<readonly [string, Uint8Array]>): number {

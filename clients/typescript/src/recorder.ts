@@ -33,7 +33,8 @@ export class Recorder {
   begin(call: Call, tape: Tape | undefined): ((ending?: Ending) => void) | undefined {
     const { kind } = call;
     const fields = fieldsOf(call, tape?.hold);
-    if (!fields) return undefined;
+    // A token without a tape is a lease's, for which the format has no place.
+    if (!fields || (call.wire.token && !tape)) return undefined;
     const operations: [string, object][] = [[kind.$case, fields]];
     if (kind.$case === "suspend" && kind.value.commit) {
       operations.unshift(["commit", { hold: tape?.hold, position: text(kind.value.commit) }]);

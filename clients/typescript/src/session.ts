@@ -4,11 +4,12 @@
  * Calls leave in the order of their numbers, from the lowest unanswered one each time the shard is opened,
  * and never further than `MAX_AWAITED` above that one. Failover is driven by news: the client is connected
  * to all of the shard's nodes, and follows the winner's `route` at once. Asking them in turn is the fallback.
+ * The shard keeps no outcome for a follow, so one that waits holds nothing back.
  */
 
 import type { Connection, RequestKind, Source } from "./connection.js";
 import { HoldLost } from "./errors.js";
-import { MAX_AWAITED } from "./limits.js";
+import { MAX_AWAITED, span } from "./limits.js";
 import type { Nodes } from "./nodes.js";
 import type * as wire from "./wire/runnel.js";
 
@@ -26,14 +27,20 @@ export interface Queued {
   readonly size: number;
   number: number;
   isSent: boolean;
+  readonly waitsUntil: number | undefined;
   mayHaveTakenEffect(): boolean;
   handleAnswer(answer: wire.Answer): void;
   giveUp(code: wire.Code): void;
 }
 
+export function isFollow(call: Queued): boolean {
+  return call.waitsUntil !== undefined;
+}
+
 /** A hold, as its session sees it. */
 export interface SessionHold {
   deliver(message: wire.Message): void;
+  finish(end: wire.Position | undefined): void;
   restart(): void;
   lose(reason: HoldLost): void;
   giveUp(reason: HoldLost): void;
@@ -58,7 +65,9 @@ export class Session implements Source {
   readonly #credits = new Set<SessionHold>();
   /** Attaches that nobody awaits any more but that may yet be answered, with a token to give back. */
   readonly #abandoned = new Map<number, Queued>();
-  /** No call is below this. Asking a `Map` for its first key would walk over all that were deleted. */
+  /** The follows that have not been sent since the shard was opened. They may lie far below the other calls. */
+  #unsentFollows = new Set<Queued>();
+  /** Only follows are below this. Asking a `Map` for its first key would walk over all that were deleted. */
   #lowest = 1;
   /** Calls from this number on have not been sent since the shard was opened. */
   #unsent = 1;
@@ -88,12 +97,14 @@ export class Session implements Source {
     call.wire.number = BigInt(call.number);
     call.wire.shard = this.shard;
     this.calls.set(call.number, call);
+    if (isFollow(call)) this.#unsentFollows.add(call);
     if (this.isOpen) this.connection?.enlist(this, canLinger);
     else this.seekIfIdle();
   }
 
   /** Stops awaiting a call, which may make room for later ones. */
   withdraw(number: number): void {
+    if (this.#unsentFollows.size) this.#unsentFollows.delete(this.calls.get(number)!);
     if (this.calls.delete(number) && this.#isBlocked) {
       this.#isBlocked = false;
       this.connection?.enlist(this);
@@ -125,17 +136,19 @@ export class Session implements Source {
       if (credit) requests.push({ kind: { $case: "credit", value: credit } });
       room -= REQUEST_BYTES;
     }
-    while (this.#lowest <= this.#lastNumber && !this.calls.has(this.#lowest)) this.#lowest++;
+    while (this.#lowest <= this.#lastNumber && !this.#awaitsOutcome(this.#lowest)) this.#lowest++;
+    for (const follow of this.#unsentFollows) {
+      if (follow.number > this.#lowest) break;
+      if (room <= 0) return room;
+      room -= this.#send(follow, requests);
+    }
     this.#unsent = Math.max(this.#unsent, this.#lowest);
     for (; this.#unsent <= this.#lastNumber && room > 0; this.#unsent++) {
       const call = this.calls.get(this.#unsent);
       if (!call) continue;
       this.#isBlocked = call.number - this.#lowest > MAX_AWAITED;
       if (this.#isBlocked) break;
-      call.isSent = true;
-      call.wire.awaited = call.number - this.#lowest;
-      requests.push({ kind: { $case: "call", value: call.wire } });
-      room -= REQUEST_BYTES + call.size;
+      room -= this.#send(call, requests);
     }
     return room;
   }
@@ -157,6 +170,7 @@ export class Session implements Source {
     this.#doubt = false;
     this.#pause = FIRST_PAUSE_MS;
     this.#unsent = 0;
+    this.#unsentFollows = new Set([...this.calls.values()].filter(isFollow));
     this.#term = opened.term;
     this.isOpen = true;
     if (this.#id !== undefined && this.#id !== opened.session) this.#forget();
@@ -200,6 +214,24 @@ export class Session implements Source {
     this.#close();
     for (const hold of this.holds.values()) hold.lose(new HoldLost("CLOSED"));
     this.#giveUp("CLOSED", [...this.calls.values()]);
+  }
+
+  #awaitsOutcome(number: number): boolean {
+    const call = this.calls.get(number);
+    return call !== undefined && !isFollow(call);
+  }
+
+  /** Returns the room that it takes. A follow gets only what is left of its wait. */
+  #send(call: Queued, requests: wire.Request[]): number {
+    const { kind } = call.wire;
+    if (kind?.$case === "follow") {
+      kind.value.wait = span("a wait", call.waitsUntil! - performance.now(), kind.value.wait);
+      this.#unsentFollows.delete(call);
+    }
+    call.isSent = true;
+    call.wire.awaited = Math.max(call.number - this.#lowest, 0);
+    requests.push({ kind: { $case: "call", value: call.wire } });
+    return REQUEST_BYTES + call.size;
   }
 
   #forget(): void {

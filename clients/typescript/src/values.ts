@@ -93,6 +93,21 @@ export interface Held {
   readonly paused: Paused;
 }
 
+/** The channel is closed, and its messages have all been taken or committed, up to `end`. */
+export class Finished {
+  constructor(readonly end: Position) {}
+}
+
+/** What one life of a channel has beyond its messages. */
+export interface Form {
+  readonly contentType: string;
+  /** It takes no more messages. */
+  readonly closed: boolean;
+  /** It may go before its topic's `idle`: after so many milliseconds without activity, or at a time. */
+  readonly ttl: number | undefined;
+  readonly expiresAtMs: number | undefined;
+}
+
 /** A run of a channel's messages. */
 export interface Page {
   readonly messages: Message[];
@@ -134,6 +149,7 @@ export interface ChannelInfo {
   readonly unreadSinceMs: number;
   readonly groups: ReadonlyMap<string, GroupInfo>;
   readonly location: Location;
+  readonly form: Form;
 }
 
 /** Durations are milliseconds. */
@@ -193,6 +209,16 @@ export function heldFrom(held: wire.Held): Held {
   };
 }
 
+export function formFrom(form: wire.Form | undefined): Form {
+  const expiry = form?.expiry;
+  return {
+    contentType: form?.contentType ?? "",
+    closed: form?.closed ?? false,
+    ttl: expiry?.$case === "ttl" ? millisFrom(expiry.value) : undefined,
+    expiresAtMs: expiry?.$case === "expiresAt" ? millisFrom(expiry.value) : undefined,
+  };
+}
+
 export function pageFrom(page: wire.Page): Page {
   const messages = page.messages.map((message) => new Message(message, 0));
   const [last, end] = [messages.at(-1)?.position, positionFrom(page.end)];
@@ -214,5 +240,6 @@ export function channelFrom(info: wire.ChannelInfo): ChannelInfo {
     unreadSinceMs: Number(info.unreadSince),
     groups: new Map(groups),
     location: { shard: info.shard, leader: info.leader || undefined, nodes: info.nodes },
+    form: formFrom(info.form),
   };
 }

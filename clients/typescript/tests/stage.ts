@@ -151,6 +151,10 @@ export function delivery(seq: number, token = TOKEN): EventKind {
   return { $case: "delivery", value: { shard: 1, token, message } };
 }
 
+export function finished(seq: number): EventKind {
+  return { $case: "finished", value: { shard: 1, token: TOKEN, end: at(seq) } };
+}
+
 export function interrupt(code?: Code): EventKind {
   return { $case: "interrupt", value: { shard: 1, token: TOKEN, lost: code && { code, message: "over" } } };
 }

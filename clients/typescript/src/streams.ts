@@ -1,0 +1,181 @@
+/** Appends and follows: what they are on the wire, and what they answer with. */
+
+import { Call, type CallOptions } from "./calls.js";
+import type { Engine } from "./engine.js";
+import { Refused } from "./errors.js";
+import * as limits from "./limits.js";
+import { type Form, type Held, Message, type Position, formFrom, heldFrom, positionFrom } from "./values.js";
+import type * as wire from "./wire/runnel.js";
+
+const MODES = { any: "ANY", existing: "EXISTING", new: "NEW" } as const;
+const CONTENT_TYPE = new RegExp(`^[\\t -~]{0,${limits.MAX_NAME_BYTES}}$`);
+
+/** A body, or a body and its headers. */
+export type Outgoing = limits.Bytes | { body: limits.Bytes; headers?: limits.Headers | undefined };
+
+/** Lets a writer repeat an append even after a restart. Each epoch counts its appends from 0. */
+export interface Producer {
+  id: limits.Bytes;
+  epoch: number;
+  seq: number;
+}
+
+export interface AppendOptions extends CallOptions {
+  topic?: string | undefined;
+  /** `existing` is refused if there is no channel. `new` only compares the form if there is one. */
+  mode?: keyof typeof MODES | undefined;
+  /** That of a channel which this makes. Otherwise it must match. */
+  contentType?: string | undefined;
+  /** Closes the channel after the messages. */
+  close?: boolean | undefined;
+  /** A channel that this makes may go after so many milliseconds without activity, or at a time. */
+  expires?: number | Date | undefined;
+  /** It must sort above the last one that the channel has accepted. */
+  order?: limits.Bytes | undefined;
+  producer?: Producer | undefined;
+}
+
+/** The answer to an append, whether or not its conditions were met. */
+export interface Appended {
+  /** Only `ADDED` and `CREATED` change the channel. docs/protocol.md has the rules. */
+  readonly verdict: wire.Appended_Verdict;
+  /** The channel's last position after the call, and whether it is closed then. */
+  readonly end: Position;
+  readonly closed: boolean;
+  /** The producer's epoch with `STALE_EPOCH`, the seq that is due with `GAP`, and otherwise its highest. */
+  readonly producer: number;
+}
+
+/** The timeout counts from the end of the wait. */
+export interface FollowOptions extends CallOptions {
+  /** Without it, from the oldest message that is held. `"end"` is found afresh after a failover. */
+  after?: Position | "end" | undefined;
+  /** For so many milliseconds, at most 30,000, until there is a message or the channel is closed or gone. */
+  wait?: number | undefined;
+  /** The answer ends with the message that reaches this. The default and the most is 1 MiB. */
+  maxBytes?: number | undefined;
+  /** It carries on from an earlier answer. That is cheaper, and does not put off an expiry. */
+  goesOn?: boolean | undefined;
+}
+
+/** The answer to a follow. It may stop short of `end`. */
+export interface Followed {
+  readonly messages: Message[];
+  /** The position before the first of them. */
+  readonly after: Position;
+  /** The `after` of the next follow. */
+  readonly nextAfter: Position;
+  /** The channel's last position. Only a lease is answered when there is no channel, and it then has none. */
+  readonly end: Position | undefined;
+  readonly form: Form;
+  /** The channel is closed, and this reaches its end. */
+  readonly isFinished: boolean;
+  /** For a lease. */
+  readonly held: Held | undefined;
+}
+
+export function append(
+  subject: limits.Subject,
+  messages: limits.Bytes | Iterable<Outgoing>,
+  { mode = "any", order = "", producer, ...form }: AppendOptions,
+): Call<limits.CallOf<"append">> {
+  if (!Object.hasOwn(MODES, mode)) throw new Refused("BAD_REQUEST", "a mode is any, existing or new");
+  const [sends, size] = sendsOf(isBytes(messages) ? [messages] : messages);
+  const value = {
+    mode: MODES[mode],
+    messages: sends,
+    form: formOf(form),
+    order: short("an order", order, 0),
+    producer: producer && {
+      id: short("a producer's id", producer.id, 1),
+      epoch: BigInt(limits.integer("an epoch", producer.epoch)),
+      seq: BigInt(limits.integer("a seq", producer.seq)),
+    },
+  };
+  const call = new Call(subject, { $case: "append", value } as const);
+  call.size = size;
+  return call;
+}
+
+export function appendedFrom({ verdict, end, closed, producer }: wire.Appended): Appended {
+  return { verdict, end: positionFrom(end), closed, producer: Number(producer) };
+}
+
+/** Throws if it is refused on the spot. */
+export function follow(
+  engine: Engine,
+  subject: limits.Subject,
+  { after, wait = 0, maxBytes = 0, goesOn = false, timeout = engine.settings.timeout, signal }: FollowOptions,
+  round = 0,
+): Promise<Followed> {
+  const value: wire.Follow = {
+    start:
+      after === "end"
+        ? { $case: "atEnd", value: {} }
+        : after && { $case: "after", value: limits.position(after) },
+    wait: limits.span("a wait", wait, limits.MAX_WAIT_MS),
+    maxBytes: limits.integer("maxBytes", maxBytes, 0, limits.MAX_UINT32),
+    goesOn,
+    round: BigInt(limits.integer("a round", round)),
+  };
+  const call = new Call(subject, { $case: "follow", value } as const);
+  call.waitsUntil = performance.now() + value.wait;
+  return engine.ask(call, followedFrom, { timeout: value.wait + limits.timeout(timeout), signal });
+}
+
+function followedFrom(answer: wire.Followed): Followed {
+  const held = answer.held && heldFrom(answer.held);
+  const messages = answer.messages.map((message) => new Message(message, held?.round ?? 0));
+  const [after, end, form] = [
+    positionFrom(answer.after),
+    answer.end && positionFrom(answer.end),
+    formFrom(answer.form),
+  ];
+  const nextAfter = messages.at(-1)?.position ?? after;
+  return {
+    messages,
+    after,
+    nextAfter,
+    end,
+    form,
+    isFinished: form.closed && end?.compare(nextAfter) === 0,
+    held,
+  };
+}
+
+function isBytes(value: unknown): value is limits.Bytes {
+  return typeof value === "string" || value instanceof Uint8Array;
+}
+
+/** The messages and their size. */
+function sendsOf(messages: Iterable<Outgoing>): [wire.Send[], number] {
+  const sends: wire.Send[] = [];
+  let total = 0;
+  for (const each of messages) {
+    const [send, size] = isBytes(each) ? limits.message(each) : limits.message(each.body, each.headers);
+    total += size + (sends.length ? limits.APPENDED_OVERHEAD : 0);
+    if (sends.push(send) > limits.MAX_APPENDED || total > limits.MAX_MESSAGE_BYTES) {
+      const why = `an append may have ${limits.MAX_MESSAGE_BYTES} bytes in ${limits.MAX_APPENDED} messages`;
+      throw new Refused("MESSAGE_TOO_LARGE", why);
+    }
+  }
+  return [sends, total];
+}
+
+function formOf({ contentType = "", close = false, expires }: AppendOptions): wire.Form {
+  if (typeof contentType !== "string" || !CONTENT_TYPE.test(contentType)) {
+    const why = `a content type must be printable ASCII of at most ${limits.MAX_NAME_BYTES} bytes`;
+    throw new Refused("BAD_REQUEST", why);
+  }
+  if (expires === undefined) return { contentType, closed: close, expiry: undefined };
+  const $case = expires instanceof Date ? "expiresAt" : "ttl";
+  const value = limits.millisOrNever("an expiry", expires instanceof Date ? expires.getTime() : expires);
+  return { contentType, closed: close, expiry: { $case, value } };
+}
+
+function short(what: string, value: limits.Bytes, shortest: number): Uint8Array {
+  const bytes = limits.copy(value);
+  if (bytes.length < shortest || bytes.length > limits.MAX_NAME_BYTES)
+    throw new Refused("BAD_REQUEST", `${what} must have ${shortest} to ${limits.MAX_NAME_BYTES} bytes`);
+  return bytes;
+}
