@@ -84,6 +84,9 @@ class Node:
             message = pb.Message(position=at(seq), body=body)
             self.push(delivery=pb.Delivery(shard=SHARD, token=TOKEN, message=message))
 
+    def finish(self, seq: int) -> None:
+        self.push(finished=pb.Finished(shard=SHARD, token=TOKEN, end=at(seq)))
+
     async def settle(self, client: runnel.Client) -> None:
         """Returns once the client has heard all that was pushed, and fails if it had anything to say."""
         for _ in range(2):

@@ -115,6 +115,10 @@ async def test_a_channel_is_found_read_suspended_and_resumed(page: Page, demo: l
         await page.get_by_role("button", name="Resume").click()
         await expect(card(page, "Readers").get_by_role("table")).to_contain_text("No holder")
 
+        await client.append("order-19", "all", content_type="text/plain", close=True, expires=600)
+        await page.goto(page.url.replace("order-17", "order-19"))
+        await expect(page.locator(".figures")).to_contain_text("Closedtext/plain · expires after 10")
+
 
 async def test_names_and_bodies_are_only_ever_text(page: Page, demo: list[Node]) -> None:
     name = f"{ATTACK}#?&name=x"

@@ -2,27 +2,35 @@
 
 from ._admin import Admin
 from ._client import Client
-from ._errors import Error, HoldLost, Refused, Unknown
+from ._errors import EndOfChannel, Error, HoldLost, Refused, Unknown
 from ._hold import Attaching, Hold
+from ._lease import Lease
 from ._node import node_status, salvage, vouch
 from ._pool import Loan, Pool
-from ._values import ChannelInfo, GroupInfo, Held, Location, Message, Page, Paused, Position
+from ._streams import Appended, Followed, Producer, Verdict
+from ._values import ChannelInfo, Finished, Form, GroupInfo, Held, Location, Message, Page, Paused, Position
 from .wire.cluster_pb2 import Cluster, Salvage, Topic
 from .wire.codes import Code
 from .wire.runnel_pb2 import NodeStatus
 
 __all__ = [
     "Admin",
+    "Appended",
     "Attaching",
     "ChannelInfo",
     "Client",
     "Cluster",
     "Code",
+    "EndOfChannel",
     "Error",
+    "Finished",
+    "Followed",
+    "Form",
     "GroupInfo",
     "Held",
     "Hold",
     "HoldLost",
+    "Lease",
     "Loan",
     "Location",
     "Message",
@@ -31,10 +39,12 @@ __all__ = [
     "Paused",
     "Pool",
     "Position",
+    "Producer",
     "Refused",
     "Salvage",
     "Topic",
     "Unknown",
+    "Verdict",
     "node_status",
     "salvage",
     "vouch",

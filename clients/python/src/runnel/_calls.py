@@ -22,7 +22,7 @@ T = TypeVar("T")
 
 # How long to wait before repeating a call of the library's own that an overloaded node refused.
 OVERLOAD_PAUSE = 0.1
-_ONLY_LOOK = frozenset({"read", "inspect", "list", "describe", "reattach", "join"})
+_ONLY_LOOK = frozenset({"read", "follow", "inspect", "list", "describe", "reattach", "join"})
 
 
 @dataclass(frozen=True)
@@ -59,12 +59,14 @@ class Budget:
 class Call(Generic[T]):
     """Until it is given a caller it is the library's own, which has no deadline and tells nobody."""
 
-    __slots__ = ("wire", "reply", "size", "number", "is_sent", "session", "record", "_caller")
+    __slots__ = ("wire", "reply", "size", "number", "is_sent", "waits_until", "session", "record", "_caller")
 
     def __init__(self, wire: pb.Call, reply: Reply[T], size: int = 0) -> None:
         self.wire, self.reply, self.size = wire, reply, size
         self.number = 0
         self.is_sent = False
+        # For a follow: when its wait is over, however often it is sent.
+        self.waits_until: float | None = None
         # None until the cluster's description has come.
         self.session: Session | None = None
         # Writes the ending to a history.

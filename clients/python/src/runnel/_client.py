@@ -5,12 +5,14 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import copy
+import math
 import os
 from collections.abc import AsyncIterator, Generator, Iterable, Mapping
 from datetime import datetime
-from typing import Any, TypeVar
+from typing import Any, Literal, TypeVar
 
 from . import _limits as limits
+from . import _streams as streams
 from ._admin import Admin
 from ._bearer import TokenOption, source_of
 from ._calls import CHANNEL, DONE, LISTING, PAGE, PAUSED, SENT, Budget, Call, Reply
@@ -19,11 +21,13 @@ from ._engine import Engine, Settings
 from ._errors import Refused
 from ._hold import Attaching
 from ._holding import Attach
+from ._lease import Lease
 from ._limits import DEFAULT, Duration
 from ._member import Member
 from ._pool import Pool, loan_deadline
+from ._streams import Appended, Followed, Mode, Outgoing, Producer
 from ._tls import Tls, TlsOption
-from ._values import ChannelInfo, Location, Message, Page, Paused, Position
+from ._values import ChannelInfo, Location, Message, Page, Paused, Position, held_from
 from .history import History
 from .wire import runnel_pb2 as pb
 from .wire.cluster_pb2 import Cluster
@@ -55,7 +59,8 @@ class Client:
             is the file `$RUNNEL_TOKEN_FILE`, or else `$RUNNEL_TOKEN`.
         timeout: How many seconds a call may take, unless it is given its own.
         window: How many bytes may be on their way to each hold, or buffered for it. One message always may.
-        max_queued_calls: With this many calls unanswered, new ones are refused with `OVERLOADED`.
+        max_queued_calls: With this many calls unanswered, new ones are refused with `OVERLOADED`. Follows
+            are counted by themselves.
         max_queued_bytes: With this many bytes in unanswered sends, so are new sends.
         history: Where to record calls and deliveries for `runnel check`.
     """
@@ -86,7 +91,9 @@ class Client:
             raise Refused(Code.BAD_REQUEST, f"a window must be 1 to {limits.MAX_WINDOW} bytes")
         dialer, budget = Dialer(name, Tls.of(tls, tls_name)), Budget(max_queued_calls, max_queued_bytes)
         recorder = history.recorder(f"{name}-{dialer.client.hex()[:12]}".lstrip("-")) if history else None
-        self._engine = Engine(Settings(servers, dialer, timeout, window, budget, recorder, source_of(token)))
+        follows = Budget(max_queued_calls, max_queued_bytes)
+        settings = Settings(servers, dialer, timeout, window, budget, follows, recorder, source_of(token))
+        self._engine = Engine(settings)
         self.admin = Admin(self._engine)
 
     def send(
@@ -109,6 +116,52 @@ class Client:
             return self._engine.refuse(error)
         return self._engine.ask(Call(wire, SENT, size), timeout)
 
+    def append(
+        self,
+        channel: str,
+        messages: bytes | str | Iterable[Outgoing] = (),
+        *,
+        mode: Mode = "any",
+        content_type: str = "",
+        close: bool = False,
+        expires: Duration | datetime | None = None,
+        order: bytes | str = b"",
+        producer: Producer | None = None,
+        topic: str = DEFAULT,
+        timeout: float | None = None,
+    ) -> asyncio.Future[Appended]:
+        """Adds several messages or none in one step, on conditions, and can make or close the channel.
+
+        A condition that is not met raises nothing: look at the answer's `verdict`.
+
+        Args:
+            messages: Each a body, or a body and its headers. Together as large as one may be.
+            mode: "existing" is refused if there is no channel. "new" only compares the form if there is one.
+            content_type: That of a channel which this makes. Otherwise it must match.
+            close: Closes the channel after the messages.
+            expires: A channel that this makes may go after so long without activity, or at a time.
+            order: If given, it must sort above the last one that the channel has accepted.
+        """
+        try:
+            wire = limits.call_on(channel, topic)
+            size = streams.put_messages(wire.append, messages)
+            streams.put_form(wire.append.form, content_type, close, expires)
+            streams.put_conditions(wire.append, mode, order, producer)
+        except Refused as error:
+            return self._engine.refuse(error)
+        return self._engine.ask(Call(wire, streams.APPENDED, size), timeout)
+
+    def close_channel(
+        self, channel: str, *, topic: str = DEFAULT, timeout: float | None = None
+    ) -> asyncio.Future[Position]:
+        """Closes a channel behind the sends made before, and answers with its last position.
+
+        Later sends are refused with `CHANNEL_CLOSED`, and each holder's loop ends after the last message.
+        One that does not exist appears, closed and empty. Closing again changes nothing.
+        """
+        wire = pb.Call(append=pb.Append(form=pb.Form(closed=True)))
+        return self._ask(wire, streams.CLOSED_AT, channel, topic, None, timeout)
+
     def attach(
         self, channel: str, *, topic: str = DEFAULT, group: str | None = None, timeout: float | None = None
     ) -> Attaching:
@@ -118,6 +171,27 @@ class Client:
         except Refused as error:
             return Attaching(self._engine, None, self._engine.refuse(error))
         return Attaching(self._engine, call, self._engine.ask(call, timeout, tape=call.tape))
+
+    def lease(
+        self,
+        channel: str,
+        span: Duration = 60.0,
+        *,
+        topic: str = DEFAULT,
+        group: str | None = None,
+        timeout: float | None = None,
+    ) -> asyncio.Future[Lease]:
+        """Like `attach`, but the hold belongs to no client. It lasts until it has gone unused for `span`."""
+        wire = pb.Call(lease=min(max(limits.millis(span), 1), limits.MAX_UINT32))
+
+        def convert(answer: pb.Answer) -> Lease:
+            return Lease(self._engine, wire, answer.held.token, held_from(answer.held))
+
+        return self._ask(wire, Reply("held", convert), channel, topic, group, timeout)
+
+    def leased(self, channel: str, token: int, *, topic: str = DEFAULT, group: str | None = None) -> Lease:
+        """The lease with this token, whichever client began it."""
+        return Lease(self._engine, limits.call_on(channel, topic, group), token)
 
     def join(
         self,
@@ -207,6 +281,44 @@ class Client:
             if start is None:
                 return
 
+    def follow(
+        self,
+        channel: str,
+        after: Position | Literal["end"] | None = None,
+        *,
+        wait: Duration = 0,
+        max_bytes: int = 0,
+        goes_on: bool = False,
+        topic: str = DEFAULT,
+        timeout: float | None = None,
+    ) -> asyncio.Future[Followed]:
+        """Reads without a hold, and can wait for something to read. The timeout counts from the wait's end.
+
+        Args:
+            after: Without it, from the oldest message that is held. "end" is found afresh after a failover.
+            wait: For so long, at most 30 s, until there is a message or the channel is closed or gone.
+            max_bytes: The answer ends with the message that reaches this. 0 means 1 MiB, the most.
+            goes_on: It carries on from an earlier answer. That is cheaper, and does not put off an expiry.
+        """
+        try:
+            wire = limits.call_on(channel, topic)
+        except Refused as error:
+            return self._engine.refuse(error)
+        wire.follow.goes_on = goes_on
+        return streams.follow(self._engine, wire, after, wait, max_bytes, timeout)
+
+    async def tail(
+        self, channel: str, after: Position | Literal["end"] | None = None, *, topic: str = DEFAULT
+    ) -> AsyncIterator[Message]:
+        """Like `follow`, but goes on until the channel is closed. It takes no hold, and moves nothing."""
+        answer = await self.follow(channel, after, topic=topic)
+        while True:
+            for message in answer.messages:
+                yield message
+            if answer.is_finished:
+                return
+            answer = await self.follow(channel, answer.next_after, wait=math.inf, goes_on=True, topic=topic)
+
     def inspect(
         self, channel: str, *, topic: str = DEFAULT, timeout: float | None = None
     ) -> asyncio.Future[ChannelInfo]:
@@ -277,7 +389,10 @@ class Client:
         return copy.deepcopy(engine.nodes.description.cluster)
 
     async def close(self) -> None:
-        """Refuses new calls, detaches every hold, waits up to the timeout for calls, and disconnects."""
+        """Refuses new calls, detaches every hold, waits up to the timeout for calls, and disconnects.
+
+        Follows that wait are refused with `CLOSED` at once.
+        """
         await self._engine.close()
 
     def abort(self) -> None:

@@ -37,6 +37,8 @@ class Settings:
     timeout: float
     window: int
     budget: Budget
+    # Follows may wait for long, so they take no room from other calls.
+    follow_budget: Budget
     recorder: Recorder | None
     token: str | Provider = field(default="", repr=False)
 
@@ -76,18 +78,19 @@ class Engine:
         self, call: Call[T], timeout: float | None, *, tape: Tape | None = None, is_bounded: bool = True
     ) -> asyncio.Future[T]:
         """Makes a call, which takes its place in the order now and ends within the timeout."""
+        budget = self.settings.budget if call.waits_until is None else self.settings.follow_budget
         try:
             if not self.is_running:
                 raise Refused(Code.CLOSED)
             if is_bounded:
-                self.settings.budget.check(call.size)
+                budget.check(call.size)
         except Refused as error:
             return self.refuse(error)
         future: asyncio.Future[T] = self.loop.create_future()
         timer = self.loop.call_later(
             self.settings.timeout if timeout is None else timeout, self._expire, call
         )
-        call.set_caller(future, timer, self.settings.budget)
+        call.set_caller(future, timer, budget)
         if self.settings.recorder is not None:
             call.record = self.settings.recorder.begin(call.wire, tape)
         self._route(call)
@@ -114,6 +117,7 @@ class Engine:
                 for session in list(self._sessions.values()):
                     for hold in list(session.holds.values()):
                         hold.give_up(Error(Code.CLOSED))
+                self._end_waiting_follows()
             while not self._is_settled() and self.loop.time() < deadline:
                 await asyncio.sleep(CLOSING_POLL)
         finally:
@@ -179,6 +183,10 @@ class Engine:
             session = self._open_on(connection, delivery.shard)
             if session and (hold := session.holds.get(delivery.token)):
                 hold.deliver(delivery.message)
+        elif kind == "finished":
+            session = self._open_on(connection, event.finished.shard)
+            if session and (hold := session.holds.get(event.finished.token)):
+                hold.finish(event.finished.end)
         elif kind == "interrupt":
             self._handle_interrupt(connection, event.interrupt)
         elif kind == "offer":
@@ -224,7 +232,7 @@ class Engine:
         for session in self._sessions.values():
             for hold in list(session.holds.values()):
                 hold.give_up(why)
-            for call in list(session.calls.values()):
+            for call in session.unanswered():
                 if isinstance(call, Call) and call.is_awaited() and not isinstance(call, Detach):
                     session.withdraw(call.number)
                     call.give_up(why.code, why.message)
@@ -236,6 +244,15 @@ class Engine:
             # This wakes those who wait now, and no later ones.
             self.has_started.set()
             self.has_started.clear()
+
+    def _end_waiting_follows(self) -> None:
+        for session in self._sessions.values():
+            for follow in [follow for follow in session.follows.values() if follow.wire.follow.wait]:
+                session.withdraw(follow.number)
+                follow.give_up(Code.CLOSED)
+        for call in [call for call in self._unrouted if call.wire.follow.wait]:
+            del self._unrouted[call]
+            call.give_up(Code.CLOSED)
 
     def _open_on(self, connection: Connection, shard: int) -> Session | None:
         """Whatever another connection says about a shard is from before the session moved."""
@@ -317,7 +334,7 @@ class Engine:
         self._bearer.ask_if_due()
         is_stuck = False
         for session in self._sessions.values():
-            if session.connection and (session.calls or not session.is_open):
+            if session.connection and (session.calls or session.follows or not session.is_open):
                 session.connection.is_awaited = True
             is_stuck |= session.is_needed() and not session.is_open
         for connection in list(self.nodes.connections):
@@ -338,7 +355,7 @@ class Engine:
     def _is_settled(self) -> bool:
         """Detaches for a shard that can't be reached are not waited for: it will forget the session."""
         is_busy = any(session.is_open and session.calls for session in self._sessions.values())
-        return self.settings.budget.calls == 0 and not is_busy
+        return self.settings.budget.calls + self.settings.follow_budget.calls == 0 and not is_busy
 
 
 def decline(shard: int, member: int, offer: pb.Offer | None, leave: bool) -> pb.Request:

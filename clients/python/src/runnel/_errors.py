@@ -41,6 +41,13 @@ class HoldLost(Error):
     """The hold is over, most often because a newer attach has taken the channel: `Code.DISPLACED`."""
 
 
+class EndOfChannel(Error):
+    """The channel is closed, and the hold has had all of it. The hold is not lost, and can still commit."""
+
+    def __init__(self, code: Code = Code.CHANNEL_CLOSED, message: str = "") -> None:
+        super().__init__(code, message or "the channel is closed, and has no more messages")
+
+
 def refusal(error: pb.Error) -> Refused:
     """A node's error. A code that is newer than this library reads as `UNSPECIFIED`."""
     try:

@@ -11,10 +11,10 @@ from typing import Any, TypeVar
 
 from ._calls import DONE, PAUSED
 from ._engine import Engine
-from ._errors import HoldLost
+from ._errors import EndOfChannel, HoldLost
 from ._holding import Attach, Holding
 from ._limits import DEFAULT, Duration, suspension
-from ._values import Held, Message, Paused, Position
+from ._values import Finished, Held, Message, Paused, Position
 from .wire import runnel_pb2 as pb
 from .wire.codes import Code
 
@@ -31,6 +31,9 @@ class Hold:
     `fail`, and then with a higher `round`. An application that stops taking messages pauses this channel
     and no other. Once another attach has taken the channel, iterating raises `HoldLost`, and calls are
     refused and change nothing.
+
+    Iterating ends after the last message of a closed channel. The hold can still commit, and iterating
+    again waits for what is handed back, or for the name's next life.
     """
 
     __slots__ = ("_holding", "_slice_end")
@@ -68,15 +71,25 @@ class Hold:
         reason = self._holding.lost
         return HoldLost(reason.code, reason.message) if reason else None
 
+    @property
+    def finished(self) -> Position | None:
+        """The last position of a closed channel, once iterating has reached it and until the hold goes on."""
+        return self._holding.finished
+
     async def next(self) -> Message:
-        """The next message. Raises `HoldLost` if there will be none. Cancelling it loses nothing."""
+        """The next message. Cancelling it loses nothing.
+
+        Raises `HoldLost` if the hold is over, and `EndOfChannel` once after a closed channel's last message.
+        """
         while True:
             event = await self.next_event()
             if isinstance(event, Message):
                 return event
+            if isinstance(event, Finished):
+                raise EndOfChannel
 
-    async def next_event(self) -> Message | Held:
-        """Like `next`, but also gives a `Held` when what was uncommitted has been handed back."""
+    async def next_event(self) -> Message | Held | Finished:
+        """Like `next`, but gives `Finished` at the end, and a `Held` when messages have been handed back."""
         holding = self._holding
         if holding.is_readable() and monotonic() >= self._slice_end:
             await asyncio.sleep(0)
@@ -94,7 +107,7 @@ class Hold:
         A lower position than before changes nothing. There is no need to await it before the next message.
         """
         wire = self._holding.wire()
-        _put(wire.commit, through)
+        put_position(wire.commit, through)
         return self._holding.ask(wire, DONE, timeout)
 
     def suspend(
@@ -112,7 +125,7 @@ class Hold:
         wire = self._holding.wire()
         wire.suspend.CopyFrom(suspension(end))
         if commit is not None:
-            _put(wire.suspend.commit, commit)
+            put_position(wire.suspend.commit, commit)
         return self._pause(wire, timeout)
 
     def resume(self, *, timeout: float | None = None) -> asyncio.Future[None]:
@@ -147,6 +160,8 @@ class Hold:
     async def __anext__(self) -> Message:
         try:
             return await self.next()
+        except EndOfChannel:
+            raise StopAsyncIteration from None
         except HoldLost as error:
             if self._holding.is_let_go or self._is_ordinary_end(error.code):
                 raise StopAsyncIteration from None
@@ -174,7 +189,7 @@ class Hold:
         return future
 
 
-def _put(wire: pb.Position, through: Message | Position) -> None:
+def put_position(wire: pb.Position, through: Message | Position) -> None:
     wire.life, wire.seq = through.position if isinstance(through, Message) else through
 
 

@@ -18,7 +18,7 @@ from ._errors import Error, Refused, refusal
 from ._limits import MAX_UINT32, MESSAGE_OVERHEAD
 from ._nodes import Nodes
 from ._session import Session
-from ._values import Held, Message, Position, held_from, message_from, position_from
+from ._values import Finished, Held, Message, Position, held_from, message_from, position_from
 from .history import Tape
 from .wire import runnel_pb2 as pb
 from .wire.codes import Code
@@ -33,7 +33,7 @@ _START = Position()
 class Holding:
     __slots__ = (
         *("engine", "session", "topic", "channel", "group", "held", "tape", "lost", "is_let_go", "deadline"),
-        *("on_let_go", "_renewed", "_renewals"),
+        *("on_let_go", "_renewed", "_renewals", "finished", "_coming_end"),
         *("_round", "_taken", "_uncredited", "_messages", "_handed_back", "_reattach", "_waiters"),
     )
 
@@ -55,6 +55,10 @@ class Holding:
         self._messages: deque[Message] | None = None
         # The start of a round that the application has not heard of. It comes before the messages.
         self._handed_back: Held | None = None
+        # The last position of a closed channel, which comes behind the messages up to it.
+        self._coming_end: Position | None = None
+        # The same once the application has taken it, until it takes more. A reattach brings it again.
+        self.finished: Position | None = None
         # Deliveries are dropped until the reattach with this number is answered.
         self._reattach = 0
         self._waiters: list[asyncio.Future[None]] = []
@@ -115,19 +119,28 @@ class Holding:
             self._messages.append(message_from(message, self._round))
             self._wake()
 
+    def finish(self, end: pb.Position) -> None:
+        if not self._reattach and position_from(end) != self.finished:
+            self._coming_end = position_from(end)
+            self._wake()
+
     def is_readable(self) -> bool:
         return self._messages is not None
 
-    def take(self) -> Message | Held | None:
+    def take(self) -> Message | Held | Finished | None:
         """Only now does a message count as received by the application."""
         if held := self._handed_back:
             self._handed_back = None
             if self.tape is not None:
                 self.tape.hand_back()
             return held
+        end = self._coming_end
+        if end is not None and (self._messages is None or self._messages[0].position > end):
+            self._coming_end, self.finished = None, end
+            return Finished(end)
         if self._messages is None:
             return None
-        message = self._consume(self._messages)
+        message, self.finished = self._consume(self._messages), None
         if self.tape is not None:
             self.tape.delivery(message)
         return message
@@ -157,7 +170,7 @@ class Holding:
         if self.lost is not None:
             return
         self.session.withdraw(self._reattach)
-        self._messages, self._uncredited = None, 0
+        self._messages, self._coming_end, self._uncredited = None, None, 0
         wire = self.wire()
         reattach = wire.reattach
         reattach.window, reattach.round = self.engine.settings.window, self._round
@@ -177,7 +190,7 @@ class Holding:
             self._reattach = 0
             if answer.held.round != self._round:
                 self._handed_back = held_from(answer.held)
-                self._round, self._taken = answer.held.round, _START
+                self._round, self._taken, self.finished = answer.held.round, _START, None
                 self._wake()
             return
         error = refusal(answer.refused) if kind == "refused" else Error(Code.BAD_FRAME)
@@ -219,6 +232,7 @@ class Holding:
         self.session.withdraw(self._reattach)
         del self.session.holds[self.held.token]
         self.lost, self._messages, self._handed_back, self._uncredited = reason, None, None, 0
+        self._coming_end = None
         self._wake()
 
     def _wake(self) -> None:

@@ -19,6 +19,10 @@ MAX_MESSAGE_BYTES = 1 << 20
 MAX_HEADERS = 64
 MAX_NAME_BYTES = 255
 MAX_AWAITED = 65_535
+MAX_APPENDED = 10_000
+# What each message of an append but the first counts for beside its bytes.
+APPENDED_OVERHEAD = 16
+MAX_WAIT_MS = 30_000
 DEFAULT_WINDOW = 256 << 10
 MAX_WINDOW = 16 << 20
 # What a message costs its hold's window beside its bytes.

@@ -3,6 +3,7 @@
 Calls leave in the order of their numbers, from the lowest unanswered one each time the shard is opened, and
 never further than `MAX_AWAITED` above that one. Failover is driven by news: the client is connected to all of
 the shard's nodes, and follows the winner's `route` at once. Asking the nodes in turn is only the fallback.
+The shard keeps no outcome for a follow, so one that waits holds nothing back.
 """
 
 from __future__ import annotations
@@ -13,7 +14,7 @@ from typing import Protocol
 
 from ._connection import Connection
 from ._errors import Error
-from ._limits import MAX_AWAITED
+from ._limits import MAX_AWAITED, millis
 from ._nodes import Nodes
 from .wire import runnel_pb2 as pb
 from .wire.codes import Code
@@ -34,6 +35,7 @@ class Queued(Protocol):
     size: int
     number: int
     is_sent: bool
+    waits_until: float | None
 
     def may_have_taken_effect(self) -> bool: ...
     def handle_answer(self, answer: pb.Answer) -> None: ...
@@ -44,6 +46,7 @@ class Holding(Protocol):
     """A hold, as its session sees it."""
 
     def deliver(self, message: pb.Message) -> None: ...
+    def finish(self, end: pb.Position) -> None: ...
     def restart(self) -> None: ...
     def lose(self, reason: Error) -> None: ...
     def give_up(self, reason: Error) -> None: ...
@@ -65,6 +68,7 @@ class Session:
         self.connection: Connection | None = None
         self.is_open = False
         self.calls: OrderedDict[int, Queued] = OrderedDict()
+        self.follows: dict[int, Queued] = {}
         # By token, the holds that are not lost.
         self.holds: dict[int, Holding] = {}
         self.members: dict[int, Borrowing] = {}
@@ -86,14 +90,18 @@ class Session:
         self._timer: asyncio.TimerHandle | None = None
 
     def is_needed(self) -> bool:
-        return bool(self.calls or self.holds or self.members)
+        return bool(self.calls or self.follows or self.holds or self.members)
+
+    def unanswered(self) -> list[Queued]:
+        """Calls and follows, in order."""
+        return sorted([*self.calls.values(), *self.follows.values()], key=lambda call: call.number)
 
     def push(self, call: Queued) -> None:
         """Gives a call its number."""
         self._last_number = number = self._last_number + 1
         call.number = call.wire.number = number
         call.wire.shard = self.shard
-        self.calls[number] = call
+        (self.calls if call.waits_until is None else self.follows)[number] = call
         if self.is_open and self.connection:
             self._unsent[number] = call
             self.connection.enlist(self)
@@ -106,7 +114,7 @@ class Session:
         if self._is_blocked and self.connection:
             self._is_blocked = False
             self.connection.enlist(self)
-        return self.calls.pop(number, None)
+        return self.calls.pop(number, None) or self.follows.pop(number, None)
 
     def watch_for_answer(self, call: Queued) -> None:
         """Passes on the answer to a call that has been withdrawn, if that comes after all."""
@@ -133,14 +141,17 @@ class Session:
             if credit := self._credits.popitem()[0].take_credit():
                 add(credit=credit)
                 room -= REQUEST_BYTES
-        lowest = next(iter(self.calls), 0)
+        lowest = next(iter(self.calls), self._last_number + 1)
         while self._unsent and room > 0:
             number = next(iter(self._unsent))
             if number - lowest > MAX_AWAITED:
                 self._is_blocked = True
                 break
             call = self._unsent.pop(number)
-            call.is_sent, call.wire.awaited = True, number - lowest
+            call.is_sent, call.wire.awaited = True, max(number - lowest, 0)
+            if call.waits_until is not None:
+                left = millis(call.waits_until - asyncio.get_running_loop().time())
+                call.wire.follow.wait = min(call.wire.follow.wait, left)
             add().call.CopyFrom(call.wire)
             room -= REQUEST_BYTES + call.size
         return room
@@ -162,7 +173,7 @@ class Session:
         self._doubt, self._pause = False, FIRST_PAUSE
         self.is_open, self._term = True, max(self._term, opened.term)
         is_forgotten, self._id = self._id not in (None, opened.session), opened.session
-        self._unsent = self.calls.copy()
+        self._unsent = OrderedDict((call.number, call) for call in self.unanswered())
         if is_forgotten:
             self._forget()
         for hold in list(self.holds.values()):
@@ -205,8 +216,9 @@ class Session:
         self._close()
         for hold in list(self.holds.values()):
             hold.lose(Error(Code.CLOSED))
-        while self.calls:
-            self.calls.popitem(last=False)[1].give_up(Code.CLOSED)
+        for call in self.unanswered():
+            self.withdraw(call.number)
+            call.give_up(Code.CLOSED)
 
     def _forget(self) -> None:
         for call in [call for call in self.calls.values() if call.may_have_taken_effect()]:

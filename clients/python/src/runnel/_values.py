@@ -84,6 +84,25 @@ class Held:
 
 
 @dataclass(frozen=True, slots=True)
+class Finished:
+    """The channel is closed, and its messages have all been taken or committed, up to `end`."""
+
+    end: Position
+
+
+@dataclass(frozen=True, slots=True)
+class Form:
+    """What one life of a channel has beyond its messages."""
+
+    content_type: str = ""
+    # It takes no more messages.
+    closed: bool = False
+    # It may go before its topic's `idle`: after so many milliseconds without activity, or at a time.
+    ttl_ms: int | None = None
+    expires_at_ms: int | None = None
+
+
+@dataclass(frozen=True, slots=True)
 class Page:
     """A run of a channel's messages, and the channel's last position when it was read."""
 
@@ -134,6 +153,7 @@ class ChannelInfo:
     unread_since_ms: int
     groups: dict[str, GroupInfo]
     location: Location
+    form: Form
 
 
 def position_from(wire: pb.Position) -> Position:
@@ -152,6 +172,11 @@ def paused_from(wire: pb.Paused) -> Paused:
 
 def held_from(wire: pb.Held) -> Held:
     return Held(wire.token, position_from(wire.committed), wire.round, paused_from(wire.paused))
+
+
+def form_from(wire: pb.Form) -> Form:
+    ttl = wire.ttl if wire.HasField("ttl") else None
+    return Form(wire.content_type, wire.closed, ttl, wire.expires_at if wire.HasField("expires_at") else None)
 
 
 def page_from(wire: pb.Page) -> Page:
@@ -178,4 +203,5 @@ def channel_from(wire: pb.ChannelInfo) -> ChannelInfo:
         unread_since_ms=wire.unread_since,
         groups=groups,
         location=Location(wire.shard, wire.leader or None, tuple(wire.nodes)),
+        form=form_from(wire.form),
     )

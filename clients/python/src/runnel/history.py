@@ -124,7 +124,8 @@ class Recorder:
         """Records that a call is being made, and returns what records its ending."""
         kind = wire.WhichOneof("kind") or ""
         fields = _fields(kind, wire, tape.number if tape else None)
-        if fields is None:
+        # A token without a tape is a lease's, for which the format has no place.
+        if fields is None or (wire.token and tape is None):
             return None
         operations = {kind: fields}
         if tape and wire.suspend.HasField("commit"):

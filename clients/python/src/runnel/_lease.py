@@ -1,0 +1,97 @@
+"""A hold that is only a token. The client keeps nothing for it, so any client can carry on with it."""
+
+from __future__ import annotations
+
+import asyncio
+from datetime import datetime
+from typing import Any
+
+from . import _streams as streams
+from ._calls import DONE, PAUSED, Call
+from ._engine import Engine
+from ._errors import Refused
+from ._hold import put_position
+from ._limits import NUMBER_LIMIT, Duration, suspension
+from ._streams import Followed
+from ._values import Held, Message, Paused, Position
+from .wire import runnel_pb2 as pb
+from .wire.codes import Code
+
+
+class Lease:
+    """The calls of a lease. Each renews it, and forgetting this object changes nothing.
+
+    Once another attach has taken the channel they are refused with `DISPLACED`, and once the lease has
+    lapsed with `HOLD_LOST`. Pass on no message that was asked for before a `suspend` or `fail` of your own.
+    """
+
+    __slots__ = ("_engine", "_subject", "held")
+
+    def __init__(self, engine: Engine, subject: pb.Call, token: int, held: Held | None = None) -> None:
+        # Without a token the calls would be an operator's, or a plain reader's.
+        if not 0 < token < NUMBER_LIMIT:
+            raise Refused(Code.HOLD_LOST, f"no lease has the token {token}")
+        self._engine = engine
+        self._subject = pb.Call(
+            topic=subject.topic, channel=subject.channel, group=subject.group, token=token
+        )
+        # The answer to `lease`, if this came from there.
+        self.held = held
+
+    @property
+    def token(self) -> int:
+        """With the channel, all that `Client.leased` needs to carry on."""
+        return self._subject.token
+
+    def follow(
+        self,
+        after: Position | None = None,
+        *,
+        round: int = 0,
+        wait: Duration = 0,
+        max_bytes: int = 0,
+        goes_on: bool = False,
+        timeout: float | None = None,
+    ) -> asyncio.Future[Followed]:
+        """Takes messages after the committed position, or after `after` if the lease is still in `round`.
+
+        To go on from an answer, give its `next_after` and `held.round`. The rest is as in `Client.follow`.
+        """
+        wire = self._wire(follow=pb.Follow(round=round, goes_on=goes_on))
+        return streams.follow(self._engine, wire, after, wait, max_bytes, timeout)
+
+    def commit(self, through: Message | Position, *, timeout: float | None = None) -> asyncio.Future[None]:
+        """See `Hold.commit`."""
+        wire = self._wire()
+        put_position(wire.commit, through)
+        return self._engine.ask(Call(wire, DONE), timeout)
+
+    def suspend(
+        self,
+        end: Duration | datetime,
+        *,
+        commit: Message | Position | None = None,
+        timeout: float | None = None,
+    ) -> asyncio.Future[Paused]:
+        """Stops delivery and hands back the uncommitted. `commit` takes effect with that, or not at all."""
+        wire = self._wire(suspend=suspension(end))
+        if commit is not None:
+            put_position(wire.suspend.commit, commit)
+        return self._engine.ask(Call(wire, PAUSED), timeout)
+
+    def resume(self, *, timeout: float | None = None) -> asyncio.Future[None]:
+        """See `Hold.resume`."""
+        return self._engine.ask(Call(self._wire(resume=pb.Empty()), DONE), timeout)
+
+    def fail(self, *, timeout: float | None = None) -> asyncio.Future[Paused]:
+        """See `Hold.fail`."""
+        return self._engine.ask(Call(self._wire(fail=pb.Empty()), PAUSED), timeout)
+
+    def detach(self, *, timeout: float | None = None) -> asyncio.Future[None]:
+        """Ends the lease. If that is unknown, it lapses by itself."""
+        return self._engine.ask(Call(self._wire(detach=pb.Empty()), DONE), timeout)
+
+    def _wire(self, **kind: Any) -> pb.Call:
+        wire = pb.Call(**kind)
+        wire.MergeFrom(self._subject)
+        return wire

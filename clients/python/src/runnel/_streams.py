@@ -1,0 +1,177 @@
+"""Appends and follows: what they are on the wire, and what they answer with."""
+
+from __future__ import annotations
+
+import asyncio
+import enum
+import re
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass
+from datetime import datetime
+from typing import Literal, NamedTuple
+
+from . import _limits as limits
+from ._calls import Call, Reply
+from ._engine import Engine
+from ._errors import Refused
+from ._limits import Duration
+from ._values import Form, Held, Message, Position, form_from, held_from, message_from, position_from
+from .wire import runnel_pb2 as pb
+from .wire.codes import Code
+
+Headers = Mapping[str, bytes | str] | Iterable[tuple[str, bytes | str]]
+# A body, or a body and its headers.
+Outgoing = bytes | str | tuple[bytes | str, Headers]
+Mode = Literal["any", "existing", "new"]
+
+_MODES = {"any": pb.Append.ANY, "existing": pb.Append.EXISTING, "new": pb.Append.NEW}
+_CONTENT_TYPE = re.compile(rf"[\t -~]{{0,{limits.MAX_NAME_BYTES}}}")
+
+
+class Producer(NamedTuple):
+    """Lets a writer repeat an append even after a restart. Each epoch counts its appends from 0."""
+
+    id: bytes | str
+    epoch: int
+    seq: int
+
+
+class Verdict(enum.Enum):
+    """What became of an append. Only the first two change the channel. docs/protocol.md has the rules."""
+
+    ADDED = pb.Appended.ADDED
+    CREATED = pb.Appended.CREATED
+    EXISTS = pb.Appended.EXISTS
+    REPEATED = pb.Appended.REPEATED
+    OTHER_FORM = pb.Appended.OTHER_FORM
+    IS_CLOSED = pb.Appended.IS_CLOSED
+    OUT_OF_ORDER = pb.Appended.OUT_OF_ORDER
+    STALE_EPOCH = pb.Appended.STALE_EPOCH
+    EPOCH_BEGUN_LATE = pb.Appended.EPOCH_BEGUN_LATE
+    GAP = pb.Appended.GAP
+    # One that is newer than this library.
+    UNRECOGNIZED = -1
+
+    @classmethod
+    def _missing_(cls, value: object) -> Verdict:
+        return cls.UNRECOGNIZED
+
+
+@dataclass(frozen=True, slots=True)
+class Appended:
+    """The answer to an append, whether or not its conditions were met."""
+
+    verdict: Verdict
+    # The channel's last position after the call, and whether it is closed then.
+    end: Position
+    closed: bool
+    # The producer's epoch with STALE_EPOCH, the seq that is due with GAP, and otherwise its highest.
+    producer: int
+
+
+@dataclass(frozen=True, slots=True)
+class Followed:
+    """The answer to a follow. It may stop short of `end`."""
+
+    messages: list[Message]
+    # The position before the first of them.
+    after: Position
+    # The channel's last position. Only a lease is answered when there is no channel, and it is then None.
+    end: Position | None
+    form: Form
+    # For a lease.
+    held: Held | None
+
+    @property
+    def next_after(self) -> Position:
+        """The `after` of the next follow."""
+        return self.messages[-1].position if self.messages else self.after
+
+    @property
+    def is_finished(self) -> bool:
+        """Whether the channel is closed, and this reaches its end."""
+        return self.form.closed and self.next_after == self.end
+
+
+def _appended(answer: pb.Answer) -> Appended:
+    wire = answer.appended
+    return Appended(Verdict(wire.verdict), position_from(wire.end), wire.closed, wire.producer)
+
+
+def _followed(answer: pb.Answer) -> Followed:
+    wire = answer.followed
+    return Followed(
+        messages=[message_from(message, wire.held.round) for message in wire.messages],
+        after=position_from(wire.after),
+        end=position_from(wire.end) if wire.HasField("end") else None,
+        form=form_from(wire.form),
+        held=held_from(wire.held) if wire.HasField("held") else None,
+    )
+
+
+APPENDED = Reply("appended", _appended)
+CLOSED_AT = Reply("appended", lambda answer: position_from(answer.appended.end))
+FOLLOWED = Reply("followed", _followed)
+
+
+def put_messages(append: pb.Append, messages: bytes | str | Iterable[Outgoing]) -> int:
+    """Returns their size."""
+    size = 0
+    for message in [messages] if isinstance(messages, bytes | str) else messages:
+        body, headers = message if isinstance(message, tuple) else (message, ())
+        size += limits.APPENDED_OVERHEAD if append.messages else 0
+        pairs = headers.items() if isinstance(headers, Mapping) else headers
+        size += limits.fill(append.messages.add(), body, pairs)
+        if size > limits.MAX_MESSAGE_BYTES or len(append.messages) > limits.MAX_APPENDED:
+            why = f"an append may have {limits.MAX_MESSAGE_BYTES} bytes in {limits.MAX_APPENDED} messages"
+            raise Refused(Code.MESSAGE_TOO_LARGE, why)
+    return size
+
+
+def put_form(form: pb.Form, content_type: str, close: bool, expires: Duration | datetime | None) -> None:
+    if not _CONTENT_TYPE.fullmatch(content_type):
+        why = f"a content type must be printable ASCII of at most {limits.MAX_NAME_BYTES} bytes"
+        raise Refused(Code.BAD_REQUEST, why)
+    form.content_type, form.closed = content_type, close
+    if isinstance(expires, datetime):
+        form.expires_at = limits.millis(expires.timestamp())
+    elif expires is not None:
+        form.ttl = limits.millis(expires)
+
+
+def put_conditions(append: pb.Append, mode: Mode, order: bytes | str, producer: Producer | None) -> None:
+    if mode not in _MODES:
+        raise Refused(Code.BAD_REQUEST, f"a mode is one of {', '.join(_MODES)}")
+    append.mode, append.order = _MODES[mode], _short("an order", order, 0)
+    if producer is not None:
+        if not all(0 <= number < limits.NUMBER_LIMIT for number in (producer.epoch, producer.seq)):
+            raise Refused(Code.BAD_REQUEST, "a producer's epoch and seq must be from 0 to below 2^53")
+        append.producer.id = _short("a producer's id", producer.id, 1)
+        append.producer.epoch, append.producer.seq = producer.epoch, producer.seq
+
+
+def _short(what: str, value: bytes | str, shortest: int) -> bytes:
+    encoded = value.encode() if isinstance(value, str) else value
+    if not shortest <= len(encoded) <= limits.MAX_NAME_BYTES:
+        raise Refused(Code.BAD_REQUEST, f"{what} must have {shortest} to {limits.MAX_NAME_BYTES} bytes")
+    return encoded
+
+
+def follow(
+    engine: Engine,
+    wire: pb.Call,
+    after: Position | Literal["end"] | None,
+    wait: Duration,
+    max_bytes: int,
+    timeout: float | None,
+) -> asyncio.Future[Followed]:
+    """Makes a follow, whose timeout counts from the end of its wait."""
+    wire.follow.wait = min(limits.millis(wait), limits.MAX_WAIT_MS)
+    wire.follow.max_bytes = min(max_bytes, limits.MAX_UINT32)
+    if after == "end":
+        wire.follow.at_end.SetInParent()
+    elif after is not None:
+        wire.follow.after.CopyFrom(pb.Position(life=after.life, seq=after.seq))
+    call, seconds = Call(wire, FOLLOWED), wire.follow.wait / 1000
+    call.waits_until = engine.loop.time() + seconds
+    return engine.ask(call, seconds + (engine.settings.timeout if timeout is None else timeout))
