@@ -127,7 +127,8 @@ impl Audit {
     pub fn asked(&mut self, connection: ConnectionId, request: &Request, now: Moment) {
         match &request.kind {
             Some(request::Kind::Call(call)) => {
-                self.model.iter_mut().for_each(|model| model.asked(call));
+                let session = self.sessions.get(&(connection, ShardId(call.shard))).copied();
+                self.model.iter_mut().for_each(|model| model.asked(call, session, now));
                 self.calls.insert((connection, ShardId(call.shard), call.number), (call.clone(), now));
             }
             Some(request::Kind::Credit(credit)) => self.windows.credited(connection, credit, now),
@@ -177,7 +178,14 @@ impl Audit {
         let ((call, asked_at), answer) = (self.calls.remove(&(connection, shard, number))?, answer.kind?);
         let key = (shard, self.sessions[&(connection, shard)], number);
         if let Some(model) = &mut self.model {
-            let exchange = Exchange { session: key.1, call: call.clone(), asked_at, answer: answer.clone() };
+            let first_asked_at = model.first_asked_at.get(&key).copied().unwrap_or(asked_at);
+            let exchange = Exchange {
+                session: key.1,
+                call: call.clone(),
+                asked_at,
+                first_asked_at,
+                answer: answer.clone(),
+            };
             model.said(shard, connection, Said::Answer(Box::new(exchange)), now);
         }
         match &answer {
