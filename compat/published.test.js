@@ -88,7 +88,16 @@ test("the JavaScript client creates, appends, reads in every mode, closes and de
 });
 
 test("the JavaScript client's producer and reader go on when their node, the leader, is killed", async () => {
-  const { url, balancer, kill, killed } = await prepare("answer");
+  const { url, leader, balancer, kill, killed } = await prepare("answer");
+  // The word that sets off the kill has been stored, and the answer to its append is lost with the node.
+  const [direct, repeats] = [fetch, []];
+  vi.stubGlobal("fetch", async (url, options) => {
+    const response = await direct(url, options);
+    if (!Buffer.from(options?.body ?? "").includes(WORDS[KILL_AT - 1])) return response;
+    if (url.startsWith(cluster.urlOf(leader))) throw await killed.then(() => new TypeError("fetch failed"));
+    repeats.push(response.status);
+    return response;
+  });
   const [forWriter, forReader, errors] = [balancer(), balancer(), []];
   const write = async () => {
     const handle = new DurableStream({ url, contentType: JSON_TYPE, fetch: forWriter.fetch });
@@ -107,6 +116,7 @@ test("the JavaScript client's producer and reader go on when their node, the lea
 
   expect(words).toEqual(WORDS);
   expect(errors).toEqual([]);
+  expect(repeats).toEqual([204]);
   expect([forWriter.hasMoved, forReader.hasMoved]).toEqual([true, true]);
 });
 

@@ -34,3 +34,23 @@ Each of the first two has a test that failed before. The README said to restart 
 | `04011b8` | A loan's deadline runs on through a failover | Yes: it asserted a known fault. | Yes. The same 300 ms, around the time that the guarantees now give. |
 | `99e45d9` | Two seats may change in one step | The system was changed. | Yes. Only between three and five, where the sizes leave no room for a replacement as well, and there is a new rule for zones. |
 | `99e45d9` | The simulator follows exchanges of voters | The system was changed. | **Nearly.** An exchange that only adds has the same voters before its end as after, so a move could have ended in the middle of one unnoticed. That is now asserted, and a broker that was made to do so passed the old rule and fails this one. |
+
+## A fourth review
+
+Again by someone who had written none of them. No limit, timing or seed had been changed to make a test pass. **Three tests were weaker than they had to be,** and are tightened.
+The history since `662abb2` has no other change to a fault test but additions. Those to other tests follow new routes, keys and calls.
+
+| Commit | Change | Was the test wrong? | Is the replacement as strict? |
+|---|---|---|---|
+| `2efe5ca`, `821b13f` | The tightenings above, and the simulator asks for a zone as a node does | Yes, or the system was changed. | Stricter. Joiners that ask a node directly are drawn as before. |
+| `3ed6259` | A disk counts as bad until its node has learnt its marks again | The system was changed. | Yes, for what is promised: a second bad disk may come once the first node is `serving`, and that now includes this. How much rarer harm became was not measured. |
+| `3ed6259` | A restored node with no replica may serve, and two draws are left out | Yes. Such a node has nothing to serve, and the draws asked for what a cluster refuses. | Yes. Any Raft message from a restored disk fails the seed, with or without that check. |
+| `60ecf9d` | A new test looks once at 810 ms, where it looked every 20 ms | Yes: it could not see its own limit. | Yes. The limit is the same. |
+| `3772cd7` | A `fatal` is excused if the greeting was lost | Yes: [the node did as documented](054-audit-of-narrow-moments.md). | Yes. It takes the code, the flag, a recorded filter and the kernel's word that nothing arrived. |
+| `3772cd7` | Deadlines run on, and members overrun long ones too | The system was changed. | Stricter: no deadline is later than by the old rule. The overruns did not starve the pools, with 9 loans to 100 sends as in earlier runs. |
+| `07b1c25` | Two topics after founding | The system was changed. | Yes. Still an exact number. |
+| `fc4b0b7` | Hostile requests include follows and leases | The system was changed. | **It was not.** They took an eighth of the calls from the other kinds. There are now 1,200 cases for 1,024. |
+| `cf92800` | Leases are exempt from the rule for absent holders, and the simulator has a model | The system was changed. | **Nearly.** With the model any call that was awaited could outlive its deadline by 30 s. Now only a follow may, by its own wait. Older seeds have no lease and no model. |
+| `d5e1d7e` | The published clients across a killed leader, reworked before the first commit | Yes: the client does reconnect. | For readers, yes: the last word waits for the kill, and all 300 are compared in order. **For the producer it was luck** whether an append was repeated. Now the answer to a stored one is lost with the leader, and its repeat must get 204. A repeat without the producer's headers fails the test. |
+
+The Python client does not resume by itself, so its test shows only that its offsets serve for that. The AI SDK's writer is never on the node that dies, as the documents say.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use runnel_check::history::{self, Name, Operation as Line};
 use runnel_client::protocol::{CallId, HoldOperation, LeaseOperation, Operation};
-use runnel_client::{Channel, ChannelInfo, Header, Outcome, Reply, limits, wire};
+use runnel_client::{Channel, ChannelInfo, Header, Outcome, Reply, wire};
 
 use super::ClientId;
 use super::World;
@@ -45,6 +45,7 @@ impl World {
             _ => 0,
         };
         let call = self.client(client).machine.call(now, now + deadline + millis(wait.into()), operation);
+        self.client(client).waits.extend((wait > 0).then_some((call, wait)));
         self.made(Ticket(client, call), lines.into_iter().flatten().map(|line| (subject, line)), None)
     }
 
@@ -141,8 +142,7 @@ impl World {
     /// Lets time pass until a call ends, and not a moment longer. An attach gives [`Reply::Done`].
     pub fn outcome(&mut self, ticket: Ticket) -> Outcome<Reply> {
         let Ticket(client, call) = ticket;
-        // Only a follow has more time, and only a world with a model has follows.
-        let wait = if self.setup.has_model { limits::MAX_WAIT } else { 0 };
+        let wait = self.client(client).waits.remove(&call).unwrap_or(0);
         let limit = self.now + self.client(client).deadline + millis(u64::from(wait) + 1);
         while !self.has_ended(ticket) {
             assert!(self.step(limit), "a call has outlived its deadline");

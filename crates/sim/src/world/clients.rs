@@ -30,6 +30,8 @@ pub struct Client {
     /// Each with its lines of the history, and its hold if it is an attach.
     pub pending: BTreeMap<CallId, (Vec<history::Call>, Option<HoldId>)>,
     pub ended: BTreeMap<CallId, Outcome<Reply>>,
+    /// The milliseconds that each follow has beyond the deadline.
+    pub waits: BTreeMap<CallId, u32>,
     wake_at: Option<Moment>,
     connections: BTreeMap<protocol::ConnectionId, ConnectionId>,
     pub holds: BTreeMap<protocol::HoldId, HoldId>,
@@ -99,6 +101,7 @@ impl World {
             frozen_since: None,
             pending,
             ended,
+            waits: BTreeMap::new(),
             wake_at: None,
             connections,
             holds,

@@ -89,7 +89,7 @@ fn play(steps: Vec<Step>) {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(1_024))]
+    #![proptest_config(ProptestConfig::with_cases(1_200))]
 
     #[test]
     fn no_requests_harm_a_leader(steps in vec(step(), 1..200)) {
