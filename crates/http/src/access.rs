@@ -10,6 +10,7 @@ use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::Response;
 use runnel_auth::{Action, Scope};
+use tokio::sync::Semaphore;
 
 use crate::{Config, Problem};
 
@@ -26,6 +27,14 @@ pub fn bearer(headers: &HeaderMap) -> Option<&str> {
     scheme.eq_ignore_ascii_case("bearer").then(|| token.trim())
 }
 
+/// For checking a signature. Anyone can forge one, so these queue by themselves, and not ahead of all other work.
+pub async fn in_turn<T>(check: impl FnOnce() -> T) -> T {
+    static TURNS: Semaphore = Semaphore::const_new(4);
+    let _turn = TURNS.acquire().await;
+    tokio::task::yield_now().await;
+    check()
+}
+
 /// Every request is checked by itself, so a token that expires or loses its key ends on an open connection too.
 pub async fn check_admin(
     State(config): State<Arc<Config>>,
@@ -35,8 +44,8 @@ pub async fn check_admin(
     let mut subject = None;
     if let Some(keys) = &config.token_keys {
         let token = bearer(request.headers()).unwrap_or("");
-        let grants =
-            keys.verify(token).map_err(|error| Problem::new(StatusCode::UNAUTHORIZED, error.message))?;
+        let grants = in_turn(|| keys.verify(token)).await;
+        let grants = grants.map_err(|error| Problem::new(StatusCode::UNAUTHORIZED, error.message))?;
         grants
             .check(Action::Admin, Scope::Cluster)
             .map_err(|error| Problem::new(StatusCode::FORBIDDEN, error.message))?;
@@ -104,4 +113,21 @@ pub async fn confine(mut response: Response) -> Response {
         response.headers_mut().entry(name).or_insert(HeaderValue::from_static(value));
     }
     response
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn other_work_does_not_wait_behind_signatures() {
+        static CHECKED: AtomicUsize = AtomicUsize::new(0);
+        let checks: Vec<_> =
+            (0..1_000).map(|_| tokio::spawn(in_turn(|| CHECKED.fetch_add(1, Relaxed)))).collect();
+        let before_probe = tokio::spawn(async { CHECKED.load(Relaxed) }).await.unwrap();
+        assert!(before_probe < 100, "{before_probe}");
+        futures_util::future::try_join_all(checks).await.unwrap();
+    }
 }

@@ -74,6 +74,10 @@ impl Exchange {
 
     pub(super) fn review(&self, now: Instant) {
         if self.due.lock().is_some_and(|due| now >= due) {
+            // To cut the request has not freed its piece.
+            if self.cutter.is_aborted() {
+                return self.seat.cutter.abort();
+            }
             self.seat.roster.unwritten.lock().cuts += 1;
             self.cutter.abort();
         } else if self.confirm().is_err() {

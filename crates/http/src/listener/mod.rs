@@ -8,6 +8,8 @@ mod outflow;
 mod roster;
 mod takeover;
 mod tasks;
+#[cfg(test)]
+mod tests;
 
 use std::convert::Infallible;
 use std::future::poll_fn;
@@ -87,6 +89,10 @@ async fn converse_in_tls(stream: TcpStream, tls: TlsAcceptor, routes: Router, se
     if stream.get_ref().1.alpn_protocol() != Some(HTTP2) {
         return Box::pin(converse(stream, routes, seat)).await;
     }
+    converse_in_http2(stream, routes, seat).await;
+}
+
+async fn converse_in_http2(stream: impl AsyncRead + AsyncWrite + Unpin, routes: Router, seat: Arc<Seat>) {
     let mut http = http2::Builder::new(tasks::Executor);
     http.max_concurrent_streams(MAX_REQUESTS).max_header_list_size(MAX_HEAD_BYTES as u32);
     let service = service_fn(move |request| Box::pin(answer(request, routes.clone(), seat.clone(), None)));

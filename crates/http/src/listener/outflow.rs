@@ -2,6 +2,7 @@
 //!
 //! An answer is asked for its next piece only when the last has been written, so a caller that stops reading holds
 //! one. It is cut when that has not moved for too long, or sooner if all pieces together are too much and its is the oldest.
+//! HTTP/2 keeps a piece in the connection, which may outlive its request. Only the connection's end surely frees that.
 
 use std::collections::{BTreeMap, HashMap};
 use std::pin::Pin;
@@ -19,7 +20,7 @@ use super::exchange::Exchange;
 
 /// For any of a piece to be taken.
 pub const PATIENCE: Duration = Duration::from_secs(30);
-const ALL_BYTES: usize = 256 << 20;
+pub const ALL_BYTES: usize = 256 << 20;
 /// A piece up to this is not counted. It is less than its connection costs anyway.
 const FREE_BYTES: usize = 4 << 10;
 
@@ -75,7 +76,7 @@ pub struct Piece {
 impl Piece {
     fn new(bytes: Bytes, exchange: Arc<Exchange>) -> Piece {
         *exchange.due.lock() = Some(Instant::now() + PATIENCE);
-        let count = || exchange.seat.roster.unwritten.lock().add(&bytes, exchange.cutter.clone());
+        let count = || exchange.seat.roster.unwritten.lock().add(&bytes, exchange.seat.cutter.clone());
         let ticket = (bytes.len() > FREE_BYTES).then(count);
         Piece { bytes, ticket, exchange }
     }

@@ -85,6 +85,8 @@ pub struct Figures {
 pub struct Seat {
     pub roster: Arc<Roster>,
     key: usize,
+    /// Of the whole connection.
+    pub(super) cutter: AbortHandle,
 }
 
 impl Roster {
@@ -124,7 +126,7 @@ impl Roster {
         if !std::mem::replace(&mut state.is_swept, true) {
             tokio::spawn(self.clone().sweep());
         }
-        (Arc::new(Seat { roster: self.clone(), key }), task)
+        (Arc::new(Seat { roster: self.clone(), key, cutter: task.cutter() }), task)
     }
 
     /// Runs for as long as anyone is connected. Each round looks at a quarter of the exchanges.

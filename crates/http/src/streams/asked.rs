@@ -40,13 +40,13 @@ pub struct Asked {
 }
 
 impl Asked {
-    pub fn new(head: Parts, tokens: &Tokens) -> Result<Asked, Problem> {
+    pub async fn new(head: Parts, tokens: &Tokens) -> Result<Asked, Problem> {
         let Parts { method, uri, headers, mut extensions, .. } = head;
         let parameters: Vec<_> =
             form_urlencoded::parse(uri.query().unwrap_or("").as_bytes()).into_owned().collect();
         // An EventSource can't set a header.
         let token = access::bearer(&headers).or(only(&parameters, "access_token")?);
-        let caller = tokens.admit(token.unwrap_or(""))?;
+        let caller = tokens.admit(token.unwrap_or("")).await?;
         let exchange: Arc<Exchange> = extensions.remove().expect("the listener adds it");
         exchange.trust();
 

@@ -65,8 +65,6 @@ impl Bodies {
         if headers.get(header::CONTENT_ENCODING).is_some_and(|encoding| encoding != "identity") {
             return Err(Problem::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, "send the body uncompressed"));
         }
-        let late =
-            || Problem::new(StatusCode::REQUEST_TIMEOUT, format!("a body must arrive in {PATIENCE:?}"));
         timeout(PATIENCE, self.gather(body.into_data_stream())).await.map_err(|_| late())?
     }
 
@@ -84,6 +82,15 @@ impl Bodies {
         }
         Ok(Received { bytes: bytes.into(), ..received })
     }
+}
+
+/// It takes no room, which those who may only consume could otherwise fill.
+pub async fn is_empty(body: Body) -> Result<bool, Problem> {
+    timeout(PATIENCE, axum::body::to_bytes(body, 0)).await.map(|bytes| bytes.is_ok()).map_err(|_| late())
+}
+
+fn late() -> Problem {
+    Problem::new(StatusCode::REQUEST_TIMEOUT, format!("a body must arrive in {PATIENCE:?}"))
 }
 
 fn too_large() -> Problem {

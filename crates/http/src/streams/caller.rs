@@ -8,6 +8,8 @@ use parking_lot::Mutex;
 use runnel_auth::{Action, Grants, Scope, Verifier};
 use runnel_client::Error;
 
+use crate::access;
+
 /// Of the tokens in one generation. Their grants take about as much again.
 const GENERATION_BYTES: usize = 8 << 20;
 
@@ -18,6 +20,10 @@ pub struct Caller(Option<(Arc<Verifier>, Arc<Grants>)>);
 impl Caller {
     pub fn check(&self, action: Action, scope: Scope) -> Result<(), Error> {
         self.0.as_ref().map_or(Ok(()), |(_, grants)| grants.check(action, scope))
+    }
+
+    pub fn subject(&self) -> Option<&str> {
+        self.0.as_ref().map(|(_, grants)| grants.subject.as_str())
     }
 
     /// Whether the token still stands. It is cheap, and whatever takes long must ask again.
@@ -44,16 +50,17 @@ impl Tokens {
         Tokens { keys, verified: Mutex::default() }
     }
 
-    pub fn admit(&self, token: &str) -> Result<Caller, Error> {
+    pub async fn admit(&self, token: &str) -> Result<Caller, Error> {
         let Some(keys) = &self.keys else { return Ok(Caller(None)) };
-        let known = self.verified.lock().get(token);
-        let grants = match known {
+        let known = || self.verified.lock().get(token);
+        let verify = || -> Result<_, Error> {
+            let grants = Arc::new(keys.verify(token)?);
+            self.verified.lock().insert(token.into(), grants.clone());
+            Ok(grants)
+        };
+        let grants = match known() {
             Some(grants) => grants,
-            None => {
-                let grants = Arc::new(keys.verify(token)?);
-                self.verified.lock().insert(token.into(), grants.clone());
-                grants
-            }
+            None => access::in_turn(|| known().map_or_else(verify, Ok)).await?,
         };
         let caller = Caller(Some((keys.clone(), grants)));
         caller.confirm().map(|()| caller)

@@ -15,6 +15,7 @@ mod live;
 mod offset;
 mod openapi;
 mod origins;
+mod queues;
 mod read;
 mod tally;
 mod turns;
@@ -45,6 +46,7 @@ pub struct Streams {
     tokens: caller::Tokens,
     bodies: body::Bodies,
     feeds: Arc<live::Feeds>,
+    reads: queues::Queues,
 }
 
 impl Streams {
@@ -67,6 +69,7 @@ pub fn routes(config: Arc<Config>, tally: Tally) -> Router {
         tokens: caller::Tokens::new(config.token_keys.clone()),
         bodies: body::Bodies::default(),
         feeds: Arc::default(),
+        reads: queues::Queues::default(),
     };
     Router::new()
         .route("/v1/stream/{*channel}", any(answer))
@@ -79,7 +82,9 @@ pub fn routes(config: Arc<Config>, tally: Tally) -> Router {
 
 async fn answer(State(streams): State<Arc<Streams>>, request: Request) -> Result<Response, Problem> {
     let (head, body) = request.into_parts();
-    let asked = Asked::new(head, &streams.tokens)?;
+    // What arrives of a body is kept until somebody takes it, and those of other methods are never asked for.
+    let body = Some(body).filter(|_| matches!(head.method, Method::PUT | Method::POST)).unwrap_or_default();
+    let asked = Asked::new(head, &streams.tokens).await?;
     if let Some(call) = extensions::call(&asked)? {
         return extensions::make_call(&streams, &asked, call, body).await;
     }
@@ -98,7 +103,7 @@ async fn answer(State(streams): State<Arc<Streams>>, request: Request) -> Result
 
 async fn get(streams: &Streams, asked: &Asked) -> Result<Response, Problem> {
     if extensions::is_own_read(asked)? {
-        return extensions::read(streams.client()?, asked).await;
+        return extensions::read(streams, asked).await;
     }
     match live::Live::begin(asked)? {
         Some(live) => live::read(streams, asked, live).await,

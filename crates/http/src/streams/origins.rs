@@ -56,6 +56,10 @@ fn is_loopback(origin: &str) -> bool {
     })
 }
 
+fn origin_of(url: &str) -> &str {
+    url.match_indices('/').nth(2).map_or(url, |(path, _)| &url[..path])
+}
+
 pub async fn guard(State(config): State<Arc<Config>>, request: Request, next: Next) -> Response {
     let verdict = judge(&config.origins, config.token_keys.is_some(), request.headers());
     let origin = request.headers().get(header::ORIGIN).filter(|_| verdict.is_ok()).cloned();
@@ -83,7 +87,16 @@ fn judge(origins: &Origins, has_tokens: bool, headers: &HeaderMap) -> Result<(),
     }
     let is_allowed = match text("origin") {
         Some(origin) => origins.allow(origin, has_tokens),
-        None => has_tokens || matches!(text("sec-fetch-site"), None | Some("none" | "same-origin")),
+        None if has_tokens => true,
+        None => match text("sec-fetch-site") {
+            Some(site) => matches!(site, "none" | "same-origin"),
+            // A browser says that only to HTTPS and to what it knows for loopback, which 0.0.0.0 is not. A page can
+            // hide the referrer, but can't change it or the agent without naming its origin.
+            None if text("user-agent").is_some_and(|agent| agent.starts_with("Mozilla/")) => {
+                text("referer").is_some_and(|page| origins.allow(origin_of(page), has_tokens))
+            }
+            None => true,
+        },
     };
     is_allowed.then_some(()).ok_or("pages of that origin may not use this node; name it in --http-origins")
 }

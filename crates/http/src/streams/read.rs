@@ -15,7 +15,9 @@ pub async fn catch_up(streams: &Streams, asked: &Asked) -> Result<Response, Prob
     let channel = asked.channel(Action::Consume)?;
     let offset = Offset::parse(asked.parameter("offset")?)?;
     let follow = Follow { start: offset.start(), ..Follow::default() };
-    let chunk = Chunk::from(streams.client()?.follow(channel, follow).await?);
+    let client = streams.client()?;
+    let read = async { Ok(client.follow(&channel, follow).await?) };
+    let chunk = Chunk::from(streams.reads.in_turn(asked, client, &channel, read).await?);
     Ok(if offset == Offset::Now { chunk.response() } else { chunk.tagged_response(&asked.headers) })
 }
 

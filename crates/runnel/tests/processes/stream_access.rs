@@ -1,18 +1,21 @@
 //! Who may use streams over HTTP: tokens, and pages of other origins.
 
-use std::net::SocketAddr;
-use std::time::Duration;
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpStream};
+use std::time::{Duration, Instant};
 
 use runnel_auth::{Action, Grant, KeySet, Names, Signer};
 use runnel_bench::cluster::http_addresses;
+use runnel_bench::cluster::streams::Route;
 use runnel_client::NodeId;
 
-use crate::harness::guarded::{Guarded, LONG, sign};
+use crate::harness::guarded::{Guarded, LONG, sign, talk};
 use crate::harness::web::{code, expect, request, watched_cluster};
 use crate::harness::*;
 
 const TEXT: (&str, &str) = ("Content-Type", "text/plain");
 const EVIL: (&str, &str) = ("Origin", "https://evil.example");
+const BROWSER: (&str, &str) = ("User-Agent", "Mozilla/5.0 (X11; Linux x86_64)");
 const ALLOWED: &str = "access-control-allow-origin";
 
 fn guarded() -> (Guarded, SocketAddr) {
@@ -101,6 +104,12 @@ async fn without_tokens_only_loopback_and_named_origins_get_anything_done() {
     }
     // An image's request names no origin, and a page whose name has been pointed here is of the node's own.
     expect(403, http, "GET /v1/topics/default/chat", &[("Sec-Fetch-Site", "cross-site")], "");
+    // A browser says nothing of the kind to an address like 0.0.0.0, which leads to loopback all the same.
+    let attach = "GET /v1/topics/default/chat?group=default";
+    expect(403, http, attach, &[BROWSER], "");
+    expect(403, http, attach, &[BROWSER, ("Referer", "https://evil.example/https://app.example")], "");
+    expect(404, http, "GET /v1/stream/chat", &[BROWSER, ("Referer", "https://app.example/page")], "");
+    expect(404, http, "GET /v1/stream/chat", &[BROWSER, ("Sec-Fetch-Site", "none")], "");
     expect(421, http, post, &[TEXT, ("Host", "evil.example")], "x");
     assert!(!exists(&client, "chat").await);
 
@@ -126,4 +135,53 @@ async fn a_stream_cannot_run_on_the_consoles_origin() {
     assert!(page.header("content-security-policy").unwrap().starts_with("sandbox; default-src 'none'"));
     expect(201, http[0], "PUT /v1/stream/code", &[("Content-Type", "text/javascript")], "alert(1)");
     expect(403, http[0], "GET /v1/stream/code", &[("Sec-Fetch-Dest", "script")], "");
+}
+
+/// A request whose body has yet to be written, and which may take 5 s for each step.
+fn begin(http: SocketAddr, route: &str, length: usize) -> TcpStream {
+    let (mut stream, patience) = (TcpStream::connect(http).unwrap(), Some(Duration::from_secs(5)));
+    stream.set_read_timeout(patience).and(stream.set_write_timeout(patience)).unwrap();
+    write!(stream, "{route} HTTP/1.1\r\nHost: {http}\r\nContent-Length: {length}\r\n\r\n").unwrap();
+    stream
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_call_takes_none_of_the_room_that_appends_need() {
+    let (_cluster, http) = watched_cluster(1);
+    let (mut call, mut status) = (begin(http[0], "POST /v1/topics/default/chat?call=attach", 2), [0; 12]);
+    call.write_all(b"x").unwrap();
+    call.read_exact(&mut status).expect("it is refused at its first byte");
+    assert_eq!(&status, b"HTTP/1.1 400");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_read_that_waits_keeps_no_body_waiting() {
+    let (_cluster, http) = watched_cluster(1);
+    let made = expect(201, http[0], "PUT /v1/stream/chat", &[TEXT], "");
+    let route =
+        format!("GET /v1/stream/chat?live=long-poll&offset={}", made.header("stream-next-offset").unwrap());
+    let (body, began) = (vec![0; 15 << 20], Instant::now());
+    begin(http[0], &route, body.len()).write_all(&body).unwrap();
+    assert!(began.elapsed() < Duration::from_secs(10), "it was read only when the wait was over");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_subject_that_asks_for_much_and_awaits_none_of_it_keeps_no_other_from_reading() {
+    let (guarded, http) = guarded();
+    let url =
+        |name: &str| format!("/v1/topics/default/{name}?access_token={}", guarded.token(name, &talk(name)));
+    let (greedy, modest) = (url("greedy"), url("modest"));
+    expect(204, http, &format!("POST {greedy}"), &[TEXT], &"x".repeat(1_000_000));
+    expect(204, http, &format!("POST {modest}"), &[TEXT], "x");
+    let route = Route { address: http, tls: guarded.cluster.tls(), http2: true };
+    let flood = async |_| {
+        let (mut connection, read) = (route.connect().await.unwrap(), format!("GET {greedy}"));
+        for _ in 0..400 {
+            _ = tokio::time::timeout(Duration::from_millis(5), connection.ask(&read, &[], "")).await;
+        }
+    };
+    futures_util::future::join_all((0..64).map(flood)).await;
+    let began = Instant::now();
+    expect(200, http, &format!("GET {modest}"), &[], "");
+    assert!(began.elapsed() < Duration::from_secs(5), "{:?}", began.elapsed());
 }

@@ -13,7 +13,7 @@ use runnel_client::{Client, Paused, Position};
 use super::{hold, shapes};
 use crate::Problem;
 use crate::streams::asked::Asked;
-use crate::streams::{Streams, headers};
+use crate::streams::{Streams, body, headers};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Call {
@@ -51,7 +51,7 @@ pub async fn make_call(
         return Ok(([(header::ALLOW, method.as_str())], problem).into_response());
     }
     // Its sender would take the 2xx to mean that it was appended.
-    if !streams.bodies.receive(&asked.headers, body).await?.bytes.is_empty() {
+    if !body::is_empty(body).await? {
         return Err(Problem::bad_request("a call has no body"));
     }
     asked.caller.confirm()?;

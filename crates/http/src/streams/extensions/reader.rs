@@ -12,16 +12,16 @@ use super::shapes;
 use crate::Problem;
 use crate::streams::asked::Asked;
 use crate::streams::chunk::Chunk;
-use crate::streams::headers;
 use crate::streams::live::{self, Live, STEP_BYTES, Source, Step};
 use crate::streams::offset::Offset;
+use crate::streams::{Streams, headers};
 
 /// In milliseconds. A follow keeps its lease to the end of its wait, also if the reader has gone.
 const WAIT: u32 = 10_000;
 
 /// Attaches, if the request names a group and nothing that it has got to.
-pub async fn read(client: &Client, asked: &Asked) -> Result<Response, Problem> {
-    let channel = hold::channel(asked, Action::Consume)?;
+pub async fn read(streams: &Streams, asked: &Asked) -> Result<Response, Problem> {
+    let (client, channel) = (streams.client()?, hold::channel(asked, Action::Consume)?);
     let (offset, has_group) = (live::offset(asked)?, asked.parameter("group")?.is_some());
     let attaches = has_group && matches!(offset, None | Some("-1"));
     let (lists_messages, live) = (shapes::lists_messages(asked)?, Live::begin(asked)?);
@@ -30,9 +30,10 @@ pub async fn read(client: &Client, asked: &Asked) -> Result<Response, Problem> {
         Some(offset) if has_group || hold::is_held(offset) => Place::Held(offset.parse()?),
         offset => Place::Plain(Offset::parse(offset)?.start()),
     };
-    let mut reader = Reader { client: client.clone(), channel, place, lists_messages };
+    let mut reader = Reader { client: client.clone(), channel: channel.clone(), place, lists_messages };
     let max_bytes = if live.is_some() { STEP_BYTES } else { 0 };
-    let first = reader.follow(Follow { max_bytes, ..Follow::default() }).await;
+    let first = reader.follow(Follow { max_bytes, ..Follow::default() });
+    let first = streams.reads.in_turn(asked, client, &channel, first).await;
     if !attaches {
         return respond(asked, live, first?, reader).await;
     }

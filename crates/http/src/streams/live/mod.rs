@@ -83,6 +83,8 @@ pub async fn read(streams: &Streams, asked: &Asked, live: Live) -> Result<Respon
     let channel = asked.channel(Action::Consume)?;
     let offset = offset(asked)?.ok_or_else(|| Problem::bad_request("a live read needs an `offset`"))?;
     let (feeds, offset) = (Arc::clone(&streams.feeds), Offset::parse(Some(offset))?);
-    let (first, reader) = Reader::open(feeds, streams.client()?.clone(), channel, offset).await?;
+    let client = streams.client()?;
+    let open = Reader::open(feeds, client.clone(), channel.clone(), offset);
+    let (first, reader) = streams.reads.in_turn(asked, client, &channel, open).await?;
     live.respond(asked, first, reader).await
 }
