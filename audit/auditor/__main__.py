@@ -13,7 +13,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-from . import cases, judge, operations, planted_more, planted_rights, rights, workers
+from . import cases, judge, operations, planted_more, planted_rights, planted_web, rights, web_cases, web_judge, workers
 from .channel import Tally
 from .cluster import Cluster, become_whole
 from .command_line import CommandLine
@@ -24,14 +24,32 @@ from .pool import Pools
 from .record import Record, load
 from .secured import Secured
 from .upheavals import Upheavals
+from .web_holders import Holders, WithHttp
 from .workload import Workload
 
 # Each act has a cluster of its own.
-ACTS = {"faults": Cluster, "members": Upheavals, "salvage": Disaster, "secured": Secured}
+ACTS = {"faults": Cluster, "members": Upheavals, "salvage": Disaster, "secured": Secured, "http": WithHttp}
 RECORDERS = {"r0": [], "r1": [], "p0": ["--pools"]}
 SECURED_RECORDERS = {"r0": [], "x0": ["--intruders"], "p0": ["--pools"]}
+OWN_RECORDERS = {"secured": SECURED_RECORDERS, "http": {f"h{number}": ["--http"] for number in range(4)}}
 # How long recorders may take to start, and to settle and read back.
 RECORDER_TIMEOUT = 300
+
+
+async def record_http(options):
+    """As `record`, with the load of the act `http`."""
+    gc.disable()
+    addresses, out = options.servers.split(","), Record(options.out)
+    await become_whole(addresses)
+    workload = Holders(addresses, options.name, out, random.Random(f"{options.seed}{options.name}"))
+    await workload.prepare()
+    loading = asyncio.create_task(workload.run(asyncio.get_running_loop().run_in_executor(None, sys.stdin.read)))
+    await asyncio.gather(web_cases.run(workload), workload.thawed.wait())
+    print("ready", flush=True)
+    await loading
+    await workload.settle()
+    out.file.close()
+    os._exit(0)
 
 
 async def record(options):
@@ -82,7 +100,7 @@ async def harm(options, act, folder):
             stdout=subprocess.PIPE,
             env=os.environ | cluster.environment,
         )
-        for name, flags in (SECURED_RECORDERS if act == "secured" else RECORDERS).items()
+        for name, flags in OWN_RECORDERS.get(act, RECORDERS).items()
     ]
     try:
         await asyncio.wait_for(asyncio.gather(*(r.stdout.readline() for r in recorders)), RECORDER_TIMEOUT)
@@ -105,6 +123,9 @@ def examine(path, harms):
     """One recorder's tally and counts, and for each plant that suits its record, whether it was caught."""
     gc.disable()
     events, tally, counts = load(path), Tally(), collections.Counter()
+    if any(event["kind"] == "http" for event in events):
+        web_judge.judge(events, tally)
+        return tally, web_judge.counts(events), {} if tally.broken else planted_web.caught(events)
     judge.judge(events, harms, tally)
     for event in events:
         if event.get("operation") == "send":
@@ -139,6 +160,7 @@ def verdict(paths, verbose):
     # An act that got nowhere has recorded what it gave up on.
     secured = any(path.name == "record-x0.jsonl" for path in paths)
     unaimed = ["members", "salvage"] + ["pools"] * (not harms) + judge.SECURED * (not secured)
+    unaimed += ["pools", "read"] if counts["requests"] else ["streams", "leases"]
     passed = judge.report(tally, verbose, unaimed)
     if passed:
         # None says that a record had no place for the plant, which another record then must have.
@@ -172,20 +194,21 @@ def main():
         command.add_argument("--verbose", action="store_true", help="count the checks of each rule")
     running.add_argument("--nodes", type=int, default=5, choices=range(3, 10))
     running.add_argument("--shards", help="fewer than the default make moves, and so a run, shorter")
-    running.add_argument("--act", choices=ACTS, action="append", help="only this act, and not all four")
+    running.add_argument("--act", choices=ACTS, action="append", help="only this act, and not all five")
     running.add_argument("--step", action="append", help="in `members`, only `grow` and this step")
     running.add_argument("--no-zones", dest="zones", action="store_false", help="change members without zones")
     running.add_argument("--keep", action="store_true", help="keep the records of a run that passes too")
     recording.add_argument("--servers", required=True, help="every node's address, with commas between")
     recording.add_argument("--name", default="r0", help="different for each recorder that a cluster ever has")
     recording.add_argument("--pools", action="store_true", help="the load of pools, and not of conversations")
+    recording.add_argument("--http", action="store_true", help="the load over HTTP, on port 7480 of each server")
     recording.add_argument("--intruders", action="store_true", help="only in the act `secured`")
     recording.add_argument("--no-command-line", action="store_true", help="leave out the Rust client")
     recording.add_argument("--out", required=True)
     judging.add_argument("records", nargs="+", type=Path)
     options = parser.parse_args()
     if options.command == "record":
-        return asyncio.run(record(options))
+        return asyncio.run((record_http if options.http else record)(options))
     if options.command == "judge":
         sys.exit(not verdict(options.records, options.verbose))
     sys.exit(not all([run(options, act) for act in options.act or ACTS]))

@@ -23,6 +23,8 @@ PROMISES = {
     "fail": "fail backs off and parks",
     "nodes": "Nodes recover unaided",
     "pools": "Pools lend as they say",
+    "streams": "Producers, order, closure and lives",
+    "leases": "Leases last, and lapse",
     "members": "Members change; outages stop nothing",
     "salvage": "A salvage loses only what it says",
     "access": "Nothing without the right to it",
