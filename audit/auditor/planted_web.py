@@ -104,7 +104,8 @@ def skip_message(events, log):
 
 @caught_by("a read sees all that was seen before it began")
 def stale_head(events, log):
-    return moved(first(h for h in ok(log.all("head")) if 0 < h["next"][1] == log.seen.before(h["start"])[0]), -1)
+    heads = ok(log.all("head")) if log.is_whole else ()
+    return moved(first(h for h in heads if 0 < h["next"][1] == log.seen.before(h["start"])[0]), -1)
 
 
 @caught_by("every reader gets to the end unprompted", "every reader is told of a close")

@@ -16,7 +16,7 @@ import shutil
 import ssl
 import subprocess
 
-from . import wire
+from . import web_rights, wire
 from .caller import Caller, fetch
 from .client import Client
 from .cluster import CLIENTS, Cluster, describe
@@ -258,6 +258,7 @@ class Secured(Cluster):
         members = [member["address"].decode() for member in (await describe(self.addresses))["members"]]
         self.record.expect("access", "no stranger has joined", self.addresses, members)
         self.client.die()
+        await web_rights.run(self)
         for node in self.nodes:
             text = node.log.read_bytes()
             self.record.write("log", node=node.host, size=len(text), found=secrets_in(text, self.secrets))
