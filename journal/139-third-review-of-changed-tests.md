@@ -37,7 +37,7 @@ Each of the first two has a test that failed before. The README said to restart 
 
 ## A fourth review
 
-Again by someone who had written none of them. No limit, timing or seed had been changed to make a test pass. **Three tests were weaker than they had to be,** and are tightened.
+Again by someone who had written none of them. No limit, timing or seed had been changed to make a test pass. **Four tests were weaker than they had to be,** and are tightened.
 The history since `662abb2` has no other change to a fault test but additions. Those to other tests follow new routes, keys and calls.
 
 | Commit | Change | Was the test wrong? | Is the replacement as strict? |
@@ -51,6 +51,8 @@ The history since `662abb2` has no other change to a fault test but additions. T
 | `07b1c25` | Two topics after founding | The system was changed. | Yes. Still an exact number. |
 | `fc4b0b7` | Hostile requests include follows and leases | The system was changed. | **It was not.** They took an eighth of the calls from the other kinds. There are now 1,200 cases for 1,024. |
 | `cf92800` | Leases are exempt from the rule for absent holders, and the simulator has a model | The system was changed. | **Nearly.** With the model any call that was awaited could outlive its deadline by 30 s. Now only a follow may, by its own wait. Older seeds have no lease and no model. |
+| `cf92800` | Two corrections of the new model, before it landed | Yes, [by its author's account](159-the-log-as-the-order.md). The seven seeds were not traced again. | There was no earlier rule. |
+| `521e9bc` | The log's time is compared with a call's first coming, not its retry | Yes: an entry may be from the first try. | **It was not.** Where the first try was lost with its leader, the next leader's clock could be behind by the whole failover. Now it is the first try in the entry's own term. Seeds 4,000,000 to 4,002,999 pass. |
 | `d5e1d7e` | The published clients across a killed leader, reworked before the first commit | Yes: the client does reconnect. | For readers, yes: the last word waits for the kill, and all 300 are compared in order. **For the producer it was luck** whether an append was repeated. Now the answer to a stored one is lost with the leader, and its repeat must get 204. A repeat without the producer's headers fails the test. |
 
 The Python client does not resume by itself, so its test shows only that its offsets serve for that. The AI SDK's writer is never on the node that dies, as the documents say.

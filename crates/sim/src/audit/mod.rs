@@ -124,11 +124,17 @@ impl Audit {
         self.witnesses.described(before, now, &self.notes, coverage);
     }
 
-    pub fn asked(&mut self, connection: ConnectionId, request: &Request, now: Moment) {
+    pub fn asked(
+        &mut self,
+        connection: ConnectionId,
+        request: &Request,
+        term: impl Fn(u32) -> u64,
+        now: Moment,
+    ) {
         match &request.kind {
             Some(request::Kind::Call(call)) => {
                 let session = self.sessions.get(&(connection, ShardId(call.shard))).copied();
-                self.model.iter_mut().for_each(|model| model.asked(call, session, now));
+                self.model.iter_mut().for_each(|model| model.asked(call, session, &term, now));
                 self.calls.insert((connection, ShardId(call.shard), call.number), (call.clone(), now));
             }
             Some(request::Kind::Credit(credit)) => self.windows.credited(connection, credit, now),
@@ -178,14 +184,9 @@ impl Audit {
         let ((call, asked_at), answer) = (self.calls.remove(&(connection, shard, number))?, answer.kind?);
         let key = (shard, self.sessions[&(connection, shard)], number);
         if let Some(model) = &mut self.model {
-            let first_asked_at = model.first_asked_at.get(&key).copied().unwrap_or(asked_at);
-            let exchange = Exchange {
-                session: key.1,
-                call: call.clone(),
-                asked_at,
-                first_asked_at,
-                answer: answer.clone(),
-            };
+            let tries = model.tries.get(&key).cloned().unwrap_or_default();
+            let exchange =
+                Exchange { session: key.1, call: call.clone(), asked_at, tries, answer: answer.clone() };
             model.said(shard, connection, Said::Answer(Box::new(exchange)), now);
         }
         match &answer {

@@ -171,7 +171,8 @@ impl<'a> Judge<'a> {
         if matches!(exchange.call.kind, Some(Append(_) | Lease(_))) {
             // A ttl and a lease count from the log's time, and so end early by as much as that is behind.
             let (written_at, time) = self.replay.times[*place];
-            let made_at = log_time(written_at.min(exchange.first_asked_at));
+            let taken = exchange.tries.iter().find(|(term, _)| *term == self.replay.terms[*place]);
+            let made_at = log_time(taken.map_or(written_at, |&(_, at)| written_at.min(at)));
             assert!(
                 time + 2 * CLOCK_TOLERANCE.as_millis() as u64 >= made_at,
                 "the log's time is behind: {time}\n{exchange:?}"

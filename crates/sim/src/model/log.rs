@@ -15,6 +15,7 @@ use crate::audit::Spaces;
 pub struct Entry {
     /// When it was first on a disk. Nobody can have applied it before.
     pub written_at: Moment,
+    pub term: u64,
     /// Empty for a change of members.
     pub data: Bytes,
 }
@@ -35,7 +36,11 @@ impl Logs {
             let Logged::Entry(header, _, data) = append else { continue };
             let Some((shard, replica)) = spaces.owner(header.space) else { continue };
             let data = if header.membership { Bytes::new() } else { data.clone() };
-            self.written.entry((shard, header.index, header.term)).or_insert(Entry { written_at: now, data });
+            self.written.entry((shard, header.index, header.term)).or_insert(Entry {
+                written_at: now,
+                term: header.term,
+                data,
+            });
             let pending = self.pending.entry((shard, replica, header.space)).or_default();
             pending.retain(|(index, _)| *index < header.index);
             pending.push((header.index, header.term));

@@ -40,8 +40,8 @@ pub struct Exchange {
     pub session: SessionId,
     pub call: Call,
     pub asked_at: Moment,
-    /// When any broker first had it. Its entry may be from then, however late that reached a disk.
-    pub first_asked_at: Moment,
+    /// Each coming of an append or a lease, with that broker's term. Its entry is from the first in the entry's own.
+    pub tries: Vec<(u64, Moment)>,
     pub answer: answer::Kind,
 }
 
@@ -50,7 +50,7 @@ pub struct Exchange {
 pub struct Model {
     pub logs: Logs,
     said: BTreeMap<ShardId, Vec<(Moment, ConnectionId, Said)>>,
-    pub first_asked_at: HashMap<(ShardId, SessionId, u64), Moment>,
+    pub tries: HashMap<(ShardId, SessionId, u64), Vec<(u64, Moment)>>,
     /// By channel, how many follows have come that count as activity.
     touches: HashMap<Bytes, u64>,
     /// What libraries have told their applications: that a message is at a position, or was refused.
@@ -60,9 +60,16 @@ pub struct Model {
 }
 
 impl Model {
-    pub fn asked(&mut self, call: &Call, session: Option<SessionId>, now: Moment) {
-        if let Some(session) = session {
-            self.first_asked_at.entry((ShardId(call.shard), session, call.number)).or_insert(now);
+    pub fn asked(
+        &mut self,
+        call: &Call,
+        session: Option<SessionId>,
+        term: impl FnOnce(u32) -> u64,
+        now: Moment,
+    ) {
+        if let (Some(session), Some(call::Kind::Append(_) | call::Kind::Lease(_))) = (session, &call.kind) {
+            let key = (ShardId(call.shard), session, call.number);
+            self.tries.entry(key).or_default().push((term(call.shard), now));
         }
         if matches!(call.kind, Some(call::Kind::Follow(follow)) if !follow.goes_on) {
             *self.touches.entry(call.channel.clone()).or_default() += 1;

@@ -46,6 +46,7 @@ pub struct Step {
 pub struct Replay {
     /// For each place: when it was all on a disk, and the log's time.
     pub times: Vec<(Moment, u64)>,
+    pub terms: Vec<u64>,
     pub outcomes: HashMap<(SessionId, u64), (usize, Outcome)>,
     pub messages: BTreeMap<Position, Message>,
     pub steps: BTreeMap<Name, Vec<Step>>,
@@ -69,7 +70,7 @@ pub fn log_time(at: Moment) -> u64 {
 impl Replay {
     pub fn of(entries: Vec<Entry>, coverage: &mut Coverage) -> Replay {
         let mut replay = Replay::default();
-        for Entry { written_at, data } in entries {
+        for Entry { written_at, term, data } in entries {
             let (time, commands) = command::decode_entry(&data);
             assert!(
                 time <= log_time(written_at + CLOCK_TOLERANCE),
@@ -78,6 +79,7 @@ impl Replay {
             replay.now = replay.now.max(time);
             let before = replay.times.last().map_or(Moment::ZERO, |(at, _)| *at);
             replay.times.push((written_at.max(before), replay.now));
+            replay.terms.push(term);
             commands.for_each(|command| replay.apply(command.expect("a leader encoded it"), &data, coverage));
         }
         replay

@@ -289,7 +289,11 @@ impl World {
                 Input::Requests(connection, requests) => {
                     for request in requests {
                         tracing::debug!(%connection, "gets {request:?}");
-                        self.audit.asked(connection, &request, now);
+                        let term = |shard| {
+                            let replicas = broker.status().replicas;
+                            replicas.iter().find(|it| it.shard == shard).map_or(0, |it| it.term)
+                        };
+                        self.audit.asked(connection, &request, term, now);
                         broker.handle_request(connection, request);
                     }
                 }
