@@ -19,6 +19,7 @@ Each had 21 faults, and was made once.
 | b1d0851 | 5 nodes, seed 1 | 184,971 | 140,030 | 3,950 | **Failed:** an early append got 400 |
 | c1e120f | The same, with the new rule | 184,248 | 137,966 | 4,348 | No promise was broken. One plant of 44 was misplaced. |
 | c1e120f | 3 nodes, seed 2 | 173,266 | 118,386 | 5,304 | No promise was broken, and 44 of 44 plants were caught. |
+| 54dc5b1 | 5 nodes, seed 3 | 183,328 | 138,855 | 4,053 | The same |
 
 **An early append got 400.** A producer began a new epoch with four appends under way, and the first was held up for 0.52 s. Two others waited
 half a second and got `EPOCH_BEGUN_LATE`. The page on HTTP said that an early append gets 409, so the audit's writer took the 400 as final, and never filled
@@ -33,4 +34,4 @@ same record, judged again, gives 44 of 44.
 
 `faults` passed at c1e120f. `secured` now ends with 842 cases of tokens on streams, which held. But **that run broke promise 8,** by a rule that had not changed. A channel with an `idle` of 3 s was
 shown as gone 2.07 s after its birth and commit. The answer came from a node that had been emptied, had led the shard while the channel's former life
-fell due, had been paused for 2.3 s, and had just been handed the shard again. The run was not repeated.
+fell due, had been paused for 2.3 s, and had just been handed the shard again. The run was not repeated. Seven pauses aimed at it, with 2,000 such channels, did not provoke it again.
