@@ -8,7 +8,7 @@ use std::io::ErrorKind;
 use std::net::TcpListener;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender};
 use mio::{Events, Poll, Token, Waker};
@@ -103,7 +103,7 @@ pub fn run(
     let runner = mailbox.clone();
     let post = |keys| Sentry::post(keys, move |finding| runner.post(News::Found(finding)));
     let sentry = config.token_keys.clone().map(post).transpose()?;
-    let network = Network::new(poll.registry().try_clone()?, listener, node, config)?;
+    let network = Network::new(poll.registry().try_clone()?, listener, node, config, started)?;
     std::thread::scope(|scope| {
         let (reporter, syncer) = (mailbox.clone(), mailbox.clone());
         let disk = Disk::start(
@@ -153,10 +153,7 @@ impl Engine<'_> {
                 Err(error) if error.kind() == ErrorKind::Interrupted => continue,
                 result => result?,
             }
-            let now = Instant::now();
-            let wall = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
-            self.broker.set_time(now - self.started, wall.as_millis() as u64);
-            self.network.set_time(now);
+            let now = self.network.tell_time(&mut self.broker);
             pace.turn_begins(now);
 
             self.take_input(&events)?;

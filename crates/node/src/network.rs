@@ -11,7 +11,7 @@ use std::io;
 use std::net::IpAddr;
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Buf;
 use mio::event::Event;
@@ -49,6 +49,8 @@ const MAX_BACKLOG_BYTES: usize = 128 << 20;
 const SMALL_WRITE_BYTES: usize = 64 << 10;
 /// Nodes beat at least once a second, and greet at once.
 const SILENCE: Duration = Duration::from_secs(3);
+/// Nothing is dated more than this before it was read.
+const STALE: Duration = Duration::from_millis(5);
 
 #[derive(Clone, Copy, PartialEq)]
 enum Party {
@@ -132,6 +134,8 @@ pub struct Network {
     overload: Overload,
     scribes: Scribes,
     scratch: Vec<u8>,
+    /// Where the broker's monotonic clock began, and what it was last told.
+    started: Instant,
     now: Instant,
 }
 
@@ -141,6 +145,7 @@ impl Network {
         listener: std::net::TcpListener,
         node: NodeId,
         config: &Config,
+        started: Instant,
     ) -> io::Result<Network> {
         let own_ip = listener.local_addr()?.ip();
         let mut listener = config.tls.is_none().then(|| TcpListener::from_std(listener));
@@ -172,12 +177,17 @@ impl Network {
             overload: Overload::default(),
             scribes: Scribes::start()?,
             scratch: vec![0; READ_BYTES],
+            started,
             now: Instant::now(),
         })
     }
 
-    pub fn set_time(&mut self, now: Instant) {
-        self.now = now;
+    /// Reads both clocks, for the broker too.
+    pub fn tell_time(&mut self, broker: &mut Broker) -> Instant {
+        self.now = Instant::now();
+        let wall = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+        broker.set_time(self.now - self.started, wall.as_millis() as u64);
+        self.now
     }
 
     /// Whether some socket has been left with bytes in it.
@@ -282,6 +292,11 @@ impl Network {
                 connection.heard_at = self.now;
             }
             let unparsed = connection.link.received.len();
+            // After a pause within the turn, a peer's time of day would seem to be ahead by as much, and a
+            // client's suspension would be counted from before it was asked for.
+            if self.now.elapsed() > STALE {
+                self.tell_time(broker);
+            }
             if let Err(error) = self.parse(key, broker) {
                 self.reject(key, error, broker);
             }

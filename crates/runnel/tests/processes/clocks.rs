@@ -1,12 +1,17 @@
 //! One node's time of day jumps, by way of libfaketime. Its monotonic clock is left alone, as in a real jump.
+//! Or the node is paused, and both of its clocks jump.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
+use futures_util::stream::{FuturesOrdered, StreamExt};
 use runnel_bench::cluster::probe::Survey;
-use runnel_client::{Client, NodeId, ShardId, TopicChange};
+use runnel_client::{Client, NodeId, Position, ShardId, TopicChange};
 
 use crate::harness::program::{Running, run};
 use crate::harness::*;
@@ -127,4 +132,55 @@ async fn a_nodes_clock_jumps_an_hour_ahead() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_nodes_clock_jumps_an_hour_back() {
     a_clock_jumps(-HOUR_SECONDS).await;
+}
+
+/// Sends the time of day again and again, and says how far the broker's stamps lay outside their calls.
+async fn worst_stamp(client: Client, channel: String, is_over: Arc<AtomicBool>) -> u64 {
+    let mut calls = FuturesOrdered::new();
+    let (mut pace, mut spans) = (tokio::time::interval(Duration::from_millis(2)), Vec::new());
+    while !is_over.load(Ordering::Relaxed) || !calls.is_empty() {
+        tokio::select! {
+            _ = pace.tick(), if !is_over.load(Ordering::Relaxed) => {
+                let (began, call) = (now_millis(), client.send(&channel, "now"));
+                calls.push_back(async move { call.await.map(|position| (position, began)) });
+            }
+            Some(sent) = calls.next() => spans.extend(sent.ok().map(|sent| (sent, now_millis()))),
+            else => {}
+        }
+    }
+    let stamps: BTreeMap<_, _> = read_all(&client, &channel)
+        .await
+        .into_iter()
+        .map(|message| (message.position, message.time))
+        .collect();
+    let error = |&((position, began), ended): &((Position, u64), u64)| {
+        began.saturating_sub(stamps[&position]).max(stamps[&position].saturating_sub(ended))
+    };
+    spans.iter().map(error).max().expect("some were acknowledged")
+}
+
+/// A pause can fall between a turn's look at the clock and its reading of the sockets. With many busy ones, some do.
+#[tokio::test(flavor = "multi_thread")]
+async fn what_arrives_during_a_pause_is_not_dated_before_it() {
+    let cluster = Cluster::start_sharded(3, 1, 0);
+    let (is_over, mut senders) = (Arc::new(AtomicBool::new(false)), Vec::new());
+    for number in 0..24 {
+        senders.push(tokio::spawn(worst_stamp(
+            cluster.client().await,
+            format!("chat-{number}"),
+            is_over.clone(),
+        )));
+    }
+    for _ in 0..25 {
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        let leader = cluster.leader(ShardId(1)).await;
+        cluster.pause(leader).unwrap();
+        tokio::time::sleep(CLOCK_ERROR + Duration::from_millis(200)).await;
+        cluster.resume(leader).unwrap();
+    }
+    is_over.store(true, Ordering::Relaxed);
+    for sender in senders {
+        let worst = sender.await.unwrap();
+        assert!(worst <= millis(CLOCK_ERROR), "a message's time was out by {worst} ms");
+    }
 }
