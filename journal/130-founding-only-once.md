@@ -36,3 +36,9 @@ needs no such founder is taken only by the control group's leader, since four th
 
 A node notes in its identity that it has had `--join`, and won't start without it again. That catches the operator who gives the flag
 once by hand and leaves the unit file as it was, at the next restart. It can't if that restart is also the one with an empty disk.
+
+## What it broke
+
+A first node's `--join` may name only itself. With a damaged identity it then put off its peers' calls for two seconds, in favour of a cluster that it had
+named, and gave up after the same two. It mostly won that race, and `one_node_grows_to_three_and_can_then_be_lost` once saw it lose and stop. A node
+that names no other now takes the first call. The test is unchanged.

@@ -132,9 +132,10 @@ impl Search<'_> {
 
     fn take_offer(&mut self) -> Option<Cluster> {
         let offer = self.offered.lock().take().filter(|offer| self.own_member(offer).is_some())?;
+        let names_one = self.config.join.iter().any(|named| named != self.config.address());
         let is_welcome = match &self.newest {
             Some(newest) => offer.id == newest.id && offer.version >= newest.version,
-            None => self.config.join.is_empty() || self.started.elapsed() >= NAMED_FIRST,
+            None => !names_one || self.started.elapsed() >= NAMED_FIRST,
         };
         is_welcome.then_some(offer)
     }
