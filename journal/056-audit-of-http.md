@@ -35,3 +35,4 @@ same record, judged again, gives 44 of 44.
 `faults` passed at c1e120f. `secured` now ends with 842 cases of tokens on streams, which held. But **that run broke promise 8,** by a rule that had not changed. A channel with an `idle` of 3 s was
 shown as gone 2.07 s after its birth and commit. The answer came from a node that had been emptied, had led the shard while the channel's former life
 fell due, had been paused for 2.3 s, and had just been handed the shard again. The run was not repeated. Seven pauses aimed at it, with 2,000 such channels, did not provoke it again.
+[The likely cause](161-a-pause-within-a-turn.md) was found afterwards, and mended.

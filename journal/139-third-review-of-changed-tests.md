@@ -49,7 +49,7 @@ The history since `662abb2` has no other change to a fault test but additions. T
 | `3772cd7` | A `fatal` is excused if the greeting was lost | Yes: [the node did as documented](054-audit-of-narrow-moments.md). | Yes. It takes the code, the flag, a recorded filter and the kernel's word that nothing arrived. |
 | `3772cd7` | Deadlines run on, and members overrun long ones too | The system was changed. | Stricter: no deadline is later than by the old rule. The overruns did not starve the pools, with 9 loans to 100 sends as in earlier runs. |
 | `07b1c25` | Two topics after founding | The system was changed. | Yes. Still an exact number. |
-| `fc4b0b7` | Hostile requests include follows and leases | The system was changed. | **It was not.** They took an eighth of the calls from the other kinds. There are now 1,200 cases for 1,024. |
+| `fc4b0b7` | Hostile requests include follows and leases | The system was changed. | **It was not.** They took 8 in 51 of the calls from the other kinds. There are now 1,200 cases for 1,024. |
 | `cf92800` | Leases are exempt from the rule for absent holders, and the simulator has a model | The system was changed. | **Nearly.** With the model any call that was awaited could outlive its deadline by 30 s. Now only a follow may, by its own wait. Older seeds have no lease and no model. |
 | `cf92800` | Two corrections of the new model, before it landed | Yes, [by its author's account](159-the-log-as-the-order.md). The seven seeds were not traced again. | There was no earlier rule. |
 | `521e9bc` | The log's time is compared with a call's first coming, not its retry | Yes: an entry may be from the first try. | **It was not.** Where the first try was lost with its leader, the next leader's clock could be behind by the whole failover. Now it is the first try in the entry's own term. Seeds 4,000,000 to 4,002,999 pass. |
@@ -58,3 +58,14 @@ The history since `662abb2` has no other change to a fault test but additions. T
 | `d5e1d7e` | The published clients across a killed leader, reworked before the first commit | Yes: the client does reconnect. | For readers, yes: the last word waits for the kill, and all 300 are compared in order. **For the producer it was luck** whether an append was repeated. Now the answer to a stored one is lost with the leader, and its repeat must get 204. A repeat without the producer's headers fails the test. |
 
 The Python client does not resume by itself, so its test shows only that its offsets serve for that. The AI SDK's writer is never on the node that dies, as the documents say.
+
+## The fourth review's own changes
+
+A further reader checked these by reading alone. None is looser than what it replaced.
+
+| Commit | Change | Is it as strict? |
+|---|---|---|
+| `6e41651` | Hostile requests have 1,200 cases | Stricter. The older kinds of call get 99% of the draws that they had before follows and leases; all of them would take 1,215. The test that mixes in appends draws them too. |
+| `6e41651` | Only a follow may outlast the deadline, by its own wait | Stricter. Every other call is back at the deadline and a millisecond. |
+| `6e41651` | The published producer loses the answer to a stored append | Stricter. Every earlier assertion stands, and there must be exactly one repeat, answered 204. |
+| `eba3c56` | The log's time is compared with the first try in the entry's term | Stricter. That try is never earlier than the first of all, and without one the rule goes by the write, which is later still. A retry within one term is still judged by its first try, rightly: the entry is from that. |

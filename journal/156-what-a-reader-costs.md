@@ -1,6 +1,6 @@
 # What a reader costs
 
-All figures are from `runnel bench readers` with 15,000 readers, on a 32-core machine that others kept at a load of 30 to 110.
+All figures are from `runnel bench readers` with 15,000 readers, on a shared 32-core machine at a load of 30 to 110.
 Memory and counts repeat there. Waits do not, and are compared only between alternating runs.
 
 **Memory.** The first version took 25.8 KiB for an idle reader. A task, a feed and a parked follow explain little of that. hyper keeps a buffer of
