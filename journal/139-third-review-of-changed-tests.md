@@ -69,3 +69,7 @@ A further reader checked these by reading alone. None is looser than what it rep
 | `6e41651` | Only a follow may outlast the deadline, by its own wait | Stricter. Every other call is back at the deadline and a millisecond. |
 | `6e41651` | The published producer loses the answer to a stored append | Stricter. Every earlier assertion stands, and there must be exactly one repeat, answered 204. |
 | `eba3c56` | The log's time is compared with the first try in the entry's term | Stricter. That try is never earlier than the first of all, and without one the rule goes by the write, which is later still. A retry within one term is still judged by its first try, rightly: the entry is from that. |
+
+The same reader checked `aad163f`, by which a leader keeps its newest untaken messages in memory. The system was changed, and no limit, rule or draw was.
+Scripts and three seeds in four turn that off, and so still read every backlog from disk. The other seeds keep 1 KiB, and meet both ways. In tests of processes a small backlog
+may now come from memory, but those that harm a disk restart its node before they read it back, which empties that memory. It is as strict.
