@@ -157,7 +157,8 @@ impl Engine<'_> {
             pace.turn_begins(now);
 
             self.take_input(&events)?;
-            if now >= housekeeping_due {
+            // After a pause within the turn, connections would seem silent that have only not been looked at.
+            if now >= housekeeping_due && now.elapsed() < 4 * HOUSEKEEPING {
                 housekeeping_due = now + HOUSEKEEPING;
                 membership.keep(&mut self.broker, self.network.has_links(), now)?;
                 self.keep_house()?;

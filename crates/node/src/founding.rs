@@ -132,7 +132,7 @@ impl Search<'_> {
 
     fn take_offer(&mut self) -> Option<Cluster> {
         let offer = self.offered.lock().take().filter(|offer| self.own_member(offer).is_some())?;
-        let names_one = self.config.join.iter().any(|named| named != self.config.address());
+        let names_one = !self.config.join.is_empty() && self.config.named().next().is_some();
         let is_welcome = match &self.newest {
             Some(newest) => offer.id == newest.id && offer.version >= newest.version,
             None => !names_one || self.started.elapsed() >= NAMED_FIRST,
