@@ -26,3 +26,5 @@ The p99 follows the cores that the host takes away (0.84, 0.94, 0.88 by the minu
 Memory rises by 2 to 3% from the middle third to the last, after 6% from the first to the middle. The abandoned channels account for the index's growth,
 but they are evicted, and an hour does not show where memory levels off. The thread that reclaims and scrubs went from 3.7 to 4.3 µs in the first third to 4.5 to 5.5 in the last, for
 a message, a little faster than the others; its survey reads the index, which holds those channels.
+
+Both have [since been explained](141-what-creeps-in-a-soak.md), and [the p99 followed up](140-waking-cores-that-the-host-has-taken.md).
