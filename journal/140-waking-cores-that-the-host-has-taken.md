@@ -42,7 +42,7 @@ disturbance: a share of all wakings lose 1 ms on average. The table leaves out t
 is flattered by this disturbance, which hits only cores that sleep. In four seconds each with three cores really gone, its p99 was 97 ms, against 44 as it was.
 
 **Part of it is out of the broker's reach.** With a fifth of the wakings stalled on the generator's two cores alone, the p99 went from
-10.7 to 13.4 ms, which is 26% more. On the nodes' cores alone it went to 17.7.
+10.7 to 13.4 ms, which is 26% more, in two turns. On the nodes' cores alone it went to 17.7.
 
 ## The choice
 
