@@ -19,3 +19,9 @@ unless the node is down, since a running node tells its mark in every beat.
 
 **The price.** Five nodes that lose power, with one missing and another emptied, now wait for the missing one or for an operator. So does a node that is down while
 two of its witnesses are emptied at once. In both the evidence may really be gone.
+
+## Next witnesses too
+
+Seed 4000448 never came to rest. A node that was only a *next* witness of two nodes that were down lost its disk, and called itself whole without learning
+their marks again. So a second witness could lose its own, and the two then waited for good with two forgetful witnesses in one set. Nothing wrong was answered. A next
+witness now learns as any other does, from the present ones. The test is unchanged, and there is no script.

@@ -21,7 +21,8 @@ impl Broker {
         let (cluster, me) = (&self.host.cluster, self.host.node);
         let is_first = cluster.member(me).is_some_and(|member| member.founding_disk == self.disk);
         let mut hearsay = Hearsay::new();
-        for member in cluster.members.iter().filter(|member| !is_first && member.witnesses.contains(&me.0)) {
+        // A next witness is needed for the node's start too. The present ones know all that was confirmed.
+        for member in cluster.members.iter().filter(|it| !is_first && it.witness_ids().any(|id| id == me)) {
             let node = NodeId(member.id);
             if !self.has_record_of(node) && cluster.shards_on(node).next().is_some() {
                 let word = |other| self.hearsay.get(&node).and_then(|words| *words.get(&other)?);
