@@ -221,10 +221,13 @@ impl Leading<'_> {
         let mut why_lost = Code::HoldLost;
         if let (Outcome::Attached(token), Some(wanted)) = (outcome, wanted) {
             let mut record = self.state.record(wanted.slot);
+            let is_lent = record.cursor(wanted.group).is_some_and(|cursor| cursor.lent_until != 0);
             match record.held(wanted.group, token, session) {
                 Ok(_) => return self.grant(asker, wanted, &record, Position::START, 0),
                 // An operator has paused or deleted the channel, which is no failure of a loan.
                 Err(Code::HoldLost) if wanted.deadline.is_some() => why_lost = Code::LoanEnded,
+                // And it has been lent again since.
+                Err(Code::Displaced) if wanted.deadline.is_some() && is_lent => why_lost = Code::LoanEnded,
                 Err(code) => why_lost = code,
             }
             // The attach took effect, and has been overtaken already.
