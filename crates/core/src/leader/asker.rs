@@ -10,3 +10,6 @@ pub struct Asker {
     pub generation: u64,
     pub number: u64,
 }
+
+/// A follow's connection, and a number that the leader will not soon use again.
+pub type FollowId = (ConnectionId, u32);

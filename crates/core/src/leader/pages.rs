@@ -9,8 +9,7 @@ use runnel_proto::wire::{self, Listing, Page, answer, read};
 use runnel_proto::{Code, Error, Position};
 
 use super::Leading;
-use super::asker::Asker;
-use super::follows::FollowId;
+use super::asker::{Asker, FollowId};
 use crate::channel::{Key, Record};
 use crate::host::{Purpose, Turn};
 use crate::ids::{ConnectionId, GroupId, LogTime, TopicId};

@@ -7,8 +7,7 @@ use runnel_proto::wire::{ChannelInfo, Empty, GroupInfo, Held, Paused, Route, ans
 use runnel_proto::{Code, Error, Position, Token};
 
 use super::Leading;
-use super::asker::Asker;
-use super::follows::FollowId;
+use super::asker::{Asker, FollowId};
 use super::pages::PageCall;
 use super::pools::Scope;
 use crate::channel::{Key, Record};

@@ -19,7 +19,7 @@ mod fences;
 mod groups;
 mod notes;
 mod offers;
-mod spaces;
+pub mod spaces;
 mod states;
 mod voters;
 mod windows;

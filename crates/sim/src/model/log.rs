@@ -9,7 +9,7 @@ use runnel_core::storage::Logged;
 use runnel_proto::ShardId;
 
 use crate::agenda::Moment;
-use crate::audit::Spaces;
+use crate::audit::spaces::Spaces;
 
 #[derive(Clone)]
 pub struct Entry {

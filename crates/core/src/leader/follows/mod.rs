@@ -17,7 +17,7 @@ use runnel_proto::wire::{self, answer, follow::Start};
 use runnel_proto::{Code, Error, Token};
 
 use super::Leading;
-use super::asker::Asker;
+use super::asker::{Asker, FollowId};
 use super::queries::Query;
 use super::recent::Recent;
 use crate::channel::{Cursor, Key, Record, lease_slack};
@@ -32,9 +32,6 @@ use view::{Next, View};
 const DUE_PER_TICK: usize = 512;
 /// On one channel. A lease needs one, and the rest is room for those that nobody awaits any more.
 const MAX_PARKED_FOR_LEASES: usize = 256;
-
-/// A follow's connection, and a number that the leader will not soon use again.
-pub type FollowId = (ConnectionId, u32);
 
 struct Follow {
     asker: Asker,

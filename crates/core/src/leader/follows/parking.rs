@@ -3,9 +3,9 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use super::FollowId;
 use crate::config::Instant;
 use crate::ids::{LogTime, Map};
+use crate::leader::asker::FollowId;
 use crate::state::{SlotId, Table};
 
 /// A channel counts as followed for between this and twice as long after an answer, since the next follow is
