@@ -1,0 +1,156 @@
+# Journal
+
+Each entry records one decision: the problem, the options with their measurements, what failed, and the choice. An entry describes the
+project on the day it was written and is not updated, so its figures and some of its words may be out of date. For the system as it is
+now, read [the architecture](../docs/architecture.md).
+
+When you add an entry, add one line for it under its subject.
+
+## Foundations
+
+- [001](001-what-others-taught.md) What Runnel takes from RocketMQ, TiKV and WiscKey, and which of their bugs it avoids.
+- [002](002-the-record.md) One record for each channel decides whether it is alive, which messages are retained and where a group starts.
+- [003](003-sessions.md) Client sessions make retries take effect once and in order, and keep fencing tokens valid without renewal.
+- [006](006-one-engine-thread.md) One event-loop thread owns the broker's state and its sockets.
+- [007](007-the-baseline.md) The first commit that ran the main benchmark, and its figures before any tuning.
+
+## Leaders, clocks and failover
+
+- [005](005-beats-leases-and-fences.md) Heartbeats between nodes, and the leader lease that stops a deposed leader from delivering.
+- [070](070-two-bounds-on-the-time.md) A node keeps a lower and an upper bound on the time, so that a suspension never ends early.
+- [089](089-waiting-for-clients.md) A restarted node takes over leadership only after its clients have reconnected to it.
+- [098](098-stopping-without-a-stall.md) How a node transfers leadership when it is stopped, without stalling its channels.
+- [161](161-a-pause-within-a-turn.md) The event loop reads the clock after the sockets, so that a paused process cannot backdate calls.
+
+## Lost, old and damaged disks
+
+- [004](004-old-disks.md) How a node finds out that its disk was wiped or rolled back, and why it cannot vote until it has caught up.
+- [084](084-witnesses-that-change.md) How a node's disk witnesses change when nodes join and leave.
+- [103](103-salvage.md) Recovering a shard that has lost its quorum for good.
+- [130](130-founding-only-once.md) A node with an empty disk must never bootstrap a second cluster.
+- [132](132-copies-of-removed-nodes.md) What happens when removed nodes are restored from copies of their disks.
+- [133](133-witnesses-that-learn-again.md) A disk witness that lost its own disk must relearn what it knew before it vouches for another node.
+- [134](134-witnesses-must-know-of-their-relief.md) The old disk witnesses must learn that they have been replaced before the change completes.
+- [135](135-a-model-of-the-witnesses.md) A small model that tests the disk witnesses with disks that have several different pasts.
+
+## Storage
+
+- [010](010-using-lsm-tree-on-disks-that-lie.md) The checks that Runnel adds to `lsm-tree`, so that damage is never read as a missing channel.
+- [011](011-whole-batches-and-patient-reclaiming.md) A batch never spans log segments, and when segments are reclaimed.
+- [060](060-the-logs-files.md) Why log segments were not filled with zeros in advance.
+- [065](065-runs-or-an-entry-for-each-message.md) The index stores message locations in blocks of eight.
+- [075](075-forgetting-eras.md) Old versions of a topic's settings are dropped once they can no longer affect any channel.
+- [076](076-what-a-restart-waits-for.md) Why a restart became slower with uptime, and the fix.
+- [146](146-pages-of-a-former-life.md) A recycled segment is evicted from the page cache, because its old pages inflated the writes.
+- [148](148-a-merge-that-does-not-fit.md) What a node does when an index compaction does not fit on the disk.
+
+## Latency and CPU
+
+- [061](061-beyond-one-engine-thread.md) Which work moved from the event loop to other threads, and what each move gained.
+- [063](063-few-peers-or-scattered.md) A shard's replicas are neighbours on a ring, so that each node has few peers.
+- [064](064-gathering.md) A batching delay that grows with the load, and what it trades between latency and CPU.
+- [071](071-a-backlog-through-a-small-window.md) Why a backlog drained slowly through a small flow-control window.
+- [078](078-the-soak-and-its-host.md) The CPU steps in the soak test came from the virtual machine's host.
+- [086](086-direct-or-relayed.md) Clients connect directly to shard leaders, because relaying would take more packets.
+- [088](088-fewer-packets.md) Delayed TCP acknowledgments and spaced writes were tried and rejected.
+- [140](140-waking-cores-that-the-host-has-taken.md) Why the p99 rises when the host takes cores away, and seven remedies that did not help.
+- [151](151-what-a-null-pointer-cost.md) What an unused optional field cost on the path of every send.
+
+## Memory and idle clusters
+
+- [062](062-what-stays-in-memory.md) Which channel records stay in memory, and for how long.
+- [077](077-what-an-idle-cluster-does.md) What an idle cluster still writes, and when it evicts its records.
+- [079](079-the-allocators-share.md) How much of a node's memory is allocator overhead, and the settings that were tried.
+- [141](141-what-creeps-in-a-soak.md) Why memory and the scrubber's CPU crept up during the soak test.
+- [145](145-waking-together.md) Idle nodes send their heartbeats at the same moments, to wake less often.
+- [147](147-background-work-at-rest.md) Background threads slow down on a node that is not writing.
+
+## Cluster membership and placement
+
+- [080](080-moving-replicas-in-chains.md) How replicas are rebalanced while each node keeps few peers.
+- [081](081-zones-that-are-silent-or-dead.md) Where replicas go when a zone is unreachable, dead or too small.
+- [082](082-how-many-shards.md) How the number of shards limits growth, and what more shards cost.
+- [083](083-moving-a-shard.md) The steps of moving a replica, and when the old copy may be deleted.
+- [085](085-offering-the-description.md) Nodes announce new cluster metadata and let clients fetch it, in place of sending it to all.
+- [093](093-one-command-line-for-every-start.md) One command line serves a node's first start and every later one.
+- [100](100-a-transfer-that-outlasts-history.md) A snapshot transfer must finish even if it takes longer than the retention time.
+- [101](101-how-fast-to-heal-and-move.md) How many replicas are rebuilt or moved at once, and how fast.
+- [102](102-ranges-of-versions.md) Nodes, clients and disks each state a range of versions, so that upgrades can be rolling.
+- [117](117-sixty-shards.md) Why a new cluster has 60 shards by default.
+- [136](136-exchanging-voters.md) A move swaps two voters by joint consensus, so that losing a zone midway cannot stop the shard.
+- [137](137-moves-that-hung-on-a-zone.md) Three more changes of placement that the loss of one zone could have stopped.
+
+## Worker pools
+
+- [105](105-lending-without-scanning.md) How a pool finds channels with unread messages without scanning them all.
+- [106](106-a-member-s-room.md) How a worker's capacity is counted across shards, and how it learns that a loan has ended.
+- [116](116-what-a-loan-costs.md) Where the CPU and the latency of a loan went.
+- [138](138-a-deadline-that-runs-on.md) A loan's deadline keeps running through reconnects and failovers.
+
+## Clients
+
+- [020](020-the-client-as-a-state-machine.md) The Rust client is a state machine without IO, so that the simulator runs its real rules.
+- [094](094-a-client-follows-the-members.md) How a client finds the cluster after the nodes that it knew have been replaced.
+- [110](110-commits-that-do-not-linger.md) The Python client sends each commit at once, and reads into one buffer.
+- [111](111-continuing-an-answer-exactly-once.md) How the chat example continues an answer exactly once when another server takes over.
+- [113](113-the-typescript-clients-cost.md) Where the TypeScript client's CPU time goes.
+- [114](114-a-message-between-promises.md) The TypeScript client withholds a message if the hold is suspended while the message passes between promises.
+- [158](158-the-end-of-a-channel-in-the-clients.md) How the three clients tell an application that a closed channel has ended.
+
+## Streams and HTTP
+
+- [150](150-appends.md) An append of several messages is one command, and its conditions are checked in log order.
+- [152](152-a-read-that-waits.md) How a long poll waits for new messages without polling the broker.
+- [153](153-holds-without-a-session.md) Leases let a caller hold a channel without keeping a connection.
+- [154](154-http-as-a-client.md) The HTTP server is an ordinary client of the cluster.
+- [155](155-live-reads.md) How live HTTP readers share one fetch, and when a slow reader is disconnected.
+- [156](156-what-a-reader-costs.md) The memory and CPU that one live HTTP reader costs.
+- [157](157-a-hold-in-an-offset.md) An HTTP offset carries the fencing token, so that a browser's reconnect cannot take a channel back.
+
+## Security
+
+- [120](120-where-tls-runs.md) TLS handshakes run outside the event loop.
+- [121](121-who-is-a-node-and-who-must-go.md) Which certificates identify a node of this cluster, and how one is revoked.
+- [122](122-rights-never-shrink-on-a-connection.md) A connection's rights never shrink, and a session belongs to one subject.
+- [123](123-tokens-are-verified-off-the-engine.md) Access tokens are verified on their own thread, and each connection's requests are rate limited.
+- [127](127-who-may-ask-over-http.md) How the console authenticates its callers, and defends against other sites' pages.
+- [160](160-attacks-over-http.md) Attacks on the HTTP interface, and the limits that they led to.
+
+## Monitoring
+
+- [124](124-counting-what-dies-unseen.md) How live channels and unread bytes are counted, although an expiry writes nothing.
+- [125](125-timing-sends-by-the-entry.md) Latency histograms time each log entry, so that they cost nothing for each message.
+- [126](126-one-lookout-for-all-consoles.md) One poller on each node serves all open consoles.
+
+## The benchmark and the history checker
+
+- [025](025-judging-histories-by-bounds.md) The checker judges a history by bounds on each channel's state, in place of searching for an order.
+- [030](030-one-thread-owns-a-channel.md) One thread of the load generator owns each channel, so that it can check every answer without locks.
+- [031](031-cleaning-up-after-a-killed-parent.md) How node processes and their data are cleaned up when the test that started them is killed.
+- [032](032-partitions-as-routing-rules.md) Tests partition the network with routing rules in a private network namespace.
+- [087](087-one-run-on-many-machines.md) How load generators on several machines start together and merge their reports.
+- [099](099-changes-beside-faults.md) The `chaos` scenario changes membership alongside its other faults.
+- [107](107-judging-loans.md) How the checker judges the loans of a worker pool.
+- [112](112-a-tolerance-that-hid-gaps.md) A clock tolerance once hid missing deliveries from the checker.
+
+## Simulation
+
+- [040](040-what-the-simulator-asserts.md) Which invariants the simulator asserts, and the planted bugs that show it can fail.
+- [041](041-bugs-found-by-simulation.md) The bugs that the simulator found, with the cause and the fix of each.
+- [095](095-simulating-changes-of-members.md) How the simulator adds, drains and replaces nodes.
+- [096](096-bugs-in-changes-of-members.md) The bugs that the simulator found in membership changes.
+- [108](108-simulating-pools.md) How the simulator tests worker pools, and the bugs that it found there.
+- [159](159-the-log-as-the-order.md) The simulator checks streams by replaying the log against a model.
+
+## Independent audits and reviews
+
+- [050](050-audit.md) The first black-box audit, with a client and a checker written from the documents alone.
+- [051](051-audit-of-members-and-pools.md) The audit of membership changes, pools and recovery without a quorum.
+- [052](052-audit-of-security.md) The audit of TLS, access tokens and limits.
+- [053](053-audit-after-the-last-fixes.md) The audit repeated after the security fixes.
+- [054](054-audit-of-narrow-moments.md) The audit of faults that strike at one particular step of an operation.
+- [055](055-review-of-changed-tests.md) The first review of tests that were changed after they failed.
+- [056](056-audit-of-http.md) The audit of the HTTP interface.
+- [057](057-audit-after-streams.md) The audit repeated after streams were added, which found a wrong notice to a pool worker.
+- [115](115-second-review-of-changed-tests.md) The second review of changed tests.
+- [139](139-third-review-of-changed-tests.md) The third review of changed tests, and an attack on the rule that a cluster bootstraps only once.
