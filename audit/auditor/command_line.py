@@ -1,6 +1,6 @@
-"""Drives the Rust client through `runnel send`, `tail` and `channel suspend`, and judges what they print.
+"""Drives the Rust client through `runnel send`, `consume` and `channel suspend`, and judges what they print.
 
-One sender numbers its lines, so line N must get seq N. One `tail` after another takes the channel over.
+One sender numbers its lines, so line N must get seq N. One `consume` after another takes the channel over.
 """
 
 import asyncio
@@ -35,15 +35,15 @@ class CommandLine:
             output = json.loads(line)
             seq = int(output["position"].split("-")[1]) if "position" in output else None
             self.record.write("printed", command=command, seq=seq, body=output.get("body"), **notes)
-            if command == "tail":
+            if command == "consume":
                 self.printed = max(self.printed, seq or 0)
         self.record.write("exit", command=command, status=await process.wait(), **notes)
 
     async def take_turns(self):
         for turn in itertools.count():
             start = now()
-            self.tail = await self.start("tail", self.channel)
-            follower = asyncio.create_task(self.follow(self.tail, "tail", turn=turn, start=start))
+            self.consumer = await self.start("consume", self.channel)
+            follower = asyncio.create_task(self.follow(self.consumer, "consume", turn=turn, start=start))
             # The old one ends when it is displaced, which keeps the attaches in the order of their turns.
             if self.followers:
                 await asyncio.wait(self.followers[-1:], timeout=PATIENCE)
@@ -72,8 +72,8 @@ class CommandLine:
             await asyncio.sleep(0.1)
         await self.follow(await self.start("read", self.channel), "read")
         self.record.write("lines", count=self.lines, turns=len(self.followers))
-        if self.tail.returncode is None:
-            self.tail.kill()
+        if self.consumer.returncode is None:
+            self.consumer.kill()
         await self.followers[-1]
 
 
@@ -81,18 +81,18 @@ def judge(events, require):
     if not (total := next((event for event in events if event["kind"] == "lines"), None)):
         return
     printed = [event for event in events if event["kind"] == "printed" and event["seq"]]
-    sent, tailed, read = ([e for e in printed if e["command"] == command] for command in ("send", "tail", "read"))
+    sent, consumed, read = ([e for e in printed if e["command"] == command] for command in ("send", "consume", "read"))
     wanted = list(range(1, total["count"] + 1))
     require("3", "Rust client: N lines get positions 1 to N", [e["seq"] for e in sent] == wanted, total, len(sent))
     require("1", "Rust client: every line is read back", [e["seq"] for e in read] == wanted, total, len(read))
-    require("7", "Rust client: every line is tailed", sorted({e["seq"] for e in tailed}) == wanted, total)
-    for event in tailed + read:
+    require("7", "Rust client: every line is consumed", sorted({e["seq"] for e in consumed}) == wanted, total)
+    for event in consumed + read:
         require("2", "Rust client: line N is at position N", event["body"] == str(event["seq"]), event)
 
     suspensions = [event for event in events if event["kind"] == "suspended"]
     suspended = Highest((event["at"], (event["lines"], 0), event) for event in suspensions)
     last = {}
-    for event in tailed:
+    for event in consumed:
         _, suspension = suspended.before(event["at"])
         if suspension and event["seq"] > suspension["lines"]:
             resumed = event["at"] >= suspension["start"] + SUSPENSION - CLOCK_ERROR
@@ -100,10 +100,10 @@ def judge(events, require):
         if before := last.get(event["turn"]):
             handed_back = any(event["start"] < s["at"] and s["start"] < event["at"] for s in suspensions)
             follows = event["seq"] == before["seq"] + 1 or (handed_back and event["seq"] <= before["seq"])
-            require("2", "Rust client: a tail sees nothing of a failover", follows, before, event)
+            require("2", "Rust client: a consumer sees nothing of a failover", follows, before, event)
         last[event["turn"]] = event
     for event in events:
-        if event["kind"] == "exit" and event["command"] == "tail" and event["turn"] < total["turns"] - 1:
-            require("5", "Rust client: a displaced tail ends with status 3", event["status"] == DISPLACED_STATUS, event)
-    ended = {event["turn"] for event in events if event["kind"] == "exit" and event["command"] == "tail"}
-    require("5", "Rust client: every displaced tail ends", len(ended) == total["turns"], total)
+        if event["kind"] == "exit" and event["command"] == "consume" and event["turn"] < total["turns"] - 1:
+            require("5", "Rust client: a displaced consumer ends with status 3", event["status"] == DISPLACED_STATUS, event)
+    ended = {event["turn"] for event in events if event["kind"] == "exit" and event["command"] == "consume"}
+    require("5", "Rust client: every displaced consumer ends", len(ended) == total["turns"], total)

@@ -147,6 +147,7 @@ fn introduce(cluster: &LocalCluster, program: &str, args: &Args) -> Result<()> {
     }
     say!("  runnel send chat-1 'Hello there'")?;
     say!("  runnel tail chat-1")?;
+    say!("  runnel consume chat-1")?;
     say!("  runnel channel inspect chat-1")?;
     say!("  runnel cluster status")?;
     if let Some(address) = cluster.http(NodeId(1)) {

@@ -1,4 +1,4 @@
-//! `send`, `tail` and `read`. `tail` commits a message only after it has written it out.
+//! `send`, `consume` and `read`. `consume` commits a message only after it has written it out.
 
 use std::ffi::OsString;
 use std::io::{self, BufRead, IsTerminal, Read as _};
@@ -34,7 +34,7 @@ pub struct Send {
 }
 
 #[derive(Debug, clap::Args)]
-pub struct Tail {
+pub struct Consume {
     #[command(flatten)]
     named: Named,
     /// The group to read for [default: default]
@@ -114,7 +114,7 @@ fn next_line(input: impl BufRead) -> io::Result<Option<Vec<u8>>> {
     Ok((length > 0).then_some(line))
 }
 
-pub async fn tail(args: Tail, connection: &Connection) -> Result<()> {
+pub async fn consume(args: Consume, connection: &Connection) -> Result<()> {
     let calls = async |client: &Client| {
         let mut hold = client.attach(args.named.for_group(args.group.clone())).await?;
         let (mut interrupt, mut terminate) =
@@ -137,7 +137,7 @@ pub async fn tail(args: Tail, connection: &Connection) -> Result<()> {
 async fn follow(
     hold: &mut Hold,
     last_commit: &mut Option<Pending<()>>,
-    args: &Tail,
+    args: &Consume,
     connection: &Connection,
 ) -> Result<()> {
     explain_silence(&hold.held().paused);

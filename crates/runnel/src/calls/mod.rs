@@ -8,6 +8,7 @@ mod messages;
 mod node;
 mod salvage;
 mod status;
+mod tail;
 mod topic;
 mod wait;
 mod work;
@@ -23,8 +24,10 @@ use connection::Connection;
 pub enum Command {
     /// Send a message, and print its position once it is durable
     Send(Connected<messages::Send>),
-    /// Become a channel's holder, then print and commit its unread and new messages
-    Tail(Connected<messages::Tail>),
+    /// Watch a channel: print its latest and new messages, without disturbing its holder or committing
+    Tail(Connected<tail::Tail>),
+    /// Take a channel from its holder, then print and commit its unread and new messages
+    Consume(Connected<messages::Consume>),
     /// Join a pool, then print and commit the unread messages of any channel that has no holder
     Work(Connected<work::Work>),
     /// Replay a channel's messages, and move nothing
@@ -60,7 +63,8 @@ pub struct Nested<T: Subcommand> {
 pub fn run(command: Command) -> Result<()> {
     match command {
         Command::Send(call) => call.run(messages::send),
-        Command::Tail(call) => call.run(messages::tail),
+        Command::Tail(call) => call.run(tail::tail),
+        Command::Consume(call) => call.run(messages::consume),
         Command::Work(call) => call.run(work::work),
         Command::Read(call) => call.run(messages::read),
         Command::Channel(call) => call.run(async |args, to| channel::run(args.command, to).await),

@@ -90,17 +90,17 @@ async fn read_pages_through_a_long_channel_from_any_start() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn tail_commits_what_it_printed_and_the_next_one_resumes_there() {
+async fn consume_commits_what_it_printed_and_the_next_one_resumes_there() {
     let shell = Shell::start();
     shell.feed("1\n2\n3\n", "send chat --lines").await.ok();
-    assert_eq!(shell.run("tail chat -n 2 --raw --no-commit").await.ok(), "1\n2\n");
-    assert_eq!(shell.run("tail chat -n 2 --raw").await.ok(), "1\n2\n");
+    assert_eq!(shell.run("consume chat -n 2 --raw --no-commit").await.ok(), "1\n2\n");
+    assert_eq!(shell.run("consume chat -n 2 --raw").await.ok(), "1\n2\n");
     assert_eq!(shell.unread("chat").await, 1);
 
-    let mut displaced = Running::start(&mut shell.command("tail chat --raw"));
+    let mut displaced = Running::start(&mut shell.command("consume chat --raw"));
     assert_eq!(displaced.read_until("\n"), "3\n");
     until("it has committed", async || shell.unread("chat").await == 0).await;
-    let mut newest = Running::start(&mut shell.command("tail chat --raw"));
+    let mut newest = Running::start(&mut shell.command("consume chat --raw"));
     displaced.end().await.failed(REFUSED, "DISPLACED");
 
     shell.run("send chat 4").await.ok();
@@ -108,6 +108,51 @@ async fn tail_commits_what_it_printed_and_the_next_one_resumes_there() {
     newest.signal(Signal::INT);
     newest.end().await.ok();
     assert_eq!(shell.unread("chat").await, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn tail_neither_displaces_the_holder_nor_commits() {
+    let shell = Shell::start();
+    let client = shell.0.client().await;
+    let mut hold = client.attach("chat").await.unwrap();
+    let lines = |range: std::ops::RangeInclusive<u32>| range.map(|n| format!("{n}\n")).collect::<String>();
+    shell.feed(lines(1..=12), "send chat --lines").await.ok();
+    let before = client.inspect("chat").await.unwrap();
+    assert_eq!(shell.run("tail chat -n 10 --raw").await.ok(), lines(3..=12));
+    assert_eq!(shell.run("tail chat --last 100 -n 2 --raw").await.ok(), lines(1..=2));
+    let after = client.inspect("chat").await.unwrap();
+    assert_eq!((after.active_at, after.groups), (before.active_at, before.groups));
+
+    let mut tail = Running::start(&mut shell.command("tail chat --last 1 --raw"));
+    assert_eq!(tail.read_until("\n"), "12\n");
+    let last = client.send("chat", "13").await.unwrap();
+    assert_eq!(tail.read_until("\n"), "13\n");
+    tail.signal(Signal::INT);
+    tail.end().await.ok();
+    assert_eq!(shell.unread("chat").await, 13);
+    take(&mut hold, &(1..=13).map(|seq| Position::new(last.life, seq)).collect::<Vec<_>>()).await;
+    hold.commit(last).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn tail_waits_for_a_channel_follows_its_next_life_and_ends_when_it_is_closed() {
+    let shell = Shell::start();
+    let client = shell.0.client().await;
+    let channel = ("streams", "answer");
+    let mut tail = Running::start(&mut shell.command("tail answer --topic streams --raw"));
+    // The first life ends long before the second begins, and the third begins at once.
+    for (body, pause) in [("one", 500), ("two", 500), ("three", 0)] {
+        tokio::time::sleep(std::time::Duration::from_millis(pause)).await;
+        client.send(channel, body).await.unwrap();
+        assert_eq!(tail.read_until("\n"), format!("{body}\n"));
+        if body != "three" {
+            client.delete(channel, true).await.unwrap();
+        }
+    }
+    client.close_channel(channel).await.unwrap();
+    tail.end().await.ok();
+    assert_eq!(shell.run("tail answer --topic streams --raw").await.ok(), "three\n");
+    shell.run("tail answer --topic nowhere").await.failed(REFUSED, "UNKNOWN_TOPIC");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -124,12 +169,19 @@ async fn work_commits_what_it_printed_of_any_channel_in_its_pool() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_closed_pipe_ends_a_command_quietly_and_tail_commits_nothing_unseen() {
+async fn a_closed_pipe_ends_a_command_quietly_and_consume_commits_nothing_unseen() {
     let shell = Shell::start();
     shell.run("send chat hello").await.ok();
-    for words in
-        ["tail chat", "work", "read chat", "channel list", "topic list", "cluster status", "completion bash"]
-    {
+    for words in [
+        "tail chat",
+        "consume chat",
+        "work",
+        "read chat",
+        "channel list",
+        "topic list",
+        "cluster status",
+        "completion bash",
+    ] {
         // Closing a reader would not do: another test's fork could hold a copy of it for a moment.
         let (_reader, writer) = UnixStream::pair().unwrap();
         writer.shutdown(Shutdown::Write).unwrap();
@@ -158,7 +210,7 @@ async fn an_operator_inspects_lists_suspends_resumes_and_deletes_channels() {
     shell.run("channel suspend chat-1 --for 1h").await.ok();
     assert_says(&shell.run("channel inspect chat-1").await.ok(), &["chat-1", "default", "suspended until 2"]);
     shell.run("channel resume chat-1").await.ok();
-    assert_eq!(shell.run("tail chat-1 -n 1 --json").await.json()["body"], "hello");
+    assert_eq!(shell.run("consume chat-1 -n 1 --json").await.json()["body"], "hello");
 
     shell.run("channel delete chat-1").await.ok();
     shell.run("channel delete chat-2").await.failed(REFUSED, "unread");
@@ -167,19 +219,19 @@ async fn an_operator_inspects_lists_suspends_resumes_and_deletes_channels() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn closing_a_channel_ends_its_tail_and_shows_in_inspect() {
+async fn closing_a_channel_ends_its_consumer_and_shows_in_inspect() {
     let shell = Shell::start();
     shell.run("channel close chat").await.failed(REFUSED, "NO_SUCH_CHANNEL");
     let form = Form { content_type: "text/plain".into(), closed: false, expiry: Some(Expiry::Ttl(600_000)) };
     shell.0.client().await.append("chat", Append { form: Some(form), ..Append::default() }).await.unwrap();
     let last = shell.run("send chat hello --json").await.json()["position"].clone();
-    let mut tail = Running::start(&mut shell.command("tail chat"));
-    tail.read_until("hello");
+    let mut consumer = Running::start(&mut shell.command("consume chat"));
+    consumer.read_until("hello");
 
     assert_eq!(shell.run("channel close chat --json").await.json()["position"], last);
-    tail.end().await.ok();
+    consumer.end().await.ok();
     assert_eq!(shell.unread("chat").await, 0);
-    assert_eq!(shell.run("tail chat").await.ok(), "");
+    assert_eq!(shell.run("consume chat").await.ok(), "");
     shell.run("send chat late").await.failed(REFUSED, "CHANNEL_CLOSED");
     assert_says(&shell.run("channel inspect chat").await.ok(), &["text/plain", "closed", "after 10m"]);
     let json = shell.run("channel inspect chat --json").await.json();
@@ -204,8 +256,8 @@ async fn an_operator_creates_lists_changes_and_deletes_topics() {
     assert_says(&shell.run("topic list").await.ok(), &["default", "jobs", "never", "10m", "agent,billing"]);
 
     shell.run("send job hello --topic jobs").await.ok();
-    assert_eq!(shell.run("tail job -t jobs -g agent -n 1 --raw").await.ok(), "hello\n");
-    shell.run("tail job -t jobs").await.failed(REFUSED, "UNKNOWN_GROUP");
+    assert_eq!(shell.run("consume job -t jobs -g agent -n 1 --raw").await.ok(), "hello\n");
+    shell.run("consume job -t jobs").await.failed(REFUSED, "UNKNOWN_GROUP");
     shell.run("topic delete jobs").await.ok();
     let left = shell.run("topic list --json").await.json_lines();
     assert_eq!(left.iter().map(|topic| &topic["name"]).collect::<Vec<_>>(), ["default", "streams"]);

@@ -57,7 +57,7 @@ async fn dev_outlives_a_killed_node_and_ctrl_c_leaves_nothing_not_even_that_node
         kill_process(dev.pids[0], Signal::KILL).unwrap();
         dev.process.read_until("Node 1 ended");
         run(&mut runnel("send chat-1 after --deadline 60s")).await.ok();
-        assert_eq!(run(&mut runnel("tail chat-1 -n 2 --raw")).await.ok(), "before\nafter\n");
+        assert_eq!(run(&mut runnel("consume chat-1 -n 2 --raw")).await.ok(), "before\nafter\n");
 
         let restarted = Running::start(Command::new("sh").args(["-c", &dev.restart_commands[0]]));
         dev.process.read_until("Node 1 is back");

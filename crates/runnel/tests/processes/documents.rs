@@ -14,7 +14,8 @@ use crate::harness::program::{Running, run, runnel};
 
 const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 /// The commands that are run, by how they begin.
-const RUN: [&str; 7] = ["send", "tail", "read", "channel", "topic", "cluster status", "cluster set"];
+const RUN: [&str; 8] =
+    ["send", "tail", "consume", "read", "channel", "topic", "cluster status", "cluster set"];
 /// The folders of the repository that commands name.
 const FOLDERS: [&str; 6] = ["clients/", "compare/", "deploy/", "examples/", "scenarios/", "scripts/"];
 
@@ -88,7 +89,7 @@ async fn the_commands_for_a_cluster_on_this_machine_succeed() {
             // The documents' own position would be in a life that this channel never had.
             let position = run(&mut runnel("send chat-1 waiting")).await.ok();
             let mut command = command.replace("7-42", position.trim());
-            if command.starts_with("tail") && !command.contains(" -n ") {
+            if (command.starts_with("tail") || command.starts_with("consume")) && !command.contains(" -n ") {
                 command += " -n 1";
             } else if command.starts_with("channel delete") {
                 command += " --force";

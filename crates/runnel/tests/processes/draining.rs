@@ -141,7 +141,7 @@ async fn every_founder_is_replaced_under_clients_and_nodes_that_were_told_only_o
         cluster.join().await;
     }
     cluster.run("node remove 1").await.ok();
-    let mut frozen = cluster.begin("tail frozen -n 2");
+    let mut frozen = cluster.begin("consume frozen -n 2");
     client.send("frozen", "before").await.unwrap();
     frozen.read_until("before");
     frozen.signal(Signal::STOP);

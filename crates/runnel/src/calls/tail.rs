@@ -1,0 +1,117 @@
+//! `runnel tail`, which watches a channel.
+//!
+//! Watching must be safe on a production channel, so this command makes only calls that change nothing. It takes no
+//! hold and commits nothing. Every follow has `goes_on` set, because a follow without it would renew the channel's TTL.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use runnel_client::limits::MAX_WAIT;
+use runnel_client::{Channel, Client, Code, Failure, Follow, FollowStart, Message, Outcome, Position, Start};
+use tokio::signal::unix::{SignalKind, signal};
+
+use super::connection::{Connection, Named};
+use super::messages::render;
+use crate::output::{self, note};
+
+/// How often to look for a channel that does not exist. A follow can only wait on one that does.
+const CREATION_POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+#[derive(Debug, clap::Args)]
+pub struct Tail {
+    #[command(flatten)]
+    named: Named,
+    /// Start this many messages before the end, whether or not they have been read
+    #[arg(long, value_name = "N", default_value_t = 10)]
+    last: u64,
+    /// Stop after this many messages
+    #[arg(long, short = 'n', value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
+    limit: Option<u64>,
+    /// Print only each body, byte for byte, and a newline
+    #[arg(long, conflicts_with = "json")]
+    raw: bool,
+}
+
+pub async fn tail(args: Tail, connection: &Connection) -> Result<()> {
+    let calls = async |client: &Client| {
+        let (mut interrupt, mut terminate) =
+            (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+        tokio::select! {
+            watched = watch(client, &args, connection) => watched,
+            _ = interrupt.recv() => Ok(()),
+            _ = terminate.recv() => Ok(()),
+        }
+    };
+    connection.with_client(calls).await
+}
+
+/// Prints messages until the channel is closed or `--limit` is reached.
+async fn watch(client: &Client, args: &Tail, connection: &Connection) -> Result<()> {
+    let channel = args.named.channel();
+    let mut after = position_before(client, &channel, Start::Last(args.last)).await?;
+    let mut printed = 0;
+    loop {
+        let start = Some(FollowStart::After(after));
+        let follow = Follow { start, wait: MAX_WAIT, goes_on: true, ..Follow::default() };
+        let followed = match client.follow(&channel, follow).await {
+            Ok(followed) => followed,
+            Err(failure) if has_life_ended(client, &channel, after, &failure).await? => {
+                note!("The channel has been deleted or has expired.");
+                after = position_before(client, &channel, Start::Oldest).await?;
+                continue;
+            }
+            Err(failure) => return Err(failure.into()),
+        };
+        for message in followed.messages {
+            after = message.position.unwrap_or_default();
+            let (time, body, headers) = (message.time, message.body, message.headers);
+            let line =
+                render(&Message { position: after, time, body, headers, round: 0 }, args.raw, connection);
+            // The write has a thread of its own, so that Ctrl-C works while the reader is stuck.
+            tokio::task::spawn_blocking(move || output::write(&line)).await??;
+            printed += 1;
+            if args.limit == Some(printed) {
+                return Ok(());
+            }
+        }
+        if followed.form.is_some_and(|form| form.closed) && followed.end == Some(after) {
+            return Ok(());
+        }
+    }
+}
+
+/// Returns the position just before the first message to print. If the channel does not exist, this waits for it and
+/// starts at its oldest message, since all of its messages are then new.
+async fn position_before(client: &Client, channel: &Channel, mut start: Start) -> Outcome<Position> {
+    let mut has_explained = false;
+    loop {
+        match client.read(channel, start, 1).await {
+            Ok(page) => {
+                let first = page.messages.first().map(|message| message.position);
+                return Ok(first.map_or(page.end, |first| Position::new(first.life, first.seq - 1)));
+            }
+            Err(failure) if failure.code() == Code::NoSuchChannel => {}
+            Err(failure) => return Err(failure),
+        }
+        if !std::mem::replace(&mut has_explained, true) {
+            note!("The channel does not exist. Waiting for its first message.");
+        }
+        start = Start::Oldest;
+        tokio::time::sleep(CREATION_POLL_INTERVAL).await;
+    }
+}
+
+/// Whether a follow from `after` failed because that life of the channel is over. `NOT_HELD` can also mean that the
+/// watcher has fallen behind the topic's history, which must be reported because messages were missed.
+async fn has_life_ended(
+    client: &Client,
+    channel: &Channel,
+    after: Position,
+    failure: &Failure,
+) -> Outcome<bool> {
+    Ok(match failure.code() {
+        Code::NoSuchChannel => true,
+        Code::NotHeld => client.inspect(channel).await?.last.is_none_or(|last| last.life != after.life),
+        _ => false,
+    })
+}
