@@ -13,6 +13,7 @@ When you add an entry, add one line for it under its subject.
 - [003](003-sessions.md) Client sessions make retries take effect once and in order, and keep fencing tokens valid without renewal.
 - [006](006-one-engine-thread.md) One event-loop thread owns the broker's state and its sockets.
 - [007](007-the-baseline.md) The first commit that ran the main benchmark, and its figures before any tuning.
+- [191](191-suspensions-that-outrank-and-count.md): An operator's suspension outranks the holder, and a name that is suspended before its first send counts as a channel.
 
 ## Leaders, clocks and failover
 

@@ -91,4 +91,7 @@ class Channel:
     def first_override(self, call, kinds):
         """The earliest start of a call of these kinds that may have taken effect after this one."""
         others = possible(self.all(*kinds, group=call["group"]) + self.all("delete"))
+        if call["operation"] == "suspend" and not call["token"]:
+            # A holder can neither lift nor shorten an operator's suspension.
+            others = [other for other in others if not other["token"]]
         return min((o["start"] for o in others if o is not call and over_by(o) > call["start"]), default=math.inf)

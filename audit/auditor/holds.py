@@ -71,6 +71,20 @@ def suspended_until(channel, suspend):
     return min(suspend["start"] + suspend["duration"] - CLOCK_ERROR, overridden)
 
 
+def latest_resume_time(channel, suspend, look):
+    """The latest resume time that `look` may show while `suspend` stands.
+
+    A holder's suspension lasts at least as long as an operator's that is in force, and can lengthen it.
+    """
+    calls = [suspend]
+    for other in possible(channel.all("suspend", group=suspend["group"])):
+        if bool(other["token"]) != bool(suspend["token"]) and other["start"] < look["end"]:
+            operators, holders = (other, suspend) if suspend["token"] else (suspend, other)
+            if over_by(holders) > operators["start"]:
+                calls.append(other)
+    return max(min(over_by(call), look["end"]) + call["duration"] for call in calls) + CLOCK_ERROR
+
+
 def suspensions(channel, require):
     for suspend in ok(channel.all("suspend")):
         until = suspended_until(channel, suspend)
@@ -79,7 +93,7 @@ def suspensions(channel, require):
         for look in ok(channel.all("inspect")):
             if suspend["end"] < look["start"] and look["end"] < until:
                 shown = look["groups"][suspend["group"]]["paused"].get("suspended_until", 0) / 1000
-                right = until <= shown <= suspend["end"] + suspend["duration"] + CLOCK_ERROR
+                right = until <= shown <= latest_resume_time(channel, suspend, look)
                 require("6", "inspect shows the resume time", right, suspend, look)
 
 

@@ -60,6 +60,9 @@ async def test_suspensions_hand_back_what_is_uncommitted(client: Client) -> None
         end = datetime.now(timezone.utc) + timedelta(hours=1)
         paused = await client.suspend("pause", end, group="default")
         assert paused.suspended_until_ms == pytest.approx(end.timestamp() * 1000, abs=1)
+        assert await refusal(hold.resume()) == Code.SUSPENDED_BY_OPERATOR
+        await client.resume("pause")
+        await hold.suspend(end)
         await hold.resume()
         assert (await hold.next()).position == second
         assert (await hold.fail()).attempts == 1

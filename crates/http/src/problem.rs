@@ -48,7 +48,9 @@ impl From<Error> for Problem {
             Unauthenticated | TokenExpired => StatusCode::UNAUTHORIZED,
             Forbidden => StatusCode::FORBIDDEN,
             UnknownTopic | UnknownGroup | NoSuchChannel => StatusCode::NOT_FOUND,
-            ChannelClosed | Unread | NothingUnread | Displaced | HoldLost => StatusCode::CONFLICT,
+            ChannelClosed | SuspendedByOperator | Unread | NothingUnread | Displaced | HoldLost => {
+                StatusCode::CONFLICT
+            }
             NotHeld => StatusCode::GONE,
             MessageTooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             LimitReached | TooManyChannels | TopicFull => StatusCode::TOO_MANY_REQUESTS,

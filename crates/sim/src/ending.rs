@@ -42,11 +42,13 @@ impl World {
             self.read_all(reader, subject);
             let is_listed = self.is_listed(reader, subject);
             let info = self.look_at(reader, subject);
-            assert!(is_listed || !info.exists, "a channel is not listed: {info:?}");
-            assert!(
-                info.exists || !self.is_listed(reader, subject),
-                "a listed channel is not there: {info:?}"
-            );
+            let is_suspended = info
+                .groups
+                .iter()
+                .any(|group| group.paused.is_some_and(|paused| paused.suspended_until != 0));
+            let is_in_use = info.exists || is_suspended;
+            assert!(is_listed || !is_in_use, "a channel is not listed: {info:?}");
+            assert!(is_in_use || !self.is_listed(reader, subject), "a listed channel is not there: {info:?}");
             if info.groups.iter().any(|group| group.unread > 0) {
                 self.insist(|world| world.call(reader, subject, None, Operation::Resume))
                     .expect("a resume is taken");

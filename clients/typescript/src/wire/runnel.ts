@@ -43,6 +43,7 @@ export const Code = {
   TOKEN_EXPIRED: "TOKEN_EXPIRED",
   FORBIDDEN: "FORBIDDEN",
   CHANNEL_CLOSED: "CHANNEL_CLOSED",
+  SUSPENDED_BY_OPERATOR: "SUSPENDED_BY_OPERATOR",
 } as const;
 
 export type Code = typeof Code[keyof typeof Code];
@@ -85,6 +86,7 @@ export namespace Code {
   export type TOKEN_EXPIRED = typeof Code.TOKEN_EXPIRED;
   export type FORBIDDEN = typeof Code.FORBIDDEN;
   export type CHANNEL_CLOSED = typeof Code.CHANNEL_CLOSED;
+  export type SUSPENDED_BY_OPERATOR = typeof Code.SUSPENDED_BY_OPERATOR;
 }
 
 export function codeFromJSON(object: any): Code {
@@ -200,6 +202,9 @@ export function codeFromJSON(object: any): Code {
     case 36:
     case "CHANNEL_CLOSED":
       return Code.CHANNEL_CLOSED;
+    case 37:
+    case "SUSPENDED_BY_OPERATOR":
+      return Code.SUSPENDED_BY_OPERATOR;
     default:
       return Code.UNSPECIFIED;
   }
@@ -281,6 +286,8 @@ export function codeToNumber(object: Code): number {
       return 35;
     case Code.CHANNEL_CLOSED:
       return 36;
+    case Code.SUSPENDED_BY_OPERATOR:
+      return 37;
     default:
       return 0;
   }

@@ -143,7 +143,9 @@ impl<'a> Sources<'_, 'a> {
             if other.span.start > must_last_until.max(may_last_until) {
                 break;
             }
-            if other.is(step) || other.precedes(step) {
+            // A holder can neither lift nor shorten an operator's suspension.
+            let is_outranked = step.hold().is_none() && other.hold().is_some();
+            if other.is(step) || other.precedes(step) || is_outranked {
                 continue;
             }
             // Another suspend replaces this one, but keeps the group suspended until its own time.

@@ -11,6 +11,7 @@ pub enum Bug {
     AppliesSendTwice,
     AcceptsStaleHolder,
     IgnoresSuspension,
+    HolderOverrulesOperator,
     IgnoresBackoff,
     ReclaimsUnread,
     ReclaimsSuspended,
@@ -38,6 +39,7 @@ pub struct Broker {
 pub struct Group {
     committed: u64,
     paused: Paused,
+    operator_until_ms: u64,
     pub holder: Option<Holder>,
 }
 
@@ -167,20 +169,34 @@ impl Broker {
     fn suspend(&mut self, by: &Actor, end: SuspendEnd) -> Result<Paused, Code> {
         let groups = self.groups_of(by)?;
         for group in groups.clone() {
-            self.groups[group].paused.suspended_until_ms = match end {
+            let until_ms = match end {
                 SuspendEnd::UntilMs(until) => until,
                 SuspendEnd::ForMs(duration) => self.now_ms + duration,
             };
-            self.groups[group].hand_back();
+            let overrules_operator = self.overrules_operator(by);
+            let group = &mut self.groups[group];
+            if overrules_operator {
+                group.operator_until_ms = until_ms;
+            }
+            group.paused.suspended_until_ms = until_ms.max(group.operator_until_ms);
+            group.hand_back();
         }
         Ok(self.paused(groups.start))
     }
 
     fn resume(&mut self, by: &Actor) -> Result<(), Code> {
         for group in self.groups_of(by)? {
+            if self.groups[group].operator_until_ms > self.now_ms && !self.overrules_operator(by) {
+                return Err(Code::SuspendedByOperator);
+            }
             self.groups[group].paused = Paused::default();
+            self.groups[group].operator_until_ms = 0;
         }
         Ok(())
+    }
+
+    fn overrules_operator(&self, by: &Actor) -> bool {
+        !matches!(by, Actor::Hold(_)) || self.has(Bug::HolderOverrulesOperator)
     }
 
     fn fail(&mut self, hold: HoldId) -> Result<Paused, Code> {
@@ -240,7 +256,8 @@ impl Broker {
     }
 
     fn delete(&mut self, force: bool) -> Result<(), Code> {
-        if self.life == 0 {
+        let is_suspended = self.groups.iter().any(|group| group.paused.suspended_until_ms > self.now_ms);
+        if self.life == 0 && !is_suspended {
             return Err(Code::NoSuchChannel);
         }
         if self.has_unread() && !force {
@@ -249,6 +266,7 @@ impl Broker {
         self.end_life();
         for group in &mut self.groups {
             group.paused = Paused::default();
+            group.operator_until_ms = 0;
             group.hand_back();
         }
         Ok(())

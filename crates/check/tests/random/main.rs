@@ -39,6 +39,7 @@ fn each_bug_of_the_model_breaks_its_promise() {
         (Bug::AcceptsStaleHolder, Promise::NewestAttachWins),
         (Bug::ForgetsSuspensionAtFailover, Promise::Suspension),
         (Bug::IgnoresSuspension, Promise::Suspension),
+        (Bug::HolderOverrulesOperator, Promise::Suspension),
         (Bug::ReclaimsUnread, Promise::Reclaiming),
         (Bug::ReclaimsSuspended, Promise::Reclaiming),
         (Bug::InspectIsActivity, Promise::Reclaiming),

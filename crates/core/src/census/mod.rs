@@ -40,6 +40,9 @@ pub struct Census {
     /// Which of the topic's limits the whole cluster has reached, as the leader last said.
     #[prost(message, required, tag = "8")]
     pub full: Full,
+    /// The names that are suspended and have no channel, by when their suspensions end.
+    #[prost(message, required, tag = "9")]
+    suspended_names: Timeline,
 }
 
 /// The limits of a topic that have been reached.
@@ -66,15 +69,35 @@ impl Full {
 /// What one channel adds to its topic's census. Time alone does not change it, but to take it out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Entry {
-    pub(crate) is_unread: bool,
-    /// When it will die or, if it is unread, since when.
+    pub(crate) kind: EntryKind,
+    /// When the channel will expire, since when it has been unread, or when the name's suspension ends.
     pub(crate) time: LogTime,
     pub(crate) unread_bytes: u64,
     pub(crate) suspended_until: LogTime,
     pub(crate) is_parked: bool,
 }
 
+/// The state in which the census counts a name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum EntryKind {
+    /// A channel that every group has read to its end.
+    Read,
+    /// A channel that has unread messages.
+    Unread,
+    /// A name that is suspended and has no channel. It counts towards `max_channels`, but its end is no
+    /// channel's death.
+    SuspendedName,
+}
+
 impl Census {
+    fn timeline_of(&mut self, kind: EntryKind) -> &mut Timeline {
+        match kind {
+            EntryKind::Read => &mut self.dying,
+            EntryKind::Unread => &mut self.unread,
+            EntryKind::SuspendedName => &mut self.suspended_names,
+        }
+    }
+
     /// A record has changed.
     #[inline]
     pub fn replace(&mut self, before: Option<Entry>, after: Option<Entry>, now: LogTime) {
@@ -82,7 +105,7 @@ impl Census {
             return;
         }
         if let Some(entry) = before {
-            if entry.is_unread { &mut self.unread } else { &mut self.dying }.remove(entry.time);
+            self.timeline_of(entry.kind).remove(entry.time);
             if entry.suspended_until != 0 {
                 self.suspended.remove(entry.suspended_until);
             }
@@ -90,13 +113,13 @@ impl Census {
             self.parked = self.parked.saturating_sub(entry.is_parked.into());
         }
         // One that was kept alive only by what has just ended is dead as soon as it is looked at.
-        let Some(entry) = after.filter(|entry| entry.is_unread || entry.time >= now) else {
-            return self.deaths += 1;
+        let Some(entry) = after.filter(|entry| entry.kind != EntryKind::Read || entry.time >= now) else {
+            let had_no_channel = before.is_some_and(|entry| entry.kind == EntryKind::SuspendedName);
+            self.deaths += u64::from(!had_no_channel);
+            return;
         };
-        match entry.is_unread {
-            true => self.unread.add(entry.time, Blur::AwayFrom(now)),
-            false => self.dying.add(entry.time, Blur::Evenly),
-        }
+        let blur = if entry.kind == EntryKind::Read { Blur::Evenly } else { Blur::AwayFrom(now) };
+        self.timeline_of(entry.kind).add(entry.time, blur);
         if entry.suspended_until != 0 {
             self.suspended.add(entry.suspended_until, Blur::AwayFrom(now));
         }
@@ -108,6 +131,7 @@ impl Census {
     pub fn pass(&mut self, now: LogTime) {
         self.deaths += self.dying.pass(now);
         self.suspended.pass(now);
+        self.suspended_names.pass(now);
     }
 
     /// Begins again under new settings.
@@ -115,9 +139,10 @@ impl Census {
         *self = Census { recount: version, deaths: self.deaths, full: self.full, ..Census::default() };
     }
 
-    /// The channels that exist at `now`, which may be later than the log's time.
+    /// The channels that exist at `now`, and the names that are suspended before their first send. `now` may be
+    /// later than the log's time.
     pub fn channels(&self, now: LogTime) -> u64 {
-        self.dying.count_from(now) + self.unread.count_from(0)
+        self.dying.count_from(now) + self.unread.count_from(0) + self.suspended_names.count_from(now)
     }
 
     /// Counted as stored, with names and headers.
@@ -130,10 +155,17 @@ impl Census {
         self.deaths + self.dying.count_from(0) - self.dying.count_from(now)
     }
 
-    /// Refuses a send or an append that the topic has no room for. One shard's own count is acted on at once.
+    /// Refuses a send, an append or a suspension that the topic has no room for. `is_new_name` says that the
+    /// call would add a name to the count. One shard's own count is acted on at once.
     #[inline]
-    pub fn admit(&self, topic: &Topic, is_birth: bool, has_messages: bool, now: LogTime) -> Result<(), Code> {
-        let counts_channels = is_birth && topic.max_channels != 0;
+    pub fn admit(
+        &self,
+        topic: &Topic,
+        is_new_name: bool,
+        has_messages: bool,
+        now: LogTime,
+    ) -> Result<(), Code> {
+        let counts_channels = is_new_name && topic.max_channels != 0;
         if counts_channels && (self.full.of_channels || self.channels(now) >= topic.max_channels) {
             return Err(Code::TooManyChannels);
         }

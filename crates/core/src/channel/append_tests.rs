@@ -222,7 +222,7 @@ fn no_expiry_takes_what_is_unread_or_suspended() {
         channel.record.attach(HOLD.0, HOLD.1, HOLD.2, 1).unwrap();
         assert!(channel.exists_at(5_000));
         channel.record.commit(HOLD, channel.record.position(2), 5_000, 1).unwrap();
-        channel.record.cursors[0].suspend(6_000);
+        channel.record.cursors[0].suspend(super::Requester::Operator, 6_000);
         assert!(channel.exists_at(5_999) && !channel.exists_at(6_000));
     }
 }

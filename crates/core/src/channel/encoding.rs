@@ -8,6 +8,7 @@
 //! cursor  group | last - committed | token | session | lease | rare
 //! lease   span | lapses_at, only if there is a token and the session is 0
 //! rare    0, or 1 + parked | round | suspended_until | retry_at | attempts,
+//!         or under an operator's suspension 4 + parked | the same | operator_suspended_until,
 //!         or for a loan 3 | round | lent_until | attempts
 //! run     (address - previous address | length)*
 //! ```
@@ -22,6 +23,8 @@ use crate::message::{Address, Location};
 
 /// A loan ends when its channel is paused, so it has none of those fields.
 const LOAN: u8 = 3;
+/// The first tag of a cursor that an operator has suspended. It is one higher if the cursor is parked too.
+const SUSPENDED_BY_OPERATOR: u8 = 4;
 /// Above any count of stamps and parts, so that only a record with extras takes a second byte for it.
 const HAS_EXTRAS: u8 = 128;
 
@@ -87,6 +90,10 @@ impl Record {
                     .for_each(|number| out.number(number));
             } else if rare[0] | rare[1] | rare[2] | rare[3] == 0 && !cursor.parked {
                 out.push(0);
+            } else if cursor.operator_suspended_until != 0 {
+                out.push(SUSPENDED_BY_OPERATOR + u8::from(cursor.parked));
+                rare.into_iter().for_each(|number| out.number(number));
+                out.number(cursor.operator_suspended_until);
             } else {
                 out.push(1 + u8::from(cursor.parked));
                 rare.into_iter().for_each(|number| out.number(number));
@@ -157,7 +164,10 @@ impl Record {
             } else if paused != 0 {
                 (cursor.round, cursor.suspended_until) = (reader.number()?, reader.number()?);
                 (cursor.retry_at, cursor.attempts) = (reader.number()?, reader.number()?);
-                cursor.parked = paused == 2;
+                cursor.parked = paused == 2 || paused == SUSPENDED_BY_OPERATOR + 1;
+                if paused >= SUSPENDED_BY_OPERATOR {
+                    cursor.operator_suspended_until = reader.number()?;
+                }
             }
             record.cursors.push(cursor);
         }

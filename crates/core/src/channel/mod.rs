@@ -28,7 +28,7 @@ pub(crate) use form::{decode_form, encode_form};
 pub use lease::{NO_SESSION, lease_slack};
 pub use producers::Producer;
 
-use crate::census::Entry;
+use crate::census::{Entry, EntryKind};
 use crate::ids::{GroupId, LogTime, SessionId, TopicId};
 use crate::message::Location;
 
@@ -91,6 +91,9 @@ pub struct Cursor {
     pub round: u64,
     /// The end of the latest suspension.
     pub suspended_until: LogTime,
+    /// The end of an operator's suspension, or 0 if there is none. A holder cannot bring
+    /// `suspended_until` forward to before this time.
+    pub operator_suspended_until: LogTime,
     /// The end of the latest back-off.
     pub retry_at: LogTime,
     /// Failures since the position last advanced.
@@ -105,6 +108,15 @@ pub struct Cursor {
     pub lapses_at: LogTime,
 }
 
+/// Who asks for a suspension, or for its end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Requester {
+    /// The group's present holder, which shows its fencing token.
+    Holder,
+    /// A caller with administrative rights, which shows no fencing token.
+    Operator,
+}
+
 /// Every message up to `seq` was sent by `time`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 struct Stamp {
@@ -116,6 +128,19 @@ impl Record {
     /// Whether the channel exists.
     pub fn exists(&self) -> bool {
         self.life != 0
+    }
+
+    /// Whether any group is suspended. A name can be suspended before its first send.
+    #[inline]
+    pub fn is_suspended(&self) -> bool {
+        self.cursors.iter().any(|cursor| cursor.suspended_until != 0)
+    }
+
+    /// Whether the name has a channel or a suspension. Such a name counts towards the topic's
+    /// `max_channels`, appears in listings and can be deleted.
+    #[inline]
+    pub fn is_in_use(&self) -> bool {
+        self.exists() || self.is_suspended()
     }
 
     /// The position of a message of the present life.
@@ -162,15 +187,21 @@ impl Record {
     /// What a settled record adds to its topic's census, if it is counted.
     #[inline]
     pub fn census_entry(&self, topic: &Topic) -> Option<Entry> {
-        if !self.exists() || self.is_uncounted {
+        if !self.is_in_use() || self.is_uncounted {
             return None;
         }
         let suspended_until = self.cursors.iter().map(|cursor| cursor.suspended_until).max().unwrap_or(0);
         let is_unread = self.read_by_all() < self.last;
-        let dies_at = self.lives_until(topic).max(suspended_until);
+        let (kind, time) = if !self.exists() {
+            (EntryKind::SuspendedName, suspended_until)
+        } else if is_unread {
+            (EntryKind::Unread, self.backlog.since().unwrap_or(self.active_at))
+        } else {
+            (EntryKind::Read, self.lives_until(topic).max(suspended_until))
+        };
         Some(Entry {
-            is_unread,
-            time: if is_unread { self.backlog.since().unwrap_or(self.active_at) } else { dies_at },
+            kind,
+            time,
             unread_bytes: self.backlog.bytes(),
             suspended_until,
             // One with nothing unread holds nothing up, and will die unseen.

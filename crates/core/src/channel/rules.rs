@@ -6,7 +6,7 @@
 use runnel_proto::wire::Topic;
 use runnel_proto::{Code, Position, Token};
 
-use super::{Cursor, Era, Eras, NO_SESSION, RUN_LENGTH, Record, Run, Stamp};
+use super::{Cursor, Era, Eras, NO_SESSION, RUN_LENGTH, Record, Requester, Run, Stamp};
 use crate::ids::{GroupId, LogTime, SessionId};
 use crate::message::Location;
 
@@ -34,7 +34,7 @@ impl Record {
             self.regroup(eras.topic());
         } else if self.era != eras.number() {
             self.walk(eras.since(self.era));
-            self.is_uncounted = self.exists();
+            self.is_uncounted = self.is_in_use();
         }
         self.era = eras.number();
         self.age(eras.topic(), now);
@@ -60,15 +60,11 @@ impl Record {
     }
 
     fn age(&mut self, topic: &Topic, now: LogTime) {
-        let mut suspended = false;
         for cursor in &mut self.cursors {
-            for end in [&mut cursor.suspended_until, &mut cursor.retry_at] {
-                *end = if *end > now { *end } else { 0 };
-            }
-            suspended |= cursor.suspended_until != 0;
+            cursor.clear_ended_pauses(now);
         }
         let idle = self.lives_until(topic) < now;
-        if self.exists() && idle && !suspended && self.read_by_all() == self.last {
+        if self.exists() && idle && !self.is_suspended() && self.read_by_all() == self.last {
             self.end_life();
         }
         while self.stamps.first().is_some_and(|stamp| stamp.time.saturating_add(topic.history) < now) {
@@ -269,9 +265,9 @@ impl Record {
         Ok(*cursor)
     }
 
-    /// Ends the present life. Holds go on, but must drop what they have of it.
+    /// Ends the present life and any suspension. Holds go on, but must drop what they have of that life.
     pub fn delete(&mut self, force: bool) -> Result<(), Code> {
-        if !self.exists() {
+        if !self.is_in_use() {
             return Err(Code::NoSuchChannel);
         }
         if !force && self.read_by_all() < self.last {
@@ -284,9 +280,23 @@ impl Record {
 }
 
 impl Cursor {
-    /// Replaces any earlier suspension, and hands back what is uncommitted.
-    pub fn suspend(&mut self, until: LogTime) {
-        self.suspended_until = until;
+    /// Forgets the suspensions and the back-off that have ended by `now`.
+    #[inline]
+    pub fn clear_ended_pauses(&mut self, now: LogTime) {
+        for end in [&mut self.suspended_until, &mut self.operator_suspended_until, &mut self.retry_at] {
+            if *end <= now {
+                *end = 0;
+            }
+        }
+    }
+
+    /// Replaces any earlier suspension, and hands back what is uncommitted. A holder's suspension lasts at
+    /// least until an operator's ends.
+    pub fn suspend(&mut self, by: Requester, until: LogTime) {
+        if by == Requester::Operator {
+            self.operator_suspended_until = until;
+        }
+        self.suspended_until = until.max(self.operator_suspended_until);
         self.hand_back();
     }
 
@@ -299,9 +309,20 @@ impl Cursor {
         self.round += u64::from(self.token != Token(0));
     }
 
-    /// Lifts everything that holds deliveries back.
-    pub fn resume(&mut self) {
-        *self = Cursor { suspended_until: 0, retry_at: 0, attempts: 0, parked: false, ..*self };
+    /// Ends a suspension, a back-off and parking. A holder is refused while an operator's suspension lasts.
+    pub fn resume(&mut self, by: Requester) -> Result<(), Code> {
+        if by == Requester::Holder && self.operator_suspended_until != 0 {
+            return Err(Code::SuspendedByOperator);
+        }
+        *self = Cursor {
+            suspended_until: 0,
+            operator_suspended_until: 0,
+            retry_at: 0,
+            attempts: 0,
+            parked: false,
+            ..*self
+        };
+        Ok(())
     }
 
     /// Ends the hold.

@@ -8,7 +8,7 @@ use runnel_proto::wire::form::Expiry;
 use runnel_proto::wire::{Form, Group, Topic};
 use runnel_proto::{Code, NEVER, Token};
 
-use super::{Era, Eras, NO_SESSION, Record, Terms};
+use super::{Era, Eras, NO_SESSION, Record, Requester, Terms};
 use crate::ids::{GroupId, SessionId};
 use crate::message::{Address, Location};
 
@@ -80,8 +80,10 @@ impl Shard {
                 self.tokens += 1;
             }
             "commit" => record.commit(hold, runnel_proto::Position::new(b, c), now, self.lives)?,
-            "suspend" => record.held(hold.0, hold.1, hold.2)?.suspend(b),
-            "resume" => record.held(hold.0, hold.1, hold.2)?.resume(),
+            "suspend" => record.held(hold.0, hold.1, hold.2)?.suspend(Requester::Holder, b),
+            "operator_suspend" => record.cursors[0].suspend(Requester::Operator, a),
+            "operator_resume" => record.cursors[0].resume(Requester::Operator)?,
+            "resume" => record.held(hold.0, hold.1, hold.2)?.resume(Requester::Holder)?,
             "fail" => drop(record.fail(hold, &settings, now)?),
             "delete" => record.delete(a == 1)?,
             other => panic!("no such verb as {other}"),

@@ -59,7 +59,14 @@ pub fn found(id: u64, founders: Vec<Member>, shards: u32) -> Cluster {
 /// What is wrong with a change, in words that a code alone can't give. `cluster` may be a little old.
 pub(crate) fn check(cluster: &Cluster, admin: &Admin) -> Result<(), Error> {
     match &admin.kind {
-        Some(admin::Kind::CreateTopic(change) | admin::Kind::SetTopic(change)) => topics::check(change),
+        Some(admin::Kind::CreateTopic(change) | admin::Kind::SetTopic(change)) => {
+            topics::check(change)?;
+            // Only the log can say whether a topic or a group exists, since this description may be behind.
+            match self::change(cluster, admin) {
+                Err(error) if error.code() == Code::BadRequest => Err(error),
+                _ => Ok(()),
+            }
+        }
         Some(admin::Kind::DeleteTopic(name)) => topics::check_deletion(name),
         Some(_) => change(cluster, admin).map(drop),
         None => Err(Error::new(Code::BadRequest, "this node does not know that kind of change")),

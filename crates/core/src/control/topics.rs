@@ -51,9 +51,9 @@ pub fn found(cluster: &mut Cluster) {
     cluster.topics.push(Topic { idle: NEVER, history: NEVER, ..new_topic(STREAMS, &mut cluster.last_id) });
 }
 
-pub fn create(cluster: &mut Cluster, change: &TopicChange) -> Result<(), Code> {
+pub fn create(cluster: &mut Cluster, change: &TopicChange) -> Result<(), Error> {
     if find(cluster, &change.name).is_ok() {
-        return Err(Code::TopicExists);
+        return Err(Code::TopicExists.into());
     }
     let mut topic = new_topic(&change.name, &mut cluster.last_id);
     if change.add_groups.is_empty() {
@@ -61,13 +61,13 @@ pub fn create(cluster: &mut Cluster, change: &TopicChange) -> Result<(), Code> {
     }
     set(&mut topic, change, &mut cluster.last_id)?;
     cluster.topics.push(topic);
-    check_size(cluster)
+    Ok(check_size(cluster)?)
 }
 
-pub fn change(cluster: &mut Cluster, change: &TopicChange) -> Result<(), Code> {
+pub fn change(cluster: &mut Cluster, change: &TopicChange) -> Result<(), Error> {
     let at = find(cluster, &change.name)?;
     set(&mut cluster.topics[at], change, &mut cluster.last_id)?;
-    check_size(cluster)
+    Ok(check_size(cluster)?)
 }
 
 pub fn delete(cluster: &mut Cluster, name: &str) -> Result<(), Code> {
@@ -109,7 +109,7 @@ fn add_group(topic: &mut Topic, name: &str, last_id: &mut u32) {
     }
 }
 
-fn set(topic: &mut Topic, change: &TopicChange, last_id: &mut u32) -> Result<(), Code> {
+fn set(topic: &mut Topic, change: &TopicChange, last_id: &mut u32) -> Result<(), Error> {
     topic.idle = change.idle.unwrap_or(topic.idle);
     topic.history = change.history.unwrap_or(topic.history);
     topic.max_attempts = change.max_attempts.unwrap_or(topic.max_attempts);
@@ -125,5 +125,19 @@ fn set(topic: &mut Topic, change: &TopicChange, last_id: &mut u32) -> Result<(),
         topic.groups.remove(at);
     }
     change.add_groups.iter().for_each(|name| add_group(topic, name, last_id));
-    if topic.groups.len() > MAX_GROUPS { Err(Code::LimitReached) } else { Ok(()) }
+    if topic.groups.len() > MAX_GROUPS {
+        return Err(Code::LimitReached.into());
+    }
+    check_unread_limits(topic)
+}
+
+/// Refuses a limit on unread messages in a topic without groups, where it would limit nothing.
+fn check_unread_limits(topic: &Topic) -> Result<(), Error> {
+    let limits = [topic.max_unread_messages, topic.max_unread_bytes, topic.max_topic_unread_bytes];
+    if topic.groups.is_empty() && limits != [0; 3] {
+        let why = "nothing is ever unread in a topic without groups, so a limit on unread messages or bytes \
+                   would have no effect; give the topic a group, or set those limits to 0";
+        return Err(Error::new(Code::BadRequest, why));
+    }
+    Ok(())
 }

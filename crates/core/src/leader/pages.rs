@@ -262,7 +262,7 @@ impl Leading<'_> {
             let slot = table.peek(key);
             let record = self.state.summary.record(topic, slot.map_or(record, |slot| table.get(slot).1));
             let record = record.ok().filter(|record| {
-                record.exists()
+                record.is_in_use()
                     && unread_by.is_none_or(|wanted| record.unread_groups().any(|group| group == wanted))
             });
             let channel = record.and_then(|record| self.describe_channel(key, &record, slot));

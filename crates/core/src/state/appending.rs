@@ -30,7 +30,7 @@ impl State {
     ) -> Result<Outcome, Code> {
         let (time, mut lives) = (self.summary.time, self.summary.lives);
         let eras = self.summary.eras(topic).ok_or(Code::UnknownTopic)?;
-        eras.census.admit(eras.topic(), !record.exists(), true, time)?;
+        eras.census.admit(eras.topic(), !record.is_in_use(), true, time)?;
         let run = record.send(eras.topic(), time, location, &mut lives)?;
         self.summary.lives = lives;
         self.place(slot, topic, record, location, run);
@@ -53,7 +53,7 @@ impl State {
         let eras = self.summary.eras(topic).ok_or(Code::UnknownTopic)?;
         let verdict = record.judge(terms)?;
         if is_accepted(verdict) {
-            eras.census.admit(eras.topic(), !record.exists(), terms.count != 0, time)?;
+            eras.census.admit(eras.topic(), !record.is_in_use(), terms.count != 0, time)?;
             record.accept(terms, eras.topic(), time, &mut lives)?;
             counters.bulk += terms.count.saturating_sub(1);
             let history = eras.topic().history;

@@ -2,13 +2,13 @@
 
 use bytes::Bytes;
 use prost::Message;
-use runnel_proto::wire::{Admin, Cluster};
+use runnel_proto::wire::{Admin, Cluster, Paused};
 use runnel_proto::{Code, Token};
 
 use super::table::WARM_AT_ONCE;
 use super::{Outcome, Pending, SlotId, State};
 use crate::census::Entry;
-use crate::channel::{Cursor, Eras, NO_SESSION, Record};
+use crate::channel::{Cursor, Eras, NO_SESSION, Record, Requester};
 use crate::command::{self, Action, Change, Command, EVERY_GROUP, Membership, Origin};
 use crate::control;
 use crate::counters::Counters;
@@ -295,7 +295,8 @@ impl State {
         change: Change,
     ) -> Result<Outcome, Code> {
         let ((group, token, session), now) = (hold, self.summary.time);
-        let settings = self.summary.eras(topic).ok_or(Code::UnknownTopic)?.topic();
+        let eras = self.summary.eras(topic).ok_or(Code::UnknownTopic)?;
+        let by = if token == Token(0) { Requester::Operator } else { Requester::Holder };
         match change {
             Change::Commit(position) => record.commit(hold, position, now, self.summary.lives)?,
             Change::Attach => {
@@ -316,20 +317,24 @@ impl State {
                 self.summary.tokens = lent.0;
                 return Ok(Outcome::Attached(lent));
             }
-            Change::CommitAndSuspend { position, end, is_time } => {
-                record.commit(hold, position, now, self.summary.lives)?;
-                // The commit has passed the fence, and may have ended a loan.
-                let change = if is_time { Change::SuspendUntil(end) } else { Change::SuspendFor(end) };
-                return self.change(topic, record, (group, Token(0), session), change);
-            }
             Change::Detach => record.held(group, token, session)?.release(),
-            Change::SuspendUntil(time) => return suspend(record, hold, time, now),
-            // The entry's time is rounded down, and a suspension must not end early.
+            Change::SuspendUntil(end) => return suspend(record, hold, by, end, eras, now),
             Change::SuspendFor(duration) => {
-                return suspend(record, hold, now.saturating_add(duration).saturating_add(1), now);
+                return suspend(record, hold, by, end_after(duration, now), eras, now);
             }
-            Change::Resume => drop(for_cursors(record, hold, Cursor::resume)?),
-            Change::Fail => return Ok(record.fail(hold, settings, now)?.paused().into()),
+            Change::CommitAndSuspend { position, end, is_time } => {
+                // If the suspension is refused, the name has no channel, so the commit has changed nothing.
+                record.commit(hold, position, now, self.summary.lives)?;
+                let until = if is_time { end } else { end_after(end, now) };
+                // The commit has passed the fence and may have ended a loan, so the token is not checked again.
+                return suspend(record, (group, Token(0), session), Requester::Holder, until, eras, now);
+            }
+            Change::Resume => {
+                for cursor in named_cursors(record, hold)? {
+                    cursor.resume(by)?;
+                }
+            }
+            Change::Fail => return Ok(record.fail(hold, eras.topic(), now)?.paused().into()),
             Change::Delete { force } => record.delete(force)?,
         }
         Ok(Outcome::Done)
@@ -349,7 +354,8 @@ impl State {
                 Some(mut eras) => {
                     let era = eras.number();
                     eras.change(&topic, now);
-                    if eras.number() != era && self.summary.lives != 0 {
+                    let may_have_records = self.summary.lives != 0 || eras.census.channels(now) != 0;
+                    if eras.number() != era && may_have_records {
                         eras.census.reset(cluster.version);
                     }
                     eras
@@ -369,29 +375,45 @@ impl State {
     }
 }
 
+/// The end of a suspension that lasts for `duration`. The entry's time is rounded down, so one millisecond is
+/// added to keep the suspension from ending early.
+fn end_after(duration: u64, now: LogTime) -> LogTime {
+    now.saturating_add(duration).saturating_add(1)
+}
+
+/// Suspends the cursors that a call names, and answers with the state of the last one.
 fn suspend(
     record: &mut Record,
     hold: (GroupId, Token, SessionId),
-    until: u64,
-    now: u64,
+    by: Requester,
+    until: LogTime,
+    eras: &Eras,
+    now: LogTime,
 ) -> Result<Outcome, Code> {
     let until = if until > now { until } else { 0 };
-    Ok(for_cursors(record, hold, |cursor| cursor.suspend(until))?.paused().into())
+    let is_new_name = until != 0 && !record.is_in_use();
+    let cursors = named_cursors(record, hold)?;
+    eras.census.admit(eras.topic(), is_new_name, false, now)?;
+    let mut paused = Paused::default();
+    for cursor in cursors {
+        cursor.suspend(by, until);
+        paused = cursor.paused();
+    }
+    Ok(paused.into())
 }
 
-/// Changes a holder's cursor or, without a token, those that an operator names. Gives the last one.
-fn for_cursors(
+/// The cursor of the holder that makes a call or, if the call has no fencing token, the cursors of the groups
+/// that it names. There is at least one.
+fn named_cursors(
     record: &mut Record,
     (group, token, session): (GroupId, Token, SessionId),
-    change: impl Fn(&mut Cursor),
-) -> Result<Cursor, Code> {
+) -> Result<impl Iterator<Item = &mut Cursor>, Code> {
     if token != Token(0) {
         record.held(group, token, session)?;
     }
-    let mut last = None;
-    for cursor in record.cursors.iter_mut().filter(|cursor| group == EVERY_GROUP || cursor.group == group) {
-        change(cursor);
-        last = Some(*cursor);
+    let is_named = move |cursor: &Cursor| group == EVERY_GROUP || cursor.group == group;
+    if !record.cursors.iter().any(is_named) {
+        return Err(Code::UnknownGroup);
     }
-    last.ok_or(Code::UnknownGroup)
+    Ok(record.cursors.iter_mut().filter(move |cursor| is_named(cursor)))
 }

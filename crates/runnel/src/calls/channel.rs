@@ -176,7 +176,10 @@ async fn list(client: &Client, args: List, connection: &Connection) -> Result<()
 fn list_cells(channel: &ChannelInfo) -> [String; 4] {
     let unread = channel.groups.iter().map(|group| group.unread).fold(0, u64::max);
     let last = units::position(channel.last.unwrap_or_default());
-    [last, unread.to_string(), units::time(channel.active_at), printable(&channel.name)]
+    // A name without a channel is listed only while it is suspended.
+    let active =
+        if channel.exists { units::time(channel.active_at) } else { "suspended, no messages".into() };
+    [last, unread.to_string(), active, printable(&channel.name)]
 }
 
 fn list_line([last, unread, active, name]: [String; 4]) -> String {

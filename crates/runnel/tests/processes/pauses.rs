@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant, SystemTime};
 
-use runnel_client::{Code, Paused, TopicChange};
+use runnel_client::{Channel, Code, NEVER, Paused, TopicChange};
 
 use crate::harness::*;
 
@@ -50,6 +50,11 @@ async fn the_last_answered_suspend_or_resume_wins() {
     operator.suspend_for("chat", Duration::MAX).await.unwrap();
     let first = operator.send("chat", "first").await.unwrap();
     assert_nothing_delivered(&mut hold).await;
+    operator.resume("chat").await.unwrap();
+    take(&mut hold, &[first]).await;
+
+    hold.suspend_for(Duration::MAX).await.unwrap();
+    assert_nothing_delivered(&mut hold).await;
     hold.resume().await.unwrap();
     take(&mut hold, &[first]).await;
 
@@ -63,6 +68,63 @@ async fn the_last_answered_suspend_or_resume_wins() {
     operator.suspend_for("chat", PAUSE).await.unwrap();
     take(&mut hold, &[first]).await;
     assert_waited(shortened, PAUSE);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_holder_can_neither_lift_nor_shorten_an_operators_suspension() {
+    let mut cluster = Cluster::start(3);
+    let (operator, agent) = (cluster.client().await, cluster.client().await);
+    let mut hold = agent.attach("chat").await.unwrap();
+    let by_operator = operator.suspend_for("chat", Duration::from_secs(3_600)).await.unwrap();
+    let sent = operator.send("chat", "hello").await.unwrap();
+
+    assert_refused(hold.resume().await, Code::SuspendedByOperator);
+    assert_eq!(hold.suspend_for(Duration::from_millis(1)).await.unwrap(), by_operator);
+    // A holder must not gain the right to resume by first making the suspension its own.
+    assert_eq!(hold.suspend_for(Duration::MAX).await.unwrap().suspended_until, NEVER);
+    cluster.kill_all();
+    cluster.start_all();
+    assert_refused(hold.resume().await, Code::SuspendedByOperator);
+    assert_eq!(hold.suspend_for(Duration::ZERO).await.unwrap(), by_operator);
+    assert_nothing_delivered(&mut hold).await;
+
+    operator.resume("chat").await.unwrap();
+    take(&mut hold, &[sent]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_suspended_name_without_a_channel_is_counted_listed_and_deletable() {
+    let cluster = Cluster::start(3);
+    let client = cluster.client().await;
+    let first = Channel::new("first").in_topic("limited");
+    let second = Channel::new("second").in_topic("limited");
+    client.create_topic(TopicChange { max_channels: Some(1), ..topic("limited") }).await.unwrap();
+    client.suspend_for(&first, Duration::MAX).await.unwrap();
+
+    // The count takes a moment to reach the other shards.
+    until_some("the limit refuses a second suspended name", async || {
+        let refusal = client.suspend_for(&second, Duration::from_millis(1)).await.err()?;
+        assert_eq!(refusal.error().code(), Code::TooManyChannels);
+        Some(())
+    })
+    .await;
+    assert_refused(client.send(&second, "hello").await, Code::TooManyChannels);
+    let listed = client.list("limited", "first").next_page().await.unwrap().unwrap();
+    assert_eq!(
+        listed.iter().map(|name| (&name.name[..], name.exists)).collect::<Vec<_>>(),
+        [(&b"first"[..], false)]
+    );
+
+    client.delete(&first, false).await.unwrap();
+    assert_refused(client.delete(&first, false).await, Code::NoSuchChannel);
+    until_some("the deletion makes room", async || client.suspend_for(&second, Duration::MAX).await.ok())
+        .await;
+    // The name has its place already, so its first send is accepted even when the topic is full.
+    until_some("the topic is full again", async || {
+        client.suspend_for(&first, Duration::from_millis(1)).await.err()
+    })
+    .await;
+    client.send(&second, "hello").await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]

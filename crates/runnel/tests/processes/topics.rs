@@ -26,6 +26,25 @@ async fn change_and_add(client: &Client, change: TopicChange, channel: &Channel,
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_topic_without_groups_refuses_limits_on_what_is_unread() {
+    let cluster = Cluster::start(1);
+    let client = cluster.client().await;
+    for limit in [
+        TopicChange { max_unread_messages: Some(5), ..topic("streams") },
+        TopicChange { max_unread_bytes: Some(5), ..topic("streams") },
+        TopicChange { max_topic_unread_bytes: Some(5), ..topic("streams") },
+    ] {
+        let refusal = client.set_topic(limit).await.unwrap_err();
+        assert!(refusal.error().message.contains("without groups"), "{refusal}");
+    }
+
+    client.create_topic(TopicChange { max_unread_messages: Some(5), ..topic("jobs") }).await.unwrap();
+    let without_groups = TopicChange { remove_groups: vec!["default".into()], ..topic("jobs") };
+    assert_refused(client.set_topic(without_groups.clone()).await, Code::BadRequest);
+    client.set_topic(TopicChange { max_unread_messages: Some(0), ..without_groups }).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn topics_are_created_changed_and_kept_through_a_restart() {
     let mut cluster = Cluster::start(3);
     let client = cluster.client().await;

@@ -15,7 +15,8 @@ use crate::coverage::Coverage;
 use crate::record::{self, CLOCK_TOLERANCE, PASSING_GROUP, PATIENCE, UNRECORDED_TOPIC};
 
 /// Refusals that only a channel's state can give rise to.
-const OF_THE_STATE: [Code; 9] = [
+const OF_THE_STATE: [Code; 10] = [
+    Code::SuspendedByOperator,
     Code::NoSuchChannel,
     Code::NotHeld,
     Code::BeyondEnd,

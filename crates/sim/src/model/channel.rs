@@ -34,6 +34,8 @@ pub struct Cursor {
     pub committed: u64,
     pub hold: Option<Hold>,
     pub paused: Paused,
+    /// The end of the latest suspension by an operator, which may have passed.
+    pub operator_until: u64,
 }
 
 /// What goes when a channel dies.
@@ -103,6 +105,10 @@ impl Channel {
         self.life.number != 0
     }
 
+    pub fn is_suspended(&self) -> bool {
+        self.cursors.values().any(|cursor| cursor.paused.suspended_until != 0)
+    }
+
     pub fn at(&self, seq: u64) -> Position {
         Position::new(self.life.number, seq)
     }
@@ -151,8 +157,7 @@ impl Channel {
         }
         let is_due =
             self.is_past_its_expiry(now) || self.life.active_at.saturating_add(self.topic.idle) < now;
-        let is_suspended = self.cursors.values().any(|cursor| cursor.paused.suspended_until != 0);
-        if self.exists() && is_due && !is_suspended && self.unread() == 0 {
+        if self.exists() && is_due && !self.is_suspended() && self.unread() == 0 {
             self.die();
         }
         while self.life.steps.first().is_some_and(|(_, time)| time.saturating_add(self.topic.history) < now) {

@@ -230,7 +230,7 @@ impl Replay {
         let ((group, token, session), now) = (caller, self.now);
         let done = answer::Kind::Done(Empty {});
         if let Change::Delete { force } = change {
-            if !channel.exists() || !force && channel.unread() > 0 {
+            if !channel.exists() && !channel.is_suspended() || !force && channel.unread() > 0 {
                 return Err(if channel.exists() { Code::Unread } else { Code::NoSuchChannel });
             }
             channel.cursors.values_mut().for_each(Cursor::hand_back);
@@ -283,12 +283,16 @@ impl Replay {
                 life.active_at = now;
             }
         }
+        let is_operator = token == 0;
         let answer = match change {
+            Change::Resume if !is_operator && cursor.operator_until > now => {
+                return Err(Code::SuspendedByOperator);
+            }
             Change::SuspendUntil(end) | Change::CommitAndSuspend { end, is_time: true, .. } => {
-                suspend(cursor, if end > now { end } else { 0 })
+                suspend(cursor, end, is_operator, now)
             }
             Change::SuspendFor(span) | Change::CommitAndSuspend { end: span, .. } => {
-                suspend(cursor, span.saturating_add(now + 1))
+                suspend(cursor, span.saturating_add(now + 1), is_operator, now)
             }
             Change::Fail if cursor.committed == life.last => return Err(Code::NothingUnread),
             Change::Fail => {
@@ -302,7 +306,7 @@ impl Replay {
             _ => done,
         };
         match change {
-            Change::Resume => cursor.paused = Paused::default(),
+            Change::Resume => (cursor.paused, cursor.operator_until) = (Paused::default(), 0),
             Change::Detach => cursor.hold = None,
             _ => {}
         }
@@ -311,8 +315,12 @@ impl Replay {
     }
 }
 
-fn suspend(cursor: &mut Cursor, until: u64) -> answer::Kind {
-    cursor.paused.suspended_until = until;
+fn suspend(cursor: &mut Cursor, until: u64, is_operator: bool, now: u64) -> answer::Kind {
+    if is_operator {
+        cursor.operator_until = until;
+    }
+    let until = until.max(cursor.operator_until);
+    cursor.paused.suspended_until = if until > now { until } else { 0 };
     cursor.hand_back();
     answer::Kind::Paused(cursor.paused)
 }

@@ -43,3 +43,4 @@ class Code(enum.IntEnum):
     TOKEN_EXPIRED = 34
     FORBIDDEN = 35
     CHANNEL_CLOSED = 36
+    SUSPENDED_BY_OPERATOR = 37

@@ -46,6 +46,7 @@ class Code(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     TOKEN_EXPIRED: _ClassVar[Code]
     FORBIDDEN: _ClassVar[Code]
     CHANNEL_CLOSED: _ClassVar[Code]
+    SUSPENDED_BY_OPERATOR: _ClassVar[Code]
 UNSPECIFIED: Code
 BAD_REQUEST: Code
 BAD_NAME: Code
@@ -83,6 +84,7 @@ UNAUTHENTICATED: Code
 TOKEN_EXPIRED: Code
 FORBIDDEN: Code
 CHANNEL_CLOSED: Code
+SUSPENDED_BY_OPERATOR: Code
 
 class ClientFrame(_message.Message):
     __slots__ = ("requests",)

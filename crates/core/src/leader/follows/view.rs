@@ -57,9 +57,7 @@ impl View {
     ) -> Result<View, Error> {
         let mut cursor = *record.leased(group, token)?;
         // The record is as of the last entry, and a quiet shard has none to mark the end of a pause.
-        for end in [&mut cursor.suspended_until, &mut cursor.retry_at] {
-            *end = if *end > time { *end } else { 0 };
-        }
+        cursor.clear_ended_pauses(time);
         let taken = match asked.start {
             Some(Start::After(after)) if asked.round == cursor.round => Some(after),
             _ => None,
