@@ -135,3 +135,65 @@ impl Replica {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use prost::Message;
+    use runnel_proto::NodeId;
+    use runnel_proto::wire::Member;
+
+    use super::*;
+    use crate::config::{Config, Instant};
+    use crate::notes::Note;
+    use crate::storage::Log;
+
+    /// A log that keeps the identities which are noted in it.
+    #[derive(Default)]
+    struct NotedIdentities(Vec<Identity>);
+
+    impl Log for NotedIdentities {
+        fn append_entry(&mut self, _: EntryHeader, _: &[u8]) -> Address {
+            unreachable!("the replica has no leader")
+        }
+
+        fn append_note(&mut self, note: &[u8]) -> Address {
+            self.0.extend(Note::decode(note).unwrap().replicas);
+            Address(self.0.len() as u64)
+        }
+    }
+
+    #[test]
+    fn a_change_of_members_that_only_the_checkpoint_has_is_reported_once_the_log_has_it_too() {
+        let (me, leader, space) = (NodeId(2), NodeId(1), SpaceId(1));
+        let cluster = crate::control::found(1, vec![Member::default(); 3], 1);
+        let mut host = Host::new(me, Config::default(), cluster, 0, Instant::ZERO);
+
+        // The node lost power after a checkpoint with the change at index 7, and before it had noted that change.
+        let voters = [1, 2, 3].map(|node| ReplicaId::founder(NodeId(node)).0).to_vec();
+        let summary = Summary { index: 7, term: 2, members_changed_at: 7, voters, ..Summary::default() };
+        let identity = Identity {
+            shard: 1,
+            replica: ReplicaId::founder(me).0,
+            space: space.0,
+            term: 2,
+            is_saved: true,
+            members_changed_at: 5,
+            ..Identity::default()
+        };
+        let saved = Saved { space, summary, sessions: Vec::new() };
+        let mut replica = Replica::recover(identity, Some(saved), Replay::default(), &mut host).unwrap();
+
+        let mut log = NotedIdentities::default();
+        replica.advance(&mut host, &mut log);
+        replica.tick(&mut host, 0);
+        assert!(
+            replica.report(leader).members_known_at < 7,
+            "the change is reported before its note is durable"
+        );
+        assert_eq!(log.0.last().map(|noted| noted.members_changed_at), Some(7));
+
+        replica.synced(Address(u64::MAX));
+        replica.tick(&mut host, 0);
+        assert_eq!(replica.report(leader).members_known_at, 7);
+    }
+}

@@ -32,6 +32,8 @@ pub struct Client {
     pub ended: BTreeMap<CallId, Outcome<Reply>>,
     /// The milliseconds that each follow has beyond the deadline.
     pub waits: BTreeMap<CallId, u32>,
+    /// The reason of each notice of a lost hold that a node has sent to this client, in order.
+    pub losses: Vec<Code>,
     wake_at: Option<Moment>,
     connections: BTreeMap<protocol::ConnectionId, ConnectionId>,
     pub holds: BTreeMap<protocol::HoldId, HoldId>,
@@ -102,6 +104,7 @@ impl World {
             pending,
             ended,
             waits: BTreeMap::new(),
+            losses: Vec::new(),
             wake_at: None,
             connections,
             holds,
@@ -122,6 +125,12 @@ impl World {
     pub(crate) fn running_clients(&self) -> Vec<ClientId> {
         let running = (0..).zip(&self.clients).filter(|(_, client)| !client.is_gone && !client.is_frozen());
         running.map(|(id, _)| ClientId(id)).collect()
+    }
+
+    /// The reasons that nodes have given a client for the holds that it lost. This includes the loans that the
+    /// library hides from the application, because they were over before it took them.
+    pub fn losses_told(&self, id: ClientId) -> &[Code] {
+        &self.clients[id.0 as usize].losses
     }
 
     /// What has become of an attach.

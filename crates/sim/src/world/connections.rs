@@ -159,6 +159,11 @@ impl World {
             self.digest(&bytes);
             for event in items::<wire::Event>(&bytes).into_iter().filter_map(|event| event.kind) {
                 tracing::debug!(connection = %id, "says {event:?}");
+                if let wire::event::Kind::Interrupt(wire::Interrupt { lost: Some(error), .. }) = &event
+                    && let Some(connection) = self.connections.all.get(&id)
+                {
+                    self.clients[connection.client.0 as usize].losses.push(error.code());
+                }
                 sent.push((id, event));
             }
             self.put(id, Direction::ToClient, Piece::Bytes(bytes));

@@ -155,6 +155,14 @@ impl World {
         self.node(id).is_hung = true;
     }
 
+    /// Lets a disk that [hangs](Self::hang_disk) go on with its work. A paused node hears of that when it is unpaused.
+    pub fn release_disk(&mut self, id: NodeId) {
+        self.node(id).is_hung = false;
+        if self.process(id).is_some_and(|process| !process.is_paused) {
+            self.unpause(id);
+        }
+    }
+
     /// Leaves so many bytes free on a node's disk, or any number.
     pub fn fill_disk(&mut self, id: NodeId, free: Option<u64>) {
         self.fault(FaultKind::DiskFull, format!("node {id} has {free:?} free"));

@@ -59,6 +59,7 @@ pub trait Script {
     fn joined(&mut self, zone: &str) -> NodeId;
     fn removed(&mut self, client: ClientId, node: NodeId);
     fn voters(&self, node: NodeId) -> Vec<u32>;
+    fn counter(&self, node: NodeId, name: &str) -> u64;
 }
 
 impl Script for World {
@@ -128,5 +129,10 @@ impl Script for World {
     fn voters(&self, node: NodeId) -> Vec<u32> {
         let replicas = self.status(node).unwrap().replicas.into_iter();
         replicas.filter(|replica| replica.shard == SHARD.0).flat_map(|replica| replica.voters).collect()
+    }
+
+    /// The value of one of a running node's counters.
+    fn counter(&self, node: NodeId, name: &str) -> u64 {
+        self.status(node).unwrap().counters[name]
     }
 }

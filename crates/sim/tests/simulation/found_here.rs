@@ -291,3 +291,33 @@ fn a_hold_outlasts_the_election_of_a_node_that_has_not_heard_of_its_topic() {
         },
     );
 }
+
+#[test]
+fn the_history_shows_a_group_that_is_removed_and_added_again_in_one_turn_of_the_control_group() {
+    play(3, |world, client| {
+        let change = |add_groups, remove_groups| {
+            let name = "default".into();
+            Operation::SetTopic(runnel_client::TopicChange {
+                name,
+                add_groups,
+                remove_groups,
+                ..Default::default()
+            })
+        };
+        let hold = world.attached(client);
+        let message = world.sent(client);
+        world.committed(hold, message);
+
+        // Every node is paused while both changes arrive, so they share one entry.
+        [A, B, C].into_iter().for_each(|node| world.pause(node));
+        let changes = [change(vec![], vec![GROUP.into()]), change(vec![GROUP.into()], vec![])];
+        let calls = changes.map(|change| world.administer(client, change));
+        world.run_for(Duration::from_millis(20));
+        world.heal();
+        calls.into_iter().for_each(|call| _ = world.outcome(call).unwrap());
+
+        // The new group starts at the oldest message. The judge must not take that for a lost commit.
+        let hold = world.attached(client);
+        world.await_message(hold, message);
+    });
+}

@@ -141,3 +141,38 @@ fn a_single_node_commits_nothing_alone_behind_its_second_voter_s_promotion() {
         assert!(!world.has_ended(send), "a send was answered that only one of two voters has");
     });
 }
+
+#[test]
+fn a_founder_that_loses_its_seat_before_it_has_ever_served_still_founds_its_other_replicas() {
+    const E: NodeId = NodeId(5);
+    for seed in 0..PLAYS {
+        println!("seed {seed}");
+        let mut world = World::new(Setup { shards: 3, ..Setup::plain(5, seed) });
+        world.cut_power(C);
+        let client = world.add_client();
+        world.sent(client);
+        world.run_until("the others serve", seconds(10), |world| {
+            [A, B, D, E].into_iter().all(|node| !world.is_waiting(node))
+        });
+
+        // Without C and E the third shard has no majority, so it stays on C while the control group moves away.
+        assert_eq!(world.cluster().shards[3].nodes, [C.0, D.0, E.0]);
+        world.kill(E);
+        assert_eq!(world.ask(client, Operation::DrainNode(C)), Ok(()));
+        world.run_until("C has lost its seat", seconds(20), |world| !world.cluster().shards[0].is_on(C));
+
+        // C hears of that from A, and deletes its replica while it still waits for its other witnesses.
+        [B, D].into_iter().for_each(|witness| world.cut(witness, C));
+        world.start(C);
+        world.run_until("C has deleted it", seconds(5), |world| world.counter(C, "replicas_deleted") > 0);
+        world.run_for(Duration::from_millis(100));
+        assert!(world.is_waiting(C));
+        world.kill(C);
+
+        // No disk has been harmed so far, so the third shard must survive the loss of E's.
+        assert!(world.wipe(E));
+        world.heal();
+        world.await_whole();
+        world.finish(&[chat()]);
+    }
+}

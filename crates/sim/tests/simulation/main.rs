@@ -4,6 +4,7 @@ mod cast;
 mod found_here;
 mod found_in_moves;
 mod known_elsewhere;
+mod leader_lease;
 mod members;
 mod old_news;
 mod pools;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use runnel_client::Code;
-use runnel_client::protocol::HoldOperation;
+use runnel_client::protocol::{HoldOperation, Operation, Suspension};
 use runnel_sim::{ClientId, HoldId, Terms, WorkerId, World};
 
 use crate::cast::*;
@@ -198,5 +198,56 @@ fn each_commit_starts_a_loan_s_deadline_afresh() {
             assert_eq!(world.hold(loan).lost, None);
             world.committed(loan, position);
         }
+    });
+}
+
+/// A member borrows the channel and does not get the answer. An operator then suspends the channel, which ends the
+/// loan, and `meanwhile` runs. Returns what the member is told of its loan when it retries the borrow after a failover.
+fn told_after_a_lost_answer(
+    world: &mut World,
+    operator: ClientId,
+    meanwhile: fn(&mut World, ClientId),
+) -> Vec<Code> {
+    let (member, worker) = join(world, seconds(30));
+    world.run_for(seconds(1));
+    world.stall_requests(member, A);
+    world.sent(operator);
+    world.run_until("the channel is offered", seconds(1), |world| world.counter(A, "offers") > 0);
+    world.run_for(Duration::from_millis(20));
+    world.unstall(member);
+    world.stall_answers(member, A);
+    world.run_until("the channel is lent", seconds(1), |world| world.counter(A, "loans") == 1);
+    world.freeze(member);
+
+    let suspend =
+        world.call(operator, &chat(), None, |chat| Operation::Suspend(chat, Suspension::For(seconds(12))));
+    world.outcome(suspend).unwrap();
+    meanwhile(world, operator);
+
+    let told_before = world.losses_told(member).len();
+    world.cut_power(A);
+    world.thaw(member);
+    world.run_until("the member is told", seconds(10), |world| world.losses_told(member).len() > told_before);
+    world.leave_pool(worker);
+    world.losses_told(member)[told_before..].to_vec()
+}
+
+#[test]
+fn a_loan_that_is_suspended_before_its_answer_arrives_ends_in_the_ordinary_way() {
+    play(3, |world, operator| {
+        assert_eq!(told_after_a_lost_answer(world, operator, |_, _| {}), [Code::LoanEnded]);
+    });
+}
+
+#[test]
+fn a_loan_that_is_suspended_and_lent_again_before_its_answer_arrives_ends_in_the_ordinary_way() {
+    play(3, |world, operator| {
+        let lend_again = |world: &mut World, operator| {
+            let (_, second) = join(world, seconds(30));
+            let resume = world.call(operator, &chat(), None, Operation::Resume);
+            world.outcome(resume).unwrap();
+            borrowed(world, second, seconds(2));
+        };
+        assert_eq!(told_after_a_lost_answer(world, operator, lend_again), [Code::LoanEnded]);
     });
 }

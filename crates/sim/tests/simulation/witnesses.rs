@@ -1,7 +1,7 @@
 //! Disks that go bad while their witnesses change.
 
-use runnel_client::NodeId;
 use runnel_client::protocol::Operation;
+use runnel_client::{NodeId, NodeState};
 use runnel_sim::{Setup, Subject, World};
 
 use crate::cast::*;
@@ -53,5 +53,57 @@ fn a_disk_that_is_wiped_and_rolled_back_among_witnesses_who_have_not_heard_of_th
         world.run_for(seconds(5));
         assert!(world.is_waiting(node));
         world.finish(&[channel]);
+    }
+}
+
+#[test]
+fn an_emptied_next_witness_is_catching_up_until_it_has_learnt_how_far_a_node_that_is_down_has_got() {
+    let setup = |seed| {
+        let mut setup = Setup::plain(8, seed);
+        setup.config.calm = seconds(60);
+        setup
+    };
+    for can_learn in [true, false] {
+        play_on(setup, |world, client| {
+            world.sent(client);
+            let has_no_replica = |world: &World, node| world.cluster().shards_on(node).next().is_none();
+            let witnesses = world.cluster().member(C).unwrap().witnesses.clone();
+            let going =
+                witnesses.iter().copied().map(NodeId).find(|&node| has_no_replica(world, node)).unwrap();
+
+            // C cannot record that one of its witnesses is to be replaced, so the change cannot end.
+            world.hang_disk(C);
+            assert_eq!(world.ask(client, Operation::DrainNode(going)), Ok(()));
+            let newcomer = |world: &World| {
+                let next = &world.cluster().member(C).unwrap().next_witnesses;
+                next.iter().copied().find(|id| !witnesses.contains(id)).map(NodeId)
+            };
+            world.run_until("C has a next witness", seconds(5), |world| newcomer(world).is_some());
+            let next = newcomer(world).unwrap();
+            assert!(has_no_replica(world, next));
+            world.run_for(seconds(2));
+
+            // The control group would call the change off once C is down, so its seats are cut off from each other.
+            let seats: Vec<NodeId> = world.cluster().shards[0].node_ids().collect();
+            for &from in &seats {
+                seats.iter().for_each(|&to| world.cut(from, to));
+            }
+            world.kill(C);
+            if !can_learn {
+                world.cut(going, next);
+            }
+            assert!(world.wipe(next));
+            world.start(next);
+            world.run_for(seconds(5));
+            assert_eq!(newcomer(world), Some(next));
+
+            let status = world.status(next).unwrap();
+            if can_learn {
+                assert_eq!(status.state(), NodeState::Serving, "{}", status.detail);
+            } else {
+                assert_eq!(status.state(), NodeState::CatchingUp);
+                assert!(status.detail.contains(&format!("node {C}")), "{}", status.detail);
+            }
+        });
     }
 }
