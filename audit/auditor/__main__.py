@@ -195,6 +195,7 @@ def main():
     running.add_argument("--nodes", type=int, default=5, choices=range(3, 10))
     running.add_argument("--shards", help="fewer than the default make moves, and so a run, shorter")
     running.add_argument("--act", choices=ACTS, action="append", help="only this act, and not all five")
+    running.add_argument("--short", action="store_true", help="only the act `faults`, with six of its faults")
     running.add_argument("--step", action="append", help="in `members`, only `grow` and this step")
     running.add_argument("--no-zones", dest="zones", action="store_false", help="change members without zones")
     running.add_argument("--keep", action="store_true", help="keep the records of a run that passes too")
@@ -211,7 +212,10 @@ def main():
         return asyncio.run((record_http if options.http else record)(options))
     if options.command == "judge":
         sys.exit(not verdict(options.records, options.verbose))
-    sys.exit(not all([run(options, act) for act in options.act or ACTS]))
+    if options.short and options.act:
+        parser.error("--short runs only the act `faults`, so it takes no --act")
+    acts = ["faults"] if options.short else options.act or ACTS
+    sys.exit(not all([run(options, act) for act in acts]))
 
 
 if __name__ == "__main__":

@@ -93,14 +93,20 @@ class Cluster:
         self.record.expect("nodes", "a healed cluster becomes whole unaided", "", amiss)
         return not amiss
 
-    async def suffer(self):
-        """Every kind of fault, in an order drawn from the seed. Stops early if the cluster does not recover."""
-        self.shards = (await describe(self.addresses))["shards"][1:]
+    def faults(self):
+        """Every kind of fault, in an order drawn from the seed. A short run has one of each family instead."""
+        if self.options.short:
+            return [self.kill, self.pause, self.partition, self.ambush_old, self.kill_all, self.flip_bits]
         harmless = [self.kill, self.terminate, self.pause, self.pause, self.kill_two, self.kill_all]
         harmless += [self.isolate, self.partition, self.partition, self.mute, self.deafen, self.split]
         faults = harmless + [self.wipe, self.roll_back, self.ambush_empty, self.ambush_old]
         self.random.shuffle(faults)
-        for fault in faults + [self.truncate, self.flip_bits, self.kill, self.flip_bits, self.kill_all]:
+        return faults + [self.truncate, self.flip_bits, self.kill, self.flip_bits, self.kill_all]
+
+    async def suffer(self):
+        """Applies the faults one after another. Stops early if the cluster does not recover."""
+        self.shards = (await describe(self.addresses))["shards"][1:]
+        for fault in self.faults():
             # The replicas of one shard, so that a fault of two or three nodes hits where it hurts.
             nodes = [self.nodes[number - 1] for number in self.random.choice(self.shards)["nodes"]]
             self.random.shuffle(nodes)
