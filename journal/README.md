@@ -133,6 +133,8 @@ When you add an entry, add one line for it under its subject.
 - [099](099-changes-beside-faults.md) The `chaos` scenario changes membership alongside its other faults.
 - [107](107-judging-loans.md) How the checker judges the loans of a worker pool.
 - [112](112-a-tolerance-that-hid-gaps.md) A clock tolerance once hid missing deliveries from the checker.
+- [189](189-a-timer-finer-than-a-millisecond.md) The load generator wakes by a `timerfd`, because tokio's timer added up to 0.8 ms to the median latency.
+- [190](190-timing-attaches-and-surges.md) How the benchmark times an attach whose agent is frozen, and many channels that resume at once.
 
 ## Simulation
 

@@ -6,7 +6,8 @@ use runnel_check::Promise;
 use runnel_check::history::{HoldId, SuspendEnd};
 use runnel_client::{Code, Failure, Outcome, Paused, Reply};
 
-use super::state::{Asked, Backlog, ChannelId, Chore, HoldState, Question, Sample, Step};
+use super::backlog::{Backlog, Release};
+use super::state::{Asked, ChannelId, Chore, HoldState, Question, Step};
 use super::worker::{End, Worker};
 use crate::audit::{Suspension, Verdict, Violation};
 use crate::time::Moment;
@@ -166,7 +167,7 @@ impl Worker {
         self.channels[channel].retrying = false;
         if let Some(slot) = self.channels[channel].hold {
             match self.holds[slot].state {
-                HoldState::Failed { scheduled } => self.attach_again(slot, scheduled),
+                HoldState::Failed { timing } => self.attach_again(slot, timing),
                 HoldState::Held { audit, .. }
                     if audit.furthest() > self.channels[channel].ledger.committed() =>
                 {
@@ -201,7 +202,7 @@ impl Worker {
         self.pauses.remove(&channel);
         let ledger = &self.channels[channel].ledger;
         if ledger.has_waiting() && self.holder(channel).is_some() && self.tally.measures(since) {
-            self.backlogs.insert(channel, Backlog { since, last: ledger.last(), next_sample: Sample::Wake });
+            self.backlogs.insert(channel, Backlog::new(Release::EndOfPause, since, ledger.last()));
         }
     }
 }

@@ -8,7 +8,7 @@ use runnel_client::limits::MAX_MESSAGE_BYTES;
 use runnel_client::{Position, Start};
 
 use super::agents::AgentId;
-use super::state::{Asked, ChannelId, Hold, HoldSlot, HoldState, Pause, Question};
+use super::state::{Asked, AttachTiming, ChannelId, Hold, HoldSlot, HoldState, Pause, Question};
 use super::worker::{End, Worker};
 use crate::audit::{Timing, body};
 use crate::time::Moment;
@@ -48,22 +48,22 @@ impl Worker {
     /// may be on its way.
     pub fn attach(&mut self, channel: ChannelId, except: Option<AgentId>, scheduled: Moment) {
         let agent = self.agents.draw(except.or(Some(self.channels[channel].sender)), &mut self.random);
-        if self.tally.measures(scheduled) {
-            self.tally.attach.begin();
+        if let Some(second) = self.tally.second(scheduled) {
+            second.attaches.begin();
         }
         self.backlogs.remove(&channel);
         let slot = HoldSlot(self.holds.vacant_key() as u32);
-        let hold = self.attaching(channel, agent, slot, scheduled);
+        let hold = self.attaching(channel, agent, slot, AttachTiming { scheduled, frozen: Duration::ZERO });
         self.holds.insert(hold);
         self.channels[channel].hold = Some(slot);
     }
 
-    pub fn attach_again(&mut self, slot: HoldSlot, scheduled: Moment) {
+    pub fn attach_again(&mut self, slot: HoldSlot, timing: AttachTiming) {
         let Hold { channel, mut agent, .. } = self.holds[slot];
         if !self.agents.is_running(agent) {
             agent = self.agents.draw(None, &mut self.random);
         }
-        self.holds[slot] = self.attaching(channel, agent, slot, scheduled);
+        self.holds[slot] = self.attaching(channel, agent, slot, timing);
     }
 
     /// The hold has been answered. It may have been displaced without knowing it yet.
@@ -165,10 +165,16 @@ impl Worker {
         timed.then_some(Timing { scheduled, bystander })
     }
 
-    fn attaching(&mut self, channel: ChannelId, agent: AgentId, slot: HoldSlot, scheduled: Moment) -> Hold {
+    fn attaching(
+        &mut self,
+        channel: ChannelId,
+        agent: AgentId,
+        slot: HoldSlot,
+        timing: AttachTiming,
+    ) -> Hold {
         let asked = Box::new(self.asking(channel, agent, Question::Attach));
         self.agents[agent].client.attach(self.address(channel)).tag(slot.0.into());
-        Hold { channel, agent, id: HoldId(asked.number), state: HoldState::Attaching { asked, scheduled } }
+        Hold { channel, agent, id: HoldId(asked.number), state: HoldState::Attaching { asked, timing } }
     }
 
     fn pause(&mut self, channel: ChannelId, asked_by: Option<HoldId>) {

@@ -3,7 +3,6 @@
 
 use std::cmp::Reverse;
 use std::future::poll_fn;
-use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
@@ -14,12 +13,12 @@ use futures_util::StreamExt;
 use runnel_check::Promise;
 use runnel_check::history::HoldEndReason;
 use runnel_client::Event;
-use tokio::time::{Instant, Sleep};
 
 use super::activities::Source;
 use super::agents::{AgentId, Condition};
 use super::share::Share;
 use super::state::{ChannelId, Ending, HoldSlot, Step};
+use super::timer::Timer;
 use super::worker::Worker;
 use crate::audit::Violation;
 use crate::faults::{Disturbance, Plan};
@@ -41,8 +40,8 @@ pub fn work(stage: Arc<Stage>, plan: &Plan, disturbance: Arc<Disturbance>, share
     let life = tokio::task::coop::unconstrained(async {
         let mut worker = Worker::new(stage, plan, disturbance, share)?;
         worker.join_pools(worker.agents.ids());
-        let (sources, timer) = (worker.populate(), Box::pin(tokio::time::sleep(MAX_SLEEP)));
-        Driver { worker, plan, sources, timer, has_events: false }.run().await
+        let sources = worker.populate();
+        Driver { worker, plan, sources, timer: Timer::new()?, has_events: false }.run().await
     });
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(life)
 }
@@ -51,7 +50,7 @@ struct Driver<'a> {
     worker: Worker,
     plan: &'a Plan,
     sources: Vec<Source>,
-    timer: Pin<Box<Sleep>>,
+    timer: Timer,
     /// Some agent had more than a batch.
     has_events: bool,
 }
@@ -145,12 +144,12 @@ impl Driver<'_> {
         if busy {
             tokio::task::yield_now().await;
         } else {
-            self.timer.as_mut().reset(Instant::now() + (now + sleep).since(self.worker.now()));
+            self.timer.fire_by(now + sleep, self.worker.now());
         }
         let delivered = self.worker.delivered;
         poll_fn(|context| match self.take_events(context) || busy {
             true => Poll::Ready(()),
-            false => self.timer.as_mut().poll(context),
+            false => self.timer.poll(context),
         })
         .await;
         if self.worker.delivered > delivered {

@@ -8,7 +8,8 @@ use runnel_check::history::HoldEndReason;
 use runnel_client::{Code, Error, Held, Holder, Message, Outcome, Position};
 
 use super::agents::{AgentId, Condition};
-use super::state::{Backlog, ChannelId, Hold, HoldSlot, HoldState, Sample, Step};
+use super::backlog::{Backlog, Release};
+use super::state::{AttachTiming, ChannelId, Hold, HoldSlot, HoldState, Step};
 use super::worker::{End, Worker};
 use crate::audit::{SendNumber, Verdict, Violation, body};
 use crate::time::Moment;
@@ -16,7 +17,7 @@ use crate::time::Moment;
 impl Worker {
     pub fn on_attached(&mut self, slot: HoldSlot, outcome: Outcome<(Holder, Held)>) {
         let now = self.now();
-        let HoldState::Attaching { ref asked, scheduled } = self.holds[slot].state else {
+        let HoldState::Attaching { ref asked, timing } = self.holds[slot].state else {
             panic!("the client library answered an attach twice");
         };
         let (asked, channel) = (**asked, asked.channel);
@@ -28,11 +29,11 @@ impl Worker {
                 let (audit, verdict) =
                     self.channels[channel].ledger.attached(committed, &asked.before, now, &rules);
                 self.holds[slot].state = HoldState::Held { holder, audit };
-                self.time_attach(channel, scheduled, committed, asked.before.last, now);
+                self.time_attach(channel, timing, committed, asked.before.last, now);
                 verdict
             }
             Err(failure) => {
-                self.holds[slot].state = HoldState::Failed { scheduled };
+                self.holds[slot].state = HoldState::Failed { timing };
                 self.retry_later(channel, failure.code(), now);
                 self.check_cause(&asked, &failure)
             }
@@ -56,6 +57,10 @@ impl Worker {
         });
         self.judge(channel, verdict);
         self.count_birth(channel, earlier_life, now);
+        // When many pauses end at once, a delivery can overtake the step that ends its channel's pause.
+        if self.channels[channel].paused && self.pauses[&channel].ends <= now {
+            self.unpause(channel, self.pauses[&channel].ends);
+        }
 
         let state = &mut self.channels[channel];
         if state.hold == Some(slot) {
@@ -118,7 +123,13 @@ impl Worker {
 
     pub fn thaw(&mut self, agent: AgentId, since: Moment) {
         self.agents.thaw(agent);
-        self.record_freeze(agent, since, self.now());
+        let now = self.now();
+        self.record_freeze(agent, since, now);
+        for (_, hold) in self.holds.iter_mut().filter(|(_, hold)| hold.agent == agent) {
+            if let HoldState::Attaching { timing, .. } | HoldState::Failed { timing } = &mut hold.state {
+                timing.frozen += now.since(since.max(timing.scheduled));
+            }
+        }
         for channel in self.held_by(agent).collect::<Vec<_>>() {
             self.advance(channel);
         }
@@ -151,17 +162,16 @@ impl Worker {
     fn time_attach(
         &mut self,
         channel: ChannelId,
-        scheduled: Moment,
+        timing: AttachTiming,
         committed: Position,
         last: Position,
         now: Moment,
     ) {
-        if !self.tally.measures(scheduled) {
-            return;
-        }
-        self.tally.attach.end(now.since(scheduled));
+        let Some(second) = self.tally.second(timing.scheduled) else { return };
+        let since = timing.scheduled + timing.frozen;
+        second.attaches.end(now.since(since));
         if committed != Position::START && committed < last && !self.channels[channel].paused {
-            self.backlogs.insert(channel, Backlog { since: scheduled, last, next_sample: Sample::Resume });
+            self.backlogs.insert(channel, Backlog::new(Release::Attach, since, last));
         }
     }
 
@@ -178,15 +188,8 @@ impl Worker {
 
     fn time_backlog(&mut self, channel: ChannelId, position: Position, now: Moment) {
         let Some(backlog) = self.backlogs.get_mut(&channel) else { return };
-        let (wait, is_last) = (now.since(backlog.since), position >= backlog.last);
-        let sample = std::mem::replace(&mut backlog.next_sample, Sample::LastOfSeveral);
-        match sample {
-            Sample::Resume => self.tally.resume.record(wait),
-            Sample::Wake => self.tally.wake.record(wait),
-            Sample::LastOfSeveral if is_last => self.tally.backlog.record(wait),
-            Sample::LastOfSeveral => {}
-        }
-        if is_last || sample == Sample::Wake {
+        backlog.time_delivery(position, now, &mut self.tally);
+        if position >= backlog.last {
             self.backlogs.remove(&channel);
         }
     }

@@ -11,6 +11,7 @@
 mod activities;
 mod agents;
 mod answers;
+mod backlog;
 mod calls;
 mod chores;
 mod conversations;
@@ -21,6 +22,7 @@ mod pick;
 mod recorder;
 mod share;
 mod state;
+mod timer;
 mod worker;
 
 pub use drive::work;

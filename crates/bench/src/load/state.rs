@@ -1,6 +1,7 @@
 //! What a worker keeps for each channel, and what it keeps only while something happens to one.
 
 use std::ops::{Index, IndexMut};
+use std::time::Duration;
 
 use foldhash::HashMap;
 use runnel_check::history::{HoldId, SuspendEnd};
@@ -103,16 +104,25 @@ pub struct Hold {
 pub enum HoldState {
     Attaching {
         asked: Box<Asked>,
-        scheduled: Moment,
+        timing: AttachTiming,
     },
     /// The same agent will try again, so that the two attaches keep their order.
     Failed {
-        scheduled: Moment,
+        timing: AttachTiming,
     },
     Held {
         holder: Holder,
         audit: audit::Hold,
     },
+}
+
+/// What is needed to measure an attach's wait. It is kept through all retries of that attach.
+#[derive(Clone, Copy, Debug)]
+pub struct AttachTiming {
+    pub scheduled: Moment,
+    /// How long the attaching agent itself has been frozen since `scheduled`. A frozen agent cannot take
+    /// its answer, so this time is left out of the wait. The time before and after the freeze still counts.
+    pub frozen: Duration,
 }
 
 /// A call that is on its way.
@@ -193,21 +203,6 @@ pub struct Pause {
     pub asked_by: Option<HoldId>,
     /// This hold and newer ones began after it was answered.
     pub first_later_hold: HoldId,
-}
-
-/// Messages that were waiting when a hold began or a pause ended.
-#[derive(Clone, Copy, Debug)]
-pub struct Backlog {
-    pub since: Moment,
-    pub last: Position,
-    pub next_sample: Sample,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Sample {
-    Resume,
-    Wake,
-    LastOfSeveral,
 }
 
 /// Something to do at a set time.

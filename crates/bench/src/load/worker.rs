@@ -17,8 +17,9 @@ use runnel_client::{Code, Holder};
 use slab::Slab;
 
 use super::agents::Agents;
+use super::backlog::Backlog;
 use super::share::Share;
-use super::state::{Asked, Backlog, Channel, ChannelId, Chore, Hold, HoldState, Loans, Pause, Step};
+use super::state::{Asked, Channel, ChannelId, Chore, Hold, HoldState, Loans, Pause, Step};
 use crate::audit::{self, Ledger, Rules, Verdict, body};
 use crate::faults::{Disturbance, Plan};
 use crate::measure::{ClassId, Tally};
@@ -238,6 +239,9 @@ impl Worker {
     }
 
     pub fn into_tally(mut self) -> Tally {
+        for backlog in self.backlogs.values() {
+            backlog.time_unfinished(&mut self.tally);
+        }
         for (&(what, end), &count) in &self.ends {
             let kind = match end {
                 End::Ok => what.to_owned(),

@@ -35,6 +35,8 @@ pub struct Second {
     pub classes: Vec<Waits>,
     /// The same for the messages of all classes whose shards no fault touched.
     pub bystanders: Waits,
+    /// From schedule to answer, for the attaches that were scheduled in this second.
+    pub attaches: Waits,
     /// From schedule to the moment when the generator got round to it.
     pub lag: Waits,
 }
@@ -46,14 +48,14 @@ pub struct Tally {
     pub seconds: Vec<Second>,
     /// Births less deaths, from the preloading to the end of the measured time.
     pub live: i64,
-    /// From an attach's schedule to its answer.
-    pub attach: Waits,
     /// From an attach's schedule to the first message that was waiting for it.
     pub resume: Waits,
     /// The same to the last one, where several were.
     pub backlog: Waits,
     /// From the end of a suspension or back-off to the first message that was waiting for it.
     pub wake: Waits,
+    /// From the end of a suspension or back-off to the last message that was waiting for it.
+    pub wake_backlog: Waits,
     /// Calls of the whole run by kind and outcome, such as `send refused OVERLOADED`.
     pub calls: BTreeMap<String, u64>,
     pub violations: u64,
@@ -140,13 +142,14 @@ impl Tally {
             mine.deaths += theirs.deaths;
             mine.classes.iter_mut().zip(&theirs.classes).for_each(|(mine, theirs)| mine.add(theirs));
             mine.bystanders.add(&theirs.bystanders);
+            mine.attaches.add(&theirs.attaches);
             mine.lag.add(&theirs.lag);
         }
         self.live += other.live;
-        self.attach.add(&other.attach);
         self.resume.add(&other.resume);
         self.backlog.add(&other.backlog);
         self.wake.add(&other.wake);
+        self.wake_backlog.add(&other.wake_backlog);
         for (kind, count) in other.calls {
             *self.calls.entry(kind).or_default() += count;
         }

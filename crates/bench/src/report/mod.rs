@@ -55,8 +55,11 @@ pub struct Report {
     resume_p99_ms: Option<f64>,
     backlog_max_ms: Option<f64>,
     wake_p99_ms: Option<f64>,
+    wake_backlog_max_ms: Option<f64>,
+    wakes: u64,
     attach_p99_ms: Option<f64>,
     attach_max_ms: Option<f64>,
+    attach_max_ms_by_kind: BTreeMap<FaultKind, f64>,
     restart_ms: Option<f64>,
     capacity_per_s: Option<f64>,
     broker_cores: Option<f64>,
@@ -71,6 +74,7 @@ pub struct Report {
     rss_bytes_per_channel_replica: Option<f64>,
     broker_written_bytes_per_s: Option<f64>,
     disk_bytes_held: Option<u64>,
+    generator_lag_p50_ms: Option<f64>,
     generator_lag_p99_ms: Option<f64>,
     generator_cores: Option<f64>,
     steal_cores: Option<f64>,
@@ -100,6 +104,7 @@ struct FaultReport {
     what: String,
     at_s: f64,
     stall_ms: Option<f64>,
+    attach_max_ms: Option<f64>,
     restart_ms: Option<f64>,
     whole_after_ms: Option<f64>,
     at_rest_after_ms: Option<f64>,
@@ -150,11 +155,7 @@ impl Report {
 
         let fault_log: Vec<FaultReport> =
             run.faults.iter().map(|fault| FaultReport::new(fault, run, &waits)).collect();
-        let mut stall_ms_by_kind = BTreeMap::new();
-        for (kind, stall) in fault_log.iter().filter_map(|fault| Some((fault.kind, fault.stall_ms?))) {
-            let longest = stall_ms_by_kind.entry(kind).or_insert(stall);
-            *longest = stall.max(*longest);
-        }
+        let attaches = Waits::sum(seconds.iter().map(|second| &second.attaches));
         let of_nodes = || fault_log.iter().filter(|fault| !fault.kind.hits_agents());
         let first_fault = of_nodes().next().filter(|_| run.nodes > REPLICAS);
         let bystanders = first_fault.and_then(|fault| {
@@ -192,12 +193,15 @@ impl Report {
             worst_window_p99_ms: worst_window(&waits),
             bystander_p99_ms: bystanders,
             longest_stall_ms: highest(of_nodes().map(|fault| fault.stall_ms)),
-            stall_ms_by_kind,
+            stall_ms_by_kind: highest_by_kind(&fault_log, |fault| fault.stall_ms),
             resume_p99_ms: tally.resume.quantile_ms(0.99),
             backlog_max_ms: tally.backlog.quantile_ms(1.0),
             wake_p99_ms: tally.wake.quantile_ms(0.99),
-            attach_p99_ms: tally.attach.quantile_ms(0.99),
-            attach_max_ms: tally.attach.quantile_ms(1.0),
+            wake_backlog_max_ms: tally.wake_backlog.quantile_ms(1.0),
+            wakes: tally.wake_backlog.count(),
+            attach_p99_ms: attaches.quantile_ms(0.99),
+            attach_max_ms: attaches.quantile_ms(1.0),
+            attach_max_ms_by_kind: highest_by_kind(&fault_log, |fault| fault.attach_max_ms),
             restart_ms: highest(fault_log.iter().map(|fault| fault.restart_ms)),
             capacity_per_s: highest(held.map(|step| Some(step.offered_per_s))),
             broker_cores: whole.broker_cores,
@@ -218,6 +222,7 @@ impl Report {
             rss_bytes_per_channel_replica: ratio(whole.broker_rss_bytes.map(|bytes| bytes as f64), replicas),
             broker_written_bytes_per_s: whole.broker_written_bytes_per_s,
             disk_bytes_held: whole.disk_bytes_held,
+            generator_lag_p50_ms: Waits::sum(seconds.iter().map(|second| &second.lag)).quantile_ms(0.5),
             generator_lag_p99_ms: whole.generator_lag_p99_ms,
             generator_cores: whole.generator_cores,
             steal_cores: mean(of_nodes_only(usage), |usage| usage.steal_s),
@@ -265,12 +270,14 @@ impl FaultReport {
         let over = fault.rested.filter(|_| fault.kind.changes_members()).or(fault.recovered);
         let over = second(over.unwrap_or(Moment::NEVER)) + 1;
         let end = second(next - LEAD).max(over);
+        let attaches = run.tally.seconds.iter().take(end).skip(first).map(|second| &second.attaches);
         let millis = |duration: Duration| duration.as_micros() as f64 / 1000.0;
         FaultReport {
             kind: fault.kind,
             what: fault.what.clone(),
             at_s: millis(fault.began.since(run.start)).round() / 1000.0,
             stall_ms: Waits::sum(waits.iter().take(end).skip(first)).quantile_ms(1.0),
+            attach_max_ms: Waits::sum(attaches).quantile_ms(1.0),
             restart_ms: fault.restart.map(millis),
             whole_after_ms: fault.recovered.map(|recovered| millis(recovered.since(fault.began))),
             at_rest_after_ms: fault.rested.map(|rested| millis(rested.since(fault.began))),
@@ -322,6 +329,21 @@ fn of_nodes_only(usage: &[Usage]) -> &[Usage] {
 
 fn highest(figures: impl Iterator<Item = Option<f64>>) -> Option<f64> {
     figures.flatten().reduce(f64::max)
+}
+
+/// The highest value of a figure for each kind of fault that has one.
+fn highest_by_kind(
+    faults: &[FaultReport],
+    figure: fn(&FaultReport) -> Option<f64>,
+) -> BTreeMap<FaultKind, f64> {
+    let mut by_kind = BTreeMap::new();
+    for fault in faults {
+        if let Some(value) = figure(fault) {
+            let highest = by_kind.entry(fault.kind).or_insert(value);
+            *highest = value.max(*highest);
+        }
+    }
+    by_kind
 }
 
 fn rate(seconds: &[Second], count: impl Fn(&Second) -> u64) -> f64 {

@@ -8,7 +8,7 @@ use super::Report;
 use crate::faults::{NodeShare, Placement};
 use crate::measure::NEVER_MS;
 
-/// Several times what the timer alone causes.
+/// Above this p99 of the generator's lag, the summary warns that the run measured the generator.
 const TOLERABLE_LAG_MS: f64 = 10.0;
 
 impl fmt::Display for Report {
@@ -63,7 +63,11 @@ impl Report {
         )?;
         times(f, "attach", &[("p99", self.attach_p99_ms), ("longest", self.attach_max_ms)])?;
         times(f, "resume", &[("p99", self.resume_p99_ms), ("longest whole backlog", self.backlog_max_ms)])?;
-        times(f, "after pause", &[("p99", self.wake_p99_ms)])?;
+        times(
+            f,
+            "after pause",
+            &[("p99", self.wake_p99_ms), ("longest whole backlog", self.wake_backlog_max_ms)],
+        )?;
         row(
             f,
             "faults",
@@ -72,7 +76,11 @@ impl Report {
     }
 
     fn write_machine(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        times(f, "generator", &[("lag p99", self.generator_lag_p99_ms)])?;
+        times(
+            f,
+            "generator",
+            &[("lag p50", self.generator_lag_p50_ms), ("lag p99", self.generator_lag_p99_ms)],
+        )?;
         if self.generator_lag_p99_ms.is_some_and(|lag| lag > TOLERABLE_LAG_MS) {
             row(
                 f,
@@ -150,9 +158,9 @@ impl Report {
                 (format!("{} {}", fault.kind.name(), fault.what), format!("{:.1} s", fault.at_s));
             let over =
                 if fault.kind.changes_members() { fault.at_rest_after_ms } else { fault.whole_after_ms };
-            [what, at, time(fault.stall_ms), time(fault.restart_ms), time(over)]
+            [what, at, time(fault.stall_ms), time(fault.attach_max_ms), time(fault.restart_ms), time(over)]
         });
-        table(f, ["fault", "at", "stall", "restart", "over after"], faults)
+        table(f, ["fault", "at", "stall", "attach", "restart", "over after"], faults)
     }
 }
 
@@ -167,21 +175,33 @@ fn times(f: &mut Formatter<'_>, label: &str, figures: &[(&str, Option<f64>)]) ->
     if parts.is_empty() { Ok(()) } else { row(f, label, parts.join(", ")) }
 }
 
-/// Leaves out an empty one.
-fn table(f: &mut Formatter<'_>, heading: [&str; 5], rows: impl Iterator<Item = [String; 5]>) -> fmt::Result {
-    let rows: Vec<[String; 5]> = [heading.map(String::from)].into_iter().chain(rows).collect();
+/// Writes a table whose first column is aligned left and the others right, or nothing if it has no rows.
+fn table<const N: usize>(
+    f: &mut Formatter<'_>,
+    heading: [&str; N],
+    rows: impl Iterator<Item = [String; N]>,
+) -> fmt::Result {
+    let rows: Vec<[String; N]> = [heading.map(String::from)].into_iter().chain(rows).collect();
     if rows.len() == 1 {
         return Ok(());
     }
-    let width = rows.iter().map(|row| row[0].len()).max().unwrap_or_default();
+    let width = |column: usize| rows.iter().map(|row| row[column].len()).max().unwrap_or_default();
     writeln!(f)?;
-    rows.iter().try_for_each(|[a, b, c, d, e]| writeln!(f, "  {a:<width$} {b:>12} {c:>10} {d:>10} {e:>15}"))
+    for row in &rows {
+        write!(f, "  {:<1$}", row[0], width(0))?;
+        for (column, cell) in row.iter().enumerate().skip(1) {
+            write!(f, "   {cell:>0$}", width(column))?;
+        }
+        writeln!(f)?;
+    }
+    Ok(())
 }
 
 fn time(millis: Option<f64>) -> String {
     match millis {
         None => "-".to_owned(),
         Some(NEVER_MS) => "infinite".to_owned(),
+        Some(millis) if millis < 10.0 => format!("{millis:.2} ms"),
         Some(millis) if millis < 100.0 => format!("{millis:.1} ms"),
         Some(millis) => format!("{} ms", count(millis)),
     }

@@ -65,6 +65,48 @@ fn each_fault_gets_its_own_stall_and_bystanders_are_apart() {
 }
 
 #[test]
+fn each_kind_of_fault_gets_the_longest_attach_that_met_it_in_any_part() {
+    let part = |part, attaches: &[(u64, Option<u64>)]| {
+        let mut run = Measurements { part, ..run(|_, _| Some(10)) };
+        for (kind, second) in
+            [(FaultKind::Kill, 10), (FaultKind::Pause, 25), (FaultKind::Kill, 40), (FaultKind::Isolate, 50)]
+        {
+            run.faults.push(Record {
+                recovered: Some(at(second + 2)),
+                ..Record::new(kind, String::new(), at(second))
+            });
+        }
+        for &(second, millis) in attaches {
+            let waits = &mut run.tally.second(at(second)).unwrap().attaches;
+            match millis {
+                Some(millis) => waits.record(Duration::from_millis(millis)),
+                None => waits.begin(),
+            }
+        }
+        run
+    };
+    let first = part(0, &[(2, Some(5_000)), (9, Some(300)), (25, Some(700))]);
+    let second = part(1, &[(40, Some(200)), (51, None)]);
+    let by_kind = Report::new(&Measurements::merge(vec![first, second]).unwrap()).attach_max_ms_by_kind;
+    assert_about(by_kind.get(&FaultKind::Kill).copied(), 300.0);
+    assert_about(by_kind.get(&FaultKind::Pause).copied(), 700.0);
+    assert_eq!(by_kind[&FaultKind::Isolate], NEVER_MS);
+}
+
+#[test]
+fn the_summary_tells_a_median_of_2_45_ms_from_one_of_2_53() {
+    for (micros, printed) in [(2_440, "p50 2.45 ms"), (2_520, "p50 2.53 ms")] {
+        let mut run = run(|_, _| Some(0));
+        for second in &mut run.tally.seconds {
+            second.classes[0] = Waits::default();
+            second.classes[0].record(Duration::from_micros(micros));
+        }
+        let summary = Report::new(&run).to_string();
+        assert!(summary.contains(printed), "{summary}");
+    }
+}
+
+#[test]
 fn parts_add_up_and_the_capacity_is_the_highest_step_that_held() {
     let part = |slow_from| Measurements {
         steps: 2,

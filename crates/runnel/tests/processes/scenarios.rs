@@ -36,6 +36,61 @@ fn a_minute_of_chaos_breaks_no_promise() {
     assert!(figures["faults"].as_u64().unwrap() > 0, "{figures}");
 }
 
+/// Runs a scenario with three nodes and four agents, given the rest of its file, and returns its figures.
+fn bench_inline(rest: &str) -> Value {
+    let _turn = Turn::wait();
+    let folder = tempfile::tempdir().unwrap();
+    let head = "nodes = 3\nagents = 4\ncores = { brokers = 4, generator = 2 }\nwarm_up = \"1s\"\n";
+    fs::write(folder.path().join("inline.toml"), format!("{head}{rest}")).unwrap();
+    let printed =
+        Running::start(runnel("bench inline.toml --json").current_dir(&folder)).end_by_itself().ok();
+    serde_json::from_str(printed.lines().last().unwrap()).unwrap()
+}
+
+#[test]
+fn an_attach_is_not_charged_for_its_own_agents_freeze_but_is_for_the_wait_before() {
+    // The nodes are paused so that the attaches are certain to be unanswered when their agents freeze.
+    let figures = bench_inline(
+        r#"
+        measure = "21s"
+        faults = [
+            { at = "0s", do = "pause", node = "all", for = "6s" },
+            { at = "5s", do = "freeze_agents", agents = 4, for = "15s" },
+        ]
+        [classes.talking]
+        channels = 100
+        attached = true
+        activities.moves = { do = "take_over", per_s = 50, arrivals = "even", from = "2s", to = "3s" }
+        "#,
+    );
+    let longest = figures["attach_max_ms"].as_f64().unwrap();
+    assert!((2_000.0..15_000.0).contains(&longest), "the longest attach took {longest} ms");
+    assert_eq!(figures["attach_max_ms_by_kind"]["pause"], longest);
+}
+
+#[test]
+fn every_channel_of_a_surge_is_measured_apart_from_the_live_messages() {
+    let figures = bench_inline(
+        r#"
+        measure = "10s"
+        [classes.surging]
+        channels = 2_000
+        attached = true
+        [classes.surging.activities.suspensions]
+        do = "suspend"
+        per_s = 2_000
+        arrivals = "even"
+        pick = "in_turn"
+        to = "1s"
+        until = "9s"
+        waiting = 5
+        "#,
+    );
+    assert_eq!((figures["wakes"].as_u64(), figures["timed_messages"].as_u64()), (Some(2_000), Some(0)));
+    let figure = |key: &str| figures[key].as_f64().unwrap();
+    assert!((figure("wake_p99_ms")..1e9).contains(&figure("wake_backlog_max_ms")), "{figures}");
+}
+
 #[test]
 #[cfg(target_os = "linux")]
 fn parts_meet_and_their_results_merge_with_what_a_meter_read() {
