@@ -11,6 +11,7 @@ When you add an entry, add one line for it under its subject.
 - [001](001-what-others-taught.md) What Runnel takes from RocketMQ, TiKV and WiscKey, and which of their bugs it avoids.
 - [002](002-the-record.md) One record for each channel decides whether it is alive, which messages are retained and where a group starts.
 - [003](003-sessions.md) Client sessions make retries take effect once and in order, and keep fencing tokens valid without renewal.
+- [170](170-copies-of-a-client.md) A hash of each call tells a retry from the call of a forked or restored copy of the client.
 - [006](006-one-engine-thread.md) One event-loop thread owns the broker's state and its sockets.
 - [007](007-the-baseline.md) The first commit that ran the main benchmark, and its figures before any tuning.
 - [191](191-suspensions-that-outrank-and-count.md): An operator's suspension outranks the holder, and a name that is suspended before its first send counts as a channel.

@@ -81,7 +81,7 @@ export class Call<K extends CallKind = CallKind> implements Queued {
     { topic, channel, group, token }: Subject,
     readonly kind: K,
   ) {
-    this.wire = { shard: 0, number: 0n, awaited: 0, topic, channel, group, token, kind };
+    this.wire = { shard: 0, number: 0n, awaited: 0, topic, channel, group, token, salt: 0, kind };
   }
 
   enqueue(session: Session): void {

@@ -1,6 +1,6 @@
 /** Opens every socket of a client, and introduces the client on it. */
 
-import { randomBytes } from "node:crypto";
+import { createHash, randomBytes } from "node:crypto";
 import { type Socket, connect } from "node:net";
 import { connect as connectSecurely } from "node:tls";
 
@@ -20,9 +20,15 @@ export function splitAddress(address: string): { host: string; port: number } {
   return { host, port: Number(port) };
 }
 
+/** 16 random bytes. The time is mixed in, since copies of a machine may draw the same random numbers. */
+export function newClientId(): Buffer {
+  const time = `${Date.now()} ${process.hrtime.bigint()}`;
+  return createHash("sha256").update(randomBytes(16)).update(time).digest().subarray(0, 16);
+}
+
 export class Dialer {
   /** Shards recognise retries by this. */
-  readonly client = randomBytes(16);
+  client = newClientId();
 
   constructor(
     readonly name = "",

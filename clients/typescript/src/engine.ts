@@ -12,7 +12,7 @@ import { Bearer, type TokenSource } from "./bearer.js";
 import { type AnswerTo, Call, type CallOptions, Detach } from "./calls.js";
 import { type Connection, type EventKind, type Owner, SWEEP_MS, untilSweep } from "./connection.js";
 import type { Description } from "./description.js";
-import type { Dialer } from "./dialer.js";
+import { type Dialer, newClientId } from "./dialer.js";
 import { HoldLost, Refused, RunnelError, Unknown, handled } from "./errors.js";
 import * as limits from "./limits.js";
 import { Nodes } from "./nodes.js";
@@ -184,6 +184,7 @@ export class Engine implements Owner {
   handleDisconnected(connection: Connection, cause: Refused): void {
     if (this.#isClosed) return;
     this.nodes.forget(connection, cause);
+    if (cause.code === "CLIENT_COPIED") this.#startAfresh();
     for (const session of this.#sessions.values()) if (session.connection === connection) session.seek();
     if ((cause.code !== "UNAUTHENTICATED" && cause.code !== "TOKEN_EXPIRED") || !this.#bearer.refused())
       return;
@@ -224,8 +225,11 @@ export class Engine implements Owner {
         const session = this.#openOn(connection, value.shard);
         return session?.members.get(value.member)?.join(session);
       }
-      case "opened":
-        return this.#sessions.get(value.shard)?.handleOpened(connection, value);
+      case "opened": {
+        const session = this.#sessions.get(value.shard);
+        if (session?.isUsedByACopy(connection, value)) return connection.close(new Refused("CLIENT_COPIED"));
+        return session?.handleOpened(connection, value);
+      }
       case "closed":
         this.#sessions.get(value.shard)?.handleClosed(connection, value);
         return this.#learnRoute(value);
@@ -242,6 +246,18 @@ export class Engine implements Owner {
         // Every node tells of the same, so one is asked, and another only after a sweep.
         this.#hasAsked ||= this.nodes.askForNewest();
     }
+  }
+
+  /**
+   * Takes a new id, because a copy of this client is using the present one. The holds stay with the other
+   * copy. Calls that may have taken effect end as unknown, and the rest go on in new sessions.
+   */
+  #startAfresh(): void {
+    this.settings.dialer.client = newClientId();
+    for (const connection of [...this.nodes.connections]) {
+      if (connection.isEstablished) connection.close("the client has taken a new id");
+    }
+    for (const session of this.#sessions.values()) session.forget("CLIENT_COPIED");
   }
 
   #showToken(): void {

@@ -8,6 +8,7 @@ const EXPLANATIONS: Partial<Record<Code, string>> = {
   DEADLINE: "no answer came by the deadline; the call may or may not have taken effect",
   SESSION_FORGOTTEN: "the client was away too long to learn what became of the call",
   CLOSED: "the client has been closed",
+  CLIENT_COPIED: "the client has been copied, by a fork or a snapshot; make one in each process",
   HOLD_LOST: "the hold has ended; attach again if the channel is still yours",
   LOAN_ENDED: "the loan is over: the channel is caught up or paused, or has had its turn",
   BAD_FRAME: "the node's answer does not fit the call",

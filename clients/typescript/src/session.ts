@@ -20,6 +20,8 @@ const LONGEST_PAUSE_MS = 250;
 const OPEN_PATIENCE_MS = 3000;
 /** More than a request takes in a frame beside its message. */
 const REQUEST_BYTES = 1 << 10;
+/** 2^32 divided by the golden ratio, the usual multiplier for hashing. */
+const SALT_MULTIPLIER = 0x9e3779b1;
 
 /** A call, as its session sees it. */
 export interface Queued {
@@ -72,6 +74,10 @@ export class Session implements Source {
   /** Calls from this number on have not been sent since the shard was opened. */
   #unsent = 1;
   #lastNumber = 0;
+  /** The highest number of a call that has been written to a socket. */
+  #lastSent = 0;
+  /** A running hash of the times of all calls, which soon differs between two copies of the client. */
+  #salt = 0;
   #isBlocked = false;
   #id: bigint | undefined;
   #term = 0n;
@@ -96,6 +102,7 @@ export class Session implements Source {
     call.number = ++this.#lastNumber;
     call.wire.number = BigInt(call.number);
     call.wire.shard = this.shard;
+    call.wire.salt = this.#salt = (Math.imul(this.#salt, SALT_MULTIPLIER) + performance.now() * 1e6) >>> 0;
     this.calls.set(call.number, call);
     if (isFollow(call)) this.#unsentFollows.add(call);
     if (this.isOpen) this.connection?.enlist(this, canLinger);
@@ -161,8 +168,13 @@ export class Session implements Source {
     call?.handleAnswer(answer);
   }
 
+  /** Whether the shard has seen a call that this client never sent, which only a copy can have made. */
+  isUsedByACopy(connection: Connection, opened: wire.Opened): boolean {
+    return this.#expects(connection, opened) && opened.lastCall > this.#lastSent;
+  }
+
   handleOpened(connection: Connection, opened: wire.Opened): void {
-    if (this.isOpen || connection !== this.connection || opened.attempt !== this.#attempt) return;
+    if (!this.#expects(connection, opened)) return;
     // It has been replaced, and does not know yet.
     if (this.#knownTerm() > opened.term) return this.#seekLater(false);
     this.nodes.leaders.set(this.shard, { term: opened.term, node: connection.node! });
@@ -173,7 +185,12 @@ export class Session implements Source {
     this.#unsentFollows = new Set([...this.calls.values()].filter(isFollow));
     this.#term = opened.term;
     this.isOpen = true;
-    if (this.#id !== undefined && this.#id !== opened.session) this.#forget();
+    if (this.#id !== undefined && this.#id !== opened.session) {
+      this.forget(
+        "SESSION_FORGOTTEN",
+        "the client was away for so long that the hold has ended; attach again",
+      );
+    }
     this.#id = opened.session;
     for (const hold of this.holds.values()) hold.restart();
     for (const member of this.members.values()) member.join(this);
@@ -216,6 +233,13 @@ export class Session implements Source {
     this.#giveUp("CLOSED", [...this.calls.values()]);
   }
 
+  /** Ends what can't go on in a new session: the holds, and the calls that may have taken effect. */
+  forget(code: wire.Code, holdMessage?: string): void {
+    const uncertain = [...this.calls.values()].filter((call) => call.mayHaveTakenEffect());
+    this.#giveUp(code, uncertain);
+    for (const hold of this.holds.values()) hold.lose(new HoldLost(code, holdMessage));
+  }
+
   #awaitsOutcome(number: number): boolean {
     const call = this.calls.get(number);
     return call !== undefined && !isFollow(call);
@@ -229,16 +253,15 @@ export class Session implements Source {
       this.#unsentFollows.delete(call);
     }
     call.isSent = true;
+    this.#lastSent = Math.max(this.#lastSent, call.number);
     call.wire.awaited = Math.max(call.number - this.#lowest, 0);
     requests.push({ kind: { $case: "call", value: call.wire } });
     return REQUEST_BYTES + call.size;
   }
 
-  #forget(): void {
-    const uncertain = [...this.calls.values()].filter((call) => call.mayHaveTakenEffect());
-    this.#giveUp("SESSION_FORGOTTEN", uncertain);
-    const reason = "the client was away for so long that the hold has ended; attach again";
-    for (const hold of this.holds.values()) hold.lose(new HoldLost("SESSION_FORGOTTEN", reason));
+  /** Whether this answers the latest `Open`. */
+  #expects(connection: Connection, opened: wire.Opened): boolean {
+    return !this.isOpen && connection === this.connection && opened.attempt === this.#attempt;
   }
 
   #giveUp(code: wire.Code, calls: Queued[]): void {

@@ -96,7 +96,7 @@ test("a deposed leader's `Opened` opens nothing", async () => {
   s.client.send("chat", "a");
   await s.one.expect("open");
   s.one.send(route(3n, 1));
-  s.one.send({ $case: "opened", value: { shard: 1, term: 2n, session: 1n, attempt: 1n } });
+  s.one.send({ $case: "opened", value: { shard: 1, term: 2n, session: 1n, attempt: 1n, lastCall: 0n } });
   await s.one.open({ term: 3n });
   await s.one.call("send");
 });

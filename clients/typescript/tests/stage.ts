@@ -19,6 +19,8 @@ export const TOKEN = 7n;
 export class Node {
   socket: Socket | undefined;
   connections = 0;
+  /** The client's id in the latest `Hello`. */
+  clientId = "";
   readonly requests: RequestKind[] = [];
   readonly server = createServer({ noDelay: true }, (socket) => this.#accept(socket)).listen(0, "127.0.0.1");
 
@@ -54,9 +56,9 @@ export class Node {
     return call as never;
   }
 
-  async open({ term = 1n, session = 1n } = {}): Promise<void> {
+  async open({ term = 1n, session = 1n, lastCall = 0n } = {}): Promise<void> {
     const { shard, attempt } = await this.expect("open");
-    this.send({ $case: "opened", value: { shard, term, session, attempt } });
+    this.send({ $case: "opened", value: { shard, term, session, attempt, lastCall } });
   }
 
   #accept(socket: Socket): void {
@@ -70,6 +72,7 @@ export class Node {
         if (kind?.$case === "hello") {
           this.socket = socket;
           this.connections++;
+          this.clientId = Buffer.from(kind.value.client).toString("hex");
           const routes = this.cluster.shards.map(({ id }) => ({ shard: id, term: 1n, leader: 1 }));
           this.send({
             $case: "welcome",

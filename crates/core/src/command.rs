@@ -3,7 +3,7 @@
 //! ```text
 //! entry    time (8, little-endian) | command*
 //! command  tag | fields
-//! call     tag | session | number | awaited | fields
+//! call     tag | session | number | awaited | fingerprint (4, little-endian) | fields
 //! ```
 //!
 //! An entry without any bytes is the one with which Raft begins a term.
@@ -14,6 +14,7 @@ use crate::append::Append;
 use crate::census::Full;
 use crate::channel::Key;
 use crate::codec::{Malformed, Put, Reader};
+use crate::fingerprint::Fingerprint;
 use crate::ids::{GroupId, LogTime, ReplicaId, SessionId, TopicId};
 use crate::message::Stored;
 
@@ -55,6 +56,7 @@ pub struct Origin {
     pub session: SessionId,
     pub number: u64,
     pub awaited: u32,
+    pub fingerprint: Fingerprint,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -119,6 +121,7 @@ impl<'a> Command<'a> {
             [u64::from(tag), origin.session.0, origin.number, origin.awaited.into()]
                 .into_iter()
                 .for_each(|n| out.number(n));
+            out.extend_from_slice(&origin.fingerprint.0);
         };
         match *self {
             Command::Open(client) => {
@@ -222,6 +225,7 @@ impl<'a> Command<'a> {
             session: SessionId(reader.number()?),
             number: reader.number()?,
             awaited: reader.number()?,
+            fingerprint: Fingerprint(reader.array()?),
         };
         let action = match tag {
             tag::SEND => Action::Send(reader.string()?),
@@ -383,7 +387,7 @@ mod tests {
     proptest! {
         #[test]
         fn commands_round_trip(time: u64, [a, b, c]: [u64; 3], small: u32, kind in 1..=11u64, bytes: Vec<u8>) {
-            let origin = Origin { session: SessionId(a), number: b, awaited: small };
+            let origin = Origin { session: SessionId(a), number: b, awaited: small, fingerprint: Fingerprint([1, 2, 3, 4]) };
             let key = Key { topic: TopicId(small), name: &bytes };
             let change = Change::from_numbers([kind, b, c], &mut Reader(&[5])).unwrap();
             let commands = [

@@ -72,6 +72,9 @@ impl Code {
             Code::TokenExpired => "the access token has expired; get a new one",
             Code::Forbidden => "the access token does not grant this; get one that does",
             Code::ChannelClosed => "the channel has been closed; use another name, or delete it first",
+            Code::ClientCopied => {
+                "the client has been copied, by a fork or a snapshot; make one in each process"
+            }
             Code::SuspendedByOperator => {
                 "an operator has suspended the channel; wait for the resume time, or ask an operator to resume it"
             }

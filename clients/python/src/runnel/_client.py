@@ -47,6 +47,9 @@ class Client:
     A call is made, and takes its place in the order, when it is called and not when it is awaited. Its
     future gives the answer, or raises `Refused` or `Unknown`. Cancelling the future does not call it off.
 
+    A client does not survive a `fork`. In the child its calls and holds end with `CLIENT_COPIED`, so a
+    prefork server makes a client in each worker. The parent's client is not disturbed.
+
     Args:
         servers: `host:port` of one or more nodes, as a list or with commas. The client learns the rest
             from the first that answers. The default is `$RUNNEL_SERVERS`, or else 127.0.0.1:7400.
@@ -376,12 +379,13 @@ class Client:
     async def ready(self, *, timeout: float | None = None) -> Cluster:
         """The client's own copy of the cluster's description, as soon as any node has welcomed it."""
         engine = self._engine
+        engine.abort_if_forked()
         if not engine.has_started.is_set():
             with contextlib.suppress(asyncio.TimeoutError):
                 patience = engine.settings.timeout if timeout is None else timeout
                 await asyncio.wait_for(engine.has_started.wait(), patience)
         if not engine.is_running:
-            raise Refused(Code.CLOSED)
+            raise Refused(engine.closed_by)
         if engine.nodes.description is None:
             if engine.shut_out is not None:
                 raise Refused(engine.shut_out.code, engine.shut_out.message)

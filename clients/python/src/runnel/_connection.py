@@ -7,8 +7,10 @@ stalled socket costs no memory, and a call that never left can be refused.
 from __future__ import annotations
 
 import asyncio
+import hashlib
 import os
 import ssl
+import time
 from collections import OrderedDict
 from dataclasses import dataclass, field
 from typing import Protocol, cast
@@ -50,14 +52,19 @@ def split_address(address: str) -> tuple[str, int]:
     return host.strip("[]"), int(port)
 
 
-@dataclass(frozen=True)
+def new_client_id() -> bytes:
+    """16 random bytes. The time is mixed in, since copies of a machine may draw the same random numbers."""
+    return hashlib.sha256(os.urandom(16) + time.time_ns().to_bytes(16, "big")).digest()[:16]
+
+
+@dataclass
 class Dialer:
     """Opens every socket of a client, and introduces the client on it."""
 
     name: str = ""
     tls: Tls | None = None
     # Shards recognise retries by this.
-    client: bytes = field(default_factory=lambda: os.urandom(16))
+    client: bytes = field(default_factory=new_client_id)
 
     async def dial(self, address: str, protocol: asyncio.BaseProtocol) -> None:
         # asyncio looks the name up each time, and sets TCP_NODELAY.
@@ -138,6 +145,18 @@ class Connection(asyncio.BufferedProtocol):
         if isinstance(cause, str):
             cause = Refused(Code.UNAVAILABLE, cause)
         self._owner.handle_disconnected(self, cause)
+
+    def disown(self) -> None:
+        """Lets go of the socket in a forked child, without disturbing the parent, which shares it.
+
+        Closing the transport would remove the socket from the selector, which the parent shares too. So the
+        descriptor is pointed at the null device instead, and the child can neither read nor write the socket.
+        """
+        transport, self._transport = self._transport, None
+        socket = transport.get_extra_info("socket") if transport else None
+        if socket is not None and socket.fileno() >= 0:
+            with open(os.devnull, "rb") as null:
+                os.dup2(null.fileno(), socket.fileno(), inheritable=False)
 
     def sweep(self) -> None:
         """Pings if it is time to, and closes if that has been in vain."""

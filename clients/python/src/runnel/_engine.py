@@ -6,16 +6,19 @@ Everything runs in callbacks of one event loop and never awaits, so cancelling a
 from __future__ import annotations
 
 import asyncio
+import contextlib
+import os
 import time
+import weakref
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import TypeVar
 
 from ._bearer import Bearer, Provider
 from ._calls import AnyCall, Budget, Call, Detach
-from ._connection import SWEEP, Connection, Dialer, until_sweep
+from ._connection import SWEEP, Connection, Dialer, new_client_id, until_sweep
 from ._errors import Error, Refused, refusal
-from ._nodes import Description, Nodes
+from ._nodes import Description, Nodes, log
 from ._session import Session
 from .history import Recorder, Tape
 from .wire import runnel_pb2 as pb
@@ -49,6 +52,10 @@ class Engine:
         self.loop = asyncio.get_running_loop()
         self.nodes = Nodes(self, settings.dialer, settings.servers)
         self.is_running = True
+        # Why calls are refused once the client is no longer running.
+        self.closed_by = Code.CLOSED
+        self._pid = os.getpid()
+        _engines.add(self)
         # Set once the description has come, or never will.
         self.has_started = asyncio.Event()
         # Each pool that has been joined, as two callbacks: for a new description, and for the client's end.
@@ -79,9 +86,10 @@ class Engine:
     ) -> asyncio.Future[T]:
         """Makes a call, which takes its place in the order now and ends within the timeout."""
         budget = self.settings.budget if call.waits_until is None else self.settings.follow_budget
+        self.abort_if_forked()
         try:
             if not self.is_running:
-                raise Refused(Code.CLOSED)
+                raise Refused(self.closed_by)
             if is_bounded:
                 budget.check(call.size)
         except Refused as error:
@@ -110,6 +118,9 @@ class Engine:
         call.fail(Refused(Code.UNAVAILABLE, "the call was cancelled before it was sent"))
 
     async def close(self) -> None:
+        self.abort_if_forked()
+        if self._is_closed:
+            return
         deadline = self.loop.time() + self.settings.timeout
         try:
             if self.is_running:
@@ -123,6 +134,20 @@ class Engine:
         finally:
             self.abort()
 
+    def abort_if_forked(self) -> None:
+        """Closes the copy of a client that a child process has inherited, whose sockets are the parent's.
+
+        Python calls this in the child after a fork. Each call checks too, since C code can fork unseen.
+        """
+        if self._pid == os.getpid():
+            return
+        self._pid, self.closed_by = os.getpid(), Code.CLIENT_COPIED
+        for connection in self.nodes.connections:
+            connection.disown()
+        # If the parent's event loop has been closed, nothing can be scheduled on it, and nothing needs to be.
+        with contextlib.suppress(RuntimeError):
+            self.abort()
+
     def abort(self) -> None:
         if self._is_closed:
             return
@@ -132,10 +157,10 @@ class Engine:
         self._bearer.close()
         self.nodes.close()
         for call in self._unrouted:
-            call.give_up(Code.CLOSED)
+            call.give_up(self.closed_by)
         self._unrouted.clear()
         for session in self._sessions.values():
-            session.abort()
+            session.abort(self.closed_by)
         self.has_started.set()
 
     def learn_cluster(self, cluster: Cluster) -> None:
@@ -162,6 +187,8 @@ class Engine:
         if self._is_closed:
             return
         self.nodes.forget(connection, cause)
+        if cause.code == Code.CLIENT_COPIED:
+            self._start_afresh()
         for session in [session for session in self._sessions.values() if session.connection is connection]:
             session.seek()
         if cause.code in (Code.UNAUTHENTICATED, Code.TOKEN_EXPIRED) and self._bearer.refused():
@@ -197,7 +224,10 @@ class Engine:
                 member.join(session)
         elif kind == "opened":
             if session := self._sessions.get(event.opened.shard):
-                session.handle_opened(connection, event.opened)
+                if session.is_used_by_a_copy(connection, event.opened):
+                    connection.close(Refused(Code.CLIENT_COPIED))
+                else:
+                    session.handle_opened(connection, event.opened)
         elif kind == "closed":
             if session := self._sessions.get(event.closed.shard):
                 session.handle_closed(connection, event.closed)
@@ -216,6 +246,19 @@ class Engine:
             connection.newest = event.newest
             # Every node tells of the same, so one is asked, and another only after a sweep.
             self._has_asked = self._has_asked or self.nodes.ask_for_newest()
+
+    def _start_afresh(self) -> None:
+        """Takes a new id, because a copy of this client is using the present one.
+
+        The holds stay with the other copy. Calls that may have taken effect end as unknown, and the rest go
+        on in new sessions.
+        """
+        log.warning("a copy of this client is using its sessions, so it starts new ones under a new id")
+        self.settings.dialer.client = new_client_id()
+        for connection in [connection for connection in self.nodes.connections if connection.is_established]:
+            connection.close("the client has taken a new id")
+        for session in self._sessions.values():
+            session.forget(Code.CLIENT_COPIED)
 
     def _show_token(self) -> None:
         for connection in filter(lambda connection: connection.is_established, self.nodes.connections):
@@ -350,12 +393,24 @@ class Engine:
             self.settings.recorder.gone()
         self.is_running = False
         for _, leave in list(self.pools.values()):
-            leave(None)
+            leave(None if self.closed_by == Code.CLOSED else Refused(self.closed_by))
 
     def _is_settled(self) -> bool:
         """Detaches for a shard that can't be reached are not waited for: it will forget the session."""
         is_busy = any(session.is_open and session.calls for session in self._sessions.values())
         return self.settings.budget.calls + self.settings.follow_budget.calls == 0 and not is_busy
+
+
+_engines: weakref.WeakSet[Engine] = weakref.WeakSet()
+
+
+def _abort_inherited_clients() -> None:
+    for engine in list(_engines):
+        engine.abort_if_forked()
+
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_abort_inherited_clients)
 
 
 def decline(shard: int, member: int, offer: pb.Offer | None, leave: bool) -> pb.Request:

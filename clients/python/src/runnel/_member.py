@@ -45,7 +45,7 @@ class Member:
         self._asking: dict[Session, asyncio.TimerHandle] = {}
         self._passed: dict[Session, None] = {}
         if not engine.is_running:
-            self.leave(Error(Code.CLOSED))
+            self.leave(Error(engine.closed_by))
             return
         if engine.settings.recorder is not None:
             engine.settings.recorder.join(join, loan, room)

@@ -9,6 +9,7 @@ The shard keeps no outcome for a follow, so one that waits holds nothing back.
 from __future__ import annotations
 
 import asyncio
+import time
 from collections import OrderedDict
 from typing import Protocol
 
@@ -26,6 +27,8 @@ LONGEST_PAUSE = 0.25
 OPEN_PATIENCE = 3.0
 # More than a request takes in a frame beside its message.
 REQUEST_BYTES = 1 << 10
+# 2^32 divided by the golden ratio, the usual multiplier for hashing.
+SALT_MULTIPLIER = 0x9E3779B1
 
 
 class Queued(Protocol):
@@ -80,6 +83,10 @@ class Session:
         self._abandoned: OrderedDict[int, Queued] = OrderedDict()
         self._is_blocked = False
         self._last_number = 0
+        # The highest number of a call that has been written to a socket.
+        self._last_sent = 0
+        # A running hash of the times of all calls, which soon differs between two copies of the client.
+        self._salt = 0
         self._id: int | None = None
         self._term = 0
         self._attempt = 0
@@ -101,6 +108,7 @@ class Session:
         self._last_number = number = self._last_number + 1
         call.number = call.wire.number = number
         call.wire.shard = self.shard
+        call.wire.salt = self._salt = (self._salt * SALT_MULTIPLIER + time.time_ns()) & 0xFFFFFFFF
         (self.calls if call.waits_until is None else self.follows)[number] = call
         if self.is_open and self.connection:
             self._unsent[number] = call
@@ -148,6 +156,7 @@ class Session:
                 self._is_blocked = True
                 break
             call = self._unsent.pop(number)
+            self._last_sent = max(self._last_sent, number)
             call.is_sent, call.wire.awaited = True, max(number - lowest, 0)
             if call.waits_until is not None:
                 left = millis(call.waits_until - asyncio.get_running_loop().time())
@@ -161,8 +170,12 @@ class Session:
         if call := self.withdraw(number) or self._abandoned.pop(number, None):
             call.handle_answer(answer)
 
+    def is_used_by_a_copy(self, connection: Connection, opened: pb.Opened) -> bool:
+        """Whether the shard has seen a call that this client never sent, which only a copy can have made."""
+        return self._expects(connection, opened) and opened.last_call > self._last_sent
+
     def handle_opened(self, connection: Connection, opened: pb.Opened) -> None:
-        if self.is_open or connection is not self.connection or opened.attempt != self._attempt:
+        if not self._expects(connection, opened):
             return
         if self._known_term() > opened.term:
             # It has been replaced, and does not know yet.
@@ -175,7 +188,8 @@ class Session:
         is_forgotten, self._id = self._id not in (None, opened.session), opened.session
         self._unsent = OrderedDict((call.number, call) for call in self.unanswered())
         if is_forgotten:
-            self._forget()
+            reason = "the client was away for so long that the hold has ended; attach again"
+            self.forget(Code.SESSION_FORGOTTEN, reason)
         for hold in list(self.holds.values()):
             hold.restart()
         for member in list(self.members.values()):
@@ -211,22 +225,26 @@ class Session:
             )
             self._set_timer(OPEN_PATIENCE)
 
-    def abort(self) -> None:
+    def abort(self, code: Code) -> None:
         """The client has closed."""
         self._close()
         for hold in list(self.holds.values()):
-            hold.lose(Error(Code.CLOSED))
+            hold.lose(Error(code))
         for call in self.unanswered():
             self.withdraw(call.number)
-            call.give_up(Code.CLOSED)
+            call.give_up(code)
 
-    def _forget(self) -> None:
+    def forget(self, code: Code, hold_message: str = "") -> None:
+        """Ends what can't go on in a new session: the holds, and the calls that may have taken effect."""
         for call in [call for call in self.calls.values() if call.may_have_taken_effect()]:
             self.withdraw(call.number)
-            call.give_up(Code.SESSION_FORGOTTEN)
-        reason = "the client was away for so long that the hold has ended; attach again"
+            call.give_up(code)
         for hold in list(self.holds.values()):
-            hold.lose(Error(Code.SESSION_FORGOTTEN, reason))
+            hold.lose(Error(code, hold_message))
+
+    def _expects(self, connection: Connection, opened: pb.Opened) -> bool:
+        """Whether this answers the latest `Open`."""
+        return not self.is_open and connection is self.connection and opened.attempt == self._attempt
 
     def _known_term(self) -> int:
         return self._nodes.leaders.get(self.shard, (0, 0))[0]

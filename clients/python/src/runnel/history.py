@@ -57,6 +57,7 @@ class History:
         patience: float = 10.0,
     ) -> None:
         self._file = open(path, "w", encoding="utf-8", buffering=1)  # noqa: SIM115
+        self._pid = os.getpid()
         self.write(
             "header",
             format=FORMAT,
@@ -91,8 +92,9 @@ class History:
         self.write("end", at=now())
 
     def write(self, line: str, /, **fields: object) -> None:
-        """Writes any line of the format."""
-        self._file.write(json.dumps({line: fields}, separators=(",", ":")) + "\n")
+        """Writes any line of the format. A forked child writes nothing, since the file is its parent's."""
+        if os.getpid() == self._pid:
+            self._file.write(json.dumps({line: fields}, separators=(",", ":")) + "\n")
 
     def close(self) -> None:
         """Close the clients first."""

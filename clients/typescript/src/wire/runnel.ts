@@ -44,6 +44,7 @@ export const Code = {
   FORBIDDEN: "FORBIDDEN",
   CHANNEL_CLOSED: "CHANNEL_CLOSED",
   SUSPENDED_BY_OPERATOR: "SUSPENDED_BY_OPERATOR",
+  CLIENT_COPIED: "CLIENT_COPIED",
 } as const;
 
 export type Code = typeof Code[keyof typeof Code];
@@ -87,6 +88,7 @@ export namespace Code {
   export type FORBIDDEN = typeof Code.FORBIDDEN;
   export type CHANNEL_CLOSED = typeof Code.CHANNEL_CLOSED;
   export type SUSPENDED_BY_OPERATOR = typeof Code.SUSPENDED_BY_OPERATOR;
+  export type CLIENT_COPIED = typeof Code.CLIENT_COPIED;
 }
 
 export function codeFromJSON(object: any): Code {
@@ -205,6 +207,9 @@ export function codeFromJSON(object: any): Code {
     case 37:
     case "SUSPENDED_BY_OPERATOR":
       return Code.SUSPENDED_BY_OPERATOR;
+    case 40:
+    case "CLIENT_COPIED":
+      return Code.CLIENT_COPIED;
     default:
       return Code.UNSPECIFIED;
   }
@@ -288,6 +293,8 @@ export function codeToNumber(object: Code): number {
       return 36;
     case Code.SUSPENDED_BY_OPERATOR:
       return 37;
+    case Code.CLIENT_COPIED:
+      return 40;
     default:
       return 0;
   }
@@ -384,6 +391,7 @@ export interface Opened {
   term: bigint;
   session: bigint;
   attempt: bigint;
+  lastCall: bigint;
 }
 
 export interface Call {
@@ -394,6 +402,7 @@ export interface Call {
   channel: Uint8Array;
   group: Uint8Array;
   token: bigint;
+  salt: number;
   kind:
     | { $case: "send"; value: Send }
     | { $case: "commit"; value: Position }
@@ -1897,7 +1906,7 @@ export const Open: MessageFns<Open> = {
 };
 
 function createBaseOpened(): Opened {
-  return { shard: 0, term: 0n, session: 0n, attempt: 0n };
+  return { shard: 0, term: 0n, session: 0n, attempt: 0n, lastCall: 0n };
 }
 
 export const Opened: MessageFns<Opened> = {
@@ -1922,6 +1931,12 @@ export const Opened: MessageFns<Opened> = {
         throw new globalThis.Error("value provided for field message.attempt of type uint64 too large");
       }
       writer.uint32(32).uint64(message.attempt);
+    }
+    if (message.lastCall !== 0n) {
+      if (BigInt.asUintN(64, message.lastCall) !== message.lastCall) {
+        throw new globalThis.Error("value provided for field message.lastCall of type uint64 too large");
+      }
+      writer.uint32(320).uint64(message.lastCall);
     }
     return writer;
   },
@@ -1971,6 +1986,14 @@ export const Opened: MessageFns<Opened> = {
             message.attempt = reader.uint64() as bigint;
             continue;
           }
+          case 40: {
+            if (tag !== 320) {
+              break;
+            }
+
+            message.lastCall = reader.uint64() as bigint;
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -1993,6 +2016,7 @@ function createBaseCall(): Call {
     channel: new Uint8Array(0),
     group: new Uint8Array(0),
     token: 0n,
+    salt: 0,
     kind: undefined,
   };
 }
@@ -2025,6 +2049,9 @@ export const Call: MessageFns<Call> = {
         throw new globalThis.Error("value provided for field message.token of type uint64 too large");
       }
       writer.uint32(56).uint64(message.token);
+    }
+    if (message.salt !== 0) {
+      writer.uint32(325).fixed32(message.salt);
     }
     switch (message.kind?.$case) {
       case "send":
@@ -2155,6 +2182,14 @@ export const Call: MessageFns<Call> = {
             }
 
             message.token = reader.uint64() as bigint;
+            continue;
+          }
+          case 40: {
+            if (tag !== 325) {
+              break;
+            }
+
+            message.salt = reader.fixed32();
             continue;
           }
           case 8: {

@@ -30,6 +30,7 @@ mod hold;
 mod machine;
 mod member;
 mod operation;
+mod salt;
 mod session;
 mod tokens;
 

@@ -58,6 +58,8 @@ pub(super) struct Session {
     calls: BTreeMap<CallNumber, Box<Call>>,
     follows: BTreeMap<CallNumber, Box<Call>>,
     last_number: u64,
+    /// The highest number of a call that has been handed to the driver.
+    last_sent: u64,
     /// Calls from this number on have not been sent since the shard was opened.
     unsent: CallNumber,
     /// The next call is too far above the lowest unanswered one.
@@ -104,6 +106,11 @@ impl Session {
     /// Whether this answers the latest `Open`.
     pub fn expects(&self, connection: ConnectionId, opened: &wire::Opened) -> bool {
         self.state == State::Opening(connection) && opened.attempt == self.attempt
+    }
+
+    /// Whether the shard has seen a call that this client never sent, which only a copy of the client can have made.
+    pub fn is_used_by_a_copy(&self, opened: &wire::Opened) -> bool {
+        opened.last_call > self.last_sent
     }
 
     /// Returns whether the shard has forgotten the session that the client had.
@@ -171,6 +178,7 @@ impl Session {
             return None;
         }
         self.unsent = CallNumber(number.0 + 1);
+        self.last_sent = self.last_sent.max(number.0);
         call.is_sent = true;
         Some(wire::Call { awaited: awaited as u32, ..call.wire.clone() })
     }

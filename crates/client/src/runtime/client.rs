@@ -6,6 +6,8 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
+use rand::TryRng;
+use rand::rngs::SysRng;
 use runnel_proto::wire::{
     self, Append, Appended, ChannelInfo, Cluster, Follow, Followed, Header, Paused, Topic, TopicChange,
 };
@@ -147,7 +149,10 @@ impl Builder {
     ///
     /// Outside a tokio runtime. Once it is built, the client can be used from any thread.
     pub fn build(self) -> Result<Client, Error> {
-        let mut machine = Machine::new(self.config, rand::random(), now())?;
+        // The thread's own generator would give the same id to every child of a process that forks.
+        let mut id = [0; 16];
+        SysRng.try_fill_bytes(&mut id).expect("the operating system provides random bytes");
+        let mut machine = Machine::new(self.config, id, now())?;
         machine.set_time_of_day(now(), std::time::UNIX_EPOCH.elapsed().unwrap_or_default());
         let shared = Arc::new(Shared::new(machine));
         driver::spawn(shared.clone(), self.tls, self.provider);
@@ -167,6 +172,8 @@ impl Builder {
 ///
 /// When the last clone is dropped, and every hold, inbox and pending call that came from it, it closes in
 /// the background as [`close`](Self::close) does.
+///
+/// A client does not survive a `fork`. In the child, its calls and holds end with `CLIENT_COPIED`.
 #[derive(Clone, Debug)]
 pub struct Client {
     handle: Handle,

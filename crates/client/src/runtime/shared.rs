@@ -36,6 +36,7 @@ pub(super) struct State {
     pub is_closed: bool,
     /// Wakes the driver. It is here so that setting an earlier timer does not take a wake-up of its own.
     alarm: Pin<Box<Sleep>>,
+    fork_guard: forkguard::Guard,
 }
 
 pub(super) struct Shared {
@@ -54,6 +55,7 @@ impl Shared {
             driver: Waker::noop().clone(),
             is_closed: false,
             alarm: Box::pin(tokio::time::sleep_until(now().into())),
+            fork_guard: forkguard::new(),
         };
         Shared { state: Mutex::new(state), ended: SetOnce::new() }
     }
@@ -62,6 +64,9 @@ impl Shared {
     pub fn turn<T>(&self, act: impl FnOnce(&mut State) -> T) -> T {
         let mut woken = Woken::new();
         let mut state = self.state.lock();
+        if state.fork_guard.detected_fork() {
+            state.machine.abort_after_fork();
+        }
         let result = act(&mut state);
         state.settle(&mut woken);
         drop(state);

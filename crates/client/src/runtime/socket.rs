@@ -24,7 +24,14 @@ const READ_BYTES: usize = 64 << 10;
 pub(super) async fn run(shared: Arc<Shared>, id: ConnectionId, address: String, tls: Option<Tls>) {
     let cause = match Stream::connect(&address, tls.as_ref()).await {
         Ok(stream) => {
-            let mut socket = Socket { shared: &shared, id, stream, outgoing: Vec::new(), written: 0 };
+            let mut socket = Socket {
+                shared: &shared,
+                id,
+                stream,
+                outgoing: Vec::new(),
+                written: 0,
+                fork_guard: forkguard::new(),
+            };
             socket.serve().await
         }
         Err(error) => error,
@@ -38,6 +45,7 @@ struct Socket<'a> {
     stream: Stream,
     outgoing: Vec<u8>,
     written: usize,
+    fork_guard: forkguard::Guard,
 }
 
 impl Drop for Socket<'_> {
@@ -59,6 +67,10 @@ impl Socket<'_> {
 
     /// Tokio's budget ends the loop on a connection that never rests.
     fn poll_failure(&mut self, context: &mut Context<'_>) -> Poll<io::Error> {
+        // A child process shares the socket with its parent, and would take the parent's answers and deliveries.
+        if self.fork_guard.detected_fork() {
+            return Poll::Ready(io::Error::other("the connection belongs to the parent process"));
+        }
         loop {
             match (self.poll_read(context), self.poll_write(context)) {
                 (Poll::Ready(Err(error)), _) | (_, Poll::Ready(Err(error))) => return Poll::Ready(error),

@@ -3,6 +3,7 @@
 mod calls;
 mod closure;
 mod connections;
+mod copies;
 mod follows;
 mod holds;
 mod members;

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use runnel_client::protocol::{
     CallId, Config, ConnectionId, Ending, HoldId, HoldOperation, Machine, MemberId, Operation, Output,
 };
@@ -40,6 +41,10 @@ pub struct Stage {
     pub lent: Vec<MemberId>,
     pub connections: BTreeMap<u32, ConnectionId>,
     pub is_closed: bool,
+    /// The highest call number that nodes say they have seen, in `Opened`.
+    pub last_call: u64,
+    /// The client's id in each `Hello`.
+    pub ids: Vec<Bytes>,
     start: Instant,
     attempt: u64,
     requests: Vec<(u32, request::Kind)>,
@@ -101,6 +106,8 @@ impl Stage {
             lent: Vec::new(),
             connections: BTreeMap::new(),
             is_closed: false,
+            last_call: 0,
+            ids: Vec::new(),
             start,
             attempt: 0,
             requests: Vec::new(),
@@ -196,7 +203,16 @@ impl Stage {
 
     /// Answers the latest `Open`.
     pub fn opened(&mut self, node: u32, term: u64, session: u64) {
-        self.tell(node, event::Kind::Opened(wire::Opened { shard: 1, term, session, attempt: self.attempt }));
+        self.tell(
+            node,
+            event::Kind::Opened(wire::Opened {
+                shard: 1,
+                term,
+                session,
+                attempt: self.attempt,
+                last_call: self.last_call,
+            }),
+        );
     }
 
     /// A node wins an election, says so, and opens the session.
@@ -282,6 +298,9 @@ impl Stage {
         while !self.stalled.contains(&node)
             && let Some(request) = self.machine.poll_request(id)
         {
+            if let Some(request::Kind::Hello(hello)) = &request.kind {
+                self.ids.push(hello.client.clone());
+            }
             let reply = match request.kind.unwrap() {
                 request::Kind::Hello(_) => event::Kind::Welcome(wire::Welcome {
                     expires_in: 0,

@@ -186,3 +186,33 @@ async fn a_node_is_asked_about_itself_without_any_leader() {
     let outcome = runnel_client::vouch("127.0.0.1:1", deadline).await;
     assert!(matches!(outcome, Err(Failure::Refused(error)) if error.code() == Code::Unavailable));
 }
+
+#[cfg(unix)]
+#[tokio::test]
+#[expect(unsafe_code, reason = "the standard library has no fork")]
+async fn a_forked_child_s_calls_are_refused_and_its_parent_goes_on() {
+    use std::task::{Context, Poll, Waker};
+
+    let mut node = Node::start().await;
+    let client = node.client();
+    let before = client.send("chat", "before");
+    node.answer_next(answer::Kind::Sent(at(1))).await;
+    before.await.unwrap();
+
+    // SAFETY: The child uses only this test's client, whose lock no other thread takes, and exits without unwinding.
+    let child = unsafe { libc::fork() };
+    if child == 0 {
+        let outcome =
+            std::pin::pin!(client.send("chat", "child")).poll(&mut Context::from_waker(Waker::noop()));
+        let is_refused = matches!(outcome, Poll::Ready(Err(Failure::Refused(error))) if error.code() == Code::ClientCopied);
+        // SAFETY: `_exit` has no preconditions.
+        unsafe { libc::_exit(i32::from(!is_refused)) };
+    }
+    let mut status = -1;
+    // SAFETY: `status` is a valid place for the child's exit status.
+    assert_eq!((unsafe { libc::waitpid(child, &mut status, 0) }, status), (child, 0));
+
+    let after = client.send("chat", "parent");
+    assert_eq!(node.answer_next(answer::Kind::Sent(at(2))).await.number, 2);
+    assert_eq!(after.await, Ok(at(2)));
+}

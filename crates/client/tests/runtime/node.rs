@@ -45,6 +45,7 @@ impl Node {
                     term: 1,
                     session: 1,
                     attempt: open.attempt,
+                    last_call: 0,
                 }),
                 request::Kind::Ping(empty) => event::Kind::Pong(empty),
                 request::Kind::Status(_) | request::Kind::Vouch(_) | request::Kind::Salvage(_) => {

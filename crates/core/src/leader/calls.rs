@@ -14,9 +14,11 @@ use super::queries::{Condition, Query, Wanted};
 use crate::channel::Key;
 use crate::command::{Action, Change, Command, EVERY_GROUP, Origin};
 use crate::control;
+use crate::fingerprint::Fingerprint;
 use crate::host::Load;
 use crate::ids::{ConnectionId, GroupId, TopicId};
 use crate::message::Stored;
+use crate::state::Recollection;
 
 /// How many messages a loan is for, unless its member says otherwise.
 const DEFAULT_TURN: u64 = 64;
@@ -34,6 +36,7 @@ impl Leading<'_> {
     pub fn call(&mut self, connection: ConnectionId, call: &Call) {
         let Some((session, binding)) = self.leader.bindings.of(connection) else { return };
         let (generation, is_retry) = (binding.generation, call.number <= binding.proposed);
+        binding.received = binding.received.max(call.number);
         // After a pause the log's time is behind, and whatever was counted from it would end early.
         if !self.host.clock.is_checked(self.host.now) || !self.leader.put_off.is_empty() {
             return self.put_off(connection, generation, call);
@@ -133,7 +136,7 @@ impl Leading<'_> {
                 self.check_control()?;
                 control::check(&self.host.cluster, admin)?;
                 self.log(asker, call, Action::Admin(&admin.encode_to_vec()))?;
-                self.await_outcome(asker, Condition::Spread, None);
+                self.await_outcome(asker, call, Condition::Spread, None);
                 return Ok(());
             }
             _ => return self.ask(asker, call, kind),
@@ -151,7 +154,7 @@ impl Leading<'_> {
             self.renew_for_commit(asker.session, target.key, target.group, token);
         } else if change.stops_deliveries() {
             let wanted = attaches(kind).then(|| self.want(target, kind));
-            self.await_outcome(asker, Condition::Fence, wanted);
+            self.await_outcome(asker, call, Condition::Fence, wanted);
         }
         Ok(())
     }
@@ -228,7 +231,8 @@ impl Leading<'_> {
             }
             _ => now,
         };
-        let origin = Origin { session: asker.session, number: asker.number, awaited: call.awaited };
+        let Asker { session, number, .. } = asker;
+        let origin = Origin { session, number, awaited: call.awaited, fingerprint: Fingerprint::of(call) };
         self.leader.batches.push(Command::Call(origin, action), due);
         self.leader.bindings.by_session.get_mut(&asker.session).expect("it is bound").proposed = asker.number;
         self.leader.active_at = now;
@@ -237,6 +241,11 @@ impl Leading<'_> {
 
     /// A retry writes nothing. It is answered from its session, once all before it has been applied.
     fn repeat(&mut self, asker: Asker, call: &Call, kind: &call::Kind) {
+        // A client never sends a call that it has given up, so another copy of the client gave this one up.
+        let known = self.state.sessions.recall(asker.session, asker.number, Fingerprint::of(call));
+        if matches!(known, Recollection::OtherCall | Recollection::GivenUp) {
+            return self.dismiss_copy(asker.connection);
+        }
         self.host.counters.repeats += 1;
         let condition = match kind {
             _ if attaches(kind) => Condition::Fence,
@@ -247,11 +256,11 @@ impl Leading<'_> {
         let may_hold = attaches(kind) && self.check_rights(asker.connection, call, kind).is_ok();
         let target = self.target(call, kind).ok().filter(|_| may_hold);
         let wanted = target.map(|target| self.want(target, kind));
-        self.await_outcome(asker, condition, wanted);
+        self.await_outcome(asker, call, condition, wanted);
     }
 
-    fn await_outcome(&mut self, asker: Asker, condition: Condition, wanted: Option<Wanted>) {
-        self.wait(Query::Outcome { asker, condition, wanted });
+    fn await_outcome(&mut self, asker: Asker, call: &Call, condition: Condition, wanted: Option<Wanted>) {
+        self.wait(Query::Outcome { asker, fingerprint: Fingerprint::of(call), condition, wanted });
     }
 
     fn want(&mut self, target: Target, kind: &call::Kind) -> Wanted {

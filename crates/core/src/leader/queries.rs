@@ -12,8 +12,9 @@ use super::pages::PageCall;
 use super::pools::Scope;
 use crate::channel::{Key, Record};
 use crate::config::SLOW_BEAT;
+use crate::fingerprint::Fingerprint;
 use crate::ids::{ConnectionId, GroupId};
-use crate::state::{Outcome, SlotId};
+use crate::state::{Outcome, Recollection, SlotId};
 
 /// A change of topics is answered when every node that is there has heard of it, or after this long.
 const SPREAD_PATIENCE: Duration = Duration::from_secs(1);
@@ -47,7 +48,7 @@ pub enum Condition {
 #[derive(Debug)]
 pub enum Query {
     Open { connection: ConnectionId, attempt: u64 },
-    Outcome { asker: Asker, condition: Condition, wanted: Option<Wanted> },
+    Outcome { asker: Asker, fingerprint: Fingerprint, condition: Condition, wanted: Option<Wanted> },
     Reattach { asker: Asker, wanted: Wanted, token: Token, round: u64, taken: Position },
     Extend { asker: Asker, wanted: Wanted, token: Token },
     Join { asker: Asker, scope: Scope, member: u64, room: u32 },
@@ -141,7 +142,9 @@ impl Leading<'_> {
                     u64::from(held_since.is_none() && matches!(condition, Condition::Fence));
                 return self.leader.held_back.push((since, query));
             }
-            Query::Outcome { asker, wanted, .. } => self.tell_outcome(asker, wanted),
+            Query::Outcome { asker, fingerprint, wanted, .. } => {
+                self.tell_outcome(asker, fingerprint, wanted)
+            }
             Query::Reattach { asker, wanted, token, round, taken } => {
                 let mut record = self.state.record(wanted.slot);
                 match record.held(wanted.group, token, asker.session).map(|cursor| cursor.round) {
@@ -199,15 +202,18 @@ impl Leading<'_> {
         }
     }
 
-    fn tell_outcome(&mut self, asker: Asker, wanted: Option<Wanted>) {
+    fn tell_outcome(&mut self, asker: Asker, fingerprint: Fingerprint, wanted: Option<Wanted>) {
         let Asker { connection, session, number, .. } = asker;
-        // It may have taken effect, so it must not be refused, and nobody is waiting to hear.
-        if self.state.sessions.is_given_up(session, number) {
-            return;
-        }
-        let Some(outcome) = self.state.sessions.outcome(session, number) else {
-            let message = "the call was refused when it was first sent, and later calls have overtaken it";
-            return self.refuse(connection, number, Error::new(Code::Overloaded, message));
+        let outcome = match self.state.sessions.recall(session, number, fingerprint) {
+            Recollection::Applied(outcome) => outcome,
+            Recollection::OtherCall => return self.dismiss_copy(connection),
+            // It may have taken effect, so it must not be refused, and nobody is waiting to hear.
+            Recollection::GivenUp => return,
+            Recollection::NeverApplied => {
+                let message =
+                    "the call was refused when it was first sent, and later calls have overtaken it";
+                return self.refuse(connection, number, Error::new(Code::Overloaded, message));
+            }
         };
         if let (Outcome::Attached(token), Some(Wanted { slot, group, is_lease: true, .. })) =
             (outcome, wanted)

@@ -2,11 +2,13 @@
 //!
 //! A session is bound to one connection at a time, and only after every earlier term's entries have
 //! been applied. So the leader knows exactly which calls are in the log: a call with a higher number
-//! has never taken effect and can be refused for good, and any other is a retry.
+//! has never taken effect and can be refused for good. Any other is a retry if its
+//! [fingerprint](crate::fingerprint) matches, and otherwise comes from a copy of the client.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use runnel_proto::Code;
 use runnel_proto::wire::{Open, Opened, Placed, Route, event};
 
 use super::Leading;
@@ -33,6 +35,8 @@ pub struct Binding {
     pub proposed: u64,
     /// What `proposed` was at the last `Open`.
     pub inherited: u64,
+    /// The highest number of any call that this leader has received, including calls that change nothing.
+    pub received: u64,
     pub holds: Vec<HoldId>,
     pub pages: VecDeque<PageCall>,
     /// The numbers of its members in pools.
@@ -117,11 +121,20 @@ impl Leading<'_> {
         binding.proposed = binding.proposed.max(self.state.sessions.last(session).unwrap_or(0));
         binding.inherited = binding.proposed;
         (binding.connection, binding.attempt) = (Some(connection), attempt);
+        let last_call = binding.received.max(binding.proposed);
         self.leader.bindings.by_connection.insert(connection, session);
-        let opened =
-            Opened { shard: self.leader.shard.0, term: self.leader.term, session: session.0, attempt };
+        let (shard, term) = (self.leader.shard.0, self.leader.term);
+        let opened = Opened { shard, term, session: session.0, attempt, last_call };
         self.host.clients.send(connection, event::Kind::Opened(opened));
         self.tell_placement(connection);
+    }
+
+    /// Closes a connection whose client shares its session with a copy of itself. None of its unanswered calls is
+    /// refused, because some of them may have been made before the copy was, and may have taken effect.
+    #[cold]
+    pub(super) fn dismiss_copy(&mut self, connection: ConnectionId) {
+        self.unbind(connection);
+        self.host.clients.dismiss(connection, Code::ClientCopied.into());
     }
 
     /// The shard has begun to move. Its clients get no description until all moves are over, and must

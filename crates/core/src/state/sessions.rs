@@ -12,6 +12,7 @@ use runnel_proto::{Code, Position, Token};
 use crate::append::Receipt;
 use crate::codec::{Malformed, Put, Reader};
 use crate::command::{ClientId, Origin};
+use crate::fingerprint::Fingerprint;
 use crate::ids::{Map, SessionId};
 
 /// What came of a call. Every replica comes to the same.
@@ -51,6 +52,35 @@ impl Outcome {
     }
 }
 
+/// What a session knows about a call that arrives with a number which has been used before.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Recollection {
+    /// This very call was applied.
+    Applied(Outcome),
+    /// A different call was applied under this number, so the client has been copied.
+    OtherCall,
+    /// The client has said that it no longer awaits this number, and any outcome has been dropped.
+    GivenUp,
+    /// No call has been applied under this number.
+    NeverApplied,
+}
+
+/// The outcome of one call that may yet be retried.
+#[derive(Clone, Copy, Debug, PartialEq)]
+struct Remembered {
+    /// The low 32 bits of the call's number, which is at most `MAX_AWAITED` below the session's last.
+    number: u32,
+    fingerprint: Fingerprint,
+    outcome: Outcome,
+}
+
+impl Remembered {
+    /// How far this call's number lies below `last`, the highest in its session.
+    fn distance_below(&self, last: u64) -> u64 {
+        (last as u32).wrapping_sub(self.number).into()
+    }
+}
+
 #[derive(Debug, Default, PartialEq)]
 struct Session {
     client: ClientId,
@@ -58,7 +88,7 @@ struct Session {
     last: u64,
     /// The outcomes of calls below this one have been dropped.
     oldest_awaited: u64,
-    outcomes: VecDeque<(u64, Outcome)>,
+    outcomes: VecDeque<Remembered>,
     dirty: bool,
 }
 
@@ -90,15 +120,17 @@ impl Sessions {
         self.by_id.get(&id).map(|session| session.last)
     }
 
-    /// Whether the client has said that it no longer awaits a call, so that nothing is known of it.
-    pub fn is_given_up(&self, id: SessionId, number: u64) -> bool {
-        self.by_id.get(&id).is_none_or(|session| number < session.oldest_awaited)
-    }
-
-    /// Nothing, for a call that is still awaited, means that it was never applied.
-    pub fn outcome(&self, id: SessionId, number: u64) -> Option<Outcome> {
-        let outcomes = &self.by_id.get(&id)?.outcomes;
-        outcomes.binary_search_by_key(&number, |(number, _)| *number).ok().map(|at| outcomes[at].1)
+    /// Looks up a call among those that have been applied. Only a call with the same fingerprint gets an outcome.
+    pub fn recall(&self, id: SessionId, number: u64, fingerprint: Fingerprint) -> Recollection {
+        let Some(session) = self.by_id.get(&id).filter(|session| number >= session.oldest_awaited) else {
+            return Recollection::GivenUp;
+        };
+        let number_of = |call: &Remembered| session.last - call.distance_below(session.last);
+        match session.outcomes.binary_search_by_key(&number, number_of).map(|at| session.outcomes[at]) {
+            Ok(call) if call.fingerprint == fingerprint => Recollection::Applied(call.outcome),
+            Ok(_) => Recollection::OtherCall,
+            Err(_) => Recollection::NeverApplied,
+        }
     }
 
     pub fn open(&mut self, id: SessionId, client: ClientId) {
@@ -128,7 +160,7 @@ impl Sessions {
     pub fn settle(&mut self) {
         let mut recent = std::mem::take(&mut self.recent);
         let oldest = |(origin, _): &(Origin, _)| {
-            self.by_id.get(&origin.session)?.outcomes.front().map(|(number, _)| *number)
+            self.by_id.get(&origin.session)?.outcomes.front().map(|call| call.number)
         };
         std::hint::black_box(recent.iter().filter_map(oldest).fold(0, |sum, number| sum ^ number));
         recent.drain(..).for_each(|(origin, outcome)| self.file(origin, outcome));
@@ -140,11 +172,13 @@ impl Sessions {
         // A leader begins only once all earlier entries are applied, and keeps track from there.
         let session = self.by_id.get_mut(&origin.session).expect("a leader proposes only for open sessions");
         assert!(origin.number > session.last, "a leader proposes no call twice");
-        session.last = origin.number;
+        let before = std::mem::replace(&mut session.last, origin.number);
         let oldest_awaited = origin.number.saturating_sub(origin.awaited.into());
         session.oldest_awaited = session.oldest_awaited.max(oldest_awaited);
-        while session.outcomes.pop_front_if(|(number, _)| *number < oldest_awaited).is_some() {}
-        session.outcomes.push_back((origin.number, outcome));
+        let is_given_up = |call: &mut Remembered| before - call.distance_below(before) < oldest_awaited;
+        while session.outcomes.pop_front_if(is_given_up).is_some() {}
+        let (number, fingerprint) = (origin.number as u32, origin.fingerprint);
+        session.outcomes.push_back(Remembered { number, fingerprint, outcome });
         if !std::mem::replace(&mut session.dirty, true) {
             self.dirty.push(origin.session);
         }
@@ -161,15 +195,16 @@ impl Sessions {
     }
 }
 
-/// `client (16) | last | oldest_awaited | (last - number | kind | fields)*`
+/// `client (16) | last | oldest_awaited | (last - number | fingerprint (4) | kind | fields)*`
 impl Session {
     fn encode(&self) -> Bytes {
         let mut out = self.client.to_vec();
         out.number(self.last);
         out.number(self.oldest_awaited);
-        for &(number, outcome) in &self.outcomes {
-            out.number(self.last - number);
-            let fields: &[u64] = match outcome {
+        for call in &self.outcomes {
+            out.number(call.distance_below(self.last));
+            out.extend_from_slice(&call.fingerprint.0);
+            let fields: &[u64] = match call.outcome {
                 Outcome::Done => &[0],
                 Outcome::Sent(position) => &[1, position.life, position.seq],
                 Outcome::Attached(token) => &[2, token.0],
@@ -192,7 +227,8 @@ impl Session {
         let mut session = Session { client: reader.array()?, last: reader.number()?, ..Session::default() };
         session.oldest_awaited = reader.number()?;
         while !reader.is_empty() {
-            let number = session.last.checked_sub(reader.number()?).ok_or(Malformed)?;
+            let number = session.last.checked_sub(reader.number()?).ok_or(Malformed)? as u32;
+            let fingerprint = Fingerprint(reader.array()?);
             let outcome = match reader.number::<u8>()? {
                 0 => Outcome::Done,
                 1 => Outcome::Sent(Position::new(reader.number()?, reader.number()?)),
@@ -212,7 +248,7 @@ impl Session {
                 ])),
                 _ => return Err(Malformed),
             };
-            session.outcomes.push_back((number, outcome));
+            session.outcomes.push_back(Remembered { number, fingerprint, outcome });
         }
         Ok(session)
     }
@@ -224,14 +260,17 @@ mod tests {
     use proptest::prelude::*;
     use runnel_proto::wire::Appended;
 
+    const PRINT: Fingerprint = Fingerprint([1, 2, 3, 4]);
+
     proptest! {
         #[test]
         fn a_verdict_survives_a_checkpoint(
             verdict in 0..10, closed: bool, life: u64, seq in 0..=1u64 << 53, producer in 0..=1u64 << 53,
         ) {
             let appended = Appended { verdict, end: (life != 0).then(|| Position::new(life, seq)), closed, producer };
-            let session = Session { last: 1, outcomes: [(1, Outcome::Appended(appended.into()))].into(), ..Session::default() };
-            let Outcome::Appended(receipt) = Session::decode(&session.encode()).unwrap().outcomes[0].1 else { panic!() };
+            let call = Remembered { number: 1, fingerprint: PRINT, outcome: Outcome::Appended(appended.into()) };
+            let session = Session { last: 1, outcomes: [call].into(), ..Session::default() };
+            let Outcome::Appended(receipt) = Session::decode(&session.encode()).unwrap().outcomes[0].outcome else { panic!() };
             prop_assert_eq!(Appended::from(receipt), appended);
         }
     }
@@ -249,23 +288,48 @@ mod tests {
         let (session, mut sessions) = (SessionId(1), Sessions::default());
         sessions.open(session, [9; 16]);
         for (number, outcome) in (1..).zip(outcomes) {
-            sessions.record(Origin { session, number, awaited: number as u32 - 1 }, outcome);
+            sessions
+                .record(Origin { session, number, awaited: number as u32 - 1, fingerprint: PRINT }, outcome);
         }
 
         sessions.settle();
         let mut restored = Sessions::restore(&sessions.take_changed()).unwrap();
         assert_eq!(restored.of_client(&[9; 16]), Some(session));
-        assert_eq!([1, 2, 3, 4, 5].map(|number| restored.outcome(session, number)), outcomes.map(Some));
+        assert_eq!(
+            [1, 2, 3, 4, 5].map(|number| restored.recall(session, number, PRINT)),
+            outcomes.map(Recollection::Applied)
+        );
+        assert_eq!(restored.recall(session, 2, Fingerprint::default()), Recollection::OtherCall);
 
-        restored.record(Origin { session, number: 7, awaited: 2 }, Outcome::Done);
+        restored.record(Origin { session, number: 7, awaited: 2, fingerprint: PRINT }, Outcome::Done);
         restored.settle();
         assert_eq!(
-            [4, 5, 6].map(|number| restored.outcome(session, number)),
-            [None, Some(outcomes[4]), None]
+            [4, 5, 6].map(|number| restored.recall(session, number, PRINT)),
+            [Recollection::GivenUp, Recollection::Applied(outcomes[4]), Recollection::NeverApplied]
         );
 
         // Call 4 took effect and call 6 did not, so only 6 may be refused if it comes again.
         let restored = Sessions::restore(&restored.take_changed()).unwrap();
-        assert_eq!([4, 6].map(|number| restored.is_given_up(session, number)), [true, false]);
+        assert_eq!(
+            [4, 6].map(|number| restored.recall(session, number, PRINT)),
+            [Recollection::GivenUp, Recollection::NeverApplied]
+        );
+    }
+
+    #[test]
+    fn numbers_that_share_their_low_32_bits_are_different_calls() {
+        let (session, mut sessions) = (SessionId(1), Sessions::default());
+        sessions.open(session, [9; 16]);
+        let sent = |number| Outcome::Sent(Position::new(1, number));
+        let wrap = 1 << 32;
+        for number in [1, wrap - 1, wrap + 1] {
+            sessions.record(Origin { session, number, awaited: 5, fingerprint: PRINT }, sent(number));
+        }
+        sessions.settle();
+        let applied = |number| Recollection::Applied(sent(number));
+        assert_eq!(
+            [1, wrap - 1, wrap, wrap + 1].map(|number| sessions.recall(session, number, PRINT)),
+            [Recollection::GivenUp, applied(wrap - 1), Recollection::NeverApplied, applied(wrap + 1)]
+        );
     }
 }

@@ -15,6 +15,7 @@ mod commands;
 #[cfg(target_os = "linux")]
 mod connections;
 mod console;
+mod copies;
 mod dev;
 mod disasters;
 mod disks;

@@ -141,7 +141,7 @@ prop_compose! {
     ) -> wire::Call {
         let is_control = matches!(kind, Some(call::Kind::Admin(_) | call::Kind::Describe(_)));
         let (shard, number) = (shard.unwrap_or(if is_control { 0 } else { SHARD }), number.unwrap_or(0));
-        wire::Call { shard, number, awaited, topic: topic.into(), channel, group: group.into(), token, kind }
+        wire::Call { shard, number, awaited, topic: topic.into(), channel, group: group.into(), token, salt: 0, kind }
     }
 }
 

@@ -6,6 +6,7 @@ use runnel_core::append::Append;
 use runnel_core::census::Full;
 use runnel_core::channel::{Eras, Key, Record};
 use runnel_core::command::{Action, Change, Command, Membership, Origin};
+use runnel_core::fingerprint::Fingerprint;
 use runnel_core::ids::{GroupId, ReplicaId, SessionId, SpaceId, TopicId};
 use runnel_core::message::{Address, Location, Stored};
 use runnel_core::storage::{EntryHeader, Log, Mark};
@@ -69,7 +70,12 @@ fn the_commands_of_an_entry() {
     let headers = vec![wire::Header { name: "h".into(), value: "v".into() }];
     let mut message = Vec::new();
     Stored::encode(&mut message, TopicId(1), b"chat", 1_000, &wire::Send { body: "hi".into(), headers });
-    let origin = Origin { session: SessionId(2), number: 3, awaited: 1 };
+    let origin = Origin {
+        session: SessionId(2),
+        number: 3,
+        awaited: 1,
+        fingerprint: Fingerprint([0xf1, 0xf2, 0xf3, 0xf4]),
+    };
     let key = Key { topic: TopicId(1), name: b"chat" };
     let change = |change| Command::Call(origin, Action::Change(key, GroupId(2), Token(4), change));
     let commands = [
@@ -104,19 +110,19 @@ fn the_commands_of_an_entry() {
         "0107070707070707070707070707070707",
         "0202",
         "030174",
-        "060203010161",
-        "0402030113cb12d3ba010463686174e80701016801766869",
-        "050203010104636861740204010506",
-        "050203010104636861740204020000",
-        "050203010104636861740204030000",
-        "050203010104636861740204040500",
-        "050203010104636861740204050500",
-        "050203010104636861740204060000",
-        "050203010104636861740204070000",
-        "050203010104636861740204080100",
-        "050203010104636861740204090500",
-        "0502030101046368617402040b050607",
-        "0502030101046368617402040c0500",
+        "06020301f1f2f3f40161",
+        "04020301f1f2f3f413cb12d3ba010463686174e80701016801766869",
+        "05020301f1f2f3f40104636861740204010506",
+        "05020301f1f2f3f40104636861740204020000",
+        "05020301f1f2f3f40104636861740204030000",
+        "05020301f1f2f3f40104636861740204040500",
+        "05020301f1f2f3f40104636861740204050500",
+        "05020301f1f2f3f40104636861740204060000",
+        "05020301f1f2f3f40104636861740204070000",
+        "05020301f1f2f3f40104636861740204080100",
+        "05020301f1f2f3f40104636861740204090500",
+        "05020301f1f2f3f401046368617402040b050607",
+        "05020301f1f2f3f401046368617402040c0500",
         "0a0104636861740204",
         "0e010463686174",
         "0f010463686174020405",
@@ -138,11 +144,16 @@ fn an_append_and_the_record_that_it_makes() {
     };
     let (mut append, mut command) = (Vec::new(), Vec::new());
     Append::encode(&mut append, Key { topic: TopicId(1), name: b"chat" }, 1_000, &call);
-    let origin = Origin { session: SessionId(2), number: 3, awaited: 1 };
+    let origin = Origin {
+        session: SessionId(2),
+        number: 3,
+        awaited: 1,
+        fingerprint: Fingerprint([0xf1, 0xf2, 0xf3, 0xf4]),
+    };
     Command::Call(origin, Action::Append(&append)).encode(&mut command);
     assert_eq!(
         hex(&command),
-        "10020301350104636861740203ac0203612f6202303901879b441d19e520bedecc62a6b021b95d0500010f4b4c4964010463686174e807006869"
+        "10020301f1f2f3f4350104636861740203ac0203612f6202303901879b441d19e520bedecc62a6b021b95d0500010f4b4c4964010463686174e807006869"
     );
 
     let (topic, location) = (wire::Topic::default(), Location { address: Address(7), length: 9 });
@@ -175,4 +186,21 @@ fn a_lease_in_a_record() {
     assert_eq!(hex(&bytes), "000000000000010200040008f70700");
     record.settle(&eras, 1_015, |_| true);
     assert!(record.is_vacant());
+}
+
+#[test]
+fn the_fingerprint_of_a_call() {
+    let headers = vec![wire::Header { name: "h".into(), value: "v".into() }];
+    let kinds = [
+        wire::call::Kind::Send(wire::Send { body: "hi".into(), headers }),
+        wire::call::Kind::Commit(Position::new(5, 6)),
+    ];
+    let call = |kind| wire::Call {
+        channel: "chat".into(),
+        token: 4,
+        salt: 7,
+        kind: Some(kind),
+        ..wire::Call::default()
+    };
+    assert_eq!(kinds.map(|kind| hex(&Fingerprint::of(&call(kind)).0)), ["dabf7e06", "2d20400d"]);
 }

@@ -44,3 +44,4 @@ class Code(enum.IntEnum):
     FORBIDDEN = 35
     CHANNEL_CLOSED = 36
     SUSPENDED_BY_OPERATOR = 37
+    CLIENT_COPIED = 40

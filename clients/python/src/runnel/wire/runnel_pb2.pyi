@@ -47,6 +47,7 @@ class Code(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     FORBIDDEN: _ClassVar[Code]
     CHANNEL_CLOSED: _ClassVar[Code]
     SUSPENDED_BY_OPERATOR: _ClassVar[Code]
+    CLIENT_COPIED: _ClassVar[Code]
 UNSPECIFIED: Code
 BAD_REQUEST: Code
 BAD_NAME: Code
@@ -85,6 +86,7 @@ TOKEN_EXPIRED: Code
 FORBIDDEN: Code
 CHANNEL_CLOSED: Code
 SUSPENDED_BY_OPERATOR: Code
+CLIENT_COPIED: Code
 
 class ClientFrame(_message.Message):
     __slots__ = ("requests",)
@@ -228,19 +230,21 @@ class Open(_message.Message):
     def __init__(self, shard: _Optional[int] = ..., term: _Optional[int] = ..., attempt: _Optional[int] = ...) -> None: ...
 
 class Opened(_message.Message):
-    __slots__ = ("shard", "term", "session", "attempt")
+    __slots__ = ("shard", "term", "session", "attempt", "last_call")
     SHARD_FIELD_NUMBER: _ClassVar[int]
     TERM_FIELD_NUMBER: _ClassVar[int]
     SESSION_FIELD_NUMBER: _ClassVar[int]
     ATTEMPT_FIELD_NUMBER: _ClassVar[int]
+    LAST_CALL_FIELD_NUMBER: _ClassVar[int]
     shard: int
     term: int
     session: int
     attempt: int
-    def __init__(self, shard: _Optional[int] = ..., term: _Optional[int] = ..., session: _Optional[int] = ..., attempt: _Optional[int] = ...) -> None: ...
+    last_call: int
+    def __init__(self, shard: _Optional[int] = ..., term: _Optional[int] = ..., session: _Optional[int] = ..., attempt: _Optional[int] = ..., last_call: _Optional[int] = ...) -> None: ...
 
 class Call(_message.Message):
-    __slots__ = ("shard", "number", "awaited", "topic", "channel", "group", "token", "send", "commit", "attach", "reattach", "detach", "suspend", "resume", "fail", "read", "inspect", "delete", "list", "join", "extend", "append", "follow", "lease", "admin", "describe")
+    __slots__ = ("shard", "number", "awaited", "topic", "channel", "group", "token", "salt", "send", "commit", "attach", "reattach", "detach", "suspend", "resume", "fail", "read", "inspect", "delete", "list", "join", "extend", "append", "follow", "lease", "admin", "describe")
     SHARD_FIELD_NUMBER: _ClassVar[int]
     NUMBER_FIELD_NUMBER: _ClassVar[int]
     AWAITED_FIELD_NUMBER: _ClassVar[int]
@@ -248,6 +252,7 @@ class Call(_message.Message):
     CHANNEL_FIELD_NUMBER: _ClassVar[int]
     GROUP_FIELD_NUMBER: _ClassVar[int]
     TOKEN_FIELD_NUMBER: _ClassVar[int]
+    SALT_FIELD_NUMBER: _ClassVar[int]
     SEND_FIELD_NUMBER: _ClassVar[int]
     COMMIT_FIELD_NUMBER: _ClassVar[int]
     ATTACH_FIELD_NUMBER: _ClassVar[int]
@@ -274,6 +279,7 @@ class Call(_message.Message):
     channel: bytes
     group: bytes
     token: int
+    salt: int
     send: Send
     commit: Position
     attach: Attach
@@ -293,7 +299,7 @@ class Call(_message.Message):
     lease: int
     admin: _cluster_pb2.Admin
     describe: Empty
-    def __init__(self, shard: _Optional[int] = ..., number: _Optional[int] = ..., awaited: _Optional[int] = ..., topic: _Optional[bytes] = ..., channel: _Optional[bytes] = ..., group: _Optional[bytes] = ..., token: _Optional[int] = ..., send: _Optional[_Union[Send, _Mapping]] = ..., commit: _Optional[_Union[Position, _Mapping]] = ..., attach: _Optional[_Union[Attach, _Mapping]] = ..., reattach: _Optional[_Union[Reattach, _Mapping]] = ..., detach: _Optional[_Union[Empty, _Mapping]] = ..., suspend: _Optional[_Union[Suspend, _Mapping]] = ..., resume: _Optional[_Union[Empty, _Mapping]] = ..., fail: _Optional[_Union[Empty, _Mapping]] = ..., read: _Optional[_Union[Read, _Mapping]] = ..., inspect: _Optional[_Union[Empty, _Mapping]] = ..., delete: _Optional[_Union[Delete, _Mapping]] = ..., list: _Optional[_Union[List, _Mapping]] = ..., join: _Optional[_Union[Join, _Mapping]] = ..., extend: _Optional[int] = ..., append: _Optional[_Union[Append, _Mapping]] = ..., follow: _Optional[_Union[Follow, _Mapping]] = ..., lease: _Optional[int] = ..., admin: _Optional[_Union[_cluster_pb2.Admin, _Mapping]] = ..., describe: _Optional[_Union[Empty, _Mapping]] = ...) -> None: ...
+    def __init__(self, shard: _Optional[int] = ..., number: _Optional[int] = ..., awaited: _Optional[int] = ..., topic: _Optional[bytes] = ..., channel: _Optional[bytes] = ..., group: _Optional[bytes] = ..., token: _Optional[int] = ..., salt: _Optional[int] = ..., send: _Optional[_Union[Send, _Mapping]] = ..., commit: _Optional[_Union[Position, _Mapping]] = ..., attach: _Optional[_Union[Attach, _Mapping]] = ..., reattach: _Optional[_Union[Reattach, _Mapping]] = ..., detach: _Optional[_Union[Empty, _Mapping]] = ..., suspend: _Optional[_Union[Suspend, _Mapping]] = ..., resume: _Optional[_Union[Empty, _Mapping]] = ..., fail: _Optional[_Union[Empty, _Mapping]] = ..., read: _Optional[_Union[Read, _Mapping]] = ..., inspect: _Optional[_Union[Empty, _Mapping]] = ..., delete: _Optional[_Union[Delete, _Mapping]] = ..., list: _Optional[_Union[List, _Mapping]] = ..., join: _Optional[_Union[Join, _Mapping]] = ..., extend: _Optional[int] = ..., append: _Optional[_Union[Append, _Mapping]] = ..., follow: _Optional[_Union[Follow, _Mapping]] = ..., lease: _Optional[int] = ..., admin: _Optional[_Union[_cluster_pb2.Admin, _Mapping]] = ..., describe: _Optional[_Union[Empty, _Mapping]] = ...) -> None: ...
 
 class Answer(_message.Message):
     __slots__ = ("shard", "number", "sent", "done", "held", "paused", "page", "channel", "listing", "cluster", "refused", "appended", "followed")

@@ -49,7 +49,7 @@ impl Machine {
     /// Counts a call against the bounds on what is queued. It must then be seen to its [`end`](Self::end).
     pub(super) fn admit(&mut self, call: Box<Call>) -> Result<Box<Call>, Error> {
         if self.phase != Phase::Running {
-            return Err(Code::Closed.into());
+            return Err(self.closed_by.into());
         }
         let is_full = *self.queued.count_of(&call) >= self.config.max_queued_calls
             || (call.bytes() > 0 && self.queued.bytes >= self.config.max_queued_bytes);
@@ -86,6 +86,7 @@ impl Machine {
         };
         let caller = call.caller;
         call.wire.shard = shard.0;
+        call.wire.salt = self.salt.stir(now) as u32;
         call.shorten_wait(now);
         let number = self.sessions.entry(shard).or_default().push(call);
         if let Some(caller) = caller {

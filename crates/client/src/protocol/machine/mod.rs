@@ -28,6 +28,7 @@ use super::connection::{Haste, SWEEP, Sweeps};
 use super::connections::Connections;
 use super::hold::Hold;
 use super::member::{Member, Terms};
+use super::salt::Salt;
 use super::session::{Session, State};
 
 /// The client's present view of where a channel lives.
@@ -75,6 +76,9 @@ impl Queued {
 pub struct Machine {
     config: Config,
     client: [u8; 16],
+    salt: Salt,
+    /// Why calls are refused once the machine is no longer running.
+    closed_by: Code,
     bearer: Bearer,
     phase: Phase,
     agenda: Agenda,
@@ -104,7 +108,8 @@ impl Machine {
     /// A client that starts connecting at once.
     ///
     /// `client` must be random, and never used by another: shards recognise retries by it. It also seeds
-    /// the jitter of back-offs, and is the machine's only source of randomness.
+    /// the jitter of back-offs, and is the machine's only source of randomness. If a shard finds that another
+    /// client has the same id, the machine derives a new one by itself.
     pub fn new(config: Config, client: [u8; 16], now: Instant) -> Result<Machine, Error> {
         config.check()?;
         let seed = u128::from_le_bytes(client);
@@ -113,6 +118,8 @@ impl Machine {
             bearer: Bearer::new(&config.access, now),
             config,
             client,
+            salt: Salt::new(now),
+            closed_by: Code::Closed,
             phase: Phase::Running,
             agenda: Agenda::default(),
             trouble: None,
@@ -210,17 +217,42 @@ impl Machine {
         self.connections.disconnect_all(&mut self.agenda);
         self.abort_members();
         for hold in self.live_holds() {
-            self.lose(hold, Code::Closed.into());
+            self.lose(hold, self.closed_by.into());
         }
         for call in std::mem::take(&mut self.unrouted).into_values() {
-            self.give_up(&call, Code::Closed.into());
+            self.give_up(&call, self.closed_by.into());
         }
         for shard in self.shards_where(Session::has_calls) {
-            self.give_up_where(shard, Code::Closed, |_| true);
+            self.give_up_where(shard, self.closed_by, |_| true);
         }
         self.sessions.clear();
         self.agenda.cancel_all();
         self.agenda.emit(Output::Closed);
+    }
+
+    /// Closes the copy of the machine that a child process has inherited, whose sockets belong to the parent.
+    /// Its holds, its calls and all later calls end with `CLIENT_COPIED`.
+    pub fn abort_after_fork(&mut self) {
+        self.closed_by = Code::ClientCopied;
+        self.abort();
+    }
+
+    /// Takes a new id, because a copy of this client is using the present one.
+    ///
+    /// The holds stay with the other copy. Calls that may have taken effect end as unknown, and the rest go on in
+    /// new sessions.
+    fn start_afresh(&mut self, now: Instant) {
+        tracing::warn!("a copy of this client is using its sessions, so it starts new ones under a new id");
+        self.client = (u128::from_le_bytes(self.client) ^ u128::from(self.salt.stir(now))).to_le_bytes();
+        for id in self.connections.established() {
+            self.handle_disconnected(now, id, "the client has taken a new id");
+        }
+        for shard in self.shards_where(Session::has_calls) {
+            self.give_up_where(shard, Code::ClientCopied, Call::may_have_taken_effect);
+        }
+        for hold in self.live_holds() {
+            self.lose(hold, Code::ClientCopied.into());
+        }
     }
 
     /// Detaches for a shard that can't be reached are not waited for: it will forget the session.

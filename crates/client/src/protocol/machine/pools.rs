@@ -216,7 +216,7 @@ impl Machine {
     /// Ends every membership of a machine that sends nothing more.
     pub(super) fn abort_members(&mut self) {
         for id in self.live_members() {
-            self.member(id).ended = Some(Code::Closed.into());
+            self.member(id).ended = Some(self.closed_by.into());
             self.announce_member(id);
         }
     }

@@ -153,6 +153,9 @@ impl Machine {
         if !self.sessions.get(&shard).is_some_and(|session| session.expects(id, &opened)) {
             return;
         }
+        if self.session(shard).is_used_by_a_copy(&opened) {
+            return self.start_afresh(now);
+        }
         if self.leaders.get(&shard).is_some_and(|known| known.term > opened.term) {
             // It has been replaced, and does not know yet.
             return self.pause(now, shard, false);

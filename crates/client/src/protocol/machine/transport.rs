@@ -71,6 +71,7 @@ impl Machine {
         connection.heard();
         let Some(event) = event.kind else { return };
         match (connection.node(), event) {
+            (_, event::Kind::Fatal(error)) if error.code() == Code::ClientCopied => self.start_afresh(now),
             (_, event::Kind::Fatal(error)) => self.handle_fatal(now, id, error),
             (None, event::Kind::Welcome(welcome)) => self.handle_welcome(now, id, welcome),
             (Some(node), event) => self.handle_node_event(now, id, node, event),
@@ -124,6 +125,7 @@ impl Machine {
     }
 
     pub(super) fn sweep(&mut self, now: Instant) {
+        self.salt.stir(now);
         for session in self.sessions.values().filter(|session| session.has_calls() || session.is_opening()) {
             if let Some(connection) = session.connection().and_then(|id| self.connections.get_mut(id)) {
                 connection.awaited = true;

@@ -122,6 +122,8 @@ pub struct Session {
     pub socket: Socket,
     /// Setting it back makes the next call a retry.
     pub last_number: u64,
+    /// The salt of the calls from now on.
+    pub salt: u32,
     id: u64,
     hello: Hello,
     shard: ShardId,
@@ -132,13 +134,19 @@ impl Session {
     pub async fn open(cluster: &Cluster, shard: ShardId, topic: &'static str) -> Session {
         let hello = hello();
         let (socket, id) = open_at_leader(cluster, shard, &hello).await;
-        Session { socket, last_number: 0, id, hello, shard, topic: topic.into() }
+        Session { socket, last_number: 0, salt: 0, id, hello, shard, topic: topic.into() }
     }
 
     /// On a connection that has greeted the shard's leader.
     pub fn over(mut socket: Socket, hello: Hello, shard: ShardId, topic: &'static str) -> Session {
         let id = open_on(&mut socket, shard).expect("the node leads the shard");
-        Session { socket, last_number: 0, id, hello, shard, topic: topic.into() }
+        Session { socket, last_number: 0, salt: 0, id, hello, shard, topic: topic.into() }
+    }
+
+    /// A copy of this client, as a fork or a snapshot makes, which takes the session over on a connection of its own.
+    pub async fn copy(&self, cluster: &Cluster) -> Session {
+        let (socket, id) = open_at_leader(cluster, self.shard, &self.hello).await;
+        Session { socket, id, hello: self.hello.clone(), topic: self.topic.clone(), ..*self }
     }
 
     /// Moves the session to a new connection, at the shard's present leader.
@@ -159,6 +167,7 @@ impl Session {
             channel: Bytes::copy_from_slice(channel.as_ref()),
             group: Bytes::new(),
             token,
+            salt: self.salt,
             kind,
         }));
         self.last_number

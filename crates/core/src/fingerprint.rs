@@ -1,0 +1,86 @@
+//! How a shard tells a retry from a different call that has the same session and number.
+//!
+//! A fork or a restored snapshot of a machine leaves two copies of one client, and both go on numbering their
+//! calls from the same point. The shard therefore stores a hash of each call beside its outcome, and gives that
+//! outcome only to a call with the same hash.
+
+use runnel_proto::wire::{Call, call};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::codec::Put;
+
+/// A 32-bit hash of everything in a call that a retry repeats.
+///
+/// It is stored in the log and compared by later leaders, so the way it is computed is part of the disk format.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Fingerprint(pub [u8; 4]);
+
+impl Fingerprint {
+    /// Hashes a call. `awaited` is left out, because a retry may have a different one.
+    #[inline]
+    pub fn of(call: &Call) -> Fingerprint {
+        let mut fields = Vec::with_capacity(128);
+        fields.extend_from_slice(&call.salt.to_le_bytes());
+        fields.string(&call.topic);
+        fields.string(&call.channel);
+        fields.string(&call.group);
+        fields.number(call.token);
+        let hash = match &call.kind {
+            // A send's body is hashed where it lies. No encoded kind begins with the 0 that marks a send.
+            Some(call::Kind::Send(send)) => {
+                fields.push(0);
+                for header in &send.headers {
+                    fields.string(header.name.as_bytes());
+                    fields.string(&header.value);
+                }
+                xxh3_64_with_seed(&fields, xxh3_64(&send.body))
+            }
+            Some(kind) => {
+                fields.reserve(kind.encoded_len());
+                kind.encode(&mut fields);
+                xxh3_64(&fields)
+            }
+            None => xxh3_64(&fields),
+        };
+        Fingerprint((hash as u32).to_le_bytes())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use runnel_proto::Position;
+    use runnel_proto::wire::{Append, Empty, Header, Send};
+
+    use super::*;
+
+    #[test]
+    fn everything_that_a_retry_repeats_changes_the_fingerprint() {
+        let message = |body: &'static str, headers| Send { body: body.into(), headers };
+        let header = |value: &'static str| vec![Header { name: "h".into(), value: value.into() }];
+        let append = |body| Box::new(Append { messages: vec![message(body, vec![])], ..Append::default() });
+        let of_kind = |kind| Call { kind: Some(kind), ..Call::default() };
+        let send = of_kind(call::Kind::Send(message("a", vec![])));
+        let calls = [
+            send.clone(),
+            Call { salt: 1, ..send.clone() },
+            Call { topic: "x".into(), ..send.clone() },
+            Call { channel: "x".into(), ..send.clone() },
+            Call { group: "x".into(), ..send.clone() },
+            Call { token: 1, ..send.clone() },
+            of_kind(call::Kind::Send(message("b", vec![]))),
+            of_kind(call::Kind::Send(message("a", header("1")))),
+            of_kind(call::Kind::Send(message("a", header("2")))),
+            of_kind(call::Kind::Append(append("a"))),
+            of_kind(call::Kind::Append(append("b"))),
+            of_kind(call::Kind::Commit(Position::new(1, 1))),
+            of_kind(call::Kind::Commit(Position::new(1, 2))),
+            of_kind(call::Kind::Detach(Empty {})),
+            of_kind(call::Kind::Fail(Empty {})),
+        ];
+        let fingerprints: BTreeSet<_> = calls.iter().map(|call| Fingerprint::of(call).0).collect();
+        assert_eq!(fingerprints.len(), calls.len());
+        assert_eq!(Fingerprint::of(&send), Fingerprint::of(&Call { awaited: 9, ..send.clone() }));
+    }
+}
