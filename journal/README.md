@@ -45,6 +45,7 @@ When you add an entry, add one line for it under its subject.
 - [076](076-what-a-restart-waits-for.md) Why a restart became slower with uptime, and the fix.
 - [146](146-pages-of-a-former-life.md) A recycled segment is evicted from the page cache, because its old pages inflated the writes.
 - [148](148-a-merge-that-does-not-fit.md) What a node does when an index compaction does not fit on the disk.
+- [184](184-cutting-the-power-of-real-processes.md) A preloaded library lets tests of the real binary discard everything that was not synced.
 
 ## Latency and CPU
 

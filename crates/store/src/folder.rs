@@ -5,6 +5,7 @@
 
 use std::fs;
 use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use prost::Message;
@@ -84,7 +85,9 @@ impl Folder {
         let path = std::path::absolute(path)?;
         if !path.try_exists()? {
             fs::create_dir_all(&path)?;
-            path.parent().map_or(Ok(()), sync_directory)?;
+        }
+        if !path.join(IDENTITY).try_exists()? {
+            sync_ancestors(&path)?;
         }
         refuse_foreign(&path)?;
         refuse_other_format(&path)?;
@@ -168,6 +171,24 @@ impl Folder {
         if_present(fs::remove_dir_all(self.path.join(SET_ASIDE)))?;
         Ok(())
     }
+}
+
+/// Makes the path to a blank data folder durable. Any directory on it may have just been created, by this
+/// process, by one that was killed, or by an operator, and a power cut would take the whole folder with it.
+fn sync_ancestors(folder: &Path) -> io::Result<()> {
+    let folder = folder.canonicalize()?;
+    let device = folder.metadata()?.dev();
+    for ancestor in folder.ancestors().skip(1) {
+        if ancestor.metadata()?.dev() != device {
+            break;
+        }
+        match sync_directory(ancestor) {
+            // A node may be allowed to pass through a directory that it may not open.
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {}
+            result => result?,
+        }
+    }
+    Ok(())
 }
 
 /// A mistyped `--data` must not scatter files among somebody's own.

@@ -55,6 +55,8 @@ pub struct Options {
     pub data: Option<PathBuf>,
     /// Further arguments of every `runnel serve`.
     pub serve_args: Vec<OsString>,
+    /// Further environment variables of every `runnel serve`.
+    pub environment: Vec<(OsString, OsString)>,
     /// The cores that the nodes share. Empty means those of the calling thread.
     pub cores: Vec<usize>,
     /// The nodes speak TLS, with certificates that are made for them.
@@ -74,6 +76,7 @@ impl Options {
             zones: 0,
             data: None,
             serve_args: vec![],
+            environment: vec![],
             cores: vec![],
             tls: false,
             as_node: false,
@@ -270,7 +273,7 @@ impl LocalCluster {
         if self.options.tls {
             command.arg("--tls").arg(self.certificates_of(node));
         }
-        command.args(&self.options.serve_args);
+        command.args(&self.options.serve_args).envs(self.options.environment.iter().cloned());
         command
     }
 

@@ -1,7 +1,6 @@
 //! Nodes are killed, paused and restarted under load, and nothing that was acknowledged is lost.
 //!
-//! SIGKILL stands for a loss of power here, though it spares the page cache. What only a real power cut
-//! drops, the unsynced writes, is the simulator's to test.
+//! SIGKILL spares what a node has written and not synced. The tests in `power.rs` discard that too.
 
 use futures_util::future::try_join_all;
 use runnel_client::{NodeId, NodeState, ShardId};
@@ -70,29 +69,7 @@ async fn a_killed_and_restarted_cluster_loses_no_message_position_or_suspension(
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn all_replicas_lose_power_just_after_an_acknowledgment() {
-    let mut cluster = Cluster::start(3);
-    let mut acknowledged = vec![];
-    for _ in 0..5 {
-        let client = cluster.client().await;
-        acknowledged.push(client.send("chat", "hello").await.unwrap());
-        cluster.kill_all();
-        client.abort();
-        cluster.start_all();
-
-        let client = cluster.client().await;
-        assert_eq!(positions(&read_all(&client, "chat").await), acknowledged);
-        let (hold, last) = (client.attach("chat").await.unwrap(), acknowledged[acknowledged.len() - 1]);
-        hold.commit(last).await.unwrap();
-        cluster.kill_all();
-        client.abort();
-        cluster.start_all();
-        assert_eq!(group(&cluster.client().await, "chat").await.committed, Some(last));
-    }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn c_is_paused_a_and_b_commit_b_loses_power_a_is_paused_c_resumes() {
+async fn c_is_paused_a_and_b_commit_b_is_killed_a_is_paused_c_resumes() {
     let mut cluster = Cluster::start(3);
     let [a, b, c] = [1, 2, 3].map(NodeId);
     let client = cluster.client().await;
@@ -180,21 +157,6 @@ async fn with_one_of_three_away_a_restarted_node_waits_says_why_and_is_freed_by_
     ledger.verify(&client).await;
     ledger.write(&client).await;
     cluster.start_node(away).unwrap();
-    cluster.until_whole();
-    ledger.verify(&client).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn five_nodes_that_all_lost_power_come_back_unaided_with_one_missing() {
-    let mut cluster = Cluster::start(5);
-    let client = cluster.client().await;
-    let mut ledger = Ledger::new(&client, "chat").await;
-    ledger.write(&client).await;
-    cluster.kill_all();
-    cluster.nodes().skip(1).for_each(|node| cluster.start_node(node).unwrap());
-    ledger.verify(&client).await;
-    ledger.write(&client).await;
-    cluster.start_node(NodeId(1)).unwrap();
     cluster.until_whole();
     ledger.verify(&client).await;
 }

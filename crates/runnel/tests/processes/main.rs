@@ -48,6 +48,8 @@ mod pauses;
 mod pods;
 mod pools;
 #[cfg(target_os = "linux")]
+mod power;
+#[cfg(target_os = "linux")]
 mod refounding;
 mod rights;
 mod scenarios;

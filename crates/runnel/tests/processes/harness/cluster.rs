@@ -116,7 +116,9 @@ impl Cluster {
 
     /// Freezes all before it kills any, so that none sees another go.
     pub fn kill_all(&mut self) {
-        self.nodes().for_each(|node| self.pause(node).unwrap());
+        for node in self.nodes().filter(|&node| self.pid(node).is_some()) {
+            self.pause(node).unwrap();
+        }
         self.nodes().for_each(|node| self.kill(node).unwrap());
     }
 

@@ -12,6 +12,8 @@ mod members;
 pub mod program;
 mod steps;
 mod traffic;
+#[cfg(target_os = "linux")]
+pub mod volatile_disk;
 mod waiting;
 pub mod web;
 pub mod wire;
