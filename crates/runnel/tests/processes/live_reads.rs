@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::net::{SocketAddr, TcpStream};
+use std::ops::Range;
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -58,12 +59,21 @@ fn numbers(event: &Event) -> Vec<u64> {
     messages.iter().map(|message| message.as_u64().or(message[0].as_u64()).unwrap()).collect()
 }
 
-async fn take_numbers(events: &mut Events, wanted: std::ops::Range<u64>) {
+/// Takes exactly the messages with these numbers. The last of them must be the last that has been sent.
+async fn take_numbers(events: &mut Events, wanted: Range<u64>) {
+    assert_eq!(take_at_least(events, wanted.clone()).await, wanted.end);
+}
+
+/// Takes whole events until it has the messages with these numbers, and returns the number that comes next.
+/// All that it takes must be in order, with no gap and no repetition.
+async fn take_at_least(events: &mut Events, wanted: Range<u64>) -> u64 {
     let mut taken = vec![];
     while taken.len() < wanted.clone().count() {
         taken.extend(numbers(&until_event(events, "data").await));
     }
-    assert_eq!(taken, Vec::from_iter(wanted));
+    let end = wanted.start + taken.len() as u64;
+    assert_eq!(taken, Vec::from_iter(wanted.start..end));
+    end
 }
 
 async fn assert_ends_with(events: &mut Events, code: &str) {
@@ -178,8 +188,9 @@ async fn readers_that_stop_hold_one_piece_each_hinder_nobody_and_are_cut() {
         }
     };
     let wake = async {
-        take_numbers(&mut prompt, 0..COUNT / 4).await;
-        tokio::join!(take_numbers(&mut prompt, COUNT / 4..COUNT), take_numbers(&mut late, 0..COUNT))
+        // An event has as many messages as were waiting, so it need not end exactly at the quarter.
+        let taken = take_at_least(&mut prompt, 0..COUNT / 4).await;
+        tokio::join!(take_numbers(&mut prompt, taken..COUNT), take_numbers(&mut late, 0..COUNT))
     };
     let watch = async {
         let mut most: f64 = 0.0;
