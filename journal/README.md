@@ -23,6 +23,7 @@ When you add an entry, add one line for it under its subject.
 - [089](089-waiting-for-clients.md) A restarted node takes over leadership only after its clients have reconnected to it.
 - [098](098-stopping-without-a-stall.md) How a node transfers leadership when it is stopped, without stalling its channels.
 - [161](161-a-pause-within-a-turn.md) The event loop reads the clock after the sockets, so that a paused process cannot backdate calls.
+- [180](180-quarantine-for-clocks-that-leap.md) A wall clock that the monotonic clock contradicts has no vote on the time for ten minutes, also across restarts.
 
 ## Lost, old and damaged disks
 

@@ -136,6 +136,28 @@ tests:
           - exp_labels: { severity: warning }
             exp_annotations: { summary: "Shards keep losing their leaders" }
 
+  - name: a leap of a clock is told at once, however short, and for as long as it lasts
+    interval: 1m
+    input_series:
+      - { series: 'runnel_clock_leaps_total{instance="a"}', values: 0 0 1x30 }
+      - { series: 'runnel_clock_error_seconds{instance="a"}', values: 0x32 }
+      - { series: 'runnel_clock_leaps_total{instance="b"}', values: 0 0 1x30 }
+      - { series: 'runnel_clock_error_seconds{instance="b"}', values: 0 0 86400x30 }
+    alert_rule_test:
+      - { alertname: RunnelClockLeapt, eval_time: 1m }
+      - alertname: RunnelClockLeapt
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: a }
+            exp_annotations: { summary: "The wall clock of a has leapt away from the cluster's time" }
+          - exp_labels: { severity: critical, instance: b }
+            exp_annotations: { summary: "The wall clock of b has leapt away from the cluster's time" }
+      - alertname: RunnelClockLeapt
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: b }
+            exp_annotations: { summary: "The wall clock of b has leapt away from the cluster's time" }
+
   - name: damage is told though it is repaired
     interval: 1m
     input_series:

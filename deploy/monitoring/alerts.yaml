@@ -79,6 +79,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has found damage on its disk"
 
+      # The counter catches a leap that began and ended between two scrapes.
+      - alert: RunnelClockLeapt
+        expr: runnel_clock_error_seconds > 0 or increase(runnel_clock_leaps_total[15m]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "The wall clock of {{ $labels.instance }} has leapt away from the cluster's time"
+
       - alert: RunnelChannelsParked
         expr: sum by (job, topic) (runnel_parked_channels) > 0
         for: 5m

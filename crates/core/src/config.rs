@@ -6,6 +6,15 @@ use std::time::Duration;
 /// A reading of the node's monotonic clock.
 pub type Instant = Duration;
 
+/// One boot of a machine. The machine's uptime lets two processes of the same boot compare their monotonic clocks.
+#[derive(Clone, Copy, Debug)]
+pub struct Boot {
+    /// Differs for every machine and every boot.
+    pub id: u64,
+    /// The machine's uptime at the moment when this process's monotonic clock read zero.
+    pub uptime_at_zero: Duration,
+}
+
 const fn millis(millis: u64) -> Duration {
     Duration::from_millis(millis)
 }

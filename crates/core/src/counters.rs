@@ -97,6 +97,8 @@ counters! {
     ticks,
     /// Ticks at which too few witnesses had recorded this node's writes.
     unwitnessed_ticks,
+    /// Times that this node's wall clock has leapt away from the cluster's time.
+    clock_leaps,
     /// Records looked up in the index.
     loads,
     /// Records dropped from the channel tables.

@@ -1,5 +1,5 @@
 //! What a node writes to its log besides entries: its replicas and their votes, its testimony as a
-//! witness, and its description of the cluster.
+//! witness, its description of the cluster, and its clock.
 //!
 //! A later note overrides an earlier one, item by item. Each checkpoint begins by writing all of it
 //! afresh, so recovery never needs a note from before that.
@@ -28,6 +28,31 @@ pub struct Note {
     /// What each of this node's witnesses has recorded of it, if this is not empty.
     #[prost(message, repeated, tag = "6")]
     pub entrusted: Vec<Witnessed>,
+    #[prost(message, optional, tag = "15")]
+    pub clock: Option<SavedClock>,
+}
+
+/// What a node knew of the time of day at one moment. A later process can use it until the machine reboots.
+#[derive(Clone, Copy, PartialEq, Eq, Message)]
+pub struct SavedClock {
+    /// The [id of the boot](crate::config::Boot::id).
+    #[prost(fixed64, tag = "1")]
+    pub boot: u64,
+    /// The machine's uptime at that moment.
+    #[prost(uint64, tag = "2")]
+    pub uptime_micros: u64,
+    /// The earliest that the time of day could be, in milliseconds since the Unix epoch.
+    #[prost(uint64, tag = "3")]
+    pub earliest: u64,
+    /// The latest that the time of day could be.
+    #[prost(uint64, tag = "4")]
+    pub latest: u64,
+    /// What the node's wall clock showed.
+    #[prost(uint64, tag = "5")]
+    pub wall: u64,
+    /// What the wall clock showed when its present leap began, if it had leapt.
+    #[prost(uint64, optional, tag = "6")]
+    pub leap_began: Option<u64>,
 }
 
 /// This node's replica of a shard.

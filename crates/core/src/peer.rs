@@ -79,6 +79,9 @@ pub struct Beat {
     /// The latest.
     #[prost(uint64, tag = "15")]
     pub latest: u64,
+    /// False if `earliest` and `latest` are provisional: they may be very wide, and serve only to expose a leap.
+    #[prost(bool, tag = "40")]
+    pub is_clock_set: bool,
     /// The sender's disk, once it has begun a run.
     #[prost(message, required, tag = "5")]
     pub mark: Mark,
@@ -169,6 +172,8 @@ pub enum Trust {
     Right = 1,
     /// It has jumped or been outvoted, and has not agreed with others since.
     Wrong = 2,
+    /// The node's monotonic clock contradicts its wall clock, and has done so for less than ten minutes.
+    Quarantined = 3,
 }
 
 /// A reading of one process's monotonic clock.

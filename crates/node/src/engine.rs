@@ -24,6 +24,7 @@ use crate::membership::Membership;
 use crate::network::{Dialled, Network};
 use crate::pace::Pace;
 use crate::sentry::{Finding, Sentry};
+use crate::uptime::MonotonicClock;
 use crate::{Config, Error, Vitals};
 
 const WAKER: Token = Token(usize::MAX);
@@ -64,7 +65,6 @@ struct Engine<'a> {
     poll: Poll,
     mailbox: Mailbox,
     news: Receiver<News>,
-    started: Instant,
     was_whole: bool,
 }
 
@@ -78,7 +78,7 @@ pub fn run(
     membership: &mut Membership,
     stop: &AtomicBool,
 ) -> Result<(), Error> {
-    let started = Instant::now();
+    let clock = MonotonicClock::start();
     let node = membership.node;
     let Opened { store, buffer, writer, recovered } = folder.open(Options::default())?;
     if !recovered.log.iter().all(notes::is_readable) {
@@ -88,10 +88,17 @@ pub fn run(
     limits.cache_bytes = config.cache_bytes.unwrap_or(limits.cache_bytes);
     limits.move_bytes_per_second = config.move_rate.unwrap_or(limits.move_bytes_per_second);
     (limits.needs_tokens, limits.per_connection) = (config.token_keys.is_some(), config.per_connection);
-    let start =
-        Start { config: limits, cluster, node, disk: disk_id, seed: rand::random(), now: started.elapsed() };
+    let start = Start {
+        config: limits,
+        cluster,
+        node,
+        disk: disk_id,
+        seed: rand::random(),
+        now: clock.elapsed(),
+        boot: clock.boot(),
+    };
     let broker = Broker::start(start, recovered).map_err(runnel_store::Error::Damaged)?;
-    tracing::info!(node = node.0, address = config.address(), took = ?started.elapsed(), "recovered");
+    tracing::info!(node = node.0, address = config.address(), took = ?clock.elapsed(), "recovered");
 
     let poll = Poll::new()?;
     let (sender, news) = crossbeam_channel::unbounded();
@@ -103,7 +110,7 @@ pub fn run(
     let runner = mailbox.clone();
     let post = |keys| Sentry::post(keys, move |finding| runner.post(News::Found(finding)));
     let sentry = config.token_keys.clone().map(post).transpose()?;
-    let network = Network::new(poll.registry().try_clone()?, listener, node, config, started)?;
+    let network = Network::new(poll.registry().try_clone()?, listener, node, config, clock)?;
     std::thread::scope(|scope| {
         let (reporter, syncer) = (mailbox.clone(), mailbox.clone());
         let disk = Disk::start(
@@ -126,7 +133,6 @@ pub fn run(
             poll,
             mailbox,
             news,
-            started,
             was_whole,
         }
         .run(membership, &config.vitals, stop)
@@ -143,12 +149,12 @@ impl Engine<'_> {
             let idle = if self.network.has_input() {
                 Duration::ZERO
             } else {
-                self.broker.next_turn_at().saturating_sub(self.started.elapsed())
+                self.broker.next_turn_at().saturating_sub(self.network.elapsed())
             };
             if !idle.is_zero() {
                 pace.gather();
             }
-            let idle = idle.min(self.broker.next_turn_at().saturating_sub(self.started.elapsed()));
+            let idle = idle.min(self.broker.next_turn_at().saturating_sub(self.network.elapsed()));
             match self.poll.poll(&mut events, Some(idle)) {
                 Err(error) if error.kind() == ErrorKind::Interrupted => continue,
                 result => result?,

@@ -22,6 +22,7 @@ mod pace;
 mod queue;
 mod scribes;
 mod sentry;
+mod uptime;
 mod versions;
 mod vitals;
 

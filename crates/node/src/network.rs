@@ -30,6 +30,7 @@ use crate::link::{Line, Link};
 use crate::lobby::{Lobby, Ticket};
 use crate::overload::Overload;
 use crate::scribes::Scribes;
+use crate::uptime::MonotonicClock;
 use crate::versions::Complaints;
 use crate::{Config, Limits};
 
@@ -134,8 +135,8 @@ pub struct Network {
     overload: Overload,
     scribes: Scribes,
     scratch: Vec<u8>,
-    /// Where the broker's monotonic clock began, and what it was last told.
-    started: Instant,
+    clock: MonotonicClock,
+    /// When the broker was last told the time.
     now: Instant,
 }
 
@@ -145,7 +146,7 @@ impl Network {
         listener: std::net::TcpListener,
         node: NodeId,
         config: &Config,
-        started: Instant,
+        clock: MonotonicClock,
     ) -> io::Result<Network> {
         let own_ip = listener.local_addr()?.ip();
         let mut listener = config.tls.is_none().then(|| TcpListener::from_std(listener));
@@ -177,7 +178,7 @@ impl Network {
             overload: Overload::default(),
             scribes: Scribes::start()?,
             scratch: vec![0; READ_BYTES],
-            started,
+            clock,
             now: Instant::now(),
         })
     }
@@ -186,8 +187,13 @@ impl Network {
     pub fn tell_time(&mut self, broker: &mut Broker) -> Instant {
         self.now = Instant::now();
         let wall = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
-        broker.set_time(self.now - self.started, wall.as_millis() as u64);
+        broker.set_time(self.clock.read(self.now), wall.as_millis() as u64);
         self.now
+    }
+
+    /// The present on the broker's monotonic clock.
+    pub fn elapsed(&self) -> Duration {
+        self.clock.elapsed()
     }
 
     /// Whether some socket has been left with bytes in it.

@@ -31,9 +31,9 @@ mod workload;
 mod world;
 
 pub use coverage::Coverage;
-pub use record::Subject;
+pub use record::{EPOCH, Subject};
 pub use run::{
-    CHANGING, Campaign, Failure, POOLED, RESTORING, STREAMING, Transcript, simulate, simulate_all,
+    CHANGING, Campaign, Failure, LEAPING, POOLED, RESTORING, STREAMING, Transcript, simulate, simulate_all,
 };
 pub use setup::Setup;
 pub use world::{Backup, ClientId, Damage, HoldId, Terms, Ticket, WorkerId, World};

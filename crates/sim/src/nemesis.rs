@@ -3,6 +3,7 @@
 //! Most are aimed at a leader. Some wait for the very moment at which a client gets an answer, and some
 //! follow at once on an election, a change of members or a transfer.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use runnel_proto::{NodeId, ShardId};
@@ -14,6 +15,8 @@ use crate::world::{ClientId, Damage, News, Trap, Weather, Work, World};
 /// Nodes remember each other's clocks for 3 s, and a packet may be as late again. So only after this
 /// long has a clock that was put right stopped being the one wrong clock.
 const CLOCK_REST: Duration = millis(6_500);
+/// From a second to two days.
+const LEAP_MILLIS: Range<u64> = 1_000..2 * 86_400_000;
 const LONGEST_DELAY: Duration = millis(3_000);
 
 #[derive(Clone, Copy, Debug)]
@@ -37,10 +40,18 @@ pub enum Fault {
     SlowDisk,
     FillDisk,
     StepClock,
+    LeapClocks,
     Vouch,
     Wipe,
     RollBack,
     Damage,
+}
+
+impl Fault {
+    fn stops_a_process(self) -> bool {
+        use Fault::{Blackout, Damage, Kill, Pause, PowerLoss, RollBack, Stop, Trap, Wipe};
+        matches!(self, Kill | Stop | PowerLoss | Blackout | Trap | Pause | Wipe | RollBack | Damage)
+    }
 }
 
 const FAULTS: [(Fault, u64); 23] = [
@@ -108,6 +119,16 @@ pub struct Nemesis {
     clocks_right_at: Moment,
     /// Those that have been told to stop, and have yet to.
     stopping: Vec<NodeId>,
+    /// Set if most clocks may leap at once.
+    leaps: Option<Leaps>,
+}
+
+/// What keeps leaps of most clocks within the guarantees: the nodes that run throughout must know the time.
+struct Leaps {
+    /// The only node that may be stopped, paused or rebooted. A cluster of one has none.
+    victim: Option<NodeId>,
+    /// No clock leaps before the cluster has been whole, since a node that has never known the time cannot tell.
+    has_been_whole: bool,
 }
 
 impl Nemesis {
@@ -131,7 +152,15 @@ impl Nemesis {
             ambush: None,
             clocks_right_at: from,
             stopping: Vec::new(),
+            leaps: None,
         }
+    }
+
+    /// Adds leaps of all wall clocks, or of all but one, to the faults.
+    pub fn add_leaps(&mut self, world: &World) {
+        self.faults.extend(vec![Fault::LeapClocks; self.faults.len() / 2 + 1]);
+        let victim = Some(self.chance.pick(&world.node_ids())).filter(|_| world.node_ids().len() > 1);
+        self.leaps = Some(Leaps { victim, has_been_whole: world.is_whole() });
     }
 
     pub fn carry_out(&mut self, plot: Plot, world: &mut World) {
@@ -217,6 +246,11 @@ impl Nemesis {
         let (any, other) = (self.chance.pick(&nodes), self.chance.pick(&nodes));
         let node = aim.or_else(|| world.leader(shard)).filter(|_| !self.chance.one_in(3)).unwrap_or(any);
         let client = self.chance.pick_any(&world.running_clients());
+        let (nodes, node, any) = match self.leaps.as_ref().filter(|_| fault.stops_a_process()) {
+            Some(&Leaps { victim: Some(victim), .. }) => (vec![victim], victim, victim),
+            Some(_) => return,
+            None => (nodes, node, any),
+        };
         match fault {
             Fault::Kill
             | Fault::Stop
@@ -293,6 +327,7 @@ impl Nemesis {
                 self.undo(Plot::MakeRoom(node), world);
             }
             Fault::StepClock => self.step_clock(node, world),
+            Fault::LeapClocks => self.leap_clocks(other, world),
             Fault::Wipe | Fault::RollBack | Fault::Damage => self.harm(fault, node, world),
         }
     }
@@ -348,6 +383,21 @@ impl Nemesis {
         }
     }
 
+    /// Steps every wall clock by one amount, perhaps except that of `spared`. Each is set right at its own time.
+    fn leap_clocks(&mut self, spared: NodeId, world: &mut World) {
+        let leaps = self.leaps.as_mut().expect("only `add_leaps` adds this fault");
+        leaps.has_been_whole |= world.is_whole();
+        if !leaps.has_been_whole {
+            return;
+        }
+        let millis = self.chance.scaled(LEAP_MILLIS) as i64 * self.chance.pick(&[1, -1]);
+        let spared = self.chance.one_in(2).then_some(spared);
+        for node in world.node_ids().into_iter().filter(|&node| Some(node) != spared) {
+            world.step_clock(node, millis);
+            self.undo(Plot::SetClock(node), world);
+        }
+    }
+
     fn harm(&mut self, fault: Fault, node: NodeId, world: &mut World) {
         let damage = self.chance.pick(&[
             Damage::Flip,
@@ -360,7 +410,8 @@ impl Nemesis {
         let harmed = match fault {
             Fault::Wipe => world.wipe(node).then_some(node),
             Fault::RollBack => {
-                std::iter::once(node).chain(world.node_ids()).find(|&node| world.roll_back(node))
+                let others = if self.leaps.is_some() { Vec::new() } else { world.node_ids() };
+                std::iter::once(node).chain(others).find(|&node| world.roll_back(node))
             }
             _ => world.damage(node, damage).then_some(node),
         };

@@ -27,6 +27,8 @@ pub const POOLED: u64 = 2_000_000;
 pub const RESTORING: u64 = 3_000_000;
 /// The seeds from this one on append, follow and lease. Two in three have pools, and members change in every fourth.
 pub const STREAMING: u64 = 4_000_000;
+/// The million seeds from this one on have streams too, and most of their wall clocks leap at once. Members don't change.
+pub const LEAPING: u64 = 9_000_000;
 
 /// All that a seed did.
 #[derive(Debug, PartialEq)]
@@ -64,6 +66,8 @@ pub fn simulate(seed: u64) -> Transcript {
     let has_streams = seed >= STREAMING;
     let has_pools = if has_streams { !seed.is_multiple_of(3) } else { seed >= POOLED && !restores };
     let is_changing = if has_pools || has_streams { seed.is_multiple_of(4) } else { seed >= CHANGING };
+    let has_leaps = (LEAPING..LEAPING + 1_000_000).contains(&seed);
+    let is_changing = is_changing && !has_leaps;
     let setup = if is_changing { Setup::draw_changing(&mut chance) } else { Setup::draw(&mut chance) };
     let setup = if has_pools { setup.for_pools(&mut chance) } else { setup };
     let setup = if has_streams { setup.for_streams(&mut chance) } else { setup };
@@ -91,6 +95,9 @@ pub fn simulate(seed: u64) -> Transcript {
     streams.iter_mut().for_each(|streams| streams.begin(&world));
 
     let mut nemesis = Nemesis::draw(chance.fork(), world.now() + chance.span(millis(1)..millis(2_000)));
+    if has_leaps {
+        nemesis.add_leaps(&world);
+    }
     let mut storm_ends = world.now() + millis(chance.within(3_000..14_000));
     let mut operator = is_changing.then(|| Operator::draw(chance.fork(), &mut world));
     if is_changing {

@@ -3,14 +3,15 @@
 //! A node beats often with the few that it shares shards with or is a witness for, and once a second
 //! with the control group. So what an idle node does depends on neither its channels nor the cluster's size.
 
+use std::mem::take;
 use std::time::Duration;
 
 use runnel_proto::{NodeId, ShardId};
 
 use super::Broker;
-use crate::config::{BEAT, Instant, LEASE};
+use crate::config::{BEAT, Instant};
 use crate::control::MAX_MEMBERS;
-use crate::host::{Peer, Purpose, Reading};
+use crate::host::{Peer, Purpose};
 use crate::notes::{Note, Witnessed};
 use crate::peer::{Beat, Chunk, Item, Kind, Moment};
 use crate::replica::Replica;
@@ -86,7 +87,7 @@ impl Broker {
         }
     }
 
-    fn beat_arrived(&mut self, from: NodeId, beat: Beat) {
+    fn beat_arrived(&mut self, from: NodeId, mut beat: Beat) {
         let now = self.host.now;
         let moment =
             (beat.echo.process == self.process).then(|| Instant::from_micros(beat.echo.micros).min(now));
@@ -124,21 +125,18 @@ impl Broker {
         peer.fit_since = is_fit.then(|| unbroken.unwrap_or(now));
         (peer.heard_at, peer.sent) = (Some(now), beat.sent);
         self.witnessing.informed(from, beat.durable_version);
-        // Only an echo shows that a reading of the time is not an old one.
-        let timely = moment.filter(|&moment| now < moment + LEASE);
-        peer.wall = timely.map(|since| Reading::new(beat.wall, beat.trust(), since, now)).or(peer.wall);
         (peer.health, peer.cluster_version, peer.wants_beats) =
             (beat.health, beat.cluster_version, beat.close);
         (peer.needs_beats, peer.witnessed_version, peer.moved) =
-            (beat.needed, beat.witnessed_version, beat.moved);
-        (peer.sums, peer.asks_about) = (beat.sums, beat.asks_about);
+            (beat.needed, beat.witnessed_version, take(&mut beat.moved));
+        (peer.sums, peer.asks_about) = (take(&mut beat.sums), take(&mut beat.asks_about));
         peer.run = if beat.health.serving { beat.mark.run } else { peer.run };
         if is_back {
             self.host.peers.beat_soon(from);
         }
-        // A node that has just started may have only a wrong clock and one right one to go by.
-        if let Some(since) = timely.filter(|_| !self.host.clock.is_set() && beat.earliest != 0) {
-            self.host.clock.start_from(beat.earliest, beat.latest, since);
+        // Only an echo shows that a reading of the time is not an old one.
+        if let Some(since) = moment {
+            self.hear_time(from, &beat, since);
         }
         self.check_time();
         self.witnesses_changed();
@@ -172,13 +170,6 @@ impl Broker {
         }
     }
 
-    pub(super) fn check_time(&mut self) {
-        let walls = self.host.peers.all.values().filter_map(|peer| peer.wall);
-        // A member that is nobody's witness yet may never have started, and must not be waited for.
-        let witnesses = self.host.cluster.member(self.host.node).map_or(0, |member| member.witnesses.len());
-        self.host.clock.check(walls, witnesses + 1);
-    }
-
     /// Takes the next step towards serving, if the witnesses now allow it.
     pub(super) fn witnesses_changed(&mut self) {
         if !self.host.health.serving {
@@ -209,7 +200,7 @@ impl Broker {
 
     /// Replicas must not leap with the mark, or a copy from after the leap would pass for their latest.
     pub(super) fn drop_outrun_replicas(&mut self, log: &mut impl Log) {
-        if std::mem::take(&mut self.must_drop_replicas) {
+        if take(&mut self.must_drop_replicas) {
             let shards: Vec<ShardId> = self.replicas.iter().map(|replica| replica.shard).collect();
             shards.into_iter().for_each(|shard| self.delete_replica(shard, log));
         }
@@ -236,7 +227,7 @@ impl Broker {
             Witnessed { node: node.0, mark: testimony.heard }
         });
         let witnessed: Vec<Witnessed> = witnessed.collect();
-        if std::mem::take(&mut self.must_note_start) || !witnessed.is_empty() {
+        if take(&mut self.must_note_start) || !witnessed.is_empty() {
             self.checkpoints.has_garbage = true;
             let note = Note { witnessed: witnessed.clone(), entrusted: self.entrusted(), ..Note::default() };
             let address = note.append(self.host.next_space, log);
@@ -258,7 +249,7 @@ impl Broker {
     }
 
     pub(super) fn send_beats(&mut self) {
-        if !std::mem::take(&mut self.host.peers.check_beats) {
+        if !take(&mut self.host.peers.check_beats) {
             return;
         }
         let now = self.host.now;
@@ -306,10 +297,11 @@ impl Broker {
             moved: if has_seat { self.finished_moves() } else { Vec::new() },
             sent: Moment { process: self.process, micros: host.now.as_micros() as u64 },
             echo: peer.sent,
-            wall: host.clock.wall().0,
-            trust: host.clock.wall().1.into(),
+            wall: host.clock.wall(),
+            trust: host.clock.trust().into(),
             earliest: host.clock.earliest(host.now),
             latest: host.clock.latest(host.now),
+            is_clock_set: host.clock.is_set(),
             mark: host.peers.mark,
             at_start: self.witnessing.at_start(),
             asks_about: self.questions_for(node),

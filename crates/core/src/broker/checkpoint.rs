@@ -89,6 +89,7 @@ impl Broker {
             entrusted: self.entrusted(),
             cluster: Some(self.followed.clone()),
             has_served: true,
+            clock: self.saved_clock(),
             ..Note::default()
         };
         let replay_from = everything.append(self.host.next_space, log);

@@ -188,6 +188,6 @@ impl Broker {
 
     /// The node's own time of day. The cluster's may be unknown just when an operator needs to get in.
     fn wall(&self) -> u64 {
-        self.host.clock.wall().0
+        self.host.clock.wall()
     }
 }

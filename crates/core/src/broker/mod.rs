@@ -20,6 +20,7 @@ mod steward;
 mod stopping;
 mod tally;
 mod ticks;
+mod timekeeping;
 mod usage;
 #[cfg(test)]
 mod witness_model;
@@ -49,6 +50,7 @@ use steward::Steward;
 use stopping::Stopping;
 use tally::Tally;
 use ticks::Ticks;
+use timekeeping::Timekeeping;
 use usage::Usages;
 
 /// A gap between turns as long as this means that the process was paused or starved.
@@ -121,6 +123,7 @@ pub struct Broker {
     /// Names this start, so that an echo of an earlier one is not taken for one of its own.
     process: u64,
     ticks: Ticks,
+    timekeeping: Timekeeping,
     /// Replicas that wait for a sync.
     syncing: Vec<ShardId>,
     /// By shard: the replica has been advanced, and its turn has not been finished.
@@ -161,7 +164,7 @@ impl Broker {
             self.host.dazed_until = now + DAZE;
         }
         self.host.now = now;
-        let is_new = self.host.clock.wall().0 != wall;
+        let is_new = self.host.clock.wall() != wall;
         self.host.clock.read_wall(wall, now);
         if is_new {
             self.check_time();
@@ -180,7 +183,7 @@ impl Broker {
         // The description goes into the log ahead of anything that is done because of it.
         self.follow_description(&mut tally.over(log, now));
         if now >= self.ticks.next_at() {
-            let is_beat = self.ticks.begin(now, self.host.clock.wall().0);
+            let is_beat = self.ticks.begin(now, self.host.clock.wall());
             self.tick(&tally, is_beat);
         }
         let has_touched = !self.replicas.touched.is_empty();
@@ -189,6 +192,7 @@ impl Broker {
             let log = &mut tally.over(log, now);
             self.advance_replicas(log);
             self.witnessing.mark.writes += log.appends();
+            self.save_clock(log.appends() > 0, log);
             self.serve_ready_sets();
             self.continue_checkpoint(log);
         }

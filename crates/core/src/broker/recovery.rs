@@ -6,9 +6,9 @@ use prost::Message;
 use runnel_proto::wire::Cluster;
 use runnel_proto::{NodeId, ShardId};
 
-use super::{Broker, Replicas};
-use crate::config::{Config, Instant};
-use crate::host::Host;
+use super::{Broker, Replicas, Timekeeping};
+use crate::config::{Boot, Config, Instant};
+use crate::host::{Clock, Host};
 use crate::ids::SpaceId;
 use crate::message::Address;
 use crate::notes::Note;
@@ -31,6 +31,8 @@ pub struct Start {
     pub seed: u64,
     /// The monotonic clock.
     pub now: Instant,
+    /// The machine's present boot. Without it, the broker cannot recognise a leap of the wall clock across a restart.
+    pub boot: Option<Boot>,
 }
 
 impl Broker {
@@ -40,6 +42,7 @@ impl Broker {
         let (mut identities, mut marks) = (BTreeMap::new(), BTreeMap::new());
         let (mut replays, mut replayed_bytes) = (BTreeMap::<SpaceId, Replay>::new(), 0);
         let (mut has_served, mut noted_version, mut entrusted) = (false, 0, Vec::new());
+        let mut saved_clock = None;
         for logged in recovered.log {
             match logged {
                 Logged::Entry(header, address, data) => {
@@ -58,6 +61,7 @@ impl Broker {
                     if !note.entrusted.is_empty() {
                         entrusted = note.entrusted;
                     }
+                    saved_clock = note.clock.or(saved_clock);
                     if let Some(cluster) = &note.cluster {
                         host.adopt(cluster);
                         noted_version = cluster.version;
@@ -66,6 +70,7 @@ impl Broker {
                 }
             }
         }
+        host.clock = Clock::restore(saved_clock, start.boot, start.now);
         let mut saved: BTreeMap<SpaceId, _> =
             recovered.spaces.into_iter().map(|saved| (saved.space, saved)).collect();
         if saved.keys().any(|space| *space >= host.next_space) {
@@ -103,6 +108,7 @@ impl Broker {
             checkpoints: Default::default(),
             process: host.random(),
             ticks: Default::default(),
+            timekeeping: Timekeeping::new(start.boot),
             syncing: Vec::new(),
             has_chore: Vec::new(),
             synced: Address(0),

@@ -207,6 +207,7 @@ impl Broker {
             ("holds", sum(|replica| replica.leader().map_or(0, |leader| leader.hold_count()))),
             ("follows", sum(|replica| replica.leader().map_or(0, |leader| leader.follow_count()))),
             ("disk_nearly_full", self.host.health.nearly_full.into()),
+            ("clock_error_seconds", self.host.clock.leap_millis().unsigned_abs().div_ceil(1_000)),
             ("refused_tokens", self.host.clients.refused_tokens),
             ("forbidden", self.host.clients.forbidden),
             ("connections", self.host.clients.all.len() as u64),

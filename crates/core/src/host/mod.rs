@@ -9,7 +9,7 @@ use runnel_proto::wire::{Cluster, Timings};
 use runnel_proto::{Error, NodeId};
 
 pub use clients::{Clients, Connection, Turn, Verifying};
-pub use clock::{Clock, Reading, drift};
+pub use clock::{Clock, Leap, Reading, drift};
 pub use jobs::{Jobs, Purpose};
 pub use peers::{Peer, Peers};
 

@@ -1,5 +1,5 @@
-//! One node's time of day jumps, by way of libfaketime. Its monotonic clock is left alone, as in a real jump.
-//! Or the node is paused, and both of its clocks jump.
+//! The time of day jumps on one node or on most, by way of libfaketime. Monotonic clocks are left alone, as in a real jump.
+//! Or a node is paused, and both of its clocks jump.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -7,16 +7,19 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use futures_util::stream::{FuturesOrdered, StreamExt};
 use runnel_bench::cluster::probe::Survey;
-use runnel_client::{Client, NodeId, Position, ShardId, TopicChange};
+use runnel_client::{Append, Client, Expiry, Form, NodeId, Position, ShardId, Token, TopicChange};
 
 use crate::harness::program::{Running, run};
 use crate::harness::*;
 
 const HOUR_SECONDS: i64 = 3_600;
+const DAY_SECONDS: i64 = 24 * HOUR_SECONDS;
+/// The span of a lease that must not lapse during a test.
+const LEASE: Duration = Duration::from_secs(5 * 60);
 /// Would be over at once by a clock that is an hour ahead.
 const LONG: Duration = Duration::from_secs(30 * 60);
 /// Would not end during the test by a clock that is an hour behind.
@@ -132,6 +135,106 @@ async fn a_nodes_clock_jumps_an_hour_ahead() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_nodes_clock_jumps_an_hour_back() {
     a_clock_jumps(-HOUR_SECONDS).await;
+}
+
+/// Makes, in topic `long`, one of each thing that a clock which is a day ahead would end.
+async fn make_lasting_things(client: &Client, prefix: &str) -> impl AsyncFn(&Client) + use<> {
+    let [idle, suspended, leased, expiring] =
+        ["idle", "suspended", "leased", "expiring"].map(|name| format!("{prefix}-{name}"));
+    let sent = client.send(("long", idle.as_str()), "hello").await.unwrap();
+    commit(client, ("long", idle.as_str()), sent).await;
+    client.suspend_until(("long", suspended.as_str()), SystemTime::now() + LONG).await.unwrap();
+    client.send(("long", suspended.as_str()), "hello").await.unwrap();
+    let token = Token(client.lease(("long", leased.as_str()), LEASE).await.unwrap().token);
+    let sent = client.send(("long", leased.as_str()), "hello").await.unwrap();
+    let form = Form { expiry: Some(Expiry::ExpiresAt(now_millis() + millis(LONG) / 2)), ..Form::default() };
+    let create = Append { form: Some(form), ..Append::default() };
+    client.append(("long", expiring.as_str()), create).await.unwrap();
+
+    async move |client: &Client| {
+        assert_eq!(read_all(client, ("long", idle.as_str())).await.len(), 1);
+        assert_nothing_delivered(&mut client.attach(("long", suspended.as_str())).await.unwrap()).await;
+        client.leased(("long", leased.as_str()), token).commit(sent).await.unwrap();
+        assert!(exists(client, ("long", expiring.as_str())).await);
+    }
+}
+
+/// Requires that the stamp of a new message in each shard is right.
+async fn assert_stamps_are_right(client: &Client) {
+    for shard in shards(client).await {
+        let name = names_in(client, shard, "default", "stamped").next().unwrap();
+        let earliest = now_millis() - millis(CLOCK_ERROR);
+        client.send(&name, "hello").await.unwrap();
+        let latest = now_millis() + millis(CLOCK_ERROR);
+        let time = read_all(client, &name).await.last().unwrap().time;
+        assert!((earliest..=latest).contains(&time), "{time} is not in {earliest}..{latest}");
+    }
+}
+
+/// The clocks of the first `leaping` of `nodes` leap together. Their processes restart during the leap and after it.
+async fn most_clocks_leap(nodes: usize, leaping: u32, offset_seconds: i64) {
+    let mut cluster = Cluster::start(nodes);
+    let clock = Clock { offset_file: cluster.root().join("clock") };
+    clock.set(0);
+    let leaping: Vec<NodeId> = (1..=leaping).map(NodeId).collect();
+    let start = |cluster: &mut Cluster| {
+        let start = |&node| Running::start(&mut clock.give_to(cluster.command(node)));
+        let processes: Vec<Running> = leaping.iter().map(start).collect();
+        cluster.until_whole();
+        processes
+    };
+    leaping.iter().for_each(|&node| cluster.kill(node).unwrap());
+    let mut processes = start(&mut cluster);
+    let client = cluster.client().await;
+    let long = TopicChange { history: Some(millis(LONG)), ..topic_with_idle("long", LONG) };
+    client.create_topic(long).await.unwrap();
+    let assert_older_things_last = make_lasting_things(&client, "before").await;
+    let traffic = Traffic::start_light(&cluster).await;
+
+    clock.set(offset_seconds);
+    processes.iter_mut().for_each(|process| _ = process.read_errors_until("the wall clock has leapt"));
+    let counters = cluster.status(leaping[0]).await.counters;
+    assert_eq!(counters["clock_leaps"], 1);
+    assert!(counters["clock_error_seconds"].abs_diff(offset_seconds.unsigned_abs()) <= 1);
+    assert_stamps_are_right(&client).await;
+    let assert_newer_things_last = make_lasting_things(&client, "during").await;
+
+    drop(processes);
+    let mut processes = start(&mut cluster);
+    assert_stamps_are_right(&client).await;
+    assert_older_things_last(&client).await;
+
+    clock.set(0);
+    processes.iter_mut().for_each(|process| _ = process.read_errors_until("the wall clock agrees"));
+    assert_eq!(cluster.status(leaping[0]).await.counters["clock_error_seconds"], 0);
+    assert_stamps_are_right(&client).await;
+
+    drop(processes);
+    let _processes = start(&mut cluster);
+    assert_stamps_are_right(&client).await;
+    assert_older_things_last(&client).await;
+    assert_newer_things_last(&client).await;
+    traffic.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_of_three_clocks_leap_a_day_ahead() {
+    most_clocks_leap(3, 2, DAY_SECONDS).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn all_clocks_leap_a_day_ahead() {
+    most_clocks_leap(3, 3, DAY_SECONDS).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn all_clocks_leap_a_day_back() {
+    most_clocks_leap(3, 3, -DAY_SECONDS).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_clock_of_a_single_node_leaps_a_day_ahead() {
+    most_clocks_leap(1, 1, DAY_SECONDS).await;
 }
 
 /// Sends the time of day again and again, and says how far the broker's stamps lay outside their calls.

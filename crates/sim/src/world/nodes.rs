@@ -5,6 +5,7 @@ use std::fmt::Write;
 use std::time::Duration;
 
 use bytes::BytesMut;
+use runnel_core::config::Boot;
 use runnel_core::ids::ConnectionId;
 use runnel_core::peer::Item;
 use runnel_core::storage::{Done, Mark};
@@ -69,6 +70,8 @@ pub struct Node {
     pub process: Option<Box<Process>>,
     /// Without power it does not even refuse connections.
     pub has_power: bool,
+    /// How often its machine has come back from a loss of power.
+    reboots: u64,
     /// How far its wall clock is out when it is healthy, and how far it has been stepped, in milliseconds.
     skew: i64,
     pub step: i64,
@@ -126,6 +129,7 @@ impl Node {
             disk: chance.number(),
             process: None,
             has_power: true,
+            reboots: 0,
             skew: chance.within(0..2 * skew + 1) as i64 - skew as i64,
             step: 0,
             rate: chance.within(setup.rate.clone()),
@@ -187,7 +191,9 @@ impl World {
             return;
         }
         let _span = tracing::info_span!("node", id = id.0, at = ?self.now).entered();
-        self.node(id).has_power = true;
+        if !std::mem::replace(&mut self.node(id).has_power, true) {
+            self.node(id).reboots += 1;
+        }
         let options = self.setup.options;
         let Opened { store, buffer, writer, recovered } =
             match self.with_trap(id, Work::Recovery, |node| node.drive.open(options)) {
@@ -200,8 +206,12 @@ impl World {
         self.node(id).past.mark = recovered.mark;
         let (config, cluster, disk) =
             (self.setup.config.clone(), self.node(id).given.clone(), self.node(id).disk);
+        let boot = Some(Boot {
+            id: u64::from(id.0) << 32 | self.node(id).reboots,
+            uptime_at_zero: micros(self.now.as_micros() as u64 * self.node(id).rate / MILLION),
+        });
         let start =
-            Start { config, cluster, node: id, disk, seed: self.chance.number(), now: Duration::ZERO };
+            Start { config, cluster, node: id, disk, seed: self.chance.number(), now: Duration::ZERO, boot };
         let broker = match Broker::start(start, recovered) {
             Ok(broker) => broker,
             Err(why) => return self.store_failed(id, Work::Recovery, Error::Damaged(why)),
@@ -239,6 +249,11 @@ impl World {
             self.close_connections_of(process.id);
             self.node_ids().into_iter().for_each(|peer| self.tell_of_loss(peer, id));
         }
+    }
+
+    /// Makes a paused node's monotonic clock miss `span`, as that of a suspended virtual machine may.
+    pub fn hold_back_monotonic_clock(&mut self, id: NodeId, span: Duration) {
+        self.process_mut(id).expect("the node is paused").started += span;
     }
 
     /// Has a node started again in a moment, as its supervisor would.

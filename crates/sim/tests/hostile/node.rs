@@ -61,7 +61,15 @@ impl Node {
             }],
             1,
         );
-        let start = Start { config, cluster, node: NodeId(1), disk: 1, seed: now.as_millis() as u64, now };
+        let start = Start {
+            config,
+            cluster,
+            node: NodeId(1),
+            disk: 1,
+            seed: now.as_millis() as u64,
+            now,
+            boot: None,
+        };
         let broker = Broker::start(start, std::mem::take(&mut disk.recovered)).unwrap();
         let mut node = Node {
             broker,

@@ -5,6 +5,7 @@ mod found_here;
 mod found_in_moves;
 mod known_elsewhere;
 mod leader_lease;
+mod leaps;
 mod members;
 mod old_news;
 mod pools;

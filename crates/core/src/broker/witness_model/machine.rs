@@ -56,7 +56,7 @@ pub struct Machine {
 impl Machine {
     pub fn start(node: NodeId, disk: Disk, seed: u64) -> Machine {
         let (config, cluster) = (Config::default(), disk.given.clone());
-        let start = Start { config, cluster, node, disk: u64::MAX, seed, now: Instant::ZERO };
+        let start = Start { config, cluster, node, disk: u64::MAX, seed, now: Instant::ZERO, boot: None };
         let log = disk.notes.iter().cloned().map(Logged::Note).collect();
         let broker = Broker::start(start, Recovered { mark: disk.mark, spaces: Vec::new(), log }).unwrap();
         let mut machine = Machine { notes: Notes(disk.notes.clone()), disk, broker, unsynced: Vec::new() };

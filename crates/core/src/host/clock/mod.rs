@@ -1,185 +1,321 @@
-//! What a node knows of the time of day: a time that it has certainly reached, and one that it has not passed.
+//! A node's knowledge of the time of day, kept as two bounds: an earliest and a latest.
 //!
-//! Ends are judged by the earlier bound and suspensions are counted from the later, so not knowing the time
-//! makes a suspension longer and never shorter. The bounds move apart as fast as a monotonic clock can
-//! err, and only wall clocks that can be believed bring them together. One wrong clock moves neither.
+//! Things expire by the earliest bound, and suspensions are counted from the latest, so doubt about the time makes a
+//! suspension longer and never shorter. The bounds advance with the monotonic clock, and move apart as fast as that
+//! clock can err. A vote among the wall clocks of the node and its peers brings them together again.
+//!
+//! A wall clock outside its own node's bounds has *leapt*: the monotonic clock contradicts it. Log time never goes
+//! back, so following a false leap does lasting harm. A clock that has leapt is therefore *quarantined*, and has no
+//! vote until it is back within the bounds or has kept its new time for [`QUARANTINE`]. If no clock is left to vote,
+//! the bounds *coast*: they advance at the rate of the wall clock, which is still good, and ignore what it shows.
 
+mod reading;
+
+use std::cmp::Ordering;
 use std::time::Duration;
 
-use crate::config::Instant;
+pub use reading::Reading;
+use reading::{Interval, Micros, micros, offset, time};
+
+use crate::config::{Boot, Instant};
 use crate::ids::LogTime;
+use crate::notes::SavedClock;
 use crate::peer::Trust;
 
-/// Clocks this close are both right. All amounts here are in microseconds.
-const NEAR: i64 = 250_000;
-/// A wall clock has jumped if it moves this much more than a monotonic clock's error explains.
-const JUMP: i64 = 100_000;
-/// In a longer time a monotonic clock's error could hide a jump, or carry the bounds too far apart.
-const UNWATCHED: Duration = Duration::from_secs(1);
-/// A peer's time of day is carried on by this node's monotonic clock, so not for long.
-const READING_LASTS: Duration = Duration::from_millis(350);
+/// Two clocks that differ by no more than this agree.
+const NEAR: Micros = 250_000;
+/// A wall clock has jumped if it moves this much more than the monotonic clock's drift explains.
+const JUMP: Micros = 100_000;
+/// In a longer gap between readings, drift could hide a jump or carry the bounds too far apart.
+const UNWATCHED: Micros = 1_000_000;
+/// How long a peer's reading keeps its vote. This node's monotonic clock carries it forward, and that drifts.
+const READING_LIFETIME: Micros = 350_000;
+/// How long a wall clock that has leapt must keep its new time before it may vote again.
+const QUARANTINE: Duration = Duration::from_secs(10 * 60);
 
-/// The most that a monotonic clock gains or loses in a span: a tenth, and some slack.
+/// The most that a monotonic clock gains or loses in `span`: a tenth, and some slack.
 pub fn drift(span: Duration) -> Duration {
     span / 8
 }
 
-/// A time of day less the monotonic reading at the same moment.
-fn offset(time: LogTime, now: Instant) -> i64 {
-    (time.min(1 << 52) * 1_000) as i64 - now.as_micros() as i64
+/// [`drift`], for a span in microseconds.
+fn drift_micros(span: Micros) -> Micros {
+    micros(drift(Duration::from_micros(span.max(0) as u64)))
 }
 
-fn time(offset: i64, now: Instant) -> LogTime {
-    (offset + now.as_micros() as i64).max(0) as u64 / 1_000
+/// A disagreement between a node's wall clock and its bounds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Leap {
+    /// What the wall clock showed when the disagreement began, or just after its last jump since.
+    began: LogTime,
+    /// Whether the leap is still younger than [`QUARANTINE`], so that the clock has no vote.
+    pub is_quarantined: bool,
 }
 
-/// One look at one wall clock.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Reading {
-    offset: i64,
-    /// The clock may be ahead of `offset` by as long as the reading may have been on its way.
-    late: i64,
-    at: Instant,
-    trust: Trust,
+/// The bounds on the time of day, as they were when they were last updated.
+#[derive(Clone, Copy, Debug)]
+struct Bounds {
+    interval: Interval,
+    updated_at: Micros,
+    /// The offset of this node's wall clock at that moment. Coasting measures the time that has passed from it.
+    wall_offset: Micros,
 }
 
-impl Reading {
-    /// A clock showed `time` at some moment between `since` and `now`.
-    pub fn new(time: LogTime, trust: Trust, since: Instant, now: Instant) -> Reading {
-        Reading { offset: offset(time, now), late: (now - since).as_micros() as i64, at: now, trust }
+impl Bounds {
+    /// The bounds at a later moment, going by the monotonic clock alone.
+    #[inline]
+    fn at(&self, now: Micros) -> Interval {
+        self.interval.widened(drift_micros(now - self.updated_at))
     }
-
-    fn most(&self) -> i64 {
-        self.offset + self.late
-    }
 }
 
+/// One node's bounds on the time of day, and its judgment of its own wall clock.
 #[derive(Debug, Default)]
 pub struct Clock {
-    /// This node's wall clock.
+    /// The last reading of this node's wall clock.
     own: Reading,
-    /// The earliest and latest offsets, as they were at `checked_at`.
-    bounds: Option<(i64, i64)>,
-    checked_at: Instant,
+    leap: Option<Leap>,
+    bounds: Option<Bounds>,
+    /// False while the bounds are missing or provisional. Provisional bounds can expose a leap, but may be very wide.
+    is_set: bool,
 }
 
 impl Clock {
+    /// Continues from what an earlier process saved, as if after a long pause. The result is provisional.
+    ///
+    /// After a reboot nothing is restored, because no monotonic clock has measured the time in between.
+    pub fn restore(saved: Option<SavedClock>, boot: Option<Boot>, now: Instant) -> Clock {
+        let (Some(saved), Some(boot)) = (saved, boot) else { return Clock::default() };
+        let at = saved.uptime_micros as Micros - micros(boot.uptime_at_zero);
+        if saved.boot != boot.id || at > micros(now) {
+            return Clock::default();
+        }
+        let leap = saved.leap_began.map(|began| Leap { began, is_quarantined: true });
+        let trust = if leap.is_some() { Trust::Wrong } else { Trust::Unknown };
+        let own = Reading { interval: Interval::point(offset(saved.wall, at)), at, trust };
+        let interval = Interval { least: offset(saved.earliest, at), most: offset(saved.latest, at) };
+        let bounds = Bounds { interval, updated_at: at, wall_offset: own.interval.least };
+        Clock { own, leap, bounds: Some(bounds), is_set: false }
+    }
+
+    /// What [`Clock::restore`] needs, if there are bounds to save.
+    pub fn save(&self, boot: Boot) -> Option<SavedClock> {
+        let Bounds { interval, updated_at, wall_offset } = self.bounds?;
+        Some(SavedClock {
+            boot: boot.id,
+            uptime_micros: (micros(boot.uptime_at_zero) + updated_at) as u64,
+            earliest: time(interval.least, updated_at),
+            latest: time(interval.most, updated_at) + 1,
+            wall: time(wall_offset, updated_at),
+            leap_began: self.leap.map(|leap| leap.began),
+        })
+    }
+
+    /// Whether the node knows the time well enough to serve.
     pub fn is_set(&self) -> bool {
+        self.is_set
+    }
+
+    /// Whether there are any bounds, even provisional ones, by which a leap would be noticed.
+    pub fn has_bounds(&self) -> bool {
         self.bounds.is_some()
     }
 
-    /// Whether the bounds have lately been compared with a wall clock that can be believed.
+    /// Whether the bounds have been updated within the last second, so that drift has not carried them far apart.
     #[inline]
     pub fn is_checked(&self, now: Instant) -> bool {
-        now <= self.checked_at + UNWATCHED
+        self.was_checked_near(micros(now))
     }
 
-    /// 0 if the clock has not been set.
+    #[inline]
+    fn was_checked_near(&self, now: Micros) -> bool {
+        self.is_set && self.bounds.is_some_and(|bounds| now <= bounds.updated_at + UNWATCHED)
+    }
+
+    /// A time of day that has certainly been reached, or 0 if there are no bounds.
     #[inline]
     pub fn earliest(&self, now: Instant) -> LogTime {
-        self.bounds_at(now).map_or(0, |(earliest, _)| time(earliest, now))
+        self.bounds.map_or(0, |bounds| time(bounds.at(micros(now)).least, micros(now)))
     }
 
+    /// A time of day that has certainly not been passed, or 0 if there are no bounds.
     pub fn latest(&self, now: Instant) -> LogTime {
-        self.bounds_at(now).map_or(0, |(_, latest)| time(latest, now))
+        self.bounds.map_or(0, |bounds| time(bounds.at(micros(now)).most, micros(now)))
     }
 
-    #[inline]
-    fn bounds_at(&self, now: Instant) -> Option<(i64, i64)> {
-        let drift = drift(now - self.checked_at).as_micros() as i64;
-        self.bounds.map(|(earliest, latest)| (earliest - drift, latest + drift))
+    /// What this node's wall clock last showed, right or wrong.
+    pub fn wall(&self) -> LogTime {
+        time(self.wall_offset(), self.own.at)
     }
 
-    /// This node's wall clock, and what is known of it.
-    pub fn wall(&self) -> (LogTime, Trust) {
-        (time(self.own.offset, self.own.at), self.own.trust)
+    fn wall_offset(&self) -> Micros {
+        self.own.interval.least
     }
 
-    /// Takes this node's wall clock, and notices if it has jumped or could have.
-    pub fn read_wall(&mut self, wall: LogTime, now: Instant) {
-        let (offset, unwatched) = (offset(wall, now), now.saturating_sub(self.own.at));
-        let has_jumped = (offset - self.own.offset).abs() > JUMP + drift(unwatched).as_micros() as i64;
-        let trust = match self.own.trust {
-            _ if has_jumped && self.is_set() => Trust::Wrong,
-            Trust::Right if unwatched > UNWATCHED => Trust::Unknown,
-            trust => trust,
-        };
-        self.own = Reading { offset, late: 0, at: now, trust };
-    }
-
-    /// Starts from a running node's bounds, which it had at some moment between `since` and now.
-    pub fn start_from(&mut self, earliest: LogTime, latest: LogTime, since: Instant) {
-        let now = self.own.at;
-        (self.bounds, self.checked_at) = (Some((offset(earliest, now), offset(latest, since))), now);
-    }
-
-    /// Narrows the bounds by this node's wall clock and its peers'. `members` counts it and its witnesses.
-    pub fn check(&mut self, peers: impl Iterator<Item = Reading>, members: usize) {
-        let (own, now) = (self.own, self.own.at);
-        let fresh = peers.filter(|reading| !self.is_set() || now < reading.at + READING_LASTS);
-        let mut readings: Vec<Reading> = fresh.chain([own]).collect();
-        match readings[..] {
-            [_] if members > 1 && own.trust == Trust::Right => self.narrow(own.offset, own.offset),
-            [_] if members > 1 => {}
-            [theirs, _] if (theirs.offset - own.offset).abs() > NEAR => self.choose(theirs, members),
-            _ => self.agree(&mut readings),
+    /// How far this node's wall clock can be believed.
+    pub fn trust(&self) -> Trust {
+        match self.leap {
+            Some(leap) if leap.is_quarantined => Trust::Quarantined,
+            _ => self.own.trust,
         }
     }
 
-    /// Goes by the median, and judges this node's wall clock by it.
-    fn agree(&mut self, readings: &mut [Reading]) {
-        let middle = (readings.len() - 1) / 2;
-        let least = readings.select_nth_unstable_by_key(middle, |reading| reading.offset).1.offset;
-        let most = readings.select_nth_unstable_by_key(middle, Reading::most).1.most();
-        let second = readings.iter().map(Reading::most).max().filter(|_| readings.len() == 2);
-        if (second.unwrap_or(most) - NEAR..=least + NEAR).contains(&self.own.offset) {
-            self.own.trust = Trust::Right;
-        } else if !(least - NEAR..=most + NEAR).contains(&self.own.offset) {
+    /// The present disagreement between this node's wall clock and its bounds, if there is one.
+    pub fn leap(&self) -> Option<Leap> {
+        self.leap
+    }
+
+    /// How many milliseconds the wall clock is ahead of the bounds during a leap. It is negative if the clock is behind.
+    pub fn leap_millis(&self) -> i64 {
+        let Some(bounds) = self.leap.and(self.bounds) else { return 0 };
+        let (wall, Interval { least, most }) = (self.wall_offset(), bounds.at(self.own.at));
+        (wall - wall.clamp(least, most)) / 1_000
+    }
+
+    /// Records this node's wall clock, and notices if it has jumped or could have done so unseen.
+    pub fn read_wall(&mut self, wall: LogTime, now: Instant) {
+        let now = micros(now);
+        let (offset, gap) = (offset(wall, now), now - self.own.at);
+        let mut trust = self.own.trust;
+        if self.has_bounds() && (offset - self.wall_offset()).abs() > JUMP + drift_micros(gap) {
+            // If the clock is still outside the bounds, the next check begins its quarantine afresh.
+            (trust, self.leap) = (Trust::Wrong, None);
+        } else if trust == Trust::Right && gap > UNWATCHED {
+            trust = Trust::Unknown;
+        }
+        self.own = Reading { interval: Interval::point(offset), at: now, trust };
+    }
+
+    /// Sets a starting node's clock from the bounds that a running peer had at some moment between `since` and now.
+    pub fn start_from(&mut self, earliest: LogTime, latest: LogTime, since: Instant) {
+        if !self.is_set {
+            self.bounds = None;
+            self.start_provisionally_from(earliest, latest, since);
+            self.is_set = true;
+        }
+    }
+
+    /// Like [`Clock::start_from`], for bounds that may be very wide. They are taken only if there are no others.
+    pub fn start_provisionally_from(&mut self, earliest: LogTime, latest: LogTime, since: Instant) {
+        let (updated_at, wall_offset) = (self.own.at, self.wall_offset());
+        let interval = Interval::between(earliest, latest, micros(since), updated_at);
+        self.bounds.get_or_insert(Bounds { interval, updated_at, wall_offset });
+    }
+
+    /// Updates the bounds from this node's wall clock and its peers'. `members` counts the node and its witnesses.
+    pub fn check(&mut self, peers: impl Iterator<Item = Reading>, members: usize) {
+        let now = self.own.at;
+        let mut voters: Vec<Reading> =
+            peers.filter(|reading| !self.is_set || now < reading.at + READING_LIFETIME).collect();
+        let heard = voters.len() + 1;
+        let quarantined: Vec<Reading> = voters.extract_if(.., |it| it.trust == Trust::Quarantined).collect();
+        let expected = self.bounds.map(|bounds| bounds.at(now).tightened_by(&quarantined, now));
+        let fits = |reading: &Reading| expected.is_some_and(|it| it.overlaps(reading.interval.widened(NEAR)));
+
+        self.track_leap(expected.is_none() || fits(&self.own));
+        if self.trust() != Trust::Quarantined {
+            voters.push(self.own);
+        }
+        // A vote outside the bounds counts in two cases only. Either most clocks are outside and have served their
+        // quarantine, or the clock has never jumped, which shows that this node's monotonic clock stood still.
+        let dissenters = voters.iter().filter(|it| it.trust == Trust::Wrong && !fits(it)).count();
+        if self.has_bounds() && 2 * dissenters <= heard {
+            voters.retain(|reading| reading.trust == Trust::Right || fits(reading));
+        }
+
+        // A node that has been paused must hear a peer first, since the peer's bounds may be much narrower.
+        let may_coast = heard > 1 || members == 1 || self.was_checked_near(now);
+        match voters[..] {
+            [] if may_coast => self.coast(&quarantined),
+            [] => {}
+            [only] if members > 1 => {
+                if only.trust == Trust::Right || heard > 1 {
+                    self.narrow(only.interval.least, only.interval.most);
+                }
+            }
+            [one, other] if (one.interval.least - other.interval.least).abs() > NEAR => {
+                let merit = |reading: &Reading| fits(reading).then(|| reading.rank());
+                match merit(&one).cmp(&merit(&other)) {
+                    Ordering::Greater => self.narrow(one.interval.least, one.interval.most),
+                    Ordering::Less => self.narrow(other.interval.least, other.interval.most),
+                    Ordering::Equal => self.break_tie(one.interval, other.interval, members),
+                }
+            }
+            _ => self.follow_median(&mut voters),
+        }
+    }
+
+    /// Begins, continues or ends a leap, depending on whether this node's wall clock `fits` the bounds.
+    fn track_leap(&mut self, fits: bool) {
+        if fits {
+            self.leap = None;
+            return;
+        }
+        if self.leap.is_none() {
             self.own.trust = Trust::Wrong;
         }
-        self.narrow_with_own(least, most, second.unwrap_or(most));
+        // The wall clock times its own quarantine. Its rate is better than the monotonic clock's, and a jump resets it.
+        let began = self.leap.map_or(self.wall(), |leap| leap.began);
+        let lasted = Duration::from_millis(self.wall().saturating_sub(began));
+        self.leap = Some(Leap { began, is_quarantined: lasted < QUARANTINE });
     }
 
-    /// Of two clocks that disagree one is right. If nothing says which, the bounds take in both.
-    fn choose(&mut self, theirs: Reading, members: usize) {
-        let (own, bounds) = (self.own, self.bounds_at(self.own.at));
-        let merit = |reading: Reading| {
-            let fits =
-                |(earliest, latest)| reading.most() + NEAR >= earliest && reading.offset - NEAR <= latest;
-            let rank = match reading.trust {
-                Trust::Wrong => 0,
-                Trust::Unknown => 1,
-                Trust::Right => 2,
-            };
-            bounds.is_some_and(fits).then_some(rank)
-        };
-        let (least, lower) = (own.offset.min(theirs.offset), own.offset.min(theirs.most()));
-        match merit(own).cmp(&merit(theirs)) {
-            std::cmp::Ordering::Greater => self.narrow(own.offset, own.offset),
-            std::cmp::Ordering::Less => self.narrow(theirs.offset, theirs.most()),
-            // A third will never come to settle it, so the lower wins.
-            _ if members == 2 => self.narrow(least, lower),
-            _ if self.is_set() => self.narrow_with_own(least, lower, own.offset.max(theirs.most())),
-            _ => {}
+    /// Advances the bounds without a vote, and tightens them by those of peers that are coasting too.
+    fn coast(&mut self, quarantined: &[Reading]) {
+        let Some(bounds) = self.bounds else { return };
+        let (now, step) = (self.own.at, self.wall_offset() - bounds.wall_offset);
+        let has_run_steadily = step.abs() <= JUMP;
+        let interval = if has_run_steadily { bounds.interval.shifted(step) } else { bounds.at(now) };
+        self.set_bounds(interval.tightened_by(quarantined, now));
+    }
+
+    /// Narrows the bounds to the median of the votes, and judges this node's wall clock by it.
+    fn follow_median(&mut self, voters: &mut [Reading]) {
+        let middle = (voters.len() - 1) / 2;
+        let least = voters.select_nth_unstable_by_key(middle, |it| it.interval.least).1.interval.least;
+        let most = voters.select_nth_unstable_by_key(middle, |it| it.interval.most).1.interval.most;
+        // Two votes have no median, and either could be the right one.
+        let latest = if let [_, higher] = voters { higher.interval.most } else { most };
+        if (latest - NEAR..=least + NEAR).contains(&self.wall_offset()) {
+            self.own.trust = Trust::Right;
+        } else if !(least - NEAR..=most + NEAR).contains(&self.wall_offset()) {
+            self.own.trust = Trust::Wrong;
+        }
+        self.narrow_with_own(least, most, latest);
+    }
+
+    /// Handles two votes that disagree when nothing says which is right. The bounds then take in both.
+    fn break_tie(&mut self, one: Interval, other: Interval, members: usize) {
+        let (least, most) = (one.least.min(other.least), one.most.min(other.most));
+        if members == 2 {
+            // No third clock will ever settle the dispute, so the lower one wins.
+            self.narrow(least, most);
+        } else if self.is_set {
+            self.narrow_with_own(least, most, one.most.max(other.most));
         }
     }
 
-    /// A wall clock that is right says where in `least..=most` the time is, which delay would otherwise blur.
-    fn narrow_with_own(&mut self, least: i64, most: i64, latest: i64) {
+    /// Narrows the bounds to `least..=latest`. Network delay blurs the winning vote over `least..=most`, so this node's
+    /// own wall clock, if it is right, picks the point within that range.
+    fn narrow_with_own(&mut self, least: Micros, most: Micros, latest: Micros) {
+        let own = self.wall_offset();
         match self.own.trust {
-            Trust::Right if latest - self.own.offset <= NEAR => {
-                self.narrow(self.own.offset.clamp(least, most), self.own.offset)
-            }
-            Trust::Right => self.narrow(self.own.offset.clamp(least, most), latest),
+            Trust::Right if latest - own <= NEAR => self.narrow(own.clamp(least, most), own),
+            Trust::Right => self.narrow(own.clamp(least, most), latest),
             _ => self.narrow(least, latest),
         }
     }
 
-    fn narrow(&mut self, least: i64, most: i64) {
-        let now = self.own.at;
-        let (earliest, latest) = self.bounds_at(now).unwrap_or((least, most));
-        let earliest = earliest.max(least);
-        (self.bounds, self.checked_at) = (Some((earliest, latest.min(most).max(earliest))), now);
+    /// Moves the bounds to `least..=most`, except that the earliest bound never goes back.
+    fn narrow(&mut self, least: Micros, most: Micros) {
+        let before = self.bounds.map_or(Interval { least, most }, |bounds| bounds.at(self.own.at));
+        let least = before.least.max(least);
+        self.set_bounds(Interval { least, most: before.most.min(most).max(least) });
+    }
+
+    fn set_bounds(&mut self, interval: Interval) {
+        self.bounds = Some(Bounds { interval, updated_at: self.own.at, wall_offset: self.wall_offset() });
+        self.is_set = true;
     }
 }
 

@@ -4,6 +4,10 @@ use super::*;
 
 const DAY: u64 = 86_400_000;
 const STEP: u64 = 25;
+const HOUR: i64 = 3_600_000;
+const TEN_MINUTES: u64 = 600_000;
+/// A peer whose wall clock is in quarantine, and whose bounds are right.
+const QUARANTINED: (i64, Trust) = (0, Trust::Quarantined);
 
 /// One node of three, whose peers' clocks are only numbers. Times are in milliseconds.
 struct Node {
@@ -36,6 +40,12 @@ impl Node {
         }
     }
 
+    /// Whether the true time is between the bounds, and neither is further from it than `millis`.
+    fn is_within(&self, millis: i64) -> bool {
+        let (earliest, latest) = self.errors();
+        (-millis..=0).contains(&earliest) && (-1..=millis).contains(&latest)
+    }
+
     /// How far the bounds are from the true time.
     fn errors(&self) -> (i64, i64) {
         let error = |time: u64| time as i64 - (DAY + self.elapsed) as i64;
@@ -44,16 +54,87 @@ impl Node {
 }
 
 #[test]
-fn one_wrong_clock_moves_nothing_and_two_move_the_time_ahead() {
+fn one_wrong_clock_moves_nothing_and_two_move_the_time_ahead_after_ten_minutes() {
     let mut node = Node::new(100);
     node.run(1_000, 9_000, &[(0, Trust::Right); 2]);
     node.run(1_000, 0, &[(-9_000, Trust::Right), (0, Trust::Right)]);
     assert_eq!(node.errors(), (0, 0));
-    node.run(1_000, 9_000, &[(9_000, Trust::Wrong), (0, Trust::Right)]);
+    let peers = [(9_000, Trust::Wrong), (0, Trust::Right)];
+    node.run(TEN_MINUTES, 9_000, &peers);
+    assert_eq!(node.errors(), (0, 0));
+    node.run(STEP, 9_000, &peers);
     assert_eq!(node.errors(), (9_000, 9_000));
     // It comes back only by running slowly.
     node.run(8_000, 0, &[(0, Trust::Right); 2]);
     assert_eq!(node.errors(), (8_000, 8_000));
+}
+
+#[test]
+fn the_time_stays_right_while_every_clock_is_in_quarantine() {
+    for (rate, leap) in [(91, HOUR), (109, HOUR), (91, -HOUR), (109, -HOUR), (100, 600)] {
+        let mut node = Node::new(rate);
+        node.run(TEN_MINUTES, leap, &[QUARANTINED; 2]);
+        assert!(node.is_within(10) && node.clock.is_checked(node.now()), "{:?}", node.errors());
+        assert!((node.clock.leap_millis() - leap).abs() <= 10);
+        node.run(100, 0, &[(0, Trust::Wrong); 2]);
+        assert_eq!((node.errors(), node.clock.leap()), ((0, 0), None));
+    }
+}
+
+#[test]
+fn each_jump_begins_the_quarantine_again() {
+    let mut node = Node::new(100);
+    for leap in [HOUR, 2 * HOUR, 0, 2 * HOUR] {
+        node.run(TEN_MINUTES, leap, &[(leap, Trust::Wrong), QUARANTINED]);
+        assert!(node.is_within(10), "{:?}", node.errors());
+    }
+}
+
+#[test]
+fn a_clock_that_has_long_been_wrong_does_not_win_when_the_others_leap() {
+    let mut node = Node::new(100);
+    node.run(5_000, HOUR, &[(HOUR, Trust::Wrong), QUARANTINED]);
+    assert!(node.is_within(10), "{:?}", node.errors());
+    node.run(5_000, HOUR, &[(HOUR, Trust::Wrong), (HOUR, Trust::Wrong), QUARANTINED, QUARANTINED]);
+    assert!(node.is_within(10), "{:?}", node.errors());
+}
+
+#[test]
+fn peers_that_have_just_rebooted_with_wrong_clocks_do_not_outvote_a_running_node() {
+    let mut node = Node::new(100);
+    node.run(1_000, 0, &[(HOUR, Trust::Unknown); 2]);
+    assert_eq!(node.errors(), (0, 0));
+}
+
+#[test]
+fn a_node_that_was_paused_as_the_clocks_leapt_learns_the_time_from_its_peers_bounds() {
+    // The smaller leap is within the drift of the pause, so only the peers can expose it.
+    for leap in [HOUR, 2_000] {
+        let mut node = Node::new(91);
+        node.elapsed += 60_000;
+        node.run(100, leap, &[]);
+        assert!(!node.clock.is_checked(node.now()));
+        node.run(100, leap, &[QUARANTINED]);
+        assert!(node.is_within(110) && node.clock.is_checked(node.now()), "{:?}", node.errors());
+    }
+}
+
+#[test]
+fn a_saved_clock_exposes_a_leap_until_the_machine_reboots() {
+    let saved = Node::new(100).clock.save(Boot { id: 7, uptime_at_zero: Duration::from_secs(50) });
+    let restarted = |id, uptime| {
+        let boot = Boot { id, uptime_at_zero: Duration::from_secs(uptime) };
+        let mut clock = Clock::restore(saved, Some(boot), Instant::ZERO);
+        assert!(!clock.is_set());
+        clock.read_wall(2 * DAY, Instant::ZERO);
+        clock.check(std::iter::empty(), 1);
+        (clock.earliest(Instant::ZERO), clock.latest(Instant::ZERO))
+    };
+    let (earliest, latest) = restarted(7, 58);
+    assert!(earliest < DAY + 8_000 && DAY + 8_000 < latest && latest - earliest <= 2_000);
+    assert_eq!(restarted(8, 58), (2 * DAY, 2 * DAY));
+    // An uptime that has gone back shows that the machine was restored from a snapshot.
+    assert_eq!(restarted(7, 40), (2 * DAY, 2 * DAY));
 }
 
 #[test]

@@ -1,0 +1,113 @@
+//! Connects the node's [`Clock`](crate::host::Clock) to its peers, its log and its operator.
+
+use std::time::Duration;
+
+use runnel_proto::NodeId;
+
+use super::Broker;
+use crate::config::{Boot, Instant, LEASE};
+use crate::host::{Leap, Reading};
+use crate::notes::{Note, SavedClock};
+use crate::peer::{Beat, Trust};
+use crate::storage::Log;
+
+/// How often the clock is saved while the log is being written anyway, so that saving costs no sync.
+const BUSY_SAVE_INTERVAL: Duration = Duration::from_secs(1);
+/// How often the clock is saved on an idle node. After a restart, a leap below an eighth of the note's age goes unseen.
+const IDLE_SAVE_INTERVAL: Duration = Duration::from_secs(60);
+/// The least time between two reports, so that a wall clock that keeps jumping cannot flood the logs.
+const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+
+/// What has been saved and reported of the node's clock.
+#[derive(Default)]
+pub struct Timekeeping {
+    boot: Option<Boot>,
+    /// When the clock was last saved, or `None` if it must be saved at once.
+    saved_at: Option<Instant>,
+    reported_leap: Option<Leap>,
+    next_report_at: Instant,
+}
+
+impl Timekeeping {
+    pub fn new(boot: Option<Boot>) -> Timekeeping {
+        Timekeeping { boot, ..Timekeeping::default() }
+    }
+}
+
+impl Broker {
+    /// Takes the time of day from a peer's beat, which was sent after the moment `since` on this node's clock.
+    pub(super) fn hear_time(&mut self, from: NodeId, beat: &Beat, since: Instant) {
+        let (now, is_quarantined) = (self.host.now, beat.trust() == Trust::Quarantined);
+        let is_timely = now < since + LEASE;
+        if is_timely {
+            self.host.peers.all.entry(from).or_default().wall = Some(match is_quarantined {
+                true => Reading::quarantined(beat.earliest, beat.latest, since, now),
+                false => Reading::new(beat.wall, beat.trust(), since, now),
+            });
+        }
+        // A starting node cannot tell by itself whether its wall clock is wrong, so it begins with a peer's bounds.
+        match beat.earliest {
+            0 => {}
+            _ if is_timely && beat.is_clock_set && !is_quarantined => {
+                self.host.clock.start_from(beat.earliest, beat.latest, since)
+            }
+            _ => self.host.clock.start_provisionally_from(beat.earliest, beat.latest, since),
+        }
+    }
+
+    /// Updates the bounds on the time of day from the newest readings of the wall clocks.
+    pub(super) fn check_time(&mut self) {
+        // Two rebooted nodes could agree on a false time, while a witness that they have not heard yet knows better.
+        if !self.host.clock.has_bounds() && !self.witnessing.awaited().is_empty() {
+            return;
+        }
+        let walls = self.host.peers.all.values().filter_map(|peer| peer.wall);
+        // A member that is nobody's witness yet may never have started, and must not be waited for.
+        let witnesses = self.host.cluster.member(self.host.node).map_or(0, |member| member.witnesses.len());
+        self.host.clock.check(walls, witnesses + 1);
+        self.report_leap();
+    }
+
+    /// Logs and counts the beginning of a leap, the end of its quarantine, and its end.
+    fn report_leap(&mut self) {
+        let (leap, now, state) = (self.host.clock.leap(), self.host.now, &mut self.timekeeping);
+        if leap == state.reported_leap || now < state.next_report_at {
+            return;
+        }
+        (state.reported_leap, state.next_report_at, state.saved_at) = (leap, now + REPORT_INTERVAL, None);
+        let (node, ahead_ms) = (self.host.node.0, self.host.clock.leap_millis());
+        match leap {
+            Some(leap) if leap.is_quarantined => {
+                self.host.counters.clock_leaps += 1;
+                tracing::warn!(
+                    node,
+                    ahead_ms,
+                    "the wall clock has leapt away from the cluster's time, and is ignored for ten minutes"
+                );
+            }
+            Some(_) => tracing::warn!(
+                node,
+                ahead_ms,
+                "the wall clock's leap has lasted ten minutes; the cluster follows it if most clocks agree"
+            ),
+            None => tracing::info!(node, "the wall clock agrees with the cluster's time again"),
+        }
+    }
+
+    /// Appends the clock to the log if that is due, so that a restarted process can recognise a leap.
+    pub(super) fn save_clock(&mut self, is_log_busy: bool, log: &mut impl Log) {
+        let interval = if is_log_busy { BUSY_SAVE_INTERVAL } else { IDLE_SAVE_INTERVAL };
+        if self.timekeeping.saved_at.is_some_and(|at| self.host.now < at + interval) {
+            return;
+        }
+        self.timekeeping.saved_at = Some(self.host.now);
+        if let Some(clock) = self.saved_clock() {
+            Note { clock: Some(clock), ..Note::default() }.append(self.host.next_space, log);
+        }
+    }
+
+    /// The clock as a note records it, unless the machine's boot cannot be identified.
+    pub(super) fn saved_clock(&self) -> Option<SavedClock> {
+        self.host.clock.save(self.timekeeping.boot?)
+    }
+}

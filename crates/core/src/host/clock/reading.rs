@@ -1,0 +1,104 @@
+//! Readings of wall clocks, kept as offsets from this node's monotonic clock so that they stay comparable as time passes.
+
+use std::time::Duration;
+
+use super::{JUMP, drift_micros};
+use crate::config::Instant;
+use crate::ids::LogTime;
+use crate::peer::Trust;
+
+/// An offset, a span or a monotonic reading in microseconds. A reading from before this process began is negative.
+pub type Micros = i64;
+
+#[inline]
+pub fn micros(span: Duration) -> Micros {
+    span.as_micros() as Micros
+}
+
+/// A time of day minus the monotonic reading at the same moment.
+pub fn offset(time: LogTime, now: Micros) -> Micros {
+    (time.min(1 << 52) * 1_000) as Micros - now
+}
+
+/// The time of day that an [`offset`] gives at the monotonic reading `now`.
+#[inline]
+pub fn time(offset: Micros, now: Micros) -> LogTime {
+    (offset + now).max(0) as u64 / 1_000
+}
+
+/// A range of [`offset`]s, with both ends included.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Interval {
+    pub least: Micros,
+    pub most: Micros,
+}
+
+impl Interval {
+    pub fn point(offset: Micros) -> Interval {
+        Interval { least: offset, most: offset }
+    }
+
+    /// The bounds that follow if the time was in `earliest..=latest` at some moment between `since` and `now`.
+    pub fn between(earliest: LogTime, latest: LogTime, since: Micros, now: Micros) -> Interval {
+        let least = offset(earliest, now);
+        Interval { least, most: least.max(offset(latest, since) + drift_micros(now - since)) }
+    }
+
+    #[inline]
+    pub fn widened(self, margin: Micros) -> Interval {
+        Interval { least: self.least - margin, most: self.most + margin }
+    }
+
+    pub fn shifted(self, step: Micros) -> Interval {
+        Interval { least: self.least + step, most: self.most + step }
+    }
+
+    pub fn overlaps(self, other: Interval) -> bool {
+        self.least <= other.most && other.least <= self.most
+    }
+
+    /// Intersects these bounds with those that quarantined peers have reported, ignoring any that contradict them.
+    pub fn tightened_by(mut self, quarantined: &[Reading], now: Micros) -> Interval {
+        for reading in quarantined {
+            // Without a margin, nodes that copy bounds from each other would add up their jitter and run fast.
+            let theirs = reading.interval.widened(JUMP + drift_micros(now - reading.at));
+            if self.overlaps(theirs) {
+                self = Interval { least: self.least.max(theirs.least), most: self.most.min(theirs.most) };
+            }
+        }
+        self
+    }
+}
+
+/// What one node has said of the time of day: its wall clock, or its bounds if that clock is in quarantine.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Reading {
+    /// A peer's reading is a range, because it spent an unknown part of a round trip on its way.
+    pub(super) interval: Interval,
+    /// When the reading arrived.
+    pub(super) at: Micros,
+    pub(super) trust: Trust,
+}
+
+impl Reading {
+    /// A wall clock showed `time` at some moment between `since` and `now`.
+    pub fn new(time: LogTime, trust: Trust, since: Instant, now: Instant) -> Reading {
+        let interval = Interval { least: offset(time, micros(now)), most: offset(time, micros(since)) };
+        Reading { interval, at: micros(now), trust }
+    }
+
+    /// A peer whose wall clock is in quarantine had these bounds at some moment between `since` and `now`.
+    pub fn quarantined(earliest: LogTime, latest: LogTime, since: Instant, now: Instant) -> Reading {
+        let interval = Interval::between(earliest, latest, micros(since), micros(now));
+        Reading { interval, at: micros(now), trust: Trust::Quarantined }
+    }
+
+    /// Of two clocks that disagree, the one with the higher rank is believed.
+    pub(super) fn rank(&self) -> u8 {
+        match self.trust {
+            Trust::Wrong | Trust::Quarantined => 0,
+            Trust::Unknown => 1,
+            Trust::Right => 2,
+        }
+    }
+}

@@ -1,0 +1,235 @@
+//! Most wall clocks leap at once. A false leap must change nothing, and a real one must be followed in the end.
+
+use std::time::Duration;
+
+use runnel_client::protocol::{Operation, Suspension};
+use runnel_client::{NodeId, Reply};
+use runnel_sim::{ClientId, EPOCH, LEAPING, Setup, Subject, World, simulate_all};
+
+use crate::cast::*;
+
+const DAY_MS: i64 = 24 * HOUR_MS;
+const ALL: [NodeId; 3] = [A, B, C];
+const TOLERANCE_MS: i64 = 400;
+
+/// How many milliseconds the log's time is ahead of the true time, going by the stamp of a new message.
+fn log_error(world: &mut World, client: ClientId) -> i64 {
+    let probe = Subject::new("default", "probe");
+    let send = |world: &mut World| {
+        let send = world.send(client, &probe, 1);
+        world.outcome(send).unwrap();
+    };
+    // The first send waits out any election, so that the second is stamped promptly.
+    send(world);
+    send(world);
+    let now = (EPOCH + world.now()).as_millis() as i64;
+    world.inspect(client, &probe).unwrap().active_at as i64 - now
+}
+
+#[track_caller]
+fn assert_log_error(world: &mut World, client: ClientId, expected: i64) {
+    let error = log_error(world, client);
+    assert!((error - expected).abs() <= TOLERANCE_MS, "the log's time is out by {error} ms, not {expected}");
+}
+
+fn step_clocks(world: &mut World, nodes: &[NodeId], millis: i64) {
+    nodes.iter().for_each(|&node| world.step_clock(node, millis));
+}
+
+/// Runs a script on a cluster whose time is going to be wrong, which the judge of histories would not accept.
+fn unjudged(nodes: u32, script: impl Fn(&mut World, ClientId)) {
+    for seed in 0..2 {
+        let mut world = World::ready(Setup::plain(nodes, seed));
+        let client = world.add_client();
+        script(&mut world, client);
+    }
+}
+
+/// Has two clocks or three leap a day either way around `fault`. A suspension must last, and the time stay right.
+fn assert_survives_leaps(fault: impl Fn(&mut World)) {
+    for (nodes, leap) in [(&ALL[..], DAY_MS), (&ALL[..], -DAY_MS), (&ALL[..2], DAY_MS), (&ALL[1..], -DAY_MS)]
+    {
+        let script = |world: &mut World, client| {
+            let (message, ends) = (world.sent(client), world.now() + seconds(60));
+            let suspension = Suspension::Until(EPOCH + ends);
+            let suspend = world.call(client, &chat(), None, |chat| Operation::Suspend(chat, suspension));
+            assert!(matches!(world.outcome(suspend), Ok(Reply::Paused(_))));
+            let hold = world.attached(client);
+
+            step_clocks(world, nodes, leap);
+            fault(world);
+            world.await_whole();
+            world.run_for(seconds(2));
+            assert_log_error(world, client, 0);
+            step_clocks(world, nodes, 0);
+            world.run_for(seconds(1));
+            assert_log_error(world, client, 0);
+
+            world.run_for(ends - world.now() - Duration::from_millis(10));
+            assert_eq!(world.hold(hold).taken, []);
+            world.run_for(Duration::from_millis(500));
+            assert_eq!(world.hold(hold).taken, [message]);
+        };
+        play_so_often(4, |seed| Setup::plain(3, seed), script);
+    }
+}
+
+#[test]
+fn drawn_seeds_with_leaps_keep_every_promise() {
+    let campaign = simulate_all(std::slice::from_ref(&(LEAPING..LEAPING + 150)));
+    assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
+    assert!(campaign.coverage.count("broker: clock_leaps") > 150);
+}
+
+#[test]
+fn a_leap_changes_nothing() {
+    assert_survives_leaps(|_| {});
+}
+
+#[test]
+fn the_leader_fails_during_a_leap() {
+    assert_survives_leaps(|world| {
+        world.cut_power(A);
+        world.run_for(seconds(5));
+        world.start(A);
+    });
+}
+
+#[test]
+fn every_process_restarts_during_a_leap() {
+    assert_survives_leaps(|world| {
+        world.run_for(seconds(1));
+        ALL.into_iter().for_each(|node| world.kill(node));
+        world.run_for(seconds(20));
+        ALL.into_iter().for_each(|node| world.start(node));
+    });
+}
+
+#[test]
+fn the_clocks_leap_while_every_process_is_down() {
+    assert_survives_leaps(|world| {
+        ALL.into_iter().for_each(|node| world.kill(node));
+        world.run_for(seconds(1));
+        ALL.into_iter().for_each(|node| world.start(node));
+    });
+}
+
+#[test]
+fn every_machine_reboots_in_turn_during_a_leap() {
+    assert_survives_leaps(|world| {
+        for node in [A, B] {
+            world.cut_power(node);
+            world.start(node);
+            world.await_whole();
+        }
+        world.cut_power(C);
+        world.start(C);
+    });
+}
+
+#[test]
+fn two_machines_reboot_during_a_leap_and_hear_each_other_before_the_third() {
+    assert_survives_leaps(|world| {
+        world.run_for(seconds(1));
+        world.kill(C);
+        [A, B].into_iter().for_each(|node| world.cut_power(node));
+        [A, B].into_iter().for_each(|node| world.start(node));
+        world.run_for(seconds(1));
+        world.start(C);
+    });
+}
+
+#[test]
+fn two_machines_reboot_during_a_leap_while_the_third_keeps_running() {
+    assert_survives_leaps(|world| {
+        [A, B].into_iter().for_each(|node| world.cut_power(node));
+        world.run_for(seconds(1));
+        [A, B].into_iter().for_each(|node| world.start(node));
+    });
+}
+
+#[test]
+fn a_machine_whose_clock_has_leapt_too_joins_during_a_leap() {
+    play(3, |world, client| {
+        step_clocks(world, &ALL, DAY_MS);
+        let joiner = world.joined("");
+        world.step_clock(joiner, DAY_MS);
+        world.cut_power(joiner);
+        world.start(joiner);
+        world.run_for(seconds(10));
+        assert!(!world.is_waiting(joiner));
+        assert_log_error(world, client, 0);
+    });
+}
+
+#[test]
+fn a_single_node_ignores_a_leap_even_if_it_restarts() {
+    play(1, |world, client| {
+        world.step_clock(A, DAY_MS);
+        world.run_for(seconds(1));
+        assert_log_error(world, client, 0);
+        world.kill(A);
+        world.run_for(seconds(20));
+        world.start(A);
+        assert_log_error(world, client, 0);
+        world.step_clock(A, 0);
+    });
+}
+
+#[test]
+fn a_leap_that_lasts_ten_minutes_is_followed_even_if_processes_restart_meanwhile() {
+    for (nodes, leaping) in [(1, &ALL[..1]), (2, &ALL[..2]), (3, &ALL[1..]), (3, &ALL[..])] {
+        unjudged(nodes, |world, client| {
+            let follows_at = world.now() + seconds(600);
+            step_clocks(world, leaping, DAY_MS);
+            world.run_for(seconds(300));
+            leaping.iter().for_each(|&node| world.kill(node));
+            leaping.iter().for_each(|&node| world.start(node));
+            world.run_for(follows_at - seconds(1) - world.now());
+            assert_log_error(world, client, 0);
+            world.run_for(seconds(2));
+            assert_log_error(world, client, DAY_MS);
+        });
+    }
+}
+
+#[test]
+fn a_lasting_leap_backwards_is_followed_by_running_slowly() {
+    unjudged(3, |world, client| {
+        step_clocks(world, &ALL, -5_000);
+        world.run_for(seconds(599));
+        assert_log_error(world, client, 0);
+        world.run_for(seconds(17));
+        assert_log_error(world, client, -2_000);
+        world.run_for(seconds(60));
+        assert_log_error(world, client, -5_000);
+    });
+}
+
+#[test]
+fn a_cluster_that_was_switched_off_for_a_day_believes_its_clocks_at_once() {
+    unjudged(3, |world, client| {
+        world.sent(client);
+        ALL.into_iter().for_each(|node| world.cut_power(node));
+        step_clocks(world, &ALL, DAY_MS);
+        ALL.into_iter().for_each(|node| world.start(node));
+        assert_log_error(world, client, DAY_MS);
+    });
+}
+
+#[test]
+fn suspended_machines_learn_the_time_at_once_from_one_that_kept_running() {
+    for suspended in [&[A][..], &[A, B]] {
+        unjudged(3, |world, client| {
+            // The simulator times unwitnessed writes by the true clock, so none may be left when a monotonic one stops.
+            world.run_for(seconds(2));
+            suspended.iter().for_each(|&node| world.pause(node));
+            world.run_for(seconds(30));
+            suspended.iter().for_each(|&node| world.hold_back_monotonic_clock(node, seconds(30)));
+            suspended.iter().for_each(|&node| world.unpause(node));
+            world.run_for(seconds(2));
+            world.kill(C);
+            assert_log_error(world, client, 0);
+        });
+    }
+}
