@@ -100,6 +100,7 @@ When you add an entry, add one line for it under its subject.
 - [113](113-the-typescript-clients-cost.md) Where the TypeScript client's CPU time goes.
 - [114](114-a-message-between-promises.md) The TypeScript client withholds a message if the hold is suspended while the message passes between promises.
 - [158](158-the-end-of-a-channel-in-the-clients.md) How the three clients tell an application that a closed channel has ended.
+- [179](179-tail-only-watches.md) `runnel tail` watches without a hold, and `runnel consume` attaches and commits.
 
 ## Streams and HTTP
 
