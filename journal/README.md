@@ -100,6 +100,7 @@ When you add an entry, add one line for it under its subject.
 - [113](113-the-typescript-clients-cost.md) Where the TypeScript client's CPU time goes.
 - [114](114-a-message-between-promises.md) The TypeScript client withholds a message if the hold is suspended while the message passes between promises.
 - [158](158-the-end-of-a-channel-in-the-clients.md) How the three clients tell an application that a closed channel has ended.
+- [178](178-clients-refuse-what-they-would-change.md) The clients refuse input that they would have changed, and report an unmet condition as a refusal.
 - [179](179-tail-only-watches.md) `runnel tail` watches without a hold, and `runnel consume` attaches and commits.
 
 ## Streams and HTTP
@@ -111,6 +112,7 @@ When you add an entry, add one line for it under its subject.
 - [155](155-live-reads.md) How live HTTP readers share one fetch, and when a slow reader is disconnected.
 - [156](156-what-a-reader-costs.md) The memory and CPU that one live HTTP reader costs.
 - [157](157-a-hold-in-an-offset.md) An HTTP offset carries the fencing token, so that a browser's reconnect cannot take a channel back.
+- [177](177-an-append-can-require-the-last-position.md) An append can require the last position, which is what `If-Match` means.
 
 ## Security
 

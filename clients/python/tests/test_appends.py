@@ -20,7 +20,10 @@ from runnel.wire import runnel_pb2 as pb
 
 async def test_an_append_has_a_form_an_order_and_a_producer(client: runnel.Client) -> None:
     async def verdict(*bodies: str, **options: Any) -> Verdict:
-        return (await client.append("formed", bodies, **options)).verdict
+        try:
+            return (await client.append("formed", bodies, **options)).verdict
+        except runnel.ConditionFailed as error:
+            return error.appended.verdict
 
     assert await failure(verdict("x", mode="existing")) == (Refused, Code.NO_SUCH_CHANNEL)
     assert await verdict(mode="new", content_type="text/plain", expires=600) == Verdict.CREATED

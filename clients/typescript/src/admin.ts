@@ -2,13 +2,37 @@
 
 import { Call, type CallOptions } from "./calls.js";
 import type { Engine } from "./engine.js";
-import { Refused, attempt, handled, ignore } from "./errors.js";
-import { MAX_MESSAGE_BYTES, MAX_UINT32, NO_SUBJECT, integer, label, millisOrNever } from "./limits.js";
+import { Refused, handled, ignore } from "./errors.js";
+import {
+  CALL_OPTIONS,
+  DEFAULT,
+  MAX_MESSAGE_BYTES,
+  MAX_UINT32,
+  NO_SUBJECT,
+  attemptWith,
+  checkOptions,
+  integer,
+  label,
+  millisOrNever,
+} from "./limits.js";
 import { type Topic, type TopicSettings, millisFrom } from "./values.js";
 import * as wire from "./wire/cluster.js";
 
+const SETTINGS: readonly (keyof TopicSettings)[] = [
+  "idle",
+  "history",
+  "maxAttempts",
+  "backoff",
+  "maxBackoff",
+  "maxMessageBytes",
+  "maxUnreadMessages",
+  "maxUnreadBytes",
+  "maxChannels",
+  "maxTopicUnreadBytes",
+];
+
 export interface NewTopic extends Partial<TopicSettings> {
-  /** Without any it gets the group `default`. */
+  /** The default is the one group `default`. With an empty list the topic has no groups. */
   groups?: readonly string[];
 }
 
@@ -28,13 +52,22 @@ export class Admin {
 
   /** The settings that are absent take their defaults. */
   createTopic(name: string, topic: NewTopic = {}, options: CallOptions = {}): Promise<void> {
-    const change = { ...topic, addGroups: topic.groups };
-    return this.#ask(() => ({ $case: "createTopic", value: changeTo(name, change) }), options);
+    return this.#ask(() => {
+      checkOptions(topic, [...SETTINGS, "groups"]);
+      const { groups: addGroups = [DEFAULT] } = topic;
+      const value = changeTo(name, { ...topic, addGroups });
+      // The broker adds `default` when no group is named, and then applies the removals.
+      if (!value.addGroups.length) value.removeGroups = [DEFAULT];
+      return { $case: "createTopic", value };
+    }, options);
   }
 
   /** The settings that are absent stay as they are. */
   setTopic(name: string, change: TopicChange, options: CallOptions = {}): Promise<void> {
-    return this.#ask(() => ({ $case: "setTopic", value: changeTo(name, change) }), options);
+    return this.#ask(() => {
+      checkOptions(change, [...SETTINGS, "addGroups", "removeGroups"]);
+      return { $case: "setTopic", value: changeTo(name, change) };
+    }, options);
   }
 
   /** Removes a topic and all of its channels, read or not. */
@@ -48,7 +81,7 @@ export class Admin {
       this.#engine.learnCluster(cluster);
       return structuredClone(cluster);
     };
-    return attempt(() =>
+    return attemptWith(options, CALL_OPTIONS, () =>
       this.#engine.ask(new Call(NO_SUBJECT, { $case: "describe", value: {} }), learn, options),
     );
   }
@@ -79,7 +112,7 @@ export class Admin {
   }
 
   #ask(kind: () => wire.Admin["kind"], options: CallOptions): Promise<void> {
-    return attempt(() => {
+    return attemptWith(options, CALL_OPTIONS, () => {
       const call = new Call(NO_SUBJECT, { $case: "admin", value: { kind: kind() } });
       call.size = wire.Admin.encode(call.kind.value).finish().length;
       if (call.size > MAX_MESSAGE_BYTES)
@@ -93,6 +126,11 @@ function uint32(what: string, value: number): number {
   return integer(what, value, 0, MAX_UINT32);
 }
 
+function groupNames(groups: readonly string[] = []): string[] {
+  if (!Array.isArray(groups)) throw new Refused("BAD_REQUEST", "groups must be a list of names");
+  return Array.from(groups, (group) => label("group", group));
+}
+
 function changeTo(name: string, change: TopicChange): wire.TopicChange {
   const setting = <T>(key: keyof TopicSettings, convert: (what: string, value: number) => T) => {
     const value = change[key];
@@ -100,8 +138,8 @@ function changeTo(name: string, change: TopicChange): wire.TopicChange {
   };
   return {
     name: label("topic", name),
-    addGroups: (change.addGroups ?? []).map((group) => label("group", group)),
-    removeGroups: (change.removeGroups ?? []).map((group) => label("group", group)),
+    addGroups: groupNames(change.addGroups),
+    removeGroups: groupNames(change.removeGroups),
     idle: setting("idle", millisOrNever),
     history: setting("history", millisOrNever),
     maxAttempts: setting("maxAttempts", uint32),

@@ -5,7 +5,7 @@ import { type TokenOptions, sourceOf } from "./bearer.js";
 import { type AnswerTo, Call, type CallOptions } from "./calls.js";
 import { Dialer, splitAddress } from "./dialer.js";
 import { Engine } from "./engine.js";
-import { Refused, attempt, handled, ignore } from "./errors.js";
+import { Refused, handled, ignore } from "./errors.js";
 import type { History } from "./history.js";
 import { Hold } from "./hold.js";
 import { Attach } from "./holding.js";
@@ -15,8 +15,10 @@ import { Member } from "./member.js";
 import { Pool } from "./pool.js";
 import { Recorder } from "./recorder.js";
 import {
+  APPEND_OPTIONS,
   type AppendOptions,
   type Appended,
+  FOLLOW_OPTIONS,
   type FollowOptions,
   type Followed,
   type Outgoing,
@@ -31,6 +33,22 @@ import type { Cluster } from "./wire/cluster.js";
 import type * as wire from "./wire/runnel.js";
 
 const DEFAULT_SERVERS = "127.0.0.1:7400";
+
+const CLIENT_OPTIONS = [
+  "name",
+  "timeout",
+  "window",
+  "maxQueuedCalls",
+  "maxQueuedBytes",
+  "history",
+  "tls",
+  "tlsName",
+  "token",
+];
+// A send reaches every group and `inspect` describes them all, so both accept the `group` of a shared options object.
+const SEND_OPTIONS = [...limits.GROUP_OPTIONS, "headers"];
+const READ_OPTIONS = [...limits.CHANNEL_OPTIONS, "start", "last", "limit"];
+const CHANNEL_FOLLOW_OPTIONS = [...FOLLOW_OPTIONS, "topic"];
 
 /** `host:port` of one or more nodes, as a list or with commas. The client learns the rest. */
 export type Servers = string | readonly string[];
@@ -73,7 +91,7 @@ export interface ReadOptions extends ChannelOptions {
 }
 
 export interface LeaseOptions extends GroupOptions {
-  /** The lease lapses after so many milliseconds unused. Default 60,000. */
+  /** The lease lapses after so many milliseconds unused, which may be an hour at most. Default 60,000. */
   span?: number | undefined;
 }
 
@@ -92,9 +110,11 @@ export interface JoinOptions {
 
 /** Makes a client, and waits until a node has welcomed it. */
 export async function connect(servers?: Servers, options: ClientOptions & CallOptions = {}): Promise<Client> {
-  const client = new Client(servers, options);
+  limits.checkOptions(options, [...CLIENT_OPTIONS, "signal"]);
+  const { signal, ...settings } = options;
+  const client = new Client(servers, settings);
   try {
-    await client.ready(options);
+    await client.ready({ signal });
   } catch (error) {
     client.abort();
     throw error;
@@ -117,6 +137,7 @@ export class Client implements AsyncDisposable {
    * `$RUNNEL_SERVERS`, or else 127.0.0.1:7400.
    */
   constructor(servers: Servers = process.env.RUNNEL_SERVERS || DEFAULT_SERVERS, options: ClientOptions = {}) {
+    limits.checkOptions(options, CLIENT_OPTIONS);
     const { name = "", history } = options;
     const addresses = (typeof servers === "string" ? servers.split(",") : servers).map((each) => each.trim());
     if (!addresses.length) throw new Refused("BAD_REQUEST", "name at least one server, as host:port");
@@ -144,7 +165,7 @@ export class Client implements AsyncDisposable {
    * once it is synced on 2 of 3 replicas.
    */
   send(channel: string, body: limits.Bytes, options: SendOptions = {}): Promise<Position> {
-    return attempt(() => {
+    return limits.attemptWith(options, SEND_OPTIONS, () => {
       const [value, size] = limits.message(body, options.headers);
       const call = new Call(limits.onChannel(channel, options.topic), { $case: "send", value });
       call.size = size;
@@ -154,14 +175,15 @@ export class Client implements AsyncDisposable {
 
   /**
    * Adds up to 10,000 messages or none in one step, on conditions, and can make or close the channel. Together
-   * they may be as large as one. A condition that is not met throws nothing: look at the answer's `verdict`.
+   * they may be as large as one. A condition that is not met throws `ConditionFailed`, which is a `Refused`. A
+   * producer's repeat of an append that was accepted before is ok, and has the verdict `REPEATED`.
    */
   append(
     channel: string,
     messages: limits.Bytes | Iterable<Outgoing>,
     options: AppendOptions = {},
   ): Promise<Appended> {
-    return attempt(() => {
+    return limits.attemptWith(options, APPEND_OPTIONS, () => {
       const call = append(limits.onChannel(channel, options.topic), messages, options);
       return this.#engine.ask(call, appendedFrom, options);
     });
@@ -173,7 +195,7 @@ export class Client implements AsyncDisposable {
    * closed and empty. Closing again changes nothing.
    */
   closeChannel(channel: string, options: ChannelOptions = {}): Promise<Position> {
-    return attempt(() => {
+    return limits.attemptWith(options, limits.CHANNEL_OPTIONS, () => {
       const call = append(limits.onChannel(channel, options.topic), [], { close: true });
       return this.#engine.ask(call, ({ end }) => positionFrom(end), options);
     });
@@ -184,7 +206,7 @@ export class Client implements AsyncDisposable {
    * timeout and the signal are for the attach alone, and the hold lasts until it is let go of.
    */
   attach(channel: string, options: GroupOptions = {}): Promise<Hold> {
-    return attempt(() => {
+    return limits.attemptWith(options, limits.GROUP_OPTIONS, () => {
       const call = new Attach(this.#engine, limits.onChannel(channel, options.topic, options.group));
       return call.ask((holding) => new Hold(holding), options);
     });
@@ -192,9 +214,11 @@ export class Client implements AsyncDisposable {
 
   /** Like `attach`, but the hold belongs to no client. It lasts until it has gone unused for its `span`. */
   lease(channel: string, options: LeaseOptions = {}): Promise<Lease> {
-    return attempt(() => {
+    return limits.attemptWith(options, [...limits.GROUP_OPTIONS, "span"], () => {
       const subject = limits.onChannel(channel, options.topic, options.group);
-      const value = limits.span("a span", options.span ?? 60_000, limits.MAX_UINT32) || 1;
+      const value = limits.span("a span", options.span ?? 60_000, Infinity);
+      if (value === 0 || value > limits.MAX_LEASE_MS)
+        throw new Refused("BAD_REQUEST", "a lease's span must be more than 0, and an hour at most");
       const convert = (held: wire.Held) =>
         new Lease(this.#engine, subject, Number(held.token), heldFrom(held));
       return this.#engine.ask(new Call(subject, { $case: "lease", value } as const), convert, options);
@@ -202,23 +226,15 @@ export class Client implements AsyncDisposable {
   }
 
   /** The lease with this token, whichever client began it. */
-  leased(
-    channel: string,
-    token: number,
-    { topic, group }: Pick<GroupOptions, "topic" | "group"> = {},
-  ): Lease {
-    return new Lease(this.#engine, limits.onChannel(channel, topic, group), token);
+  leased(channel: string, token: number, options: Pick<GroupOptions, "topic" | "group"> = {}): Lease {
+    limits.checkOptions(options, ["topic", "group"]);
+    return new Lease(this.#engine, limits.onChannel(channel, options.topic, options.group), token);
   }
 
   /** Joins the pool that is lent the channels which have unread messages and no holder. */
-  join({
-    topic,
-    group,
-    prefix = "",
-    concurrency = 16,
-    deadline = 30_000,
-    turn = 64,
-  }: JoinOptions = {}): Pool {
+  join(options: JoinOptions = {}): Pool {
+    limits.checkOptions(options, ["topic", "group", "prefix", "concurrency", "deadline", "turn"]);
+    const { topic, group, prefix = "", concurrency = 16, deadline = 30_000, turn = 64 } = options;
     const terms = {
       member: ++this.#engine.lastMember,
       subject: limits.inTopic(topic, group),
@@ -236,18 +252,24 @@ export class Client implements AsyncDisposable {
    * client: one that needs to stop at once uses its own `suspend`.
    */
   suspend(channel: string, end: number | Date, options: GroupOptions = {}): Promise<Paused> {
-    return attempt(() => this.#ask(channel, limits.suspension(end), pausedFrom, options, options.group));
+    return limits.attemptWith(options, limits.GROUP_OPTIONS, () =>
+      this.#ask(channel, limits.suspension(end), pausedFrom, options, options.group),
+    );
   }
 
   /** As an operator, ends a suspension, a back-off or parking, for one group or all. */
   resume(channel: string, options: GroupOptions = {}): Promise<void> {
-    return attempt(() => this.#ask(channel, { $case: "resume", value: {} }, ignore, options, options.group));
+    return limits.attemptWith(options, limits.GROUP_OPTIONS, () =>
+      this.#ask(channel, { $case: "resume", value: {} }, ignore, options, options.group),
+    );
   }
 
   /** Replays one page, and moves nothing. */
   read(channel: string, options: ReadOptions = {}): Promise<Page> {
-    return attempt(() => {
-      const limit = limits.integer("a limit", options.limit ?? 0, 0, limits.MAX_UINT32);
+    return limits.attemptWith(options, READ_OPTIONS, () => {
+      // On the wire, 0 means a full page.
+      const limit =
+        options.limit === undefined ? 0 : limits.integer("a limit", options.limit, 1, limits.MAX_UINT32);
       return this.#ask(
         channel,
         { $case: "read", value: { start: startOf(options), limit } },
@@ -269,7 +291,9 @@ export class Client implements AsyncDisposable {
 
   /** Reads without a hold, and can wait for something to read. */
   follow(channel: string, options: FollowOptions & ChannelOptions = {}): Promise<Followed> {
-    return attempt(() => follow(this.#engine, limits.onChannel(channel, options.topic), options));
+    return limits.attemptWith(options, CHANNEL_FOLLOW_OPTIONS, () =>
+      follow(this.#engine, limits.onChannel(channel, options.topic), options),
+    );
   }
 
   /** Like `follow`, but goes on until the channel is closed. It takes no hold, and moves nothing. */
@@ -277,6 +301,7 @@ export class Client implements AsyncDisposable {
     channel: string,
     options: Pick<FollowOptions, "after" | "maxBytes"> & ChannelOptions = {},
   ): AsyncGenerator<Message, void> {
+    limits.checkOptions(options, [...limits.CHANNEL_OPTIONS, "after", "maxBytes"]);
     let answer = await this.follow(channel, options);
     for (;;) {
       yield* answer.messages;
@@ -292,13 +317,20 @@ export class Client implements AsyncDisposable {
 
   /** Describes a channel as it is now, whether it exists or not. This does not count as activity. */
   inspect(channel: string, options: ChannelOptions = {}): Promise<ChannelInfo> {
-    return attempt(() => this.#ask(channel, { $case: "inspect", value: {} }, channelFrom, options));
+    return limits.attemptWith(options, limits.GROUP_OPTIONS, () =>
+      this.#ask(channel, { $case: "inspect", value: {} }, channelFrom, options),
+    );
   }
 
   /** Removes a channel with whatever it holds. Refused while anything is unread, unless forced. */
   delete(channel: string, options: ChannelOptions & { force?: boolean } = {}): Promise<void> {
-    return attempt(() =>
-      this.#ask(channel, { $case: "delete", value: { force: !!options.force } }, ignore, options),
+    return limits.attemptWith(options, [...limits.CHANNEL_OPTIONS, "force"], () =>
+      this.#ask(
+        channel,
+        { $case: "delete", value: { force: limits.flag("force", options.force) } },
+        ignore,
+        options,
+      ),
     );
   }
 
@@ -311,8 +343,15 @@ export class Client implements AsyncDisposable {
     prefix = "",
     options: ChannelOptions & { group?: string; unread?: boolean; shard?: number; after?: string } = {},
   ): AsyncGenerator<ChannelInfo, void> {
+    limits.checkOptions(options, [...limits.GROUP_OPTIONS, "unread", "shard", "after"]);
     const subject = limits.inTopic(options.topic, options.group);
-    const list = { prefix: limits.name("a prefix", prefix, 0), limit: 0, unread: !!options.unread };
+    const list = {
+      prefix: limits.name("a prefix", prefix, 0),
+      limit: 0,
+      unread: limits.flag("unread", options.unread),
+    };
+    if (!list.unread && options.group !== undefined)
+      throw new Refused("BAD_REQUEST", "`group` selects channels only together with `unread`");
     const { dataShards } = await this.#engine.ready(options);
     if (options.shard !== undefined && !dataShards.includes(options.shard))
       throw new Refused("WRONG_SHARD", "the cluster has no such shard of channels");
@@ -329,8 +368,9 @@ export class Client implements AsyncDisposable {
   }
 
   /** Where a channel lives, as far as the client knows. Nothing until it is `ready`. */
-  locate(channel: string, { topic }: { topic?: string } = {}): Location | undefined {
-    const subject = limits.onChannel(channel, topic);
+  locate(channel: string, options: { topic?: string } = {}): Location | undefined {
+    limits.checkOptions(options, ["topic"]);
+    const subject = limits.onChannel(channel, options.topic);
     const { description, leaders } = this.#engine.nodes;
     const id = description?.shardOf(subject.topic, subject.channel);
     const shard = description?.cluster.shards.find((shard) => shard.id === id);
@@ -345,7 +385,9 @@ export class Client implements AsyncDisposable {
 
   /** The client's own copy of the cluster's description, as soon as any node has welcomed it. */
   ready(options: CallOptions = {}): Promise<Cluster> {
-    return handled(this.#engine.ready(options).then(({ cluster }) => structuredClone(cluster)));
+    return limits.attemptWith(options, limits.CALL_OPTIONS, () =>
+      handled(this.#engine.ready(options).then(({ cluster }) => structuredClone(cluster))),
+    );
   }
 
   /** Refuses new calls, ends holds and waiting follows, waits up to the timeout for calls, and disconnects. */
@@ -378,10 +420,9 @@ export class Client implements AsyncDisposable {
 }
 
 function startOf({ start, last }: ReadOptions): wire.Read["start"] {
-  if (start && last !== undefined)
+  if (start !== undefined && last !== undefined)
     throw new Refused("BAD_REQUEST", "a read takes `start` or `last`, not both");
-  if (start instanceof Date)
-    return { $case: "since", value: limits.millisOrNever("a start", start.getTime()) };
-  if (start) return { $case: "from", value: limits.position(start) };
+  if (start instanceof Date) return { $case: "since", value: limits.moment("a start", start) };
+  if (start !== undefined) return { $case: "from", value: limits.position(start) };
   return last === undefined ? undefined : { $case: "last", value: BigInt(limits.integer("last", last)) };
 }

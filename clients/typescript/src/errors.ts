@@ -1,5 +1,6 @@
 /** How a call ends when it is not ok, and how a hold does. */
 
+import type { Appended } from "./streams.js";
 import type { Code } from "./wire/runnel.js";
 
 /** The causes that the library finds by itself. A node's errors bring their own words. */
@@ -28,6 +29,18 @@ export abstract class RunnelError extends Error {
 /** The call certainly had no effect, and never will. */
 export class Refused extends RunnelError {
   override readonly name = "Refused";
+}
+
+/** An append stored nothing, because one of its conditions was not met. The `code` says which. */
+export class ConditionFailed extends Refused {
+  constructor(
+    code: Code,
+    message: string,
+    /** The channel's last position and the producer's state, as the broker found them. */
+    readonly appended: Appended,
+  ) {
+    super(code, message);
+  }
 }
 
 /** The call may have taken effect, or may yet, though not after a later call on the same channel. */

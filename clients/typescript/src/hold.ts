@@ -3,7 +3,7 @@
 import { setImmediate as nextTurn } from "node:timers/promises";
 
 import type { CallOptions } from "./calls.js";
-import { EndOfChannel, type HoldLost, attempt, ignore } from "./errors.js";
+import { EndOfChannel, type HoldLost, ignore } from "./errors.js";
 import type { Holding } from "./holding.js";
 import * as limits from "./limits.js";
 import { Finished, type Held, Message, type Paused, type Position, pausedFrom, textFrom } from "./values.js";
@@ -89,7 +89,9 @@ export class Hold implements AsyncIterable<Message>, AsyncDisposable {
   }
 
   /** Like `next`, but gives `Finished` at the end, and a `Held` when messages have been handed back. */
-  async nextEvent({ signal }: WaitOptions = {}): Promise<Message | Held | Finished> {
+  async nextEvent(options: WaitOptions = {}): Promise<Message | Held | Finished> {
+    limits.checkOptions(options, ["signal"]);
+    const { signal } = options;
     const holding = this.holding;
     for (;;) {
       if (!holding.isReadable() && !signal?.aborted) await holding.changed.wait(signal);
@@ -119,7 +121,7 @@ export class Hold implements AsyncIterable<Message>, AsyncDisposable {
    * lower position than before changes nothing. There is no need to await it before the next message.
    */
   commit(through: Message | Position, options: CallOptions = {}): Promise<void> {
-    return attempt(() =>
+    return limits.attemptWith(options, limits.CALL_OPTIONS, () =>
       this.holding.ask({ $case: "commit", value: limits.position(through) }, ignore, options),
     );
   }
@@ -130,13 +132,16 @@ export class Hold implements AsyncIterable<Message>, AsyncDisposable {
    * resume.
    */
   suspend(end: number | Date, options: SuspendOptions = {}): Promise<Paused> {
-    const { commit } = options;
-    return attempt(() => this.#pause(limits.suspension(end, commit && limits.position(commit)), options));
+    return limits.attemptWith(options, [...limits.CALL_OPTIONS, "commit"], () =>
+      this.#pause(limits.suspension(end, options.commit), options),
+    );
   }
 
   /** Ends a suspension, a back-off or parking, and forgets earlier failures. */
   resume(options: CallOptions = {}): Promise<void> {
-    return attempt(() => this.holding.ask({ $case: "resume", value: {} }, ignore, options));
+    return limits.attemptWith(options, limits.CALL_OPTIONS, () =>
+      this.holding.ask({ $case: "resume", value: {} }, ignore, options),
+    );
   }
 
   /**
@@ -144,12 +149,14 @@ export class Hold implements AsyncIterable<Message>, AsyncDisposable {
    * all that follow it. After the topic's `maxAttempts` the channel is parked until a resume.
    */
   fail(options: CallOptions = {}): Promise<Paused> {
-    return attempt(() => this.#pause({ $case: "fail", value: {} }, options));
+    return limits.attemptWith(options, limits.CALL_OPTIONS, () =>
+      this.#pause({ $case: "fail", value: {} }, options),
+    );
   }
 
   /** Ends the hold, after the calls made before. If that is unknown, the client goes on trying. */
   detach(options: CallOptions = {}): Promise<void> {
-    const answer = attempt(() => this.holding.detach(options));
+    const answer = limits.attemptWith(options, limits.CALL_OPTIONS, () => this.holding.detach(options));
     // One that is refused on the spot has ended nothing, but a loan that is over still has its room.
     if (this.lost) this.release();
     return answer;

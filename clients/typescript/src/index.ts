@@ -17,7 +17,7 @@ export type {
   SendOptions,
   Servers,
 } from "./client.js";
-export { EndOfChannel, HoldLost, Refused, RunnelError, Unknown } from "./errors.js";
+export { ConditionFailed, EndOfChannel, HoldLost, Refused, RunnelError, Unknown } from "./errors.js";
 export { History, type HistoryOptions, now } from "./history.js";
 export { Hold, type SuspendOptions, type WaitOptions } from "./hold.js";
 export { Lease, type LeaseFollowOptions } from "./lease.js";

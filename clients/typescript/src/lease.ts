@@ -2,10 +2,10 @@
 
 import { type AnswerTo, Call, type CallOptions } from "./calls.js";
 import type { Engine } from "./engine.js";
-import { Refused, attempt, ignore } from "./errors.js";
+import { Refused, ignore } from "./errors.js";
 import type { SuspendOptions } from "./hold.js";
 import * as limits from "./limits.js";
-import { type FollowOptions, type Followed, follow } from "./streams.js";
+import { FOLLOW_OPTIONS, type FollowOptions, type Followed, follow } from "./streams.js";
 import { type Held, type Message, type Paused, type Position, pausedFrom } from "./values.js";
 
 /** To go on from an answer, give its `nextAfter` and `held.round`. */
@@ -41,35 +41,46 @@ export class Lease {
 
   /** Takes messages from after the committed position, or waits for some. */
   follow(options: LeaseFollowOptions = {}): Promise<Followed> {
-    return attempt(() => follow(this.#engine, this.#subject, options, options.round));
+    return limits.attemptWith(options, [...FOLLOW_OPTIONS, "round"], () => {
+      if (typeof options.after === "string")
+        throw new Refused("BAD_REQUEST", "a lease can only follow after a Position");
+      return follow(this.#engine, this.#subject, options, options.round);
+    });
   }
 
   /** See `Hold.commit`. */
   commit(through: Message | Position, options: CallOptions = {}): Promise<void> {
-    return attempt(() => this.#ask({ $case: "commit", value: limits.position(through) }, ignore, options));
+    return limits.attemptWith(options, limits.CALL_OPTIONS, () =>
+      this.#ask({ $case: "commit", value: limits.position(through) }, ignore, options),
+    );
   }
 
   /** Stops delivery for so many milliseconds or until a time, and hands back what is uncommitted. */
   suspend(end: number | Date, options: SuspendOptions = {}): Promise<Paused> {
-    const { commit } = options;
-    return attempt(() =>
-      this.#ask(limits.suspension(end, commit && limits.position(commit)), pausedFrom, options),
+    return limits.attemptWith(options, [...limits.CALL_OPTIONS, "commit"], () =>
+      this.#ask(limits.suspension(end, options.commit), pausedFrom, options),
     );
   }
 
   /** See `Hold.resume`. */
   resume(options: CallOptions = {}): Promise<void> {
-    return attempt(() => this.#ask({ $case: "resume", value: {} }, ignore, options));
+    return limits.attemptWith(options, limits.CALL_OPTIONS, () =>
+      this.#ask({ $case: "resume", value: {} }, ignore, options),
+    );
   }
 
   /** See `Hold.fail`. */
   fail(options: CallOptions = {}): Promise<Paused> {
-    return attempt(() => this.#ask({ $case: "fail", value: {} }, pausedFrom, options));
+    return limits.attemptWith(options, limits.CALL_OPTIONS, () =>
+      this.#ask({ $case: "fail", value: {} }, pausedFrom, options),
+    );
   }
 
   /** Ends the lease. If that is unknown, it lapses by itself. */
   detach(options: CallOptions = {}): Promise<void> {
-    return attempt(() => this.#ask({ $case: "detach", value: {} }, ignore, options));
+    return limits.attemptWith(options, limits.CALL_OPTIONS, () =>
+      this.#ask({ $case: "detach", value: {} }, ignore, options),
+    );
   }
 
   #ask<const K extends limits.CallKind, T>(

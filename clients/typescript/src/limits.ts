@@ -5,7 +5,7 @@
  * its connection.
  */
 
-import { Refused } from "./errors.js";
+import { Refused, attempt } from "./errors.js";
 import type { Message, Position } from "./values.js";
 import type * as wire from "./wire/runnel.js";
 
@@ -18,6 +18,7 @@ export const MAX_APPENDED = 10_000;
 /** What each message of an append but the first counts for beside its bytes. */
 export const APPENDED_OVERHEAD = 16;
 export const MAX_WAIT_MS = 30_000;
+export const MAX_LEASE_MS = 3_600_000;
 export const DEFAULT_WINDOW = 256 << 10;
 export const MAX_WINDOW = 16 << 20;
 export const DEFAULT_TIMEOUT_MS = 10_000;
@@ -31,6 +32,12 @@ const NEVER = 2n ** 64n - 1n;
 export const DEFAULT = "default";
 export const NOTHING = new Uint8Array();
 const LABEL = new RegExp(`^[A-Za-z0-9._-]{1,${MAX_NAME_BYTES}}$`);
+const HEADERS_RULE = "headers must be an object or a list of [name, value] pairs, and each name a string";
+
+/** The keys of the options that every call takes, that a call on a channel takes, and that a call for a group takes. */
+export const CALL_OPTIONS = ["timeout", "signal"];
+export const CHANNEL_OPTIONS = [...CALL_OPTIONS, "topic"];
+export const GROUP_OPTIONS = [...CHANNEL_OPTIONS, "group"];
 
 /** Text is sent as UTF-8. */
 export type Bytes = Uint8Array | string;
@@ -56,12 +63,29 @@ export function integer(what: string, value: number, least = 0, most = Number.MA
   return value;
 }
 
-/** Rounded up, so that a wait never ends earlier than was asked. What lies in the past is 0. */
-export function span(what: string, millis: number, most: number): number {
-  if (typeof millis !== "number" || Number.isNaN(millis)) {
-    throw new Refused("BAD_REQUEST", `${what} must be a number of milliseconds, not ${millis}`);
+/** Refuses anything but a boolean. The text "false", for example, would otherwise count as true. */
+export function flag(what: string, value = false): boolean {
+  if (typeof value !== "boolean") throw new Refused("BAD_REQUEST", `\`${what}\` must be true or false`);
+  return value;
+}
+
+/** Refuses options that are not an object or have a key that is not `known`, since a misspelt one would be ignored. */
+export function checkOptions(options: object, known: readonly string[]): void {
+  // This also catches a Date, a Map or an AbortSignal in place of the options, which have no keys to complain of.
+  if (Object.prototype.toString.call(options) !== "[object Object]")
+    throw new Refused("BAD_REQUEST", `expected an object with some of the keys ${known.join(", ")}`);
+  for (const key in options) {
+    if (!known.includes(key))
+      throw new Refused("BAD_REQUEST", `\`${key}\` is not known here; the keys are ${known.join(", ")}`);
   }
-  return Math.min(Math.max(Math.ceil(millis), 0), most);
+}
+
+/** Checks a duration. It is rounded up, so that a wait never ends earlier than was asked, and capped at `most`. */
+export function span(what: string, millis: number, most: number): number {
+  if (typeof millis !== "number" || Number.isNaN(millis) || millis < 0) {
+    throw new Refused("BAD_REQUEST", `${what} must be 0 or more milliseconds, not ${millis}`);
+  }
+  return Math.min(Math.ceil(millis), most);
 }
 
 export function timeout(millis: number): number {
@@ -77,13 +101,21 @@ export function millisOrNever(what: string, millis: number): bigint {
   return Number.isSafeInteger(whole) ? BigInt(whole) : NEVER;
 }
 
-export function suspension(end: number | Date, commit?: wire.Position): CallOf<"suspend"> {
+/** Converts a time to milliseconds since the Unix epoch. An earlier time is as much in the past as the epoch. */
+export function moment(what: string, time: Date): bigint {
+  return millisOrNever(what, Math.max(time.getTime(), 0));
+}
+
+export function suspension(end: number | Date, through?: Message | Position): CallOf<"suspend"> {
   const $case = end instanceof Date ? "until" : "duration";
-  const value = millisOrNever("a suspension's end", end instanceof Date ? end.getTime() : end);
+  const value = end instanceof Date ? moment("a suspension's end", end) : millisOrNever("a suspension", end);
+  const commit = through === undefined ? undefined : position(through);
   return { $case: "suspend", value: { end: { $case, value }, commit } };
 }
 
 export function position(of: Message | Position): wire.Position {
+  if (typeof of !== "object" || !of)
+    throw new Refused("BAD_REQUEST", `${of} is not a Position; \`Position.parse\` reads one from text`);
   const { life, seq } = "position" in of ? of.position : of;
   return { life: BigInt(integer("a life", life)), seq: BigInt(integer("a seq", seq)) };
 }
@@ -124,9 +156,16 @@ export function onChannel(channel: string, topic?: string, group?: string): Subj
   return subject;
 }
 
+/** Refuses text that UTF-8 can't encode. Half of a surrogate pair would be replaced with U+FFFD. */
+function wellFormed(text: string): string {
+  if (!text.isWellFormed())
+    throw new Refused("BAD_REQUEST", "the text has half of a surrogate pair, which is not UTF-8");
+  return text;
+}
+
 /** A copy, since a retry must send the same bytes whatever the application has done to its own. */
 export function copy(bytes: Bytes): Uint8Array {
-  if (typeof bytes === "string") return Buffer.from(bytes);
+  if (typeof bytes === "string") return Buffer.from(wellFormed(bytes));
   if (bytes instanceof Uint8Array) return Buffer.from(bytes);
   throw new Refused("BAD_REQUEST", "bytes must be given as a string or a Uint8Array");
 }
@@ -137,11 +176,18 @@ export function sizeOf(body: Uint8Array, headers: Iterable<readonly [string, Uin
   return size;
 }
 
+function header(pair: readonly [string, Bytes]): readonly [string, Uint8Array] {
+  // A string would be taken apart into its first two letters.
+  if (!Array.isArray(pair) || pair.length !== 2 || typeof pair[0] !== "string")
+    throw new Refused("BAD_REQUEST", HEADERS_RULE);
+  return [wellFormed(pair[0]), copy(pair[1])];
+}
+
 /** A message and its size. A topic's own limit is the node's to enforce. */
 export function message(bytes: Bytes, headers: Headers = []): [wire.Send, number] {
   const body = copy(bytes);
-  const pairs = Symbol.iterator in headers ? headers : Object.entries(headers);
-  const copies = Array.from(pairs, ([name, value]) => [String(name), copy(value)] as const);
+  if (typeof headers !== "object" || !headers) throw new Refused("BAD_REQUEST", HEADERS_RULE);
+  const copies = Array.from(Symbol.iterator in headers ? headers : Object.entries(headers), header);
   const size = sizeOf(body, copies);
   if (copies.length > MAX_HEADERS)
     throw new Refused("MESSAGE_TOO_LARGE", `a message may have ${MAX_HEADERS} headers`);
@@ -150,4 +196,16 @@ export function message(bytes: Bytes, headers: Headers = []): [wire.Send, number
     throw new Refused("MESSAGE_TOO_LARGE", why);
   }
   return [{ body, headers: copies.map(([name, value]) => ({ name, value })) }, size];
+}
+
+/** Makes a call with `attempt`, once its options have been found to have only `known` keys. */
+export function attemptWith<T>(
+  options: object,
+  known: readonly string[],
+  call: () => Promise<T>,
+): Promise<T> {
+  return attempt(() => {
+    checkOptions(options, known);
+    return call();
+  });
 }

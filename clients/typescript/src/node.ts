@@ -45,6 +45,7 @@ export async function salvage(
 }
 
 async function ask(address: string, question: RequestKind, options: NodeOptions): Promise<NodeStatus> {
+  limits.checkOptions(options, [...limits.CALL_OPTIONS, "tls", "tlsName", "token"]);
   const token = await provide(sourceOf(options)).catch((cause: unknown) => {
     throw new Refused("UNAUTHENTICATED", `no access token was provided: ${cause}`, { cause });
   });

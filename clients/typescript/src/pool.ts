@@ -2,10 +2,10 @@
 
 import { onAbort } from "./aborts.js";
 import type { CallOptions } from "./calls.js";
-import { RunnelError, attempt, ignore } from "./errors.js";
+import { RunnelError, ignore } from "./errors.js";
 import { Hold, type WaitOptions } from "./hold.js";
 import { ENDINGS } from "./holding.js";
-import { loanDeadline } from "./limits.js";
+import { CALL_OPTIONS, attemptWith, checkOptions, loanDeadline } from "./limits.js";
 import type { Member } from "./member.js";
 
 /**
@@ -18,7 +18,7 @@ import type { Member } from "./member.js";
 export class Loan extends Hold {
   /** Starts the deadline afresh, as a commit does. If one is given, that is the deadline from now on. */
   extend(deadline = this.holding.deadline, options: CallOptions = {}): Promise<void> {
-    return attempt(() => {
+    return attemptWith(options, CALL_OPTIONS, () => {
       const value = loanDeadline(deadline);
       const answer = this.holding.ask({ $case: "extend", value }, ignore, options);
       this.holding.deadline = value;
@@ -48,7 +48,9 @@ export class Pool implements AsyncIterable<Loan>, AsyncDisposable {
   }
 
   /** The loans, until the pool is closed. Throws `Refused` if the broker will not have the member. */
-  async *loans({ signal }: WaitOptions = {}): AsyncGenerator<Loan, void> {
+  async *loans(options: WaitOptions = {}): AsyncGenerator<Loan, void> {
+    checkOptions(options, ["signal"]);
+    const { signal } = options;
     const member = this.#member;
     while (!member.hasLeft) {
       signal?.throwIfAborted();
@@ -64,7 +66,9 @@ export class Pool implements AsyncIterable<Loan>, AsyncDisposable {
    * it returns. If it throws, the loan is failed, so its first uncommitted message comes again after a
    * back-off. Once the pool is closed this waits for the handlers and returns.
    */
-  async run(handler: (loan: Loan) => unknown, { signal, onError = report }: RunOptions = {}): Promise<void> {
+  async run(handler: (loan: Loan) => unknown, options: RunOptions = {}): Promise<void> {
+    checkOptions(options, ["signal", "onError"]);
+    const { signal, onError = report } = options;
     const running = new Set<Promise<unknown>>();
     const escaped: unknown[] = [];
     const handle = async (loan: Loan) => {

@@ -249,7 +249,7 @@ export class Session implements Source {
   #send(call: Queued, requests: wire.Request[]): number {
     const { kind } = call.wire;
     if (kind?.$case === "follow") {
-      kind.value.wait = span("a wait", call.waitsUntil! - performance.now(), kind.value.wait);
+      kind.value.wait = span("a wait", Math.max(call.waitsUntil! - performance.now(), 0), kind.value.wait);
       this.#unsentFollows.delete(call);
     }
     call.isSent = true;

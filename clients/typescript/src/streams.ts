@@ -1,14 +1,38 @@
 /** Appends and follows: what they are on the wire, and what they answer with. */
 
-import { Call, type CallOptions } from "./calls.js";
+import { Call, type CallOptions, type Ending } from "./calls.js";
 import type { Engine } from "./engine.js";
-import { Refused } from "./errors.js";
+import { ConditionFailed, Refused } from "./errors.js";
 import * as limits from "./limits.js";
 import { type Form, type Held, Message, type Position, formFrom, heldFrom, positionFrom } from "./values.js";
 import type * as wire from "./wire/runnel.js";
 
 const MODES = { any: "ANY", existing: "EXISTING", new: "NEW" } as const;
 const CONTENT_TYPE = new RegExp(`^[\\t -~]{0,${limits.MAX_NAME_BYTES}}$`);
+
+/** The code and the message of the refusal for each verdict that is one. */
+const REFUSALS: Partial<Record<wire.Appended_Verdict, [wire.Code, string]>> = {
+  EXISTS: ["CHANNEL_EXISTS", "the channel exists already, so the messages were not added"],
+  OTHER_FORM: ["OTHER_FORM", "the channel has another content type, expiry or closure"],
+  IS_CLOSED: ["CHANNEL_CLOSED", "the channel has been closed"],
+  OUT_OF_ORDER: ["OUT_OF_ORDER", "the order does not sort above the last one accepted"],
+  STALE_EPOCH: ["STALE_EPOCH", "the producer has begun a later epoch; stop writing with this one"],
+  EPOCH_BEGUN_LATE: ["EPOCH_BEGUN_LATE", "a producer's new epoch must begin with seq 0"],
+  GAP: ["GAP", "an earlier append of the producer is missing; send that first"],
+  WRONG_POSITION: ["WRONG_POSITION", "the channel's last position is not the expected one"],
+};
+
+export const APPEND_OPTIONS = [
+  ...limits.CHANNEL_OPTIONS,
+  "mode",
+  "contentType",
+  "close",
+  "expires",
+  "order",
+  "producer",
+  "expectedLast",
+];
+export const FOLLOW_OPTIONS = [...limits.CALL_OPTIONS, "after", "wait", "maxBytes", "goesOn"];
 
 /** A body, or a body and its headers. */
 export type Outgoing = limits.Bytes | { body: limits.Bytes; headers?: limits.Headers | undefined };
@@ -22,20 +46,28 @@ export interface Producer {
 
 export interface AppendOptions extends CallOptions {
   topic?: string | undefined;
-  /** `existing` is refused if there is no channel. `new` only compares the form if there is one. */
+  /**
+   * `existing` is refused if there is no channel. `new` is refused if there is one, unless it has the same form
+   * and there are no messages to add.
+   */
   mode?: keyof typeof MODES | undefined;
   /** That of a channel which this makes. Otherwise it must match. */
   contentType?: string | undefined;
   /** Closes the channel after the messages. */
   close?: boolean | undefined;
-  /** A channel that this makes may go after so many milliseconds without activity, or at a time. */
+  /**
+   * A channel that this makes may go after so many milliseconds without activity, or at a time. It stays while any
+   * group has unread messages, so use the topic `streams` if nobody commits.
+   */
   expires?: number | Date | undefined;
   /** It must sort above the last one that the channel has accepted. */
   order?: limits.Bytes | undefined;
   producer?: Producer | undefined;
+  /** The last position that the channel must have. `Position.START` requires that it does not exist. */
+  expectedLast?: Position | "any";
 }
 
-/** The answer to an append, whether or not its conditions were met. */
+/** The answer to an append. If a condition was not met, it comes inside a `ConditionFailed`. */
 export interface Appended {
   /** Only `ADDED` and `CREATED` change the channel. docs/protocol.md has the rules. */
   readonly verdict: wire.Appended_Verdict;
@@ -50,7 +82,7 @@ export interface Appended {
 export interface FollowOptions extends CallOptions {
   /** Without it, from the oldest message that is held. `"end"` is found afresh after a failover. */
   after?: Position | "end" | undefined;
-  /** For so many milliseconds, at most 30,000, until there is a message or the channel is closed or gone. */
+  /** For so many milliseconds, until there is a message or the channel is closed or gone. The most is 30,000, which `Infinity` also means. */
   wait?: number | undefined;
   /** The answer ends with the message that reaches this. The default and the most is 1 MiB. */
   maxBytes?: number | undefined;
@@ -74,25 +106,41 @@ export interface Followed {
   readonly held: Held | undefined;
 }
 
+/** An append. It ends with `ConditionFailed` if the broker's verdict is that a condition was not met. */
+class AppendCall extends Call<limits.CallOf<"append">> {
+  override end(ending: Ending): void {
+    if (ending instanceof Error || ending.$case !== "appended") return super.end(ending);
+    const { verdict } = ending.value;
+    // Creating a channel that exists in the same form is ok, unless there were messages to store.
+    const refusal = verdict === "EXISTS" && !this.kind.value.messages.length ? undefined : REFUSALS[verdict];
+    super.end(refusal ? new ConditionFailed(...refusal, appendedFrom(ending.value)) : ending);
+  }
+}
+
 export function append(
   subject: limits.Subject,
   messages: limits.Bytes | Iterable<Outgoing>,
-  { mode = "any", order = "", producer, ...form }: AppendOptions,
+  options: AppendOptions,
 ): Call<limits.CallOf<"append">> {
+  const { mode = "any", order = "", producer } = options;
   if (!Object.hasOwn(MODES, mode)) throw new Refused("BAD_REQUEST", "a mode is any, existing or new");
   const [sends, size] = sendsOf(isBytes(messages) ? [messages] : messages);
   const value = {
     mode: MODES[mode],
     messages: sends,
-    form: formOf(form),
+    form: formOf(options),
     order: short("an order", order, 0),
-    producer: producer && {
-      id: short("a producer's id", producer.id, 1),
-      epoch: BigInt(limits.integer("an epoch", producer.epoch)),
-      seq: BigInt(limits.integer("a seq", producer.seq)),
-    },
+    expectedLast: expectedLastOf(options),
+    producer:
+      producer === undefined
+        ? undefined
+        : {
+            id: short("a producer's id", producer?.id, 1),
+            epoch: BigInt(limits.integer("an epoch", producer.epoch)),
+            seq: BigInt(limits.integer("a seq", producer.seq)),
+          },
   };
-  const call = new Call(subject, { $case: "append", value } as const);
+  const call = new AppendCall(subject, { $case: "append", value });
   call.size = size;
   return call;
 }
@@ -108,14 +156,18 @@ export function follow(
   { after, wait = 0, maxBytes = 0, goesOn = false, timeout = engine.settings.timeout, signal }: FollowOptions,
   round = 0,
 ): Promise<Followed> {
+  if (wait > limits.MAX_WAIT_MS && wait !== Infinity)
+    throw new Refused("BAD_REQUEST", "a follow can wait 30,000 ms at most; use `tail` to wait for longer");
   const value: wire.Follow = {
     start:
       after === "end"
         ? { $case: "atEnd", value: {} }
-        : after && { $case: "after", value: limits.position(after) },
+        : after === undefined
+          ? undefined
+          : { $case: "after", value: limits.position(after) },
     wait: limits.span("a wait", wait, limits.MAX_WAIT_MS),
     maxBytes: limits.integer("maxBytes", maxBytes, 0, limits.MAX_UINT32),
-    goesOn,
+    goesOn: limits.flag("goesOn", goesOn),
     round: BigInt(limits.integer("a round", round)),
   };
   const call = new Call(subject, { $case: "follow", value } as const);
@@ -151,7 +203,13 @@ function isBytes(value: unknown): value is limits.Bytes {
 function sendsOf(messages: Iterable<Outgoing>): [wire.Send[], number] {
   const sends: wire.Send[] = [];
   let total = 0;
+  if (typeof messages?.[Symbol.iterator] !== "function")
+    throw new Refused(
+      "BAD_REQUEST",
+      "an append takes a body or a list of messages; encode an object, as with JSON.stringify",
+    );
   for (const each of messages) {
+    if (!isBytes(each)) limits.checkOptions(each, ["body", "headers"]);
     const [send, size] = isBytes(each) ? limits.message(each) : limits.message(each.body, each.headers);
     total += size + (sends.length ? limits.APPENDED_OVERHEAD : 0);
     if (sends.push(send) > limits.MAX_APPENDED || total > limits.MAX_MESSAGE_BYTES) {
@@ -162,15 +220,30 @@ function sendsOf(messages: Iterable<Outgoing>): [wire.Send[], number] {
   return [sends, total];
 }
 
-function formOf({ contentType = "", close = false, expires }: AppendOptions): wire.Form {
+function expectedLastOf(options: AppendOptions): wire.Position | undefined {
+  if (!("expectedLast" in options) || options.expectedLast === "any") return undefined;
+  // `inspect` gives undefined for a channel that does not exist, and that must not turn the condition off.
+  if (options.expectedLast === undefined)
+    throw new Refused(
+      "BAD_REQUEST",
+      '`expectedLast` must be a Position, Position.START for no channel, or "any"',
+    );
+  return limits.position(options.expectedLast);
+}
+
+function formOf({ contentType = "", close, expires }: AppendOptions): wire.Form {
+  const closed = limits.flag("close", close);
   if (typeof contentType !== "string" || !CONTENT_TYPE.test(contentType)) {
     const why = `a content type must be printable ASCII of at most ${limits.MAX_NAME_BYTES} bytes`;
     throw new Refused("BAD_REQUEST", why);
   }
-  if (expires === undefined) return { contentType, closed: close, expiry: undefined };
+  if (expires === undefined) return { contentType, closed, expiry: undefined };
   const $case = expires instanceof Date ? "expiresAt" : "ttl";
-  const value = limits.millisOrNever("an expiry", expires instanceof Date ? expires.getTime() : expires);
-  return { contentType, closed: close, expiry: { $case, value } };
+  const value =
+    expires instanceof Date
+      ? limits.moment("an expiry", expires)
+      : limits.millisOrNever("an expiry", expires);
+  return { contentType, closed, expiry: { $case, value } };
 }
 
 function short(what: string, value: limits.Bytes, shortest: number): Uint8Array {

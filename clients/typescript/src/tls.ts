@@ -46,6 +46,9 @@ export class Tls {
   }
 
   static of({ tls, tlsName }: TlsOptions): Tls | undefined {
+    // An unset variable must not turn TLS off, for the access token would then travel in the clear.
+    if (tls === "")
+      throw new Refused("BAD_REQUEST", "`tls` is empty; name an authority's file, or give false for no TLS");
     const name = tlsName || process.env.RUNNEL_TLS_NAME || undefined;
     const trusted = tls || process.env.RUNNEL_TLS_CA;
     return tls !== false && (trusted || name) ? new Tls(trusted || true, name) : undefined;

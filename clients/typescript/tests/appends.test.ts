@@ -4,7 +4,7 @@ import { deepEqual, equal, ok, rejects, throws } from "node:assert/strict";
 import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import type { AppendOptions } from "../dist/index.js";
+import { type AppendOptions, ConditionFailed } from "../dist/index.js";
 import { Cluster, PATIENCE_MS } from "./cluster.js";
 import { route, sent, stage } from "./stage.js";
 
@@ -14,7 +14,12 @@ after(() => cluster[Symbol.asyncDispose]());
 test("an append has a form, an order and a producer", async () => {
   await using client = cluster.client();
   const verdict = async (bodies: string[], options: AppendOptions = {}) =>
-    (await client.append("formed", bodies, options)).verdict;
+    (
+      await client.append("formed", bodies, options).catch((error) => {
+        if (error instanceof ConditionFailed) return error.appended;
+        throw error;
+      })
+    ).verdict;
   await rejects(verdict(["x"], { mode: "existing" }), { code: "NO_SUCH_CHANNEL" });
   equal(await verdict([], { mode: "new", contentType: "text/plain", expires: 600_000 }), "CREATED");
   const { form } = await client.inspect("formed");

@@ -6,7 +6,8 @@ use runnel_proto::{Error, name, wire};
 /// A channel's name, with its topic and a group. It is cheap to clone.
 ///
 /// The topic is `default` unless one is named. So is the group, but for an operator's suspend and
-/// resume, which then apply to every group. Names are checked when a call is made.
+/// resume, which then apply to every group. Names are checked when a call is made, and an empty one
+/// is refused.
 ///
 /// ```
 /// # use runnel_client::Channel;
@@ -27,14 +28,14 @@ impl Channel {
 
     /// The channel of the same name in another topic.
     pub fn in_topic(self, topic: impl Into<Bytes>) -> Channel {
-        let topic = topic.into();
+        let topic = keep_invalid(topic.into());
         // The wire's spelling of the default takes no room, in a frame or in a hold.
         Channel { topic: if topic == name::DEFAULT { Bytes::new() } else { topic }, ..self }
     }
 
     /// The same channel, as one group reads it.
     pub fn for_group(self, group: impl Into<Bytes>) -> Channel {
-        Channel { group: group.into(), ..self }
+        Channel { group: keep_invalid(group.into()), ..self }
     }
 
     /// Its name in its topic. One that is not UTF-8, which no call accepts, is given as empty.
@@ -52,6 +53,12 @@ impl Channel {
         let Channel { topic, name, group } = self;
         wire::Call { topic, channel: name, group, kind: Some(kind), ..wire::Call::default() }
     }
+}
+
+/// Replaces an empty topic or group with a name that the checks refuse. On the wire an empty name means `default`, or
+/// every group, so an application's unset variable would otherwise send the call somewhere else.
+pub(crate) fn keep_invalid(label: Bytes) -> Bytes {
+    if label.is_empty() { Bytes::from_static(b" ") } else { label }
 }
 
 impl From<&str> for Channel {

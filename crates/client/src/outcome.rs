@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use runnel_proto::wire::appended::Verdict;
 use runnel_proto::wire::{self, Appended, ChannelInfo, Cluster, Followed, Paused, answer};
 use runnel_proto::{Code, Error, Position};
 
@@ -71,6 +72,17 @@ pub enum Reply {
 }
 
 impl Reply {
+    /// Turns the answer to an append into a refusal if one of the append's conditions was not met.
+    pub(crate) fn check_verdict(self, has_messages: bool) -> Outcome<Reply> {
+        let Reply::Appended(appended) = &self else { return Ok(self) };
+        // The accessor would read a verdict that is newer than this library as `ADDED`.
+        let verdict = Verdict::try_from(appended.verdict);
+        match verdict.map_or(Some(Code::Unspecified), |verdict| verdict.refusal(has_messages)) {
+            Some(code) => Err(Failure::Refused(code.into())),
+            None => Ok(self),
+        }
+    }
+
     /// Copies what would otherwise share the memory of the answer's frame.
     pub(crate) fn from_wire(answer: Option<answer::Kind>) -> Outcome<Reply> {
         let own = |info: ChannelInfo| ChannelInfo { name: Bytes::copy_from_slice(&info.name), ..info };

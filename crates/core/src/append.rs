@@ -1,8 +1,10 @@
 //! An append as it lies in the log, and its outcome as a session keeps it.
 //!
 //! ```text
-//! append  topic | channel | mode | form | order | 0, or 1 | id (16) | epoch | seq | count | (length | message)*
+//! append  topic | channel | mode | form | order | flags | [id (16) | epoch | seq] | [life | seq] | count | (length | message)*
 //! ```
+//!
+//! The flags say whether the two optional parts are there: the producer, and the expected last position.
 //!
 //! Each message is whole, with its own checksum and its channel's name, so nothing that reads, moves or
 //! transfers messages knows that they came together.
@@ -15,6 +17,9 @@ use crate::channel::{Key, Producer, Terms, decode_form, encode_form, is_accepted
 use crate::codec::{Malformed, Put, Reader};
 use crate::ids::{LogTime, TopicId};
 use crate::message::Stored;
+
+const HAS_PRODUCER: u8 = 1;
+const HAS_EXPECTED_LAST: u8 = 2;
 
 /// An encoded append, taken apart.
 #[derive(Clone, Debug)]
@@ -34,8 +39,14 @@ impl<'a> Append<'a> {
         out.push(append.mode() as u8);
         encode_form(append.form.as_ref().unwrap_or(&wire::Form::default()), out);
         out.string(&append.order);
-        out.push(append.producer.is_some().into());
+        let producer_flag = if append.producer.is_some() { HAS_PRODUCER } else { 0 };
+        let expected_last_flag = if append.expected_last.is_some() { HAS_EXPECTED_LAST } else { 0 };
+        out.push(producer_flag | expected_last_flag);
         append.producer.iter().for_each(|producer| Producer::from(producer).encode(out));
+        if let Some(Position { life, seq }) = append.expected_last {
+            out.number(life);
+            out.number(seq);
+        }
         out.number(append.messages.len() as u64);
         let mut message = Vec::new();
         for send in &append.messages {
@@ -49,13 +60,14 @@ impl<'a> Append<'a> {
     pub fn decode(bytes: &'a [u8]) -> Result<Append<'a>, Malformed> {
         let reader = &mut Reader(bytes);
         let key = Key { topic: TopicId(reader.number()?), name: reader.string()? };
-        let terms = Terms {
-            mode: Mode::try_from(reader.number::<i32>()?).map_err(|_| Malformed)?,
-            form: decode_form(reader)?,
-            order: reader.string()?,
-            producer: (reader.number::<u8>()? != 0).then(|| Producer::decode(reader)).transpose()?,
-            count: reader.number()?,
+        let mode = Mode::try_from(reader.number::<i32>()?).map_err(|_| Malformed)?;
+        let (form, order, flags) = (decode_form(reader)?, reader.string()?, reader.number::<u8>()?);
+        let producer = (flags & HAS_PRODUCER != 0).then(|| Producer::decode(reader)).transpose()?;
+        let expected_last = match flags & HAS_EXPECTED_LAST {
+            0 => None,
+            _ => Some(Position::new(reader.number()?, reader.number()?)),
         };
+        let terms = Terms { mode, form, order, producer, expected_last, count: reader.number()? };
         Ok(Append { key, terms, messages: reader.0 })
     }
 
@@ -127,10 +139,13 @@ mod tests {
         fn an_append_round_trips_and_no_part_of_one_passes(
             mode in 0..3, bodies: Vec<Vec<u8>>, content_type: String, closed: bool, order: Vec<u8>,
             expiry: Option<(bool, u64)>, producer: Option<(Vec<u8>, u64, u64)>, cut: prop::sample::Index,
+            expected_last: Option<(u64, u64)>,
         ) {
             let expiry = expiry.map(|(is_ttl, it)| if is_ttl { Expiry::Ttl(it) } else { Expiry::ExpiresAt(it) });
             let form = wire::Form { content_type, closed, expiry };
+            let expected_last = expected_last.map(|(life, seq)| Position::new(life, seq));
             let call = wire::Append {
+                expected_last,
                 mode,
                 messages: bodies.iter().map(|body| wire::Send { body: body.clone().into(), headers: vec![] }).collect(),
                 form: Some(form.clone()),
@@ -145,7 +160,7 @@ mod tests {
             let owner = bytes::Bytes::from(bytes);
             let append = Append::decode(&owner).unwrap();
             let (producer, count) = (call.producer.as_ref().map(Producer::from), bodies.len() as u64);
-            prop_assert_eq!(&append.terms, &Terms { mode: call.mode(), form, order: &order, producer, count });
+            prop_assert_eq!(&append.terms, &Terms { mode: call.mode(), form, order: &order, producer, expected_last, count });
             let body = |message| Stored::verify(message).unwrap().to_wire(Position::START, &owner).unwrap().body;
             prop_assert_eq!(append.messages().map(body).collect::<Vec<_>>(), bodies);
         }

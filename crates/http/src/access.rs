@@ -99,6 +99,9 @@ pub async fn check_console(
             "the console's requests need the header `Runnel-Console: 1`",
         ));
     }
+    if !request.method().is_safe() {
+        crate::streams::allow_only_preconditions(request.headers(), &[])?;
+    }
     Ok(next.run(request).await)
 }
 

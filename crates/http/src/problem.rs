@@ -52,6 +52,7 @@ impl From<Error> for Problem {
                 StatusCode::CONFLICT
             }
             NotHeld => StatusCode::GONE,
+            WrongPosition => StatusCode::PRECONDITION_FAILED,
             MessageTooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             LimitReached | TooManyChannels | TopicFull => StatusCode::TOO_MANY_REQUESTS,
             _ => StatusCode::SERVICE_UNAVAILABLE,

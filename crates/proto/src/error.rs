@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use crate::wire::appended::Verdict;
 use crate::{Code, Error};
 
 impl Error {
@@ -24,6 +25,25 @@ impl fmt::Display for Error {
 }
 
 impl std::error::Error for Error {}
+
+impl Verdict {
+    /// The error code that reports this verdict, or `None` if the channel now is as the append asked.
+    ///
+    /// `EXISTS` counts as success only for an append without messages, because any messages were not stored.
+    pub fn refusal(self, has_messages: bool) -> Option<Code> {
+        match self {
+            Verdict::Added | Verdict::Created | Verdict::Repeated => None,
+            Verdict::Exists => has_messages.then_some(Code::ChannelExists),
+            Verdict::OtherForm => Some(Code::OtherForm),
+            Verdict::IsClosed => Some(Code::ChannelClosed),
+            Verdict::OutOfOrder => Some(Code::OutOfOrder),
+            Verdict::StaleEpoch => Some(Code::StaleEpoch),
+            Verdict::EpochBegunLate => Some(Code::EpochBegunLate),
+            Verdict::Gap => Some(Code::Gap),
+            Verdict::WrongPosition => Some(Code::WrongPosition),
+        }
+    }
+}
 
 impl Code {
     /// The cause, and what to do next.
@@ -78,6 +98,15 @@ impl Code {
             Code::SuspendedByOperator => {
                 "an operator has suspended the channel; wait for the resume time, or ask an operator to resume it"
             }
+            Code::OtherForm => "the channel has another content type, expiry or closure; inspect it",
+            Code::OutOfOrder => "the order does not sort above the last one that the channel accepted",
+            Code::StaleEpoch => "the producer has begun a later epoch; stop writing with this one",
+            Code::EpochBegunLate => "a producer's new epoch must begin with seq 0",
+            Code::Gap => "an earlier append of the producer is missing; send that first",
+            Code::WrongPosition => {
+                "the channel's last position is not the expected one; read what is new, and try again"
+            }
+            Code::ChannelExists => "the channel exists already, so the messages were not added",
         }
     }
 }

@@ -44,7 +44,11 @@ impl Subject {
 
     /// As the library names it. No group means the default, or for an operator every group.
     pub(crate) fn to_channel(&self, group: Option<&Name>) -> Channel {
-        Channel::from((&*self.topic, &*self.channel)).for_group(group.map_or(String::new(), Name::to_string))
+        let channel = Channel::from((&*self.topic, &*self.channel));
+        match group {
+            Some(group) => channel.for_group(group.to_string()),
+            None => channel,
+        }
     }
 }
 

@@ -2,7 +2,7 @@
 
 from ._admin import Admin
 from ._client import Client
-from ._errors import EndOfChannel, Error, HoldLost, Refused, Unknown
+from ._errors import ConditionFailed, EndOfChannel, Error, HoldLost, Refused, Unknown
 from ._hold import Attaching, Hold
 from ._lease import Lease
 from ._node import node_status, salvage, vouch
@@ -21,6 +21,7 @@ __all__ = [
     "Client",
     "Cluster",
     "Code",
+    "ConditionFailed",
     "EndOfChannel",
     "Error",
     "Finished",

@@ -25,6 +25,7 @@ from ._lease import Lease
 from ._limits import DEFAULT, Duration
 from ._member import Member
 from ._pool import Pool, loan_deadline
+from ._refusals import refuses_through_future
 from ._streams import Appended, Followed, Mode, Outgoing, Producer
 from ._tls import Tls, TlsOption
 from ._values import ChannelInfo, Location, Message, Page, Paused, Position, held_from
@@ -90,8 +91,10 @@ class Client:
         for server in servers:
             split_address(server)
         limits.text("a client's name", name, 0)
-        if not 1 <= window <= limits.MAX_WINDOW:
-            raise Refused(Code.BAD_REQUEST, f"a window must be 1 to {limits.MAX_WINDOW} bytes")
+        timeout = limits.seconds(timeout)
+        limits.integer("window", window, 1, limits.MAX_WINDOW)
+        limits.integer("max_queued_calls", max_queued_calls, 1)
+        limits.integer("max_queued_bytes", max_queued_bytes, 1)
         dialer, budget = Dialer(name, Tls.of(tls, tls_name)), Budget(max_queued_calls, max_queued_bytes)
         recorder = history.recorder(f"{name}-{dialer.client.hex()[:12]}".lstrip("-")) if history else None
         follows = Budget(max_queued_calls, max_queued_bytes)
@@ -114,7 +117,7 @@ class Client:
         """
         try:
             wire = limits.call_on(channel, topic)
-            size = limits.fill(wire.send, body, headers.items() if isinstance(headers, Mapping) else headers)
+            size = limits.fill(wire.send, body, headers)
         except Refused as error:
             return self._engine.refuse(error)
         return self._engine.ask(Call(wire, SENT, size), timeout)
@@ -130,29 +133,35 @@ class Client:
         expires: Duration | datetime | None = None,
         order: bytes | str = b"",
         producer: Producer | None = None,
+        expected_last: Position | Literal["any"] = "any",
         topic: str = DEFAULT,
         timeout: float | None = None,
     ) -> asyncio.Future[Appended]:
         """Adds several messages or none in one step, on conditions, and can make or close the channel.
 
-        A condition that is not met raises nothing: look at the answer's `verdict`.
+        A condition that is not met raises `ConditionFailed`, which is a `Refused`. A producer's repeat of
+        an append that was accepted before is ok, and has the verdict `REPEATED`.
 
         Args:
             messages: Each a body, or a body and its headers. Together as large as one may be.
-            mode: "existing" is refused if there is no channel. "new" only compares the form if there is one.
+            mode: "existing" is refused if there is no channel. "new" is refused if there is one, unless
+                it has the same form and there are no messages to add.
             content_type: That of a channel which this makes. Otherwise it must match.
             close: Closes the channel after the messages.
-            expires: A channel that this makes may go after so long without activity, or at a time.
+            expires: A channel that this makes may go after so long without activity, or at a time. It
+                stays while any group has unread messages, so use the topic "streams" if nobody commits.
             order: If given, it must sort above the last one that the channel has accepted.
+            expected_last: The last position that the channel must have. `Position()` requires that it does
+                not exist.
         """
         try:
             wire = limits.call_on(channel, topic)
             size = streams.put_messages(wire.append, messages)
             streams.put_form(wire.append.form, content_type, close, expires)
-            streams.put_conditions(wire.append, mode, order, producer)
+            streams.put_conditions(wire.append, mode, order, producer, expected_last)
         except Refused as error:
             return self._engine.refuse(error)
-        return self._engine.ask(Call(wire, streams.APPENDED, size), timeout)
+        return self._engine.ask(streams.AppendCall(wire, streams.APPENDED, size), timeout)
 
     def close_channel(
         self, channel: str, *, topic: str = DEFAULT, timeout: float | None = None
@@ -175,6 +184,7 @@ class Client:
             return Attaching(self._engine, None, self._engine.refuse(error))
         return Attaching(self._engine, call, self._engine.ask(call, timeout, tape=call.tape))
 
+    @refuses_through_future
     def lease(
         self,
         channel: str,
@@ -184,8 +194,13 @@ class Client:
         group: str | None = None,
         timeout: float | None = None,
     ) -> asyncio.Future[Lease]:
-        """Like `attach`, but the hold belongs to no client. It lasts until it has gone unused for `span`."""
-        wire = pb.Call(lease=min(max(limits.millis(span), 1), limits.MAX_UINT32))
+        """Like `attach`, but the hold belongs to no client. It lasts until it has gone unused for `span`.
+
+        The span may be an hour at most.
+        """
+        if not 0 < limits.millis(span) <= limits.MAX_LEASE_MS:
+            raise Refused(Code.BAD_REQUEST, "a lease's span must be more than 0, and an hour at most")
+        wire = pb.Call(lease=limits.millis(span))
 
         def convert(answer: pb.Answer) -> Lease:
             return Lease(self._engine, wire, answer.held.token, held_from(answer.held))
@@ -214,13 +229,14 @@ class Client:
             deadline: A loan is recalled after this many seconds without a commit or an `extend`.
             turn: A loan ends after this many messages, so that other channels get their turn.
         """
-        if concurrency < 1 or turn < 1:
-            raise Refused(Code.BAD_REQUEST, "a pool's concurrency and turn must be at least 1")
+        limits.integer("concurrency", concurrency, 1, limits.MAX_UINT32)
+        limits.integer("turn", turn, 1, limits.MAX_UINT32)
         wire = limits.call_in(topic, group)
         wire.join.prefix = limits.text("a prefix", prefix, 0)
-        loan = pb.Loan(deadline=loan_deadline(deadline), turn=min(turn, limits.MAX_UINT32))
+        loan = pb.Loan(deadline=loan_deadline(deadline), turn=turn)
         return Pool(Member(self._engine, wire, loan, concurrency))
 
+    @refuses_through_future
     def suspend(
         self,
         channel: str,
@@ -243,13 +259,14 @@ class Client:
         """As an operator, ends a suspension, a back-off or parking, for one group or all."""
         return self._ask(pb.Call(resume=pb.Empty()), DONE, channel, topic, group, timeout)
 
+    @refuses_through_future
     def read(
         self,
         channel: str,
         start: Position | datetime | None = None,
         *,
         last: int | None = None,
-        limit: int = 0,
+        limit: int | None = None,
         topic: str = DEFAULT,
         timeout: float | None = None,
     ) -> asyncio.Future[Page]:
@@ -257,14 +274,17 @@ class Client:
 
         Refused with `NOT_HELD` if the start has gone. A page has at most 1,000 messages and about 1 MiB.
         """
-        read = pb.Read(limit=min(limit, limits.MAX_UINT32), last=last)
+        read = pb.Read(last=None if last is None else limits.integer("last", last))
+        if limit is not None:
+            # On the wire, 0 means a full page.
+            read.limit = limits.integer("a limit", limit, 1, limits.MAX_UINT32)
         if start is not None and last is not None:
-            return self._engine.refuse(Refused(Code.BAD_REQUEST, "a read takes `start` or `last`, not both"))
+            raise Refused(Code.BAD_REQUEST, "a read takes `start` or `last`, not both")
         if isinstance(start, datetime):
-            read.since = limits.millis(start.timestamp())
+            read.since = limits.moment(start)
         elif start is not None:
             # The field's name is a keyword in Python.
-            getattr(read, "from").CopyFrom(pb.Position(life=start.life, seq=start.seq))
+            limits.put_position(getattr(read, "from"), start)
         return self._ask(pb.Call(read=read), PAGE, channel, topic, None, timeout)
 
     async def replay(
@@ -284,6 +304,7 @@ class Client:
             if start is None:
                 return
 
+    @refuses_through_future
     def follow(
         self,
         channel: str,
@@ -300,14 +321,12 @@ class Client:
         Args:
             after: Without it, from the oldest message that is held. "end" is found afresh after a failover.
             wait: For so long, at most 30 s, until there is a message or the channel is closed or gone.
+                `math.inf` means those 30 s.
             max_bytes: The answer ends with the message that reaches this. 0 means 1 MiB, the most.
             goes_on: It carries on from an earlier answer. That is cheaper, and does not put off an expiry.
         """
-        try:
-            wire = limits.call_on(channel, topic)
-        except Refused as error:
-            return self._engine.refuse(error)
-        wire.follow.goes_on = goes_on
+        wire = limits.call_on(channel, topic)
+        wire.follow.goes_on = limits.flag("goes_on", goes_on)
         return streams.follow(self._engine, wire, after, wait, max_bytes, timeout)
 
     async def tail(
@@ -328,11 +347,14 @@ class Client:
         """Describes a channel as it is now, whether it exists or not. This does not count as activity."""
         return self._ask(pb.Call(inspect=pb.Empty()), CHANNEL, channel, topic, None, timeout)
 
+    @refuses_through_future
     def delete(
         self, channel: str, *, force: bool = False, topic: str = DEFAULT, timeout: float | None = None
     ) -> asyncio.Future[None]:
         """Removes a channel with whatever it holds. Refused while anything is unread, unless forced."""
-        return self._ask(pb.Call(delete=pb.Delete(force=force)), DONE, channel, topic, None, timeout)
+        return self._ask(
+            pb.Call(delete=pb.Delete(force=limits.flag("force", force))), DONE, channel, topic, None, timeout
+        )
 
     async def channels(
         self,
@@ -350,6 +372,8 @@ class Client:
         With `unread`, only those in which `group` has something unread, and the others cost nothing. With
         `shard`, only that shard's, and with `after`, only the names above that. The timeout is for each page.
         """
+        if not limits.flag("unread", unread) and group is not None:
+            raise Refused(Code.BAD_REQUEST, "`group` selects channels only together with `unread`")
         shards = [each.id for each in (await self.ready(timeout=timeout)).shards[1:]]
         if shard is not None and shard not in shards:
             raise Refused(Code.WRONG_SHARD, "the cluster has no such shard of channels")
@@ -382,7 +406,7 @@ class Client:
         engine.abort_if_forked()
         if not engine.has_started.is_set():
             with contextlib.suppress(asyncio.TimeoutError):
-                patience = engine.settings.timeout if timeout is None else timeout
+                patience = engine.settings.timeout if timeout is None else limits.seconds(timeout)
                 await asyncio.wait_for(engine.has_started.wait(), patience)
         if not engine.is_running:
             raise Refused(engine.closed_by)

@@ -18,6 +18,7 @@ from ._bearer import Bearer, Provider
 from ._calls import AnyCall, Budget, Call, Detach
 from ._connection import SWEEP, Connection, Dialer, new_client_id, until_sweep
 from ._errors import Error, Refused, refusal
+from ._limits import seconds
 from ._nodes import Description, Nodes, log
 from ._session import Session
 from .history import Recorder, Tape
@@ -88,6 +89,7 @@ class Engine:
         budget = self.settings.budget if call.waits_until is None else self.settings.follow_budget
         self.abort_if_forked()
         try:
+            timeout = None if timeout is None else seconds(timeout)
             if not self.is_running:
                 raise Refused(self.closed_by)
             if is_bounded:

@@ -2,8 +2,13 @@
 
 from __future__ import annotations
 
+from typing import TYPE_CHECKING
+
 from .wire import runnel_pb2 as pb
 from .wire.codes import Code
+
+if TYPE_CHECKING:
+    from ._streams import Appended
 
 # The causes that the library finds by itself. A node's errors bring their own words.
 _EXPLANATIONS = {
@@ -32,6 +37,19 @@ class Error(Exception):
 
 class Refused(Error):
     """The call certainly had no effect, and never will."""
+
+
+class ConditionFailed(Refused):
+    """An append stored nothing, because one of its conditions was not met. The `code` says which.
+
+    `appended` has the channel's last position and the producer's state, as the broker found them.
+    """
+
+    def __init__(self, code: Code, message: str, appended: Appended) -> None:
+        super().__init__(code, message)
+        # Copying and pickling call the constructor with these.
+        self.args = (code, message, appended)
+        self.appended = appended
 
 
 class Unknown(Error):

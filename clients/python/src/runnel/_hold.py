@@ -13,7 +13,8 @@ from ._calls import DONE, PAUSED
 from ._engine import Engine
 from ._errors import EndOfChannel, HoldLost
 from ._holding import Attach, Holding
-from ._limits import DEFAULT, Duration, suspension
+from ._limits import DEFAULT, Duration, put_position, suspension
+from ._refusals import refuses_through_future
 from ._values import Finished, Held, Message, Paused, Position
 from .wire import runnel_pb2 as pb
 from .wire.codes import Code
@@ -101,6 +102,7 @@ class Hold:
             self._slice_end = monotonic() + TIME_SLICE
         return event
 
+    @refuses_through_future
     def commit(self, through: Message | Position, *, timeout: float | None = None) -> asyncio.Future[None]:
         """Records that everything up to here has been dealt with, so that the next holder starts after it.
 
@@ -110,6 +112,7 @@ class Hold:
         put_position(wire.commit, through)
         return self._holding.ask(wire, DONE, timeout)
 
+    @refuses_through_future
     def suspend(
         self,
         end: Duration | datetime,
@@ -187,10 +190,6 @@ class Hold:
         if not future.done():
             self._holding.restart()
         return future
-
-
-def put_position(wire: pb.Position, through: Message | Position) -> None:
-    wire.life, wire.seq = through.position if isinstance(through, Message) else through
 
 
 class Attaching:

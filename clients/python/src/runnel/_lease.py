@@ -10,8 +10,8 @@ from . import _streams as streams
 from ._calls import DONE, PAUSED, Call
 from ._engine import Engine
 from ._errors import Refused
-from ._hold import put_position
-from ._limits import NUMBER_LIMIT, Duration, suspension
+from ._limits import NUMBER_LIMIT, Duration, flag, integer, put_position, suspension
+from ._refusals import refuses_through_future
 from ._streams import Followed
 from ._values import Held, Message, Paused, Position
 from .wire import runnel_pb2 as pb
@@ -29,8 +29,8 @@ class Lease:
 
     def __init__(self, engine: Engine, subject: pb.Call, token: int, held: Held | None = None) -> None:
         # Without a token the calls would be an operator's, or a plain reader's.
-        if not 0 < token < NUMBER_LIMIT:
-            raise Refused(Code.HOLD_LOST, f"no lease has the token {token}")
+        if not isinstance(token, int) or not 0 < token < NUMBER_LIMIT:
+            raise Refused(Code.HOLD_LOST, f"no lease has the token {token!r}")
         self._engine = engine
         self._subject = pb.Call(
             topic=subject.topic, channel=subject.channel, group=subject.group, token=token
@@ -43,6 +43,7 @@ class Lease:
         """With the channel, all that `Client.leased` needs to carry on."""
         return self._subject.token
 
+    @refuses_through_future
     def follow(
         self,
         after: Position | None = None,
@@ -57,15 +58,19 @@ class Lease:
 
         To go on from an answer, give its `next_after` and `held.round`. The rest is as in `Client.follow`.
         """
-        wire = self._wire(follow=pb.Follow(round=round, goes_on=goes_on))
+        if isinstance(after, str):
+            raise Refused(Code.BAD_REQUEST, "a lease can only follow after a Position")
+        wire = self._wire(follow=pb.Follow(round=integer("a round", round), goes_on=flag("goes_on", goes_on)))
         return streams.follow(self._engine, wire, after, wait, max_bytes, timeout)
 
+    @refuses_through_future
     def commit(self, through: Message | Position, *, timeout: float | None = None) -> asyncio.Future[None]:
         """See `Hold.commit`."""
         wire = self._wire()
         put_position(wire.commit, through)
         return self._engine.ask(Call(wire, DONE), timeout)
 
+    @refuses_through_future
     def suspend(
         self,
         end: Duration | datetime,

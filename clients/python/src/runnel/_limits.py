@@ -7,10 +7,11 @@ from __future__ import annotations
 
 import math
 import re
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from datetime import datetime, timedelta
 
 from ._errors import Refused
+from ._values import Message, Position
 from .wire import runnel_pb2 as pb
 from .wire.codes import Code
 
@@ -23,6 +24,7 @@ MAX_APPENDED = 10_000
 # What each message of an append but the first counts for beside its bytes.
 APPENDED_OVERHEAD = 16
 MAX_WAIT_MS = 30_000
+MAX_LEASE_MS = 3_600_000
 DEFAULT_WINDOW = 256 << 10
 MAX_WINDOW = 16 << 20
 # What a message costs its hold's window beside its bytes.
@@ -34,35 +36,95 @@ NEVER = (1 << 64) - 1
 
 DEFAULT = "default"
 _LABEL = re.compile(rf"[A-Za-z0-9._-]{{1,{MAX_NAME_BYTES}}}")
+_HEADERS_RULE = "headers must be a mapping or a list of (name, value) pairs, and each name must be text"
 
 # Seconds. `math.inf` means never.
 Duration = float | timedelta
+Headers = Mapping[str, bytes | str] | Iterable[tuple[str, bytes | str]]
+BYTES = bytes | bytearray | memoryview
+
+
+def integer(what: str, value: int, least: int = 0, most: int = NUMBER_LIMIT - 1) -> int:
+    """Refuses anything but a whole number within the bounds."""
+    if not isinstance(value, int) or isinstance(value, bool) or not least <= value <= most:
+        raise Refused(
+            Code.BAD_REQUEST, f"{what} must be a whole number from {least} to {most}, not {value!r}"
+        )
+    return value
+
+
+def flag(what: str, value: bool) -> bool:
+    """Refuses anything but a bool. The text "false", for example, would otherwise count as true."""
+    if not isinstance(value, bool):
+        raise Refused(Code.BAD_REQUEST, f"`{what}` must be True or False, not {value!r}")
+    return value
+
+
+def seconds(span: Duration) -> float:
+    """Converts a duration to seconds, and refuses one that is negative or not a number."""
+    value = span.total_seconds() if isinstance(span, timedelta) else span
+    # NaN fails every comparison, so this one must be negated.
+    if not isinstance(value, int | float) or isinstance(value, bool) or not value >= 0:
+        raise Refused(Code.BAD_REQUEST, f"a duration must be 0 or more seconds, or a timedelta, not {span!r}")
+    return value
 
 
 def millis(span: Duration) -> int:
-    """Rounded up, so that a wait never ends earlier than was asked."""
-    seconds = span.total_seconds() if isinstance(span, timedelta) else span
-    if seconds * 1000 >= NUMBER_LIMIT or span == timedelta.max:
+    """Converts a duration to milliseconds, rounding up so that a wait never ends earlier than was asked."""
+    value = seconds(span)
+    if value * 1000 >= NUMBER_LIMIT or span == timedelta.max:
         return NEVER
     # Rounding to microseconds first keeps 1.1 s from becoming 1,101 ms.
-    return math.ceil(round(max(seconds, 0) * 1000, 3))
+    return math.ceil(round(value * 1000, 3))
+
+
+def moment(time: datetime) -> int:
+    """Converts a time to milliseconds since the Unix epoch. Any earlier time counts as the epoch."""
+    if time.utcoffset() is None:
+        # Python would take it for local time, which shifts a `datetime.utcnow()` by hours.
+        raise Refused(Code.BAD_REQUEST, "a datetime needs a time zone, as in datetime.now(timezone.utc)")
+    return millis(max(time.timestamp(), 0))
 
 
 def suspension(end: Duration | datetime) -> pb.Suspend:
     if isinstance(end, datetime):
-        return pb.Suspend(until=millis(end.timestamp()))
+        return pb.Suspend(until=moment(end))
     return pb.Suspend(duration=millis(end))
+
+
+def put_position(wire: pb.Position, of: Message | Position) -> None:
+    """Fills in a position on the wire from a `Position` or from a message's."""
+    position = of.position if isinstance(of, Message) else of
+    if not isinstance(position, tuple) or len(position) != 2:
+        raise Refused(Code.BAD_REQUEST, f"{of!r} is not a Position; `Position.parse` reads one from text")
+    wire.life, wire.seq = integer("a life", position[0]), integer("a seq", position[1])
+
+
+def data(what: str, value: object) -> bytes:
+    """Encodes text as UTF-8, copies a mutable buffer, and refuses anything else."""
+    if isinstance(value, str):
+        try:
+            return value.encode()
+        except UnicodeEncodeError:
+            raise Refused(
+                Code.BAD_REQUEST, f"{what} has half of a surrogate pair, which is not UTF-8"
+            ) from None
+    if isinstance(value, BYTES):
+        return bytes(value)
+    raise Refused(Code.BAD_REQUEST, f"{what} must be bytes or text, not {type(value).__name__}")
 
 
 def label(kind: str, name: str) -> bytes:
     """The name of a topic or a group."""
-    if not _LABEL.fullmatch(name):
+    if not isinstance(name, str) or not _LABEL.fullmatch(name):
         message = f"a {kind}'s name must be 1 to {MAX_NAME_BYTES} letters, digits, '.', '_' or '-'"
         raise Refused(Code.BAD_NAME, message)
     return name.encode()
 
 
 def text(what: str, name: str, shortest: int) -> bytes:
+    if not isinstance(name, str):
+        raise Refused(Code.BAD_NAME, f"{what} must be text, not {type(name).__name__}")
     try:
         encoded = name.encode()
     except UnicodeEncodeError:
@@ -90,13 +152,19 @@ def call_on(channel: str, topic: str, group: str | None = None) -> pb.Call:
     return wire
 
 
-def fill(send: pb.Send, body: bytes | str, headers: Iterable[tuple[str, bytes | str]]) -> int:
+def fill(send: pb.Send, body: object, headers: Headers) -> int:
     """Puts a message in a send, and returns its size. A topic's own limit is the node's to enforce."""
-    send.body = body = body.encode() if isinstance(body, str) else body
-    size = len(body)
-    for name, value in headers:
-        header = send.headers.add(name=name, value=value.encode() if isinstance(value, str) else value)
-        size += len(name.encode()) + len(header.value)
+    send.body = encoded = data("a body", body)
+    size = len(encoded)
+    if isinstance(headers, str | BYTES) or not isinstance(headers, Iterable):
+        raise Refused(Code.BAD_REQUEST, _HEADERS_RULE)
+    for pair in headers.items() if isinstance(headers, Mapping) else headers:
+        # A string of two letters would unpack as a name and a value.
+        if not isinstance(pair, tuple | list) or len(pair) != 2 or not isinstance(pair[0], str):
+            raise Refused(Code.BAD_REQUEST, _HEADERS_RULE)
+        name, value = data("a header's name", pair[0]), data("a header's value", pair[1])
+        send.headers.add(name=pair[0], value=value)
+        size += len(name) + len(value)
         if len(send.headers) > MAX_HEADERS:
             raise Refused(Code.MESSAGE_TOO_LARGE, f"a message may have {MAX_HEADERS} headers")
     if size > MAX_MESSAGE_BYTES:

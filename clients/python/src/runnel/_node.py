@@ -10,6 +10,7 @@ import asyncio
 from ._bearer import TokenOption, provide, source_of
 from ._connection import Connection, Dialer
 from ._errors import Refused, Unknown
+from ._limits import seconds
 from ._tls import Tls, TlsOption
 from .wire import runnel_pb2 as pb
 from .wire.cluster_pb2 import Salvage
@@ -73,6 +74,7 @@ class _Question:
         self._answer: asyncio.Future[pb.NodeStatus] = asyncio.get_running_loop().create_future()
 
     async def ask(self, address: str, timeout: float, token: TokenOption) -> pb.NodeStatus:
+        timeout = seconds(timeout)
         try:
             self._token = await asyncio.wait_for(provide(source_of(token)), timeout)
         except Exception as error:

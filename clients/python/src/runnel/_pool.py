@@ -12,6 +12,7 @@ from ._errors import Error, Refused
 from ._hold import Hold
 from ._limits import MAX_UINT32, Duration, millis
 from ._member import Member
+from ._refusals import refuses_through_future
 from .wire.codes import Code
 
 log = logging.getLogger("runnel")
@@ -31,6 +32,7 @@ class Loan(Hold):
 
     __slots__ = ()
 
+    @refuses_through_future
     def extend(
         self, deadline: Duration | None = None, *, timeout: float | None = None
     ) -> asyncio.Future[None]:

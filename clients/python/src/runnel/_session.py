@@ -159,7 +159,7 @@ class Session:
             self._last_sent = max(self._last_sent, number)
             call.is_sent, call.wire.awaited = True, max(number - lowest, 0)
             if call.waits_until is not None:
-                left = millis(call.waits_until - asyncio.get_running_loop().time())
+                left = millis(max(call.waits_until - asyncio.get_running_loop().time(), 0))
                 call.wire.follow.wait = min(call.wire.follow.wait, left)
             add().call.CopyFrom(call.wire)
             room -= REQUEST_BYTES + call.size

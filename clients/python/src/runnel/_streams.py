@@ -5,7 +5,7 @@ from __future__ import annotations
 import asyncio
 import enum
 import re
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Set
 from dataclasses import dataclass
 from datetime import datetime
 from typing import Literal, NamedTuple
@@ -13,13 +13,12 @@ from typing import Literal, NamedTuple
 from . import _limits as limits
 from ._calls import Call, Reply
 from ._engine import Engine
-from ._errors import Refused
-from ._limits import Duration
+from ._errors import ConditionFailed, Refused
+from ._limits import Duration, Headers
 from ._values import Form, Held, Message, Position, form_from, held_from, message_from, position_from
 from .wire import runnel_pb2 as pb
 from .wire.codes import Code
 
-Headers = Mapping[str, bytes | str] | Iterable[tuple[str, bytes | str]]
 # A body, or a body and its headers.
 Outgoing = bytes | str | tuple[bytes | str, Headers]
 Mode = Literal["any", "existing", "new"]
@@ -49,6 +48,7 @@ class Verdict(enum.Enum):
     STALE_EPOCH = pb.Appended.STALE_EPOCH
     EPOCH_BEGUN_LATE = pb.Appended.EPOCH_BEGUN_LATE
     GAP = pb.Appended.GAP
+    WRONG_POSITION = pb.Appended.WRONG_POSITION
     # One that is newer than this library.
     UNRECOGNIZED = -1
 
@@ -57,9 +57,26 @@ class Verdict(enum.Enum):
         return cls.UNRECOGNIZED
 
 
+# The code and the message of the refusal for each verdict that is one.
+_REFUSALS = {
+    Verdict.EXISTS: (Code.CHANNEL_EXISTS, "the channel exists already, so the messages were not added"),
+    Verdict.OTHER_FORM: (Code.OTHER_FORM, "the channel has another content type, expiry or closure"),
+    Verdict.IS_CLOSED: (Code.CHANNEL_CLOSED, "the channel has been closed"),
+    Verdict.OUT_OF_ORDER: (Code.OUT_OF_ORDER, "the order does not sort above the last one accepted"),
+    Verdict.STALE_EPOCH: (
+        Code.STALE_EPOCH,
+        "the producer has begun a later epoch; stop writing with this one",
+    ),
+    Verdict.EPOCH_BEGUN_LATE: (Code.EPOCH_BEGUN_LATE, "a producer's new epoch must begin with seq 0"),
+    Verdict.GAP: (Code.GAP, "an earlier append of the producer is missing; send that first"),
+    Verdict.WRONG_POSITION: (Code.WRONG_POSITION, "the channel's last position is not the expected one"),
+    Verdict.UNRECOGNIZED: (Code.UNSPECIFIED, "the append's verdict is unknown here; upgrade the client"),
+}
+
+
 @dataclass(frozen=True, slots=True)
 class Appended:
-    """The answer to an append, whether or not its conditions were met."""
+    """The answer to an append. If a condition was not met, it comes inside a `ConditionFailed`."""
 
     verdict: Verdict
     # The channel's last position after the call, and whether it is closed then.
@@ -98,6 +115,21 @@ def _appended(answer: pb.Answer) -> Appended:
     return Appended(Verdict(wire.verdict), position_from(wire.end), wire.closed, wire.producer)
 
 
+class AppendCall(Call[Appended]):
+    """An append. It ends with `ConditionFailed` if the broker's verdict is that a condition was not met."""
+
+    __slots__ = ()
+
+    def succeed(self, answer: pb.Answer) -> None:
+        appended = _appended(answer)
+        # Creating a channel that exists in the same form is ok, unless there were messages to store.
+        is_harmless = appended.verdict is Verdict.EXISTS and not self.wire.append.messages
+        if appended.verdict in _REFUSALS and not is_harmless:
+            self.fail(ConditionFailed(*_REFUSALS[appended.verdict], appended))
+        else:
+            super().succeed(answer)
+
+
 def _followed(answer: pb.Answer) -> Followed:
     wire = answer.followed
     return Followed(
@@ -117,11 +149,16 @@ FOLLOWED = Reply("followed", _followed)
 def put_messages(append: pb.Append, messages: bytes | str | Iterable[Outgoing]) -> int:
     """Returns their size."""
     size = 0
-    for message in [messages] if isinstance(messages, bytes | str) else messages:
-        body, headers = message if isinstance(message, tuple) else (message, ())
+    if isinstance(messages, limits.BYTES | str):
+        messages = [messages]
+    elif isinstance(messages, Mapping | Set) or not isinstance(messages, Iterable):
+        # Iterating over a mapping would store only its keys, and a set has no order.
+        why = f"an append takes a body or a list of messages, not a {type(messages).__name__}"
+        raise Refused(Code.BAD_REQUEST, why)
+    for message in messages:
+        body, headers = message if isinstance(message, tuple) and len(message) == 2 else (message, ())
         size += limits.APPENDED_OVERHEAD if append.messages else 0
-        pairs = headers.items() if isinstance(headers, Mapping) else headers
-        size += limits.fill(append.messages.add(), body, pairs)
+        size += limits.fill(append.messages.add(), body, headers)
         if size > limits.MAX_MESSAGE_BYTES or len(append.messages) > limits.MAX_APPENDED:
             why = f"an append may have {limits.MAX_MESSAGE_BYTES} bytes in {limits.MAX_APPENDED} messages"
             raise Refused(Code.MESSAGE_TOO_LARGE, why)
@@ -129,29 +166,41 @@ def put_messages(append: pb.Append, messages: bytes | str | Iterable[Outgoing]) 
 
 
 def put_form(form: pb.Form, content_type: str, close: bool, expires: Duration | datetime | None) -> None:
-    if not _CONTENT_TYPE.fullmatch(content_type):
+    if not isinstance(content_type, str) or not _CONTENT_TYPE.fullmatch(content_type):
         why = f"a content type must be printable ASCII of at most {limits.MAX_NAME_BYTES} bytes"
         raise Refused(Code.BAD_REQUEST, why)
-    form.content_type, form.closed = content_type, close
+    form.content_type, form.closed = content_type, limits.flag("close", close)
     if isinstance(expires, datetime):
-        form.expires_at = limits.millis(expires.timestamp())
+        form.expires_at = limits.moment(expires)
     elif expires is not None:
         form.ttl = limits.millis(expires)
 
 
-def put_conditions(append: pb.Append, mode: Mode, order: bytes | str, producer: Producer | None) -> None:
+def put_conditions(
+    append: pb.Append,
+    mode: Mode,
+    order: bytes | str,
+    producer: Producer | None,
+    expected_last: Position | Literal["any"],
+) -> None:
     if mode not in _MODES:
         raise Refused(Code.BAD_REQUEST, f"a mode is one of {', '.join(_MODES)}")
     append.mode, append.order = _MODES[mode], _short("an order", order, 0)
+    if expected_last is None:
+        # `inspect` gives None for a channel that does not exist, and that must not turn the condition off.
+        raise Refused(
+            Code.BAD_REQUEST, '`expected_last` must be a Position, Position() for no channel, or "any"'
+        )
+    if expected_last != "any":
+        limits.put_position(append.expected_last, expected_last)
     if producer is not None:
-        if not all(0 <= number < limits.NUMBER_LIMIT for number in (producer.epoch, producer.seq)):
-            raise Refused(Code.BAD_REQUEST, "a producer's epoch and seq must be from 0 to below 2^53")
         append.producer.id = _short("a producer's id", producer.id, 1)
-        append.producer.epoch, append.producer.seq = producer.epoch, producer.seq
+        append.producer.epoch = limits.integer("a producer's epoch", producer.epoch)
+        append.producer.seq = limits.integer("a producer's seq", producer.seq)
 
 
 def _short(what: str, value: bytes | str, shortest: int) -> bytes:
-    encoded = value.encode() if isinstance(value, str) else value
+    encoded = limits.data(what, value)
     if not shortest <= len(encoded) <= limits.MAX_NAME_BYTES:
         raise Refused(Code.BAD_REQUEST, f"{what} must have {shortest} to {limits.MAX_NAME_BYTES} bytes")
     return encoded
@@ -166,12 +215,17 @@ def follow(
     timeout: float | None,
 ) -> asyncio.Future[Followed]:
     """Makes a follow, whose timeout counts from the end of its wait."""
-    wire.follow.wait = min(limits.millis(wait), limits.MAX_WAIT_MS)
-    wire.follow.max_bytes = min(max_bytes, limits.MAX_UINT32)
+    wait_ms = limits.millis(wait)
+    if limits.MAX_WAIT_MS < wait_ms < limits.NEVER:
+        raise Refused(Code.BAD_REQUEST, "a follow can wait 30 s at most; use `tail` to wait for longer")
+    wire.follow.wait = min(wait_ms, limits.MAX_WAIT_MS)
+    wire.follow.max_bytes = limits.integer("max_bytes", max_bytes, 0, limits.MAX_UINT32)
     if after == "end":
         wire.follow.at_end.SetInParent()
     elif after is not None:
-        wire.follow.after.CopyFrom(pb.Position(life=after.life, seq=after.seq))
+        limits.put_position(wire.follow.after, after)
     call, seconds = Call(wire, FOLLOWED), wire.follow.wait / 1000
     call.waits_until = engine.loop.time() + seconds
-    return engine.ask(call, seconds + (engine.settings.timeout if timeout is None else timeout))
+    return engine.ask(
+        call, seconds + (engine.settings.timeout if timeout is None else limits.seconds(timeout))
+    )

@@ -40,6 +40,11 @@ class Tls:
     def of(tls: TlsOption, name: str | None) -> Tls | None:
         if tls is False:
             return None
+        if tls == "":
+            # An unset variable must not turn TLS off, for the access token would then travel in the clear.
+            raise Refused(
+                Code.BAD_REQUEST, "`tls` is empty; name an authority's file, or give False for no TLS"
+            )
         name = name or os.environ.get("RUNNEL_TLS_NAME") or None
         trusted = tls or os.environ.get("RUNNEL_TLS_CA")
         return Tls(trusted or True, name) if trusted or name else None

@@ -45,6 +45,13 @@ export const Code = {
   CHANNEL_CLOSED: "CHANNEL_CLOSED",
   SUSPENDED_BY_OPERATOR: "SUSPENDED_BY_OPERATOR",
   CLIENT_COPIED: "CLIENT_COPIED",
+  OTHER_FORM: "OTHER_FORM",
+  OUT_OF_ORDER: "OUT_OF_ORDER",
+  STALE_EPOCH: "STALE_EPOCH",
+  EPOCH_BEGUN_LATE: "EPOCH_BEGUN_LATE",
+  GAP: "GAP",
+  WRONG_POSITION: "WRONG_POSITION",
+  CHANNEL_EXISTS: "CHANNEL_EXISTS",
 } as const;
 
 export type Code = typeof Code[keyof typeof Code];
@@ -89,6 +96,13 @@ export namespace Code {
   export type CHANNEL_CLOSED = typeof Code.CHANNEL_CLOSED;
   export type SUSPENDED_BY_OPERATOR = typeof Code.SUSPENDED_BY_OPERATOR;
   export type CLIENT_COPIED = typeof Code.CLIENT_COPIED;
+  export type OTHER_FORM = typeof Code.OTHER_FORM;
+  export type OUT_OF_ORDER = typeof Code.OUT_OF_ORDER;
+  export type STALE_EPOCH = typeof Code.STALE_EPOCH;
+  export type EPOCH_BEGUN_LATE = typeof Code.EPOCH_BEGUN_LATE;
+  export type GAP = typeof Code.GAP;
+  export type WRONG_POSITION = typeof Code.WRONG_POSITION;
+  export type CHANNEL_EXISTS = typeof Code.CHANNEL_EXISTS;
 }
 
 export function codeFromJSON(object: any): Code {
@@ -210,6 +224,27 @@ export function codeFromJSON(object: any): Code {
     case 40:
     case "CLIENT_COPIED":
       return Code.CLIENT_COPIED;
+    case 60:
+    case "OTHER_FORM":
+      return Code.OTHER_FORM;
+    case 61:
+    case "OUT_OF_ORDER":
+      return Code.OUT_OF_ORDER;
+    case 62:
+    case "STALE_EPOCH":
+      return Code.STALE_EPOCH;
+    case 63:
+    case "EPOCH_BEGUN_LATE":
+      return Code.EPOCH_BEGUN_LATE;
+    case 64:
+    case "GAP":
+      return Code.GAP;
+    case 65:
+    case "WRONG_POSITION":
+      return Code.WRONG_POSITION;
+    case 66:
+    case "CHANNEL_EXISTS":
+      return Code.CHANNEL_EXISTS;
     default:
       return Code.UNSPECIFIED;
   }
@@ -295,6 +330,20 @@ export function codeToNumber(object: Code): number {
       return 37;
     case Code.CLIENT_COPIED:
       return 40;
+    case Code.OTHER_FORM:
+      return 60;
+    case Code.OUT_OF_ORDER:
+      return 61;
+    case Code.STALE_EPOCH:
+      return 62;
+    case Code.EPOCH_BEGUN_LATE:
+      return 63;
+    case Code.GAP:
+      return 64;
+    case Code.WRONG_POSITION:
+      return 65;
+    case Code.CHANNEL_EXISTS:
+      return 66;
     default:
       return 0;
   }
@@ -536,6 +585,7 @@ export interface Append {
   form: Form | undefined;
   order: Uint8Array;
   producer: Producer | undefined;
+  expectedLast: Position | undefined;
 }
 
 export const Append_Mode = { ANY: "ANY", EXISTING: "EXISTING", NEW: "NEW" } as const;
@@ -601,6 +651,7 @@ export const Appended_Verdict = {
   STALE_EPOCH: "STALE_EPOCH",
   EPOCH_BEGUN_LATE: "EPOCH_BEGUN_LATE",
   GAP: "GAP",
+  WRONG_POSITION: "WRONG_POSITION",
 } as const;
 
 export type Appended_Verdict = typeof Appended_Verdict[keyof typeof Appended_Verdict];
@@ -616,6 +667,7 @@ export namespace Appended_Verdict {
   export type STALE_EPOCH = typeof Appended_Verdict.STALE_EPOCH;
   export type EPOCH_BEGUN_LATE = typeof Appended_Verdict.EPOCH_BEGUN_LATE;
   export type GAP = typeof Appended_Verdict.GAP;
+  export type WRONG_POSITION = typeof Appended_Verdict.WRONG_POSITION;
 }
 
 export function appended_VerdictFromJSON(object: any): Appended_Verdict {
@@ -650,6 +702,9 @@ export function appended_VerdictFromJSON(object: any): Appended_Verdict {
     case 9:
     case "GAP":
       return Appended_Verdict.GAP;
+    case 10:
+    case "WRONG_POSITION":
+      return Appended_Verdict.WRONG_POSITION;
     default:
       return Appended_Verdict.ADDED;
   }
@@ -677,6 +732,8 @@ export function appended_VerdictToNumber(object: Appended_Verdict): number {
       return 8;
     case Appended_Verdict.GAP:
       return 9;
+    case Appended_Verdict.WRONG_POSITION:
+      return 10;
     default:
       return 0;
   }
@@ -3589,7 +3646,14 @@ export const Form: MessageFns<Form> = {
 };
 
 function createBaseAppend(): Append {
-  return { mode: Append_Mode.ANY, messages: [], form: undefined, order: new Uint8Array(0), producer: undefined };
+  return {
+    mode: Append_Mode.ANY,
+    messages: [],
+    form: undefined,
+    order: new Uint8Array(0),
+    producer: undefined,
+    expectedLast: undefined,
+  };
 }
 
 export const Append: MessageFns<Append> = {
@@ -3608,6 +3672,9 @@ export const Append: MessageFns<Append> = {
     }
     if (message.producer !== undefined) {
       Producer.encode(message.producer, writer.uint32(42).fork()).join();
+    }
+    if (message.expectedLast !== undefined) {
+      Position.encode(message.expectedLast, writer.uint32(482).fork()).join();
     }
     return writer;
   },
@@ -3663,6 +3730,14 @@ export const Append: MessageFns<Append> = {
             }
 
             message.producer = Producer.decode(reader, reader.uint32());
+            continue;
+          }
+          case 60: {
+            if (tag !== 482) {
+              break;
+            }
+
+            message.expectedLast = Position.decode(reader, reader.uint32());
             continue;
           }
         }

@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use prost::Message as _;
-use runnel_proto::limits::{self, MAX_HEADERS, MAX_MESSAGE_BYTES, MAX_NAME_BYTES};
+use runnel_proto::limits::{self, MAX_HEADERS, MAX_LEASE, MAX_MESSAGE_BYTES, MAX_NAME_BYTES, MAX_WAIT};
 use runnel_proto::wire::call::Kind;
 use runnel_proto::wire::{self, Empty, Header, TopicChange, admin, read, suspend};
 use runnel_proto::{Code, Error, NEVER, NodeId, Position, ShardId, Token, name};
@@ -166,10 +166,8 @@ impl Operation {
                 check_append(&append)?;
                 (channel, Kind::Append(append))
             }
-            Operation::Follow(channel, follow) => (channel, Kind::Follow(follow)),
-            Operation::Lease(channel, span) => {
-                (channel, Kind::Lease(millis(span).clamp(1, u32::MAX.into()) as u32))
-            }
+            Operation::Follow(channel, follow) => (channel, checked_follow(follow)?),
+            Operation::Lease(channel, span) => (channel, checked_lease(span)?),
             Operation::Leased(channel, token, operation) => return leased(channel, token, operation),
             Operation::Attach(channel) => (channel, Kind::Attach(wire::Attach { window, loan: None })),
             Operation::Suspend(channel, suspension) => (channel, suspension.into_kind(None)),
@@ -213,6 +211,22 @@ fn check_append(append: &wire::Append) -> Result<(), Error> {
     limits::check_append(append, MAX_MESSAGE_BYTES)
 }
 
+/// Refuses a wait that the broker would shorten.
+fn checked_follow(follow: wire::Follow) -> Result<Kind, Error> {
+    if follow.wait > MAX_WAIT {
+        return Err(Error::new(Code::BadRequest, format!("a follow can wait {MAX_WAIT} ms at most")));
+    }
+    Ok(Kind::Follow(follow))
+}
+
+/// Refuses a span that the broker would change, because the holder relies on the lease for as long as it asked.
+fn checked_lease(span: Duration) -> Result<Kind, Error> {
+    match u32::try_from(millis(span)) {
+        Ok(millis @ 1..=MAX_LEASE) => Ok(Kind::Lease(millis)),
+        _ => Err(Error::new(Code::BadRequest, "a lease's span must be more than 0, and an hour at most")),
+    }
+}
+
 fn leased(channel: Channel, token: Token, operation: LeaseOperation) -> Result<wire::Call, Error> {
     channel.check()?;
     // Without a token the call would be an operator's, or a plain reader's.
@@ -220,7 +234,7 @@ fn leased(channel: Channel, token: Token, operation: LeaseOperation) -> Result<w
         return Err(Error::new(Code::HoldLost, "no lease has the token 0"));
     }
     let kind = match operation {
-        LeaseOperation::Follow(follow) => Kind::Follow(follow),
+        LeaseOperation::Follow(follow) => checked_follow(follow)?,
         LeaseOperation::Hold(operation) => operation.into_kind(),
         LeaseOperation::Detach => Kind::Detach(Empty {}),
     };

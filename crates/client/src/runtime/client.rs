@@ -21,7 +21,7 @@ use super::hold::Hold;
 use super::inbox::Inbox;
 use super::lease::Lease;
 use super::listing::Listing;
-use super::pending::{CLUSTER, DONE, FOLLOWED, Finish, PAUSED, Pending};
+use super::pending::{CLUSTER, Check, DONE, FOLLOWED, Finish, PAUSED, Pending};
 use super::pool::Worker;
 use super::provider::Provider;
 use super::shared::Shared;
@@ -199,11 +199,13 @@ impl Client {
 
     /// Appends a message to a channel, which appears on its first send. Answers with the message's
     /// position once it is synced on 2 of 3 replicas.
+    #[must_use = "a refusal goes unnoticed unless the call is awaited or tagged"]
     pub fn send(&self, channel: impl Into<Channel>, body: impl Into<Bytes>) -> Pending<Position> {
         self.send_with_headers(channel, body, Vec::new())
     }
 
     /// Like [`send`](Self::send), with headers.
+    #[must_use = "a refusal goes unnoticed unless the call is awaited or tagged"]
     pub fn send_with_headers(
         &self,
         channel: impl Into<Channel>,
@@ -214,8 +216,22 @@ impl Client {
     }
 
     /// Adds several messages or none in one step, on conditions, and can make or close the channel with that.
-    /// A condition that is not met is an ok outcome, whose [verdict](Appended::verdict) says which.
+    ///
+    /// If a condition is not met, the call is refused with a code that names it, such as `STALE_EPOCH` or
+    /// `WRONG_POSITION`. A producer's repeat of an append that was accepted before is ok.
+    #[must_use = "a refusal goes unnoticed unless the call is awaited or tagged"]
     pub fn append(&self, channel: impl Into<Channel>, append: Append) -> Pending<Appended> {
+        let check: Check = match append.messages.is_empty() {
+            true => |reply| reply.check_verdict(false),
+            false => |reply| reply.check_verdict(true),
+        };
+        self.try_append(channel, append).checked(check)
+    }
+
+    /// Like [`append`](Self::append), but a condition that is not met is an ok outcome. The caller must look at the
+    /// [verdict](Appended::verdict), and also gets the channel's last position and the producer's state.
+    #[must_use = "only the verdict says whether anything was stored"]
+    pub fn try_append(&self, channel: impl Into<Channel>, append: Append) -> Pending<Appended> {
         self.call(Operation::Append(channel.into(), Box::new(append)), APPENDED)
     }
 
@@ -236,7 +252,7 @@ impl Client {
     }
 
     /// Like [`attach`](Self::attach), but the hold belongs to no client. It lasts until it has gone unused for
-    /// `span`, and whoever knows its token can [use it](Self::leased).
+    /// `span`, which may be an hour at most, and whoever knows its token can [use it](Self::leased).
     pub fn lease(&self, channel: impl Into<Channel>, span: Duration) -> Pending<wire::Held> {
         self.call(Operation::Lease(channel.into(), span), LEASED)
     }
@@ -300,6 +316,9 @@ impl Client {
     }
 
     /// Creates a topic. The settings that are absent take their defaults.
+    ///
+    /// A topic for which `add_groups` is empty gets the group `default`. To create one without groups, also put
+    /// `default` in `remove_groups`.
     pub fn create_topic(&self, topic: TopicChange) -> Pending<()> {
         self.call(Operation::CreateTopic(topic), DONE)
     }

@@ -139,15 +139,17 @@ impl Inbox {
 
     fn event(&self, taken: Taken) -> (u64, Event) {
         match taken {
-            Taken::Ended(Tagged { tag, .. }, Ending::Done(outcome)) => (tag, Event::Done(outcome)),
-            Taken::Ended(Tagged { tag, patience }, Ending::Attached(outcome)) => {
+            Taken::Ended(Tagged { tag, check, .. }, Ending::Done(outcome)) => {
+                (tag, Event::Done(outcome.and_then(check)))
+            }
+            Taken::Ended(Tagged { tag, patience, .. }, Ending::Attached(outcome)) => {
                 let outcome =
                     outcome.map(|(hold, held)| (Holder::new(self.handle.clone(), patience, hold), held));
                 (tag, Event::Attached(outcome))
             }
             Taken::Hold(tag, HoldEvent::Message(message)) => (tag, Event::Message(message)),
             Taken::Hold(tag, HoldEvent::HandedBack(held)) => (tag, Event::HandedBack(held)),
-            Taken::Loan(Tagged { tag, patience }, loan) => (
+            Taken::Loan(Tagged { tag, patience, .. }, loan) => (
                 tag,
                 Event::Lent(loan.map(|(hold, lent)| Loan::new(self.handle.clone(), patience, hold, lent))),
             ),

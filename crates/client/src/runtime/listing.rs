@@ -7,6 +7,7 @@ use runnel_proto::wire::ChannelInfo;
 use super::clock::Patience;
 use super::handle::Handle;
 use super::pending::{CLUSTER, Finish, Pending};
+use crate::channel::keep_invalid;
 use crate::outcome::{Outcome, Reply};
 use crate::protocol::Operation;
 
@@ -31,14 +32,14 @@ pub struct Listing {
 
 impl Listing {
     pub(super) fn new(handle: Handle, patience: Patience, topic: &str, prefix: &str) -> Listing {
-        let (topic, prefix) = (topic.to_owned().into(), prefix.to_owned().into());
+        let (topic, prefix) = (keep_invalid(topic.to_owned().into()), prefix.to_owned().into());
         Listing { handle, patience, topic, prefix, unread_by: None, shards: None, after: Bytes::new() }
     }
 
     /// Only the channels in which a group has something unread. The others then cost the broker nothing.
     #[must_use]
     pub fn unread_by(self, group: &str) -> Listing {
-        Listing { unread_by: Some(group.to_owned().into()), ..self }
+        Listing { unread_by: Some(keep_invalid(group.to_owned().into())), ..self }
     }
 
     /// Only one shard's channels.

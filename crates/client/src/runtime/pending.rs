@@ -23,6 +23,9 @@ pub(super) enum Finish<T> {
     Hold(fn(Handle, Patience, HoldId, Held) -> T),
 }
 
+/// Looks at an ok answer before the application gets it, and may turn it into a refusal.
+pub(super) type Check = fn(Reply) -> Outcome<Reply>;
+
 pub(super) const DONE: Finish<()> = Finish::Reply(|reply| matches!(reply, Reply::Done).then_some(()));
 pub(super) const PAUSED: Finish<Paused> =
     Finish::Reply(|reply| if let Reply::Paused(paused) = reply { Some(paused) } else { None });
@@ -40,6 +43,7 @@ pub struct Pending<T> {
     call: Option<CallId>,
     patience: Patience,
     finish: Finish<T>,
+    check: Check,
 }
 
 impl<T> Pending<T> {
@@ -56,7 +60,13 @@ impl<T> Pending<T> {
             state.waiters.expect(call);
             call
         });
-        Pending { handle: handle.clone(), call: Some(call), patience, finish }
+        Pending { handle: handle.clone(), call: Some(call), patience, finish, check: Ok }
+    }
+
+    /// Applies `check` to the answer, whether the call is awaited or tagged.
+    pub(super) fn checked(mut self, check: Check) -> Pending<T> {
+        self.check = check;
+        self
     }
 
     pub(super) fn call(
@@ -74,7 +84,8 @@ impl<T> Pending<T> {
     /// For an attach, all of the hold's events follow it there under the same tag.
     pub fn tag(mut self, tag: u64) {
         if let Some(call) = self.call.take() {
-            self.handle.turn(|state| state.waiters.tag_call(call, Tagged { tag, patience: self.patience }));
+            let tagged = Tagged { tag, patience: self.patience, check: self.check };
+            self.handle.turn(|state| state.waiters.tag_call(call, tagged));
         }
     }
 }
@@ -87,9 +98,9 @@ impl<T> Future for Pending<T> {
         let ending = ready!(self.handle.turn(|state| state.waiters.poll_call(call, context.waker())));
         self.call = None;
         Poll::Ready(match (ending, &self.finish) {
-            (Ending::Done(outcome), Finish::Reply(finish)) => {
-                outcome.and_then(|reply| finish(reply).ok_or_else(Failure::unfitting_answer))
-            }
+            (Ending::Done(outcome), Finish::Reply(finish)) => outcome
+                .and_then(self.check)
+                .and_then(|reply| finish(reply).ok_or_else(Failure::unfitting_answer)),
             (Ending::Attached(outcome), Finish::Hold(finish)) => {
                 outcome.map(|(hold, held)| finish(self.handle.clone(), self.patience, hold, held))
             }

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::task::{Poll, Waker};
 
 use super::clock::Patience;
+use super::pending::Check;
 use crate::protocol::{CallId, Ending, HoldId, MemberId};
 
 /// Room in the inbox beyond this is given back once a burst has passed.
@@ -18,6 +19,8 @@ pub(super) struct Tagged {
     pub tag: u64,
     /// What a hold inherits, if one comes of it.
     pub patience: Patience,
+    /// Applied to the call's answer before the inbox gives it out.
+    pub check: Check,
 }
 
 #[derive(Debug)]
@@ -144,7 +147,7 @@ impl Waiters {
 
     /// Sends a member's loans to the inbox from now on.
     pub fn tag_member(&mut self, member: MemberId, tag: u64, patience: Patience) {
-        self.tagged_members.insert(member, Tagged { tag, patience });
+        self.tagged_members.insert(member, Tagged { tag, patience, check: Ok });
         self.inbox.push_back(Entry::Lent(member));
     }
 

@@ -6,7 +6,7 @@ use runnel_proto::wire::append::Mode;
 use runnel_proto::wire::appended::Verdict::{self, *};
 use runnel_proto::wire::form::Expiry;
 use runnel_proto::wire::{Appended, Form, Group, Topic};
-use runnel_proto::{Code, NEVER, Token};
+use runnel_proto::{Code, NEVER, Position, Token};
 
 use super::{Eras, Producer, Record, Terms, is_accepted};
 use crate::ids::{GroupId, SessionId};
@@ -114,6 +114,31 @@ fn the_mode_says_whether_a_channel_is_made_and_new_only_compares() {
     assert_eq!(channel.verdict(closing(typed("text/html", some(0)))), Added);
     let form = Form { content_type: "text/plain".into(), closed: true, expiry: None };
     assert_eq!((channel.record.form(), channel.record.last), (Some(&form), 2));
+}
+
+#[test]
+fn an_expected_position_must_be_the_last_of_the_present_life() {
+    let mut channel = Channel::of(streams());
+    let at = |life, seq, terms| Terms { expected_last: Some(Position::new(life, seq)), ..terms };
+    assert_eq!(channel.verdict(at(1, 0, some(1))), WrongPosition);
+    assert_eq!(channel.verdict(at(0, 0, some(0))), Created);
+    assert_eq!(channel.verdict(at(0, 0, some(1))), WrongPosition);
+    assert_eq!(channel.verdict(at(0, 0, Terms { mode: Mode::New, ..some(0) })), WrongPosition);
+    assert_eq!(channel.verdict(at(1, 0, some(2))), Added);
+    channel.send().unwrap();
+    let verdicts = [2, 4, 3].map(|seq| channel.verdict(at(1, seq, some(1))));
+    assert_eq!(verdicts, [WrongPosition, WrongPosition, Added]);
+
+    // A producer that repeats an accepted append must learn that it was accepted, although it has moved the position.
+    assert_eq!([(); 2].map(|()| channel.verdict(at(1, 4, by(1, 0, 0)))), [Added, Repeated]);
+    assert_eq!(channel.verdict(at(1, 4, by(1, 0, 1))), WrongPosition);
+    let closes = [4, 5, 5, 4].map(|seq| channel.verdict(at(1, seq, closing(some(0)))));
+    assert_eq!(closes, [WrongPosition, Added, Repeated, WrongPosition]);
+
+    channel.record.delete(false).unwrap();
+    assert_eq!(channel.verdict(at(1, 5, some(1))), WrongPosition);
+    assert_eq!(channel.verdict(at(0, 0, some(5))), Created);
+    assert_eq!(channel.verdict(at(1, 5, some(1))), WrongPosition);
 }
 
 #[test]

@@ -1,9 +1,9 @@
 //! The conditions of an append, and what it does to a record once they are met.
 
-use runnel_proto::Code;
 use runnel_proto::wire::append::Mode;
 use runnel_proto::wire::appended::Verdict;
 use runnel_proto::wire::{Appended, Form, Topic};
+use runnel_proto::{Code, Position};
 
 use super::form::{Extras, is_same_type};
 use super::{Producer, Record};
@@ -20,6 +20,8 @@ pub struct Terms<'a> {
     pub order: &'a [u8],
     /// Who counts it.
     pub producer: Option<Producer>,
+    /// The last position that the channel must have. [`Position::START`] means that it must not exist.
+    pub expected_last: Option<Position>,
     /// How many messages it has.
     pub count: u64,
 }
@@ -35,8 +37,11 @@ impl Record {
         let plain = Extras::default();
         let Extras { form, order, .. } = self.extras.as_deref().unwrap_or(&plain);
         let is_same_type = is_same_type(&form.content_type, &terms.form.content_type);
+        let last = if self.exists() { self.position(self.last) } else { Position::START };
+        let is_wrong_position = terms.expected_last.is_some_and(|expected| expected != last);
         match terms.mode {
             Mode::Existing if !self.exists() => return Err(Code::NoSuchChannel),
+            Mode::New if self.exists() && is_wrong_position => return Ok(Verdict::WrongPosition),
             Mode::New if self.exists() => {
                 let is_same =
                     is_same_type && (form.closed, form.expiry) == (terms.form.closed, terms.form.expiry);
@@ -48,11 +53,13 @@ impl Record {
         let has_types = !form.content_type.is_empty() && !terms.form.content_type.is_empty();
         Ok(match self.judge_producer(terms) {
             Some(verdict @ (Verdict::StaleEpoch | Verdict::Repeated)) => verdict,
+            _ if form.closed && only_closes && is_wrong_position => Verdict::WrongPosition,
             _ if form.closed && only_closes => Verdict::Repeated,
             _ if form.closed => Verdict::IsClosed,
             _ if terms.count != 0 && has_types && !is_same_type => Verdict::OtherForm,
             Some(verdict) => verdict,
             None if !terms.order.is_empty() && terms.order <= &order[..] => Verdict::OutOfOrder,
+            None if is_wrong_position => Verdict::WrongPosition,
             None if self.exists() => Verdict::Added,
             None => Verdict::Created,
         })

@@ -265,7 +265,7 @@ mod tests {
     proptest! {
         #[test]
         fn a_verdict_survives_a_checkpoint(
-            verdict in 0..10, closed: bool, life: u64, seq in 0..=1u64 << 53, producer in 0..=1u64 << 53,
+            verdict in 0..=10, closed: bool, life: u64, seq in 0..=1u64 << 53, producer in 0..=1u64 << 53,
         ) {
             let appended = Appended { verdict, end: (life != 0).then(|| Position::new(life, seq)), closed, producer };
             let call = Remembered { number: 1, fingerprint: PRINT, outcome: Outcome::Appended(appended.into()) };

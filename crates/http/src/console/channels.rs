@@ -38,9 +38,11 @@ pub struct Named {
 
 impl Named {
     fn channel(&self) -> Channel {
-        Channel::new(self.name.clone())
-            .in_topic(self.topic.clone())
-            .for_group(self.group.clone().unwrap_or_default())
+        let channel = Channel::new(self.name.clone()).in_topic(self.topic.clone());
+        match &self.group {
+            Some(group) => channel.for_group(group.clone()),
+            None => channel,
+        }
     }
 
     fn shard(&self, lookout: &Lookout) -> u32 {

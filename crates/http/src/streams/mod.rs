@@ -15,6 +15,7 @@ mod live;
 mod offset;
 mod openapi;
 mod origins;
+mod preconditions;
 mod queues;
 mod read;
 mod tally;
@@ -35,6 +36,7 @@ use crate::{Config, Problem};
 use asked::Asked;
 pub use openapi::describe;
 pub use origins::Origins;
+pub use preconditions::allow_only as allow_only_preconditions;
 pub use tally::Tally;
 
 const METHODS: &str = "GET, HEAD, PUT, POST, DELETE, OPTIONS";
@@ -86,6 +88,7 @@ async fn answer(State(streams): State<Arc<Streams>>, request: Request) -> Result
     let body = Some(body).filter(|_| matches!(head.method, Method::PUT | Method::POST)).unwrap_or_default();
     let asked = Asked::new(head, &streams.tokens).await?;
     if let Some(call) = extensions::call(&asked)? {
+        preconditions::allow_only(&asked.headers, &[])?;
         return extensions::make_call(&streams, &asked, call, body).await;
     }
     match asked.method {
@@ -102,7 +105,11 @@ async fn answer(State(streams): State<Arc<Streams>>, request: Request) -> Result
 }
 
 async fn get(streams: &Streams, asked: &Asked) -> Result<Response, Problem> {
-    if extensions::is_own_read(asked)? {
+    let is_own_read = extensions::is_own_read(asked)?;
+    let has_etag =
+        !is_own_read && asked.parameter("live")?.is_none() && asked.parameter("offset")? != Some("now");
+    preconditions::check_read(&asked.headers, has_etag)?;
+    if is_own_read {
         return extensions::read(streams, asked).await;
     }
     match live::Live::begin(asked)? {

@@ -99,7 +99,7 @@ mod tests {
         let answered: Vec<_> = keys(&description()["components"]["headers"]).collect();
         let mut described = names("header");
         described.extend(answered.iter().map(|name| name.to_lowercase()));
-        described.retain(|name| !["etag", "if-none-match", "location"].contains(&name.as_str()));
+        described.retain(|name| !["etag", "if-match", "if-none-match", "location"].contains(&name.as_str()));
         assert_eq!(described, literals(&["HeaderName::from_static("]));
     }
 }

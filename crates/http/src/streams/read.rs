@@ -8,7 +8,7 @@ use runnel_client::{Code, Error, Follow};
 use super::asked::Asked;
 use super::chunk::Chunk;
 use super::offset::Offset;
-use super::{Streams, headers};
+use super::{Streams, headers, preconditions};
 use crate::Problem;
 
 pub async fn catch_up(streams: &Streams, asked: &Asked) -> Result<Response, Problem> {
@@ -24,6 +24,7 @@ pub async fn catch_up(streams: &Streams, asked: &Asked) -> Result<Response, Prob
 /// Unlike a GET, it does not put off a TTL.
 pub async fn head(streams: &Streams, asked: &Asked) -> Result<Response, Problem> {
     let channel = asked.channel(Action::Consume)?;
+    preconditions::check_read(&asked.headers, false)?;
     let info = streams.client()?.inspect(channel).await?;
     if !info.exists {
         return Err(Error::from(Code::NoSuchChannel).into());

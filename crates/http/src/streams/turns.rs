@@ -16,11 +16,11 @@ const PAUSE: Duration = Duration::from_millis(30);
 
 pub async fn append(client: &Client, channel: Channel, append: Append) -> Result<Appended, Failure> {
     let Some(seq) = append.producer.as_ref().map(|producer| producer.seq) else {
-        return client.append(channel, append).await;
+        return client.try_append(channel, append).await;
     };
     let deadline = Instant::now() + PATIENCE;
     for _ in 1..MAX_TRIES {
-        let appended = client.append(&channel, append.clone()).await?;
+        let appended = client.try_append(&channel, append.clone()).await?;
         let overtaken = match appended.verdict() {
             Verdict::Gap => seq.saturating_sub(appended.producer),
             Verdict::EpochBegunLate => seq,
@@ -34,7 +34,7 @@ pub async fn append(client: &Client, channel: Channel, append: Append) -> Result
             tokio::time::sleep(PAUSE).await;
         }
     }
-    client.append(channel, append).await
+    client.try_append(channel, append).await
 }
 
 /// Each append that is missing will bring a message at least.

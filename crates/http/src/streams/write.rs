@@ -9,25 +9,37 @@ use runnel_client::{
 };
 
 use super::asked::{Asked, Family};
+use super::preconditions::{self, Required};
 use super::{Streams, extensions, headers, json, turns};
 use crate::Problem;
 
 pub async fn create(streams: &Streams, asked: &Asked, body: Body) -> Result<Response, Problem> {
     let channel = asked.channel(Action::Send)?;
+    preconditions::allow_only(&asked.headers, &[header::IF_NONE_MATCH])?;
+    let expected_last = Required::of(asked)?.last();
     let mut body = streams.bodies.receive(&asked.headers, body).await?;
     let form = form(asked, content_type(asked)?.unwrap_or(headers::BYTES))?;
     let content_type = [(header::CONTENT_TYPE, headers::content_type(&form))];
     let messages = messages(&form, &body.bytes)?;
     body.make_room_for(messages.len())?;
-    let append = Append { mode: AppendMode::New.into(), messages, form: Some(form), ..Append::default() };
+    let append = Append {
+        mode: AppendMode::New.into(),
+        messages,
+        form: Some(form),
+        expected_last,
+        ..Append::default()
+    };
     asked.caller.confirm()?;
-    let appended = streams.client()?.append(channel, append).await?;
+    let appended = streams.client()?.try_append(channel, append).await?;
     let end = end(&appended);
     match appended.verdict() {
         Verdict::Created => {
             Ok((StatusCode::CREATED, end, content_type, location(streams, asked)).into_response())
         }
         Verdict::Exists => Ok((end, content_type).into_response()),
+        Verdict::WrongPosition => {
+            Ok((end, preconditions::failed("the stream exists already")).into_response())
+        }
         _ => Err(Problem::new(
             StatusCode::CONFLICT,
             "the stream exists with another content type, expiry or closure",
@@ -38,6 +50,8 @@ pub async fn create(streams: &Streams, asked: &Asked, body: Body) -> Result<Resp
 
 pub async fn append(streams: &Streams, asked: &Asked, body: Body) -> Result<Response, Problem> {
     let channel = asked.channel(Action::Send)?;
+    preconditions::allow_only(&asked.headers, &preconditions::OF_APPEND)?;
+    let required = Required::of(asked)?;
     let mut body = streams.bodies.receive(&asked.headers, body).await?;
     let is_list = extensions::lists_messages(asked)? && !body.bytes.is_empty();
     let form = match content_type(asked) {
@@ -54,17 +68,32 @@ pub async fn append(streams: &Streams, asked: &Asked, body: Body) -> Result<Resp
     if messages.is_empty() && !(form.closed && body.bytes.is_empty()) {
         return Err(Problem::bad_request("there is nothing to append; only a POST that closes may be empty"));
     }
-    let mode = if asked.family == Family::Stream { AppendMode::Existing } else { AppendMode::Any };
+    let must_exist = asked.family == Family::Stream || required == Required::Existence;
+    let mode = if must_exist { AppendMode::Existing } else { AppendMode::Any };
     let order = Bytes::copy_from_slice(asked.header(&headers::SEQ)?.unwrap_or("").as_bytes());
     let producer = producer(asked)?;
-    let append = Append { mode: mode.into(), messages, form: Some(form), order, producer: producer.clone() };
+    let append = Append {
+        mode: mode.into(),
+        messages,
+        form: Some(form),
+        order,
+        producer: producer.clone(),
+        expected_last: required.last(),
+    };
     asked.caller.confirm()?;
-    let appended = turns::append(streams.client()?, channel, append).await?;
-    Ok(report(&appended, producer, !body.bytes.is_empty()))
+    match turns::append(streams.client()?, channel, append).await {
+        Ok(appended) => Ok(report(&appended, producer, !body.bytes.is_empty())),
+        // Under `/v1/topics/`, only `If-Match: *` keeps a POST from creating the channel.
+        Err(failure) if failure.code() == Code::NoSuchChannel && asked.family == Family::Topics => {
+            Err(preconditions::failed("the channel does not exist"))
+        }
+        Err(failure) => Err(failure.into()),
+    }
 }
 
 pub async fn delete(streams: &Streams, asked: &Asked) -> Result<Response, Problem> {
     let (channel, force) = (asked.channel(Action::Admin)?, asked.flag("force")?);
+    preconditions::allow_only(&asked.headers, &[])?;
     streams.client()?.delete(channel, force).await?;
     Ok(StatusCode::NO_CONTENT.into_response())
 }
@@ -87,6 +116,9 @@ fn report(appended: &Appended, producer: Option<Producer>, has_body: bool) -> Re
         }
         Verdict::OtherForm => (StatusCode::CONFLICT, "the stream has another content type"),
         Verdict::OutOfOrder => (StatusCode::CONFLICT, "Stream-Seq must sort above the last one accepted"),
+        Verdict::WrongPosition => {
+            (StatusCode::PRECONDITION_FAILED, "the stream does not end where the precondition requires")
+        }
         Verdict::EpochBegunLate => (StatusCode::BAD_REQUEST, "a new epoch must begin with Producer-Seq 0"),
         Verdict::StaleEpoch => {
             answer.insert(headers::PRODUCER_EPOCH, appended.producer.into());

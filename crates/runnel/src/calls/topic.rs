@@ -5,6 +5,7 @@ use std::io::{self, IsTerminal};
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use runnel_client::{Client, Topic, TopicChange};
+use runnel_proto::name::DEFAULT;
 
 use super::connection::Connection;
 use super::json;
@@ -20,6 +21,9 @@ pub enum Command {
         /// A group that reads the topic. Repeat it for more [default: default]
         #[arg(long = "group", short, value_name = "GROUP", value_delimiter = ',')]
         groups: Vec<String>,
+        /// Give the topic no groups, so that nothing in it counts as unread
+        #[arg(long, conflicts_with = "groups")]
+        no_groups: bool,
     },
     /// List the topics with their settings
     List,
@@ -102,8 +106,10 @@ impl Settings {
 
 pub async fn run(command: Command, connection: &Connection) -> Result<()> {
     let calls = async |client: &Client| match command {
-        Command::Create { settings, groups } => {
-            client.create_topic(settings.change(groups, vec![])).await?;
+        Command::Create { settings, groups, no_groups } => {
+            // The broker adds `default` when no group is named, and then applies the removals.
+            let removed = if no_groups { vec![DEFAULT.into()] } else { vec![] };
+            client.create_topic(settings.change(groups, removed)).await?;
             connection.answer(format!("Topic {} is created.", settings.name), json::done())
         }
         Command::List => list(&client.topics().await?, connection),

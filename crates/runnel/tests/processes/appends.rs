@@ -6,7 +6,8 @@ use std::time::{Duration, Instant};
 use futures_util::future::join_all;
 use runnel_bench::cluster::disk;
 use runnel_client::{
-    Append, AppendMode, Client, Code, Expiry, Form, NodeId, Pool, Position, Producer, TopicChange, Verdict,
+    Append, AppendMode, Client, Code, Event, Expiry, Form, NodeId, Pool, Position, Producer, TopicChange,
+    Verdict,
 };
 use runnel_proto::limits::MAX_APPENDED;
 use runnel_proto::wire::{Reattach, Send, answer, call, event};
@@ -34,7 +35,7 @@ fn produced(seq: u64) -> Append {
 }
 
 async fn verdict(client: &Client, channel: (&str, &str), append: Append) -> Verdict {
-    client.append(channel, append).await.unwrap().verdict()
+    client.try_append(channel, append).await.unwrap().verdict()
 }
 
 /// The channel has the numbers from 1 to `count`, each at its own position.
@@ -288,6 +289,69 @@ async fn forms_and_producers_outlast_a_killed_leader_a_restart_and_a_rebuilt_rep
     cluster.start_node(REBUILT).unwrap();
     cluster.until_whole();
     cluster.led_by(REBUILT, verify).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_unmet_condition_refuses_an_append_whether_it_is_awaited_or_tagged() {
+    let cluster = Cluster::start(1);
+    let client = cluster.client().await;
+    let channel = ("streams", "chat");
+    let new = |append| Append { mode: AppendMode::New.into(), ..append };
+    let by =
+        |epoch, seq| Append { producer: Some(Producer { id: "writer".into(), epoch, seq }), ..numbers([0]) };
+    client.append(channel, produced(0)).await.unwrap();
+    assert_eq!(client.append(channel, produced(0)).await.unwrap().verdict(), Verdict::Repeated);
+    assert_eq!(client.append(channel, new(numbers([]))).await.unwrap().verdict(), Verdict::Exists);
+    let inbox = client.inbox();
+    for (append, code) in [
+        (by(1, 0), Code::StaleEpoch),
+        (by(2, 2), Code::Gap),
+        (by(3, 1), Code::EpochBegunLate),
+        (Append { order: "0".into(), ..numbers([0]) }, Code::OutOfOrder),
+        (Append { expected_last: Some(Position::START), ..numbers([0]) }, Code::WrongPosition),
+        (new(numbers([0])), Code::ChannelExists),
+        (new(closing(numbers([]))), Code::OtherForm),
+    ] {
+        assert_refused(client.append(channel, append.clone()).await, code);
+        client.append(channel, append).tag(1);
+        let Some((1, Event::Done(outcome))) = inbox.next().await else { panic!("not the append's outcome") };
+        assert_refused(outcome, code);
+    }
+    client.close_channel(channel).await.unwrap();
+    assert_refused(client.append(channel, numbers([0])).await, Code::ChannelClosed);
+    assert_has_numbers(&client, channel, 3).await;
+}
+
+/// Each writer appends the number after the last one that it has seen. A lost update would store a number twice, and
+/// a retry that was judged afresh would report a refusal for an append that was stored.
+#[tokio::test(flavor = "multi_thread")]
+async fn writers_that_expect_the_last_position_lose_no_update_through_a_killed_leader() {
+    let mut cluster = Cluster::start(3);
+    let (client, channel) = (cluster.client().await, ("streams", "counter"));
+    let shard = client.locate(channel).unwrap().shard;
+    let writers = join_all((0..8).map(|_| cluster.client())).await;
+    let (won, lost, is_over) = (AtomicU64::new(0), AtomicU64::new(0), AtomicBool::new(false));
+    let write = async |writer: &Client| {
+        let mut last = Position::START;
+        while !is_over.load(Relaxed) {
+            let append = Append { expected_last: Some(last), ..numbers([last.seq + 1]) };
+            let appended = writer.try_append(channel, append).await.unwrap();
+            let tally = if appended.verdict() == Verdict::WrongPosition { &lost } else { &won };
+            tally.fetch_add(1, Relaxed);
+            last = appended.end.unwrap();
+        }
+    };
+    let kill = async {
+        until("appends are accepted", async || won.load(Relaxed) >= 100).await;
+        let leader = cluster.leader(shard).await;
+        cluster.kill(leader).unwrap();
+        let enough = won.load(Relaxed) + 100;
+        until("appends are accepted again", async || won.load(Relaxed) >= enough).await;
+        is_over.store(true, Relaxed);
+    };
+    tokio::join!(join_all(writers.iter().map(write)), kill);
+    assert!(lost.load(Relaxed) > 0);
+    assert_has_numbers(&client, channel, won.load(Relaxed)).await;
 }
 
 #[cfg(target_os = "linux")]

@@ -55,6 +55,30 @@ async fn a_bad_name_refuses_its_own_call_and_no_other() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn the_client_refuses_what_the_broker_would_take_for_something_else() {
+    use std::time::Duration;
+
+    use runnel_client::{Follow, Pool};
+
+    let cluster = Cluster::start(1);
+    let client = cluster.client().await;
+    client.send("chat", "hello").await.unwrap();
+    assert_refused(client.send(("", "chat"), "hello").await, Code::BadName);
+    let no_group = Channel::new("chat").for_group("");
+    assert_refused(client.suspend_for(no_group, Duration::MAX).await, Code::BadName);
+    assert_refused(client.list("", "").next_page().await, Code::BadName);
+    assert_refused(client.list("default", "").unread_by("").next_page().await, Code::BadName);
+    assert_eq!(client.join(Pool::new().in_topic("")).unwrap_err().code(), Code::BadName);
+    for span in [Duration::ZERO, Duration::from_secs(3_601), Duration::MAX] {
+        assert_refused(client.lease("chat", span).await, Code::BadRequest);
+    }
+    assert_refused(
+        client.follow("chat", Follow { wait: 30_001, ..Follow::default() }).await,
+        Code::BadRequest,
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_unknown_topic_or_group_is_refused_and_not_created() {
     let cluster = Cluster::start(3);
     let client = cluster.client().await;

@@ -264,6 +264,14 @@ async fn an_operator_creates_lists_changes_and_deletes_topics() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_topic_can_be_created_without_groups() {
+    let shell = Shell::start();
+    shell.run("topic create answers --no-groups").await.ok();
+    let topics = shell.run("topic list --json").await.json_lines();
+    assert_eq!(topics.iter().find(|topic| topic["name"] == "answers").unwrap()["groups"], json!([]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn cluster_status_finds_every_node_from_one_and_shows_who_is_missing() {
     let mut shell = Shell::start();
     let status = format!("cluster status --servers {}", shell.0.address(NodeId(1)));

@@ -49,6 +49,68 @@ async fn http_and_native_clients_share_a_topics_channels() {
     assert_eq!(Scrape::of(&http).sum("stream_requests_total{status=\"409\"}"), 2.0);
 }
 
+#[test]
+fn if_match_requires_the_last_position() {
+    let (_cluster, http) = watched_cluster(3);
+    let post = |status, node: usize, tag: &str, body| {
+        expect(status, http[node], "POST /v1/stream/doc", &[TEXT, ("If-Match", tag)], body)
+    };
+    let put = |status| expect(status, http[0], "PUT /v1/stream/doc", &[TEXT, ("If-None-Match", "*")], "");
+    let created = put(201).header(NEXT).unwrap().to_owned();
+    put(412);
+    let first = post(204, 1, &format!("\"{created}\""), "a").header(NEXT).unwrap().to_owned();
+    let stale = post(412, 2, &created, "x");
+    assert_eq!(stale.header(NEXT), Some(first.as_str()));
+    assert_eq!(code(stale), "WRONG_POSITION");
+    post(204, 2, &first, "b");
+
+    let etag = expect(200, http[0], "GET /v1/stream/doc", &[], "").header("etag").unwrap().to_owned();
+    for wrong in ["\"wrong\"", "", &format!("W/{etag}")] {
+        post(412, 0, wrong, "x");
+    }
+    post(400, 0, &format!("{etag}, {etag}"), "x");
+    post(204, 0, &etag, "c");
+    post(412, 0, &etag, "x");
+    post(204, 0, "*", "d");
+    assert_eq!(expect(200, http[1], "GET /v1/stream/doc", &[], "").body, "abcd");
+
+    for (status, precondition) in
+        [(412, "If-Match"), (204, "If-None-Match"), (412, "If-None-Match"), (204, "If-Match")]
+    {
+        expect(status, http[0], "POST /v1/topics/default/doc", &[TEXT, (precondition, "*")], "a");
+    }
+    assert_eq!(expect(200, http[1], "GET /v1/topics/default/doc", &[], "").body, "aa");
+}
+
+#[test]
+fn a_precondition_that_would_be_ignored_is_refused() {
+    const DATE: &str = "Sat, 01 Jan 2000 00:00:00 GMT";
+    let (_cluster, http) = watched_cluster(1);
+    let at = |method: &str, query: &str| format!("{method} /v1/topics/default/doc{query}");
+    expect(204, http[0], &at("POST", ""), &[TEXT], "a");
+    let inspect = || expect(200, http[0], &at("GET", "?call=inspect"), &[], "").body;
+    let before = inspect();
+    for (route, precondition, body) in [
+        (at("POST", ""), ("If-Unmodified-Since", DATE), "x"),
+        (at("POST", ""), ("If-None-Match", "\"1-1\""), "x"),
+        (at("PUT", "-2"), ("If-Match", "*"), ""),
+        (at("PUT", "-2"), ("Stream-Seq", "1"), ""),
+        (at("DELETE", "?force=true"), ("If-Match", "\"9-9\""), ""),
+        (at("DELETE", "?force=true"), ("Producer-Epoch", "1"), ""),
+        (at("POST", "?call=attach"), ("If-Match", "\"9-9\""), ""),
+        (at("GET", "?group=default"), ("If-None-Match", "*"), ""),
+        (at("GET", ""), ("If-Match", "\"9-9\""), ""),
+        (at("GET", ""), ("If-Modified-Since", DATE), ""),
+        (at("HEAD", ""), ("If-None-Match", "*"), ""),
+        ("POST /api/suspend?topic=default&name=doc".into(), ("If-Match", "\"9-9\""), ""),
+    ] {
+        expect(400, http[0], &route, &[TEXT, ("Runnel-Console", "1"), precondition], body);
+    }
+    assert_eq!(inspect(), before);
+    expect(304, http[0], &at("GET", ""), &[("If-None-Match", "*")], "");
+    expect(200, http[0], &at("GET", ""), &[("If-None-Match", "\"old\""), ("If-Modified-Since", DATE)], "");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn no_expiry_takes_what_a_group_has_not_read() {
     let (cluster, http) = watched_cluster(1);

@@ -185,7 +185,11 @@ impl Channel {
         if terms.mode == Mode::Existing && !self.exists() {
             return Err(Code::NoSuchChannel);
         }
+        let has_moved = terms.expected_last.is_some_and(|last| last != self.end().unwrap_or_default());
         if terms.mode == Mode::New && self.exists() {
+            if has_moved {
+                return Ok(Verdict::WrongPosition);
+            }
             let [has, wants] = [form, &terms.form].map(|form| (essence(form), form.closed, form.expiry));
             return Ok(if has == wants { Verdict::Exists } else { Verdict::OtherForm });
         }
@@ -195,12 +199,19 @@ impl Channel {
         Ok(match counts {
             Some((this, Some(last))) if this.0 < last.0 => Verdict::StaleEpoch,
             Some((this, Some(last))) if this <= last => Verdict::Repeated,
-            None if form.closed && terms.form.closed && terms.count == 0 => Verdict::Repeated,
+            None if form.closed && terms.form.closed && terms.count == 0 => {
+                if has_moved {
+                    Verdict::WrongPosition
+                } else {
+                    Verdict::Repeated
+                }
+            }
             _ if form.closed => Verdict::IsClosed,
             _ if differs && terms.count > 0 => Verdict::OtherForm,
             Some(((epoch, 1..), Some(last))) if epoch > last.0 => Verdict::EpochBegunLate,
             Some(((_, seq @ 1..), last)) if last.is_none_or(|last| seq > last.1 + 1) => Verdict::Gap,
             _ if !terms.order.is_empty() && *terms.order <= **order => Verdict::OutOfOrder,
+            _ if has_moved => Verdict::WrongPosition,
             _ if self.exists() => Verdict::Added,
             _ => Verdict::Created,
         })

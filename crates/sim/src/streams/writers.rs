@@ -52,7 +52,7 @@ impl Streams {
             messages: self.messages(count, world),
             form: Some(Form { closed, ..form }),
             order: order.into(),
-            producer: None,
+            ..Append::default()
         }
     }
 

@@ -141,6 +141,7 @@ fn an_append_and_the_record_that_it_makes() {
         form: Some(wire::Form { content_type: "a/b".into(), closed: true, expiry }),
         order: "09".into(),
         producer: Some(wire::Producer { id: "p".into(), epoch: 5, seq: 0 }),
+        expected_last: None,
     };
     let (mut append, mut command) = (Vec::new(), Vec::new());
     Append::encode(&mut append, Key { topic: TopicId(1), name: b"chat" }, 1_000, &call);
@@ -155,6 +156,10 @@ fn an_append_and_the_record_that_it_makes() {
         hex(&command),
         "10020301f1f2f3f4350104636861740203ac0203612f6202303901879b441d19e520bedecc62a6b021b95d0500010f4b4c4964010463686174e807006869"
     );
+    let conditional = wire::Append { expected_last: Some(Position::new(7, 300)), ..wire::Append::default() };
+    let mut bytes = Vec::new();
+    Append::encode(&mut bytes, Key { topic: TopicId(1), name: b"chat" }, 1_000, &conditional);
+    assert_eq!(hex(&bytes), "010463686174000000000207ac0200");
 
     let (topic, location) = (wire::Topic::default(), Location { address: Address(7), length: 9 });
     let (mut plain, mut formed) = (Record::default(), Record::default());

@@ -48,6 +48,13 @@ class Code(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     CHANNEL_CLOSED: _ClassVar[Code]
     SUSPENDED_BY_OPERATOR: _ClassVar[Code]
     CLIENT_COPIED: _ClassVar[Code]
+    OTHER_FORM: _ClassVar[Code]
+    OUT_OF_ORDER: _ClassVar[Code]
+    STALE_EPOCH: _ClassVar[Code]
+    EPOCH_BEGUN_LATE: _ClassVar[Code]
+    GAP: _ClassVar[Code]
+    WRONG_POSITION: _ClassVar[Code]
+    CHANNEL_EXISTS: _ClassVar[Code]
 UNSPECIFIED: Code
 BAD_REQUEST: Code
 BAD_NAME: Code
@@ -87,6 +94,13 @@ FORBIDDEN: Code
 CHANNEL_CLOSED: Code
 SUSPENDED_BY_OPERATOR: Code
 CLIENT_COPIED: Code
+OTHER_FORM: Code
+OUT_OF_ORDER: Code
+STALE_EPOCH: Code
+EPOCH_BEGUN_LATE: Code
+GAP: Code
+WRONG_POSITION: Code
+CHANNEL_EXISTS: Code
 
 class ClientFrame(_message.Message):
     __slots__ = ("requests",)
@@ -480,7 +494,7 @@ class Form(_message.Message):
     def __init__(self, content_type: _Optional[str] = ..., closed: bool = ..., ttl: _Optional[int] = ..., expires_at: _Optional[int] = ...) -> None: ...
 
 class Append(_message.Message):
-    __slots__ = ("mode", "messages", "form", "order", "producer")
+    __slots__ = ("mode", "messages", "form", "order", "producer", "expected_last")
     class Mode(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         ANY: _ClassVar[Append.Mode]
@@ -494,12 +508,14 @@ class Append(_message.Message):
     FORM_FIELD_NUMBER: _ClassVar[int]
     ORDER_FIELD_NUMBER: _ClassVar[int]
     PRODUCER_FIELD_NUMBER: _ClassVar[int]
+    EXPECTED_LAST_FIELD_NUMBER: _ClassVar[int]
     mode: Append.Mode
     messages: _containers.RepeatedCompositeFieldContainer[Send]
     form: Form
     order: bytes
     producer: Producer
-    def __init__(self, mode: _Optional[_Union[Append.Mode, str]] = ..., messages: _Optional[_Iterable[_Union[Send, _Mapping]]] = ..., form: _Optional[_Union[Form, _Mapping]] = ..., order: _Optional[bytes] = ..., producer: _Optional[_Union[Producer, _Mapping]] = ...) -> None: ...
+    expected_last: Position
+    def __init__(self, mode: _Optional[_Union[Append.Mode, str]] = ..., messages: _Optional[_Iterable[_Union[Send, _Mapping]]] = ..., form: _Optional[_Union[Form, _Mapping]] = ..., order: _Optional[bytes] = ..., producer: _Optional[_Union[Producer, _Mapping]] = ..., expected_last: _Optional[_Union[Position, _Mapping]] = ...) -> None: ...
 
 class Producer(_message.Message):
     __slots__ = ("id", "epoch", "seq")
@@ -525,6 +541,7 @@ class Appended(_message.Message):
         STALE_EPOCH: _ClassVar[Appended.Verdict]
         EPOCH_BEGUN_LATE: _ClassVar[Appended.Verdict]
         GAP: _ClassVar[Appended.Verdict]
+        WRONG_POSITION: _ClassVar[Appended.Verdict]
     ADDED: Appended.Verdict
     CREATED: Appended.Verdict
     EXISTS: Appended.Verdict
@@ -535,6 +552,7 @@ class Appended(_message.Message):
     STALE_EPOCH: Appended.Verdict
     EPOCH_BEGUN_LATE: Appended.Verdict
     GAP: Appended.Verdict
+    WRONG_POSITION: Appended.Verdict
     VERDICT_FIELD_NUMBER: _ClassVar[int]
     END_FIELD_NUMBER: _ClassVar[int]
     CLOSED_FIELD_NUMBER: _ClassVar[int]
