@@ -68,6 +68,7 @@ When you add an entry, add one line for it under its subject.
 - [141](141-what-creeps-in-a-soak.md) Why memory and the scrubber's CPU crept up during the soak test.
 - [145](145-waking-together.md) Idle nodes send their heartbeats at the same moments, to wake less often.
 - [147](147-background-work-at-rest.md) Background threads slow down on a node that is not writing.
+- [171](171-a-budget-for-sessions.md) The leader admits sessions and remembered outcomes against a byte budget for each shard and subject.
 
 ## Cluster membership and placement
 

@@ -10,6 +10,7 @@ from stage import SHARD, Stage, at, error, failure
 
 import runnel
 from runnel import Code, Position, Refused, Unknown
+from runnel._limits import RESERVED_OUTCOMES
 from runnel._nodes import channel_hash
 from runnel.wire import runnel_pb2 as pb
 
@@ -108,6 +109,11 @@ async def test_calls_that_a_stalled_socket_never_took_are_refused(stage: Stage) 
     stage.a.reads.set()
     for _ in range(sent):
         await stage.a.call("send")
+    done = client.resume("chat")
+    stage.a.answer(await stage.a.call("resume"))
+    await done
+    if sent > RESERVED_OUTCOMES:
+        stage.a.answer(await stage.a.call("release"))
     await stage.a.settle(client)
 
 

@@ -37,6 +37,7 @@ const ANSWERS = {
   append: "appended",
   follow: "followed",
   lease: "held",
+  release: "done",
   admin: "done",
   describe: "cluster",
 } as const satisfies Record<CallKind["$case"], AnswerKind["$case"]>;

@@ -14,6 +14,8 @@ export const MAX_MESSAGE_BYTES = 1 << 20;
 export const MAX_HEADERS = 64;
 export const MAX_NAME_BYTES = 255;
 export const MAX_AWAITED = 65_535;
+/** How many outcomes a shard always has room for in each session. */
+export const RESERVED_OUTCOMES = 8;
 export const MAX_APPENDED = 10_000;
 /** What each message of an append but the first counts for beside its bytes. */
 export const APPENDED_OVERHEAD = 16;

@@ -9,7 +9,7 @@
 
 import type { Connection, RequestKind, Source } from "./connection.js";
 import { HoldLost } from "./errors.js";
-import { MAX_AWAITED, span } from "./limits.js";
+import { MAX_AWAITED, RESERVED_OUTCOMES, span } from "./limits.js";
 import type { Nodes } from "./nodes.js";
 import type * as wire from "./wire/runnel.js";
 
@@ -56,6 +56,36 @@ export interface SessionMember {
   askForMore(): void;
 }
 
+/**
+ * Tells a shard to drop the outcomes of a finished burst of calls, which count against a budget.
+ * Nobody awaits it. If it fails, the session's next call does the same job.
+ */
+class Release implements Queued {
+  readonly wire: wire.Call = {
+    shard: 0,
+    number: 0n,
+    awaited: 0,
+    topic: new Uint8Array(),
+    channel: new Uint8Array(),
+    group: new Uint8Array(),
+    token: 0n,
+    salt: 0,
+    kind: { $case: "release", value: {} },
+  };
+  readonly size = 0;
+  number = 0;
+  isSent = false;
+  readonly waitsUntil = undefined;
+
+  mayHaveTakenEffect(): boolean {
+    return this.isSent;
+  }
+
+  handleAnswer(): void {}
+
+  giveUp(): void {}
+}
+
 export class Session implements Source {
   /** Where the shard is open or opening. */
   connection: Connection | undefined;
@@ -79,6 +109,8 @@ export class Session implements Source {
   /** A running hash of the times of all calls, which soon differs between two copies of the client. */
   #salt = 0;
   #isBlocked = false;
+  /** Whether the shard may remember more outcomes for this session than it reserves for each. */
+  #needsRelease = false;
   #id: bigint | undefined;
   #term = 0n;
   #attempt = 0n;
@@ -143,7 +175,7 @@ export class Session implements Source {
       if (credit) requests.push({ kind: { $case: "credit", value: credit } });
       room -= REQUEST_BYTES;
     }
-    while (this.#lowest <= this.#lastNumber && !this.#awaitsOutcome(this.#lowest)) this.#lowest++;
+    this.#advanceLowest();
     for (const follow of this.#unsentFollows) {
       if (follow.number > this.#lowest) break;
       if (room <= 0) return room;
@@ -166,6 +198,7 @@ export class Session implements Source {
     this.withdraw(number);
     this.#abandoned.delete(number);
     call?.handleAnswer(answer);
+    if (this.#needsRelease && this.isOpen) this.#releaseIfIdle();
   }
 
   /** Whether the shard has seen a call that this client never sent, which only a copy can have made. */
@@ -240,6 +273,18 @@ export class Session implements Source {
     for (const hold of this.holds.values()) hold.lose(new HoldLost(code, holdMessage));
   }
 
+  #advanceLowest(): void {
+    while (this.#lowest <= this.#lastNumber && !this.#awaitsOutcome(this.#lowest)) this.#lowest++;
+  }
+
+  /** Releases the outcomes of a burst of calls once all of them have ended. */
+  #releaseIfIdle(): void {
+    this.#advanceLowest();
+    if (this.#lowest <= this.#lastNumber) return;
+    this.#needsRelease = false;
+    this.push(new Release(), true);
+  }
+
   #awaitsOutcome(number: number): boolean {
     const call = this.calls.get(number);
     return call !== undefined && !isFollow(call);
@@ -255,6 +300,7 @@ export class Session implements Source {
     call.isSent = true;
     this.#lastSent = Math.max(this.#lastSent, call.number);
     call.wire.awaited = Math.max(call.number - this.#lowest, 0);
+    this.#needsRelease ||= call.wire.awaited >= RESERVED_OUTCOMES;
     requests.push({ kind: { $case: "call", value: call.wire } });
     return REQUEST_BYTES + call.size;
   }

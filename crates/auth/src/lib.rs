@@ -13,7 +13,7 @@ mod verifier;
 pub use keys::KeySet;
 pub use runnel_proto::grants::{Action, EVERY_TOPIC, Grant, Grants, Names, Scope};
 pub use signer::Signer;
-pub use verifier::{MAX_TOKEN_BYTES, Verifier, session_name};
+pub use verifier::{MAX_TOKEN_BYTES, Verifier, session_name, subject_hash};
 
 /// What is wrong with a key, a file of keys, or a token that is to be made.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -114,6 +114,12 @@ pub fn session_name(subject: &str, client: [u8; 16]) -> [u8; 16] {
     *digest.as_ref().first_chunk().expect("it has 32 bytes")
 }
 
+/// What shards know a subject by. It is never 0, which stands for clients without a token.
+pub fn subject_hash(subject: &str) -> u64 {
+    let digest = digest::digest(&digest::SHA256, subject.as_bytes());
+    u64::from_le_bytes(*digest.as_ref().first_chunk().expect("it has 32 bytes")).max(1)
+}
+
 fn read(path: &std::path::Path) -> Result<Vec<u8>, Problem> {
     std::fs::read(path).map_err(|error| Problem(error.to_string()))
 }

@@ -15,7 +15,7 @@ use crate::census::Full;
 use crate::channel::Key;
 use crate::codec::{Malformed, Put, Reader};
 use crate::fingerprint::Fingerprint;
-use crate::ids::{GroupId, LogTime, ReplicaId, SessionId, TopicId};
+use crate::ids::{GroupId, LogTime, ReplicaId, SessionId, SubjectId, TopicId};
 use crate::message::Stored;
 
 /// The bytes with which a client names itself.
@@ -30,7 +30,7 @@ pub const EVERY_GROUP: GroupId = GroupId(0);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Command<'a> {
     /// Gives a client a session, unless it has one.
-    Open(ClientId),
+    Open(ClientId, SubjectId),
     /// Ends a session that has been away for long, and with it its holds.
     Forget(SessionId),
     /// A description of the cluster of which only the version and the topics are filled in.
@@ -68,6 +68,8 @@ pub enum Action<'a> {
     Change(Key<'a>, GroupId, Token, Change),
     /// An encoded `Admin`.
     Admin(&'a [u8]),
+    /// Nothing. Like every call, it lets its session drop the outcomes that are no longer awaited.
+    Release,
 }
 
 /// The calls that change a channel without adding to it.
@@ -113,6 +115,7 @@ mod tag {
     pub const TOUCH: u8 = 14;
     pub const RENEW: u8 = 15;
     pub const APPEND: u8 = 16;
+    pub const RELEASE: u8 = 40;
 }
 
 impl<'a> Command<'a> {
@@ -124,9 +127,10 @@ impl<'a> Command<'a> {
             out.extend_from_slice(&origin.fingerprint.0);
         };
         match *self {
-            Command::Open(client) => {
+            Command::Open(client, subject) => {
                 out.push(tag::OPEN);
                 out.extend_from_slice(&client);
+                out.number(subject.0);
             }
             Command::Forget(session) => {
                 out.push(tag::FORGET);
@@ -176,6 +180,7 @@ impl<'a> Command<'a> {
                 begin(tag::APPEND, origin);
                 out.string(append);
             }
+            Command::Call(origin, Action::Release) => begin(tag::RELEASE, origin),
             Command::Call(origin, Action::Admin(admin)) => {
                 begin(tag::ADMIN, origin);
                 out.string(admin);
@@ -198,7 +203,7 @@ impl<'a> Command<'a> {
     fn decode(reader: &mut Reader<'a>) -> Result<Command<'a>, Malformed> {
         let tag = reader.number()?;
         match tag {
-            tag::OPEN => return Ok(Command::Open(reader.array()?)),
+            tag::OPEN => return Ok(Command::Open(reader.array()?, SubjectId(reader.number()?))),
             tag::FORGET => return Ok(Command::Forget(SessionId(reader.number()?))),
             tag::TOPICS => return Ok(Command::Topics(reader.string()?)),
             tag::DESCRIBE => return Ok(Command::Describe(reader.string()?)),
@@ -231,6 +236,7 @@ impl<'a> Command<'a> {
             tag::SEND => Action::Send(reader.string()?),
             tag::APPEND => Action::Append(reader.string()?),
             tag::ADMIN => Action::Admin(reader.string()?),
+            tag::RELEASE => Action::Release,
             tag::CHANGE => Action::Change(
                 Key { topic: TopicId(reader.number()?), name: reader.string()? },
                 GroupId(reader.number()?),
@@ -391,7 +397,8 @@ mod tests {
             let key = Key { topic: TopicId(small), name: &bytes };
             let change = Change::from_numbers([kind, b, c], &mut Reader(&[5])).unwrap();
             let commands = [
-                Command::Open([3; 16]),
+                Command::Open([3; 16], SubjectId(a)),
+                Command::Call(origin, Action::Release),
                 Command::Forget(SessionId(c)),
                 Command::Topics(&bytes),
                 Command::Describe(&bytes),

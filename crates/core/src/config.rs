@@ -78,6 +78,8 @@ pub struct Config {
     pub described_shards: usize,
     /// A session is forgotten after being away this long.
     pub session_age: Duration,
+    /// The memory that sessions and their remembered outcomes may take on a node. Its shards get equal parts.
+    pub session_bytes: u64,
     /// How long a commit may wait for other traffic to ride with.
     pub commit_delay: Duration,
     /// How fast a node takes in shards that are moving to it. Lost replicas are rebuilt as fast as can be.
@@ -112,6 +114,7 @@ impl Default for Config {
             connection_bytes: 1 << 20,
             described_shards: 32 << 10,
             session_age: Duration::from_secs(600),
+            session_bytes: 1 << 30,
             commit_delay: millis(5),
             move_bytes_per_second: 64 << 20,
             pool_channels: 4_096,

@@ -21,6 +21,16 @@ id! {
 }
 
 id! {
+    /// A hash of an access token's subject, by which shards count what the subject's sessions take up.
+    SubjectId(u64)
+}
+
+impl SubjectId {
+    /// The clients that showed no token: the nodes' own, and every client of a cluster that asks for none.
+    pub const NO_TOKEN: SubjectId = SubjectId(0);
+}
+
+id! {
     /// The part of a node's log and index that holds one copy of one shard. A shard transfer fills a
     /// new space, so the old copy stays whole until the new one is. Never used twice on a disk.
     SpaceId(u32)

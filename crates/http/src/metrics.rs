@@ -59,6 +59,7 @@ const SIZES: &[(&str, &str, &str)] = &[
     ("disk_nearly_full", "disk_nearly_full", "1 while sends are refused for want of disk."),
     ("clock_error_seconds", "clock_error_seconds", "How far the wall clock has leapt, rounded up, or 0."),
     ("cache_bytes", "cached_bytes", "Memory taken by cached channels."),
+    ("session_bytes", "session_bytes", "Memory taken by sessions and the outcomes that they remember."),
     ("segment_bytes", "held_segment_bytes", "Disk taken by the log."),
     ("index_bytes", "held_index_bytes", "Disk taken by the index."),
 ];

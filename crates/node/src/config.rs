@@ -33,6 +33,8 @@ pub struct Config {
     pub shards: Option<u32>,
     /// The memory budget of the channel tables.
     pub cache_bytes: Option<u64>,
+    /// The memory budget of clients' sessions.
+    pub session_bytes: Option<u64>,
     /// How many bytes a second it takes of shards that are moved to it.
     pub move_rate: Option<u64>,
     /// Where it shows how it is.

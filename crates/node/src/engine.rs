@@ -86,6 +86,7 @@ pub fn run(
     }
     let mut limits = runnel_core::config::Config::default();
     limits.cache_bytes = config.cache_bytes.unwrap_or(limits.cache_bytes);
+    limits.session_bytes = config.session_bytes.unwrap_or(limits.session_bytes);
     limits.move_bytes_per_second = config.move_rate.unwrap_or(limits.move_bytes_per_second);
     (limits.needs_tokens, limits.per_connection) = (config.token_keys.is_some(), config.per_connection);
     let start = Start {

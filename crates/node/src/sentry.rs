@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crossbeam_channel::{Sender, bounded, select, tick};
-use runnel_auth::{Verifier, session_name};
-use runnel_core::ids::ConnectionId;
+use runnel_auth::{Verifier, session_name, subject_hash};
+use runnel_core::ids::{ConnectionId, SubjectId};
 use runnel_core::{Broker, Credential, Verified};
 use runnel_proto::{Code, Error};
 
@@ -51,6 +51,7 @@ impl Sentry {
                 let Ok(Credential { connection, token, client }) = credential else { return };
                 let verdict = verifier.verify(&token).map(|grants| Verified {
                     client: client.map(|client| session_name(&grants.subject, client)),
+                    subject: SubjectId(subject_hash(&grants.subject)),
                     grants,
                 });
                 report(Finding::Verdict(connection, verdict));

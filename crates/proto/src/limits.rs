@@ -13,6 +13,8 @@ pub const MAX_HEADERS: usize = 64;
 pub const MAX_NAME_BYTES: usize = 255;
 /// How far a call's number may lie above the lowest that its client still awaits in the shard.
 pub const MAX_AWAITED: u32 = 65_535;
+/// How many outcomes a shard always has room for in each session. Any more count against its subject's budget.
+pub const RESERVED_OUTCOMES: u32 = 8;
 /// A hold's window unless the client names one.
 pub const DEFAULT_WINDOW: u32 = 256 << 10;
 /// The widest window.

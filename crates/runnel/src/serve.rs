@@ -141,6 +141,9 @@ pub struct Settings {
     /// The most descriptions and new pools a second for one connection. A status or a renewal counts ten times [default: 1000]
     #[arg(long, env = "RUNNEL_MAX_QUESTIONS", value_name = "N", help_heading = "Limits")]
     pub max_questions: Option<u32>,
+    /// The most memory for clients' sessions and the outcomes that they remember. One subject gets a quarter [default: 1GiB]
+    #[arg(long, env = "RUNNEL_MAX_SESSION_BYTES", value_name = "SIZE", help_heading = "Limits")]
+    pub max_session_bytes: Option<ByteSize>,
 }
 
 #[derive(Clone, Copy, Debug, Default, clap::ValueEnum, Deserialize, Serialize)]
@@ -248,6 +251,7 @@ impl Settings {
             token_keys: self.token_keys.or(fallback.token_keys),
             max_attachments: self.max_attachments.or(fallback.max_attachments),
             max_waiting_calls: self.max_waiting_calls.or(fallback.max_waiting_calls),
+            max_session_bytes: self.max_session_bytes.or(fallback.max_session_bytes),
             max_questions: self.max_questions.or(fallback.max_questions),
             max_connections: self.max_connections.or(fallback.max_connections),
             max_http_connections: self.max_http_connections.or(fallback.max_http_connections),
@@ -347,6 +351,7 @@ fn configure(settings: Settings) -> Result<runnel_node::Config> {
         shards: settings.shards,
         vitals: Arc::default(),
         cache_bytes: settings.cache_bytes.map(|size| size.as_u64()),
+        session_bytes: settings.max_session_bytes.map(|size| size.as_u64()),
     })
 }
 

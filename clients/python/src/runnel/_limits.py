@@ -20,6 +20,8 @@ MAX_MESSAGE_BYTES = 1 << 20
 MAX_HEADERS = 64
 MAX_NAME_BYTES = 255
 MAX_AWAITED = 65_535
+# How many outcomes a shard always has room for in each session.
+RESERVED_OUTCOMES = 8
 MAX_APPENDED = 10_000
 # What each message of an append but the first counts for beside its bytes.
 APPENDED_OVERHEAD = 16

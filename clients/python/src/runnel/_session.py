@@ -15,7 +15,7 @@ from typing import Protocol
 
 from ._connection import Connection
 from ._errors import Error
-from ._limits import MAX_AWAITED, millis
+from ._limits import MAX_AWAITED, RESERVED_OUTCOMES, millis
 from ._nodes import Nodes
 from .wire import runnel_pb2 as pb
 from .wire.codes import Code
@@ -64,6 +64,28 @@ class Borrowing(Protocol):
     def ask_for_more(self) -> None: ...
 
 
+class Release:
+    """Tells a shard to drop the outcomes of a finished burst of calls, which count against a budget.
+
+    Nobody awaits it. If it fails, the session's next call does the same job.
+    """
+
+    def __init__(self) -> None:
+        self.wire = pb.Call(release=pb.Empty())
+        self.size = self.number = 0
+        self.is_sent = False
+        self.waits_until: float | None = None
+
+    def may_have_taken_effect(self) -> bool:
+        return self.is_sent
+
+    def handle_answer(self, answer: pb.Answer) -> None:
+        pass
+
+    def give_up(self, code: Code) -> None:
+        pass
+
+
 class Session:
     def __init__(self, shard: int, nodes: Nodes) -> None:
         self.shard = shard
@@ -82,6 +104,8 @@ class Session:
         # Attaches that are past their deadline but may yet be answered, with a token to give back.
         self._abandoned: OrderedDict[int, Queued] = OrderedDict()
         self._is_blocked = False
+        # Whether the shard may remember more outcomes for this session than it reserves for each.
+        self._needs_release = False
         self._last_number = 0
         # The highest number of a call that has been written to a socket.
         self._last_sent = 0
@@ -158,6 +182,7 @@ class Session:
             call = self._unsent.pop(number)
             self._last_sent = max(self._last_sent, number)
             call.is_sent, call.wire.awaited = True, max(number - lowest, 0)
+            self._needs_release |= number - lowest >= RESERVED_OUTCOMES
             if call.waits_until is not None:
                 left = millis(max(call.waits_until - asyncio.get_running_loop().time(), 0))
                 call.wire.follow.wait = min(call.wire.follow.wait, left)
@@ -169,6 +194,9 @@ class Session:
         number = answer.number
         if call := self.withdraw(number) or self._abandoned.pop(number, None):
             call.handle_answer(answer)
+        if self._needs_release and self.is_open and not self.calls:
+            self._needs_release = False
+            self.push(Release())
 
     def is_used_by_a_copy(self, connection: Connection, opened: pb.Opened) -> bool:
         """Whether the shard has seen a call that this client never sent, which only a copy can have made."""

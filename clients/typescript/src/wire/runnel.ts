@@ -470,6 +470,7 @@ export interface Call {
     | { $case: "append"; value: Append }
     | { $case: "follow"; value: Follow }
     | { $case: "lease"; value: number }
+    | { $case: "release"; value: Empty }
     | { $case: "admin"; value: Admin }
     | { $case: "describe"; value: Empty }
     | undefined;
@@ -2162,6 +2163,9 @@ export const Call: MessageFns<Call> = {
       case "lease":
         writer.uint32(208).uint32(message.kind.value);
         break;
+      case "release":
+        Empty.encode(message.kind.value, writer.uint32(330).fork()).join();
+        break;
       case "admin":
         Admin.encode(message.kind.value, writer.uint32(162).fork()).join();
         break;
@@ -2383,6 +2387,14 @@ export const Call: MessageFns<Call> = {
             }
 
             message.kind = { $case: "lease", value: reader.uint32() };
+            continue;
+          }
+          case 41: {
+            if (tag !== 330) {
+              break;
+            }
+
+            message.kind = { $case: "release", value: Empty.decode(reader, reader.uint32()) };
             continue;
           }
           case 20: {

@@ -18,7 +18,7 @@ pub(super) struct Caller {
 #[derive(Debug)]
 pub(super) struct Call {
     pub wire: wire::Call,
-    /// `None` for the machine's own reattaches, detaches, joins and borrows, which have no deadline.
+    /// `None` for the machine's own reattaches, detaches, joins, borrows and releases, which have no deadline.
     pub caller: Option<Caller>,
     /// Whether it has been handed to the driver, which may or may not have got it to a node.
     pub is_sent: bool,
@@ -59,6 +59,10 @@ impl Call {
     /// Whether it gives back one of the machine's holds. A lease lapses by itself.
     pub fn is_detach(&self) -> bool {
         matches!(self.wire.kind, Some(Kind::Detach(_))) && !self.is_leased
+    }
+
+    pub fn is_release(&self) -> bool {
+        matches!(self.wire.kind, Some(Kind::Release(_)))
     }
 
     pub fn is_renewal(&self) -> bool {

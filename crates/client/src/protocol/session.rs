@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Instant;
 
-use runnel_proto::limits::MAX_AWAITED;
+use runnel_proto::limits::{MAX_AWAITED, RESERVED_OUTCOMES};
 use runnel_proto::{ShardId, Token, wire};
 
 use super::agenda::{CallNumber, ConnectionId};
@@ -64,6 +64,8 @@ pub(super) struct Session {
     unsent: CallNumber,
     /// The next call is too far above the lowest unanswered one.
     blocked: bool,
+    /// Whether the shard may remember more outcomes for this session than it reserves for each.
+    needs_release: bool,
 }
 
 impl Session {
@@ -167,6 +169,12 @@ impl Session {
         std::mem::take(&mut self.blocked)
     }
 
+    /// Whether a burst of calls has just ended, so that the shard should be told to drop their outcomes.
+    /// It would otherwise count them against the subject's budget until the session's next call.
+    pub fn take_release(&mut self) -> bool {
+        self.calls.is_empty() && std::mem::take(&mut self.needs_release)
+    }
+
     /// The next call to send, which from now on counts as sent.
     pub fn next_call(&mut self) -> Option<wire::Call> {
         let lowest = self.calls.first_key_value().map_or(u64::MAX, |(number, _)| number.0);
@@ -179,6 +187,7 @@ impl Session {
         }
         self.unsent = CallNumber(number.0 + 1);
         self.last_sent = self.last_sent.max(number.0);
+        self.needs_release |= awaited >= RESERVED_OUTCOMES.into();
         call.is_sent = true;
         Some(wire::Call { awaited: awaited as u32, ..call.wire.clone() })
     }

@@ -350,6 +350,7 @@ fn describe(request: request::Kind) -> String {
         call::Kind::Join(_) => "join".into(),
         call::Kind::Fail(_) => "fail".into(),
         call::Kind::Inspect(_) => "inspect".into(),
+        call::Kind::Release(_) => "release".into(),
         other => panic!("unexpected {other:?}"),
     };
     format!("#{} {what}", call.number)

@@ -13,7 +13,7 @@ use runnel_proto::{Code, Error};
 use super::Broker;
 use crate::command::ClientId;
 use crate::host::Verifying;
-use crate::ids::ConnectionId;
+use crate::ids::{ConnectionId, SubjectId};
 
 /// How much may follow a `Hello` that is still being verified.
 const MAX_EARLY_BYTES: usize = 16 << 10;
@@ -31,6 +31,7 @@ pub struct Verified {
     pub grants: Grants,
     /// For a `Hello`: an id that is made of the client's and the token's subject, and can't be another subject's.
     pub client: Option<ClientId>,
+    pub subject: SubjectId,
 }
 
 pub(super) fn client_of(hello: &Hello) -> Result<ClientId, Error> {
@@ -125,11 +126,12 @@ impl Broker {
         &mut self,
         id: ConnectionId,
         hello: Hello,
-        Verified { grants, client }: Verified,
+        Verified { grants, client, subject }: Verified,
         early: Vec<Request>,
     ) -> Result<(), Error> {
         let client = client.expect("it was asked about a `Hello`").to_vec().into();
         self.greet(id, Hello { client, ..hello }, Some(grants))?;
+        self.host.clients.all.get_mut(&id).expect("it has just been greeted").subject = subject;
         early.into_iter().for_each(|request| self.handle_request(id, request));
         Ok(())
     }

@@ -204,6 +204,7 @@ impl Broker {
         let sizes = [
             ("cached_channels", sum(|replica| replica.state.table.len())),
             ("cached_bytes", sum(|replica| replica.state.table.bytes() as usize)),
+            ("session_bytes", sum(|replica| replica.state.sessions.ledger().total().bytes() as usize)),
             ("holds", sum(|replica| replica.leader().map_or(0, |leader| leader.hold_count()))),
             ("follows", sum(|replica| replica.leader().map_or(0, |leader| leader.follow_count()))),
             ("disk_nearly_full", self.host.health.nearly_full.into()),

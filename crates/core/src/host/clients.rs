@@ -13,7 +13,7 @@ use runnel_proto::{Code, Error, ShardId, frame};
 
 use crate::command::ClientId;
 use crate::config::Instant;
-use crate::ids::{ConnectionId, Map};
+use crate::ids::{ConnectionId, Map, SubjectId};
 use crate::state::HoldId;
 
 /// The most reads from disk that one connection may have under way.
@@ -51,6 +51,8 @@ pub enum Verifying {
 pub struct Connection {
     /// Set by its `Hello`.
     pub client: Option<ClientId>,
+    /// The subject of its access token.
+    pub subject: SubjectId,
     pub name: String,
     /// What it may do, once it has been welcomed, unless that is everything.
     pub grants: Option<Box<Grants>>,

@@ -8,17 +8,19 @@ use runnel_proto::{Code, Error, ShardId, Token, name};
 
 use super::Leading;
 use super::asker::Asker;
+use super::budget::too_many_outcomes;
 use super::pages::{PageCall, PageKind};
 use super::pools::Scope;
 use super::queries::{Condition, Query, Wanted};
+use super::sessions::Bindings;
 use crate::channel::Key;
 use crate::command::{Action, Change, Command, EVERY_GROUP, Origin};
 use crate::control;
 use crate::fingerprint::Fingerprint;
 use crate::host::Load;
-use crate::ids::{ConnectionId, GroupId, TopicId};
+use crate::ids::{ConnectionId, GroupId, SessionId, TopicId};
 use crate::message::Stored;
-use crate::state::Recollection;
+use crate::state::{Recollection, Usage};
 
 /// How many messages a loan is for, unless its member says otherwise.
 const DEFAULT_TURN: u64 = 64;
@@ -132,6 +134,7 @@ impl Leading<'_> {
             call::Kind::Resume(_) => Change::Resume,
             call::Kind::Fail(_) => Change::Fail,
             call::Kind::Delete(delete) => Change::Delete { force: delete.force },
+            call::Kind::Release(_) => return self.log(asker, call, Action::Release),
             call::Kind::Admin(admin) => {
                 self.check_control()?;
                 control::check(&self.host.cluster, admin)?;
@@ -224,9 +227,10 @@ impl Leading<'_> {
         if self.host.load == Load::Extreme {
             return self.shed(Code::Overloaded);
         }
+        self.reserve_outcome(asker.session, call)?;
         let now = self.host.now;
         let due = match action {
-            Action::Change(.., Change::Commit(_) | Change::Detach) if self.host.is_busy => {
+            Action::Change(.., Change::Commit(_) | Change::Detach) | Action::Release if self.host.is_busy => {
                 now + self.host.config.commit_delay
             }
             _ => now,
@@ -236,6 +240,25 @@ impl Leading<'_> {
         self.leader.batches.push(Command::Call(origin, action), due);
         self.leader.bindings.by_session.get_mut(&asker.session).expect("it is bound").proposed = asker.number;
         self.leader.active_at = now;
+        Ok(())
+    }
+
+    /// Counts a call's outcome against its subject's budget, until the call is applied. A call that takes the place
+    /// of outcomes that its own session no longer needs is always admitted, so no session is ever stuck.
+    #[inline]
+    fn reserve_outcome(&mut self, session: SessionId, call: &Call) -> Result<(), Error> {
+        let (Bindings { by_session, budget, .. }, sessions) =
+            (&mut self.leader.bindings, &self.state.sessions);
+        let binding = by_session.get_mut(&session).expect("it is bound");
+        let oldest_awaited = call.number.saturating_sub(call.awaited.into());
+        if !budget.admits_outcome(sessions.ledger(), binding.subject)
+            && binding.unapplied >= sessions.room_in(session, oldest_awaited)
+        {
+            self.host.counters.shed += 1;
+            return Err(too_many_outcomes());
+        }
+        binding.unapplied += 1;
+        budget.proposed.add(binding.subject, Usage::OUTCOME);
         Ok(())
     }
 

@@ -11,6 +11,7 @@
 mod appends;
 mod asker;
 mod batch;
+mod budget;
 mod calls;
 mod delivery;
 mod follows;

@@ -13,8 +13,8 @@ use super::pools::Scope;
 use crate::channel::{Key, Record};
 use crate::config::SLOW_BEAT;
 use crate::fingerprint::Fingerprint;
-use crate::ids::{ConnectionId, GroupId};
-use crate::state::{Outcome, Recollection, SlotId};
+use crate::ids::{ConnectionId, GroupId, SubjectId};
+use crate::state::{Outcome, Recollection, SlotId, Usage};
 
 /// A change of topics is answered when every node that is there has heard of it, or after this long.
 const SPREAD_PATIENCE: Duration = Duration::from_secs(1);
@@ -47,12 +47,41 @@ pub enum Condition {
 /// It keeps its slot pinned, if it has one.
 #[derive(Debug)]
 pub enum Query {
-    Open { connection: ConnectionId, attempt: u64 },
-    Outcome { asker: Asker, fingerprint: Fingerprint, condition: Condition, wanted: Option<Wanted> },
-    Reattach { asker: Asker, wanted: Wanted, token: Token, round: u64, taken: Position },
-    Extend { asker: Asker, wanted: Wanted, token: Token },
-    Join { asker: Asker, scope: Scope, member: u64, room: u32 },
-    Follow { asker: Asker, slot: SlotId, id: FollowId },
+    /// `proposed_for` is the subject for which a new session is ahead of it in the log, if one is.
+    Open {
+        connection: ConnectionId,
+        attempt: u64,
+        proposed_for: Option<SubjectId>,
+    },
+    Outcome {
+        asker: Asker,
+        fingerprint: Fingerprint,
+        condition: Condition,
+        wanted: Option<Wanted>,
+    },
+    Reattach {
+        asker: Asker,
+        wanted: Wanted,
+        token: Token,
+        round: u64,
+        taken: Position,
+    },
+    Extend {
+        asker: Asker,
+        wanted: Wanted,
+        token: Token,
+    },
+    Join {
+        asker: Asker,
+        scope: Scope,
+        member: u64,
+        room: u32,
+    },
+    Follow {
+        asker: Asker,
+        slot: SlotId,
+        id: FollowId,
+    },
     Inspect(Asker, SlotId),
     Describe(Asker),
     Page(PageCall),
@@ -136,7 +165,12 @@ impl Leading<'_> {
         };
         match query {
             _ if query.asker().is_some_and(superseded) => {}
-            Query::Open { connection, attempt } => self.bind(connection, attempt),
+            Query::Open { connection, attempt, proposed_for } => {
+                if let Some(subject) = proposed_for {
+                    self.leader.bindings.budget.proposed.remove(subject, Usage::SESSION);
+                }
+                self.bind(connection, attempt)
+            }
             Query::Outcome { condition, .. } if !self.is_met(condition, since) => {
                 self.host.counters.fenced_answers +=
                     u64::from(held_since.is_none() && matches!(condition, Condition::Fence));

@@ -28,6 +28,8 @@ fn check(grants: &Grants, call: &Call, kind: &call::Kind) -> Result<(), Error> {
         Admin(admin) => (Action::Admin, scope_of(admin.kind.as_ref())),
         // Every client has been given the description.
         Describe(_) => return Ok(()),
+        // It touches only the client's own session.
+        Release(_) => return Ok(()),
     };
     grants.check(action, scope)
 }

@@ -12,18 +12,17 @@ use runnel_proto::Code;
 use runnel_proto::wire::{Open, Opened, Placed, Route, event};
 
 use super::Leading;
+use super::budget::Budget;
 use super::pages::PageCall;
 use super::queries::Query;
 use crate::command::Command;
 use crate::config::Instant;
-use crate::host::Load;
-use crate::ids::{ConnectionId, Map, SessionId};
-use crate::state::HoldId;
+use crate::host::{Connection, Load};
+use crate::ids::{ConnectionId, Map, SessionId, SubjectId};
+use crate::state::{HoldId, Usage};
 
-/// Past this many, a shard forgets absent sessions ten times as soon.
-const MANY_SESSIONS: usize = 20_000;
-/// Past this many, it opens no new ones.
-const MAX_SESSIONS: usize = 100_000;
+/// An absent session that is in its own subject's way is forgotten this many times as soon.
+const HASTE: u32 = 10;
 
 /// A session, as far as this leader has had to do with it.
 #[derive(Default)]
@@ -37,6 +36,10 @@ pub struct Binding {
     pub inherited: u64,
     /// The highest number of any call that this leader has received, including calls that change nothing.
     pub received: u64,
+    /// Whose budget the session counts against. It is set when the session is bound.
+    pub subject: SubjectId,
+    /// How many of the session's calls this leader has proposed and not yet applied.
+    pub unapplied: usize,
     pub holds: Vec<HoldId>,
     pub pages: VecDeque<PageCall>,
     /// The numbers of its members in pools.
@@ -52,17 +55,37 @@ pub struct Bindings {
     /// A session without a binding has been away at least since then.
     since: Instant,
     swept_at: Instant,
+    pub budget: Budget,
+    /// Whether the refusal of a session has been logged since the last sweep.
+    has_warned: bool,
 }
 
 impl Bindings {
     pub fn new(now: Instant) -> Bindings {
-        Bindings { by_session: Map::default(), by_connection: Map::default(), since: now, swept_at: now }
+        Bindings {
+            by_session: Map::default(),
+            by_connection: Map::default(),
+            since: now,
+            swept_at: now,
+            budget: Budget::default(),
+            has_warned: false,
+        }
     }
 
     #[inline]
     pub fn of(&mut self, connection: ConnectionId) -> Option<(SessionId, &mut Binding)> {
         let session = *self.by_connection.get(&connection)?;
         Some((session, self.by_session.get_mut(&session)?))
+    }
+
+    /// Ends the reservation for a call's outcome, which its session now counts, and gives the session's binding.
+    /// A call of an earlier leader has no reservation, and is applied before there is any binding.
+    #[inline]
+    pub fn call_applied(&mut self, session: SessionId) -> Option<&Binding> {
+        let binding = self.by_session.get_mut(&session)?;
+        binding.unapplied -= 1;
+        self.budget.proposed.remove(binding.subject, Usage::OUTCOME);
+        Some(binding)
     }
 
     /// For how long a session has had no connection here.
@@ -87,7 +110,7 @@ impl Leading<'_> {
         if open.term > self.leader.term {
             self.close(connection);
         } else {
-            self.wait(Query::Open { connection, attempt: open.attempt });
+            self.wait(Query::Open { connection, attempt: open.attempt, proposed_for: None });
         }
     }
 
@@ -98,18 +121,23 @@ impl Leading<'_> {
 
     /// Binds the client's session, which may first have to go through the log.
     pub(super) fn bind(&mut self, connection: ConnectionId, attempt: u64) {
-        let Some(client) = self.host.clients.all.get(&connection).and_then(|connection| connection.client)
+        let Some(&Connection { client: Some(client), subject, .. }) = self.host.clients.all.get(&connection)
         else {
             return;
         };
+        self.leader.bindings.budget.resize(self.host.config.session_bytes, &self.host.cluster);
         let bindings = &self.leader.bindings.by_session;
         let kept = |session: &SessionId| !bindings.get(session).is_some_and(|binding| binding.forgetting);
         let Some(session) = self.state.sessions.of_client(&client).filter(kept) else {
-            if self.state.summary.sessions.len() >= MAX_SESSIONS || self.host.load == Load::Extreme {
+            if self.host.load == Load::Extreme {
                 return self.close(connection);
             }
-            self.leader.batches.push(Command::Open(client), self.host.now);
-            return self.wait(Query::Open { connection, attempt });
+            if !self.leader.bindings.budget.admits_session(self.state.sessions.ledger(), subject) {
+                return self.refuse_session(connection);
+            }
+            self.leader.bindings.budget.proposed.add(subject, Usage::SESSION);
+            self.leader.batches.push(Command::Open(client, subject), self.host.now);
+            return self.wait(Query::Open { connection, attempt, proposed_for: Some(subject) });
         };
         match bindings.get(&session).and_then(|binding| binding.connection) {
             Some(other) if other != connection => self.close(other),
@@ -120,6 +148,7 @@ impl Leading<'_> {
         let binding = self.leader.bindings.by_session.entry(session).or_default();
         binding.proposed = binding.proposed.max(self.state.sessions.last(session).unwrap_or(0));
         binding.inherited = binding.proposed;
+        binding.subject = self.state.sessions.usage(session).expect("the session exists").0;
         (binding.connection, binding.attempt) = (Some(connection), attempt);
         let last_call = binding.received.max(binding.proposed);
         self.leader.bindings.by_connection.insert(connection, session);
@@ -127,6 +156,21 @@ impl Leading<'_> {
         let opened = Opened { shard, term, session: session.0, attempt, last_call };
         self.host.clients.send(connection, event::Kind::Opened(opened));
         self.tell_placement(connection);
+    }
+
+    /// Turns away a client whose subject has no room for another session. The client tries again until its deadline.
+    #[cold]
+    fn refuse_session(&mut self, connection: ConnectionId) {
+        self.host.counters.shed += 1;
+        if !std::mem::replace(&mut self.leader.bindings.has_warned, true) {
+            let grants = self.host.clients.all.get(&connection).and_then(|it| it.grants.as_deref());
+            tracing::warn!(
+                shard = self.leader.shard.0,
+                subject = grants.map(|grants| grants.subject.as_str()),
+                "a new client has no room for its session; reuse clients, or raise --max-session-bytes"
+            );
+        }
+        self.close(connection);
     }
 
     /// Closes a connection whose client shares its session with a copy of itself. None of its unanswered calls is
@@ -175,17 +219,23 @@ impl Leading<'_> {
     pub(super) fn forget_absent_sessions(&mut self) {
         let (bindings, sessions, now) =
             (&mut self.leader.bindings, &self.state.summary.sessions, self.host.now);
-        let patience: Duration =
-            self.host.config.session_age / if sessions.len() > MANY_SESSIONS { 10 } else { 1 };
-        if now < bindings.swept_at + patience / 8 {
+        bindings.budget.resize(self.host.config.session_bytes, &self.host.cluster);
+        let (ledger, age) = (self.state.sessions.ledger(), self.host.config.session_age);
+        let patience = |is_hurried| if is_hurried { age / HASTE } else { age };
+        if now < bindings.swept_at + patience(bindings.budget.may_be_short(ledger)) / 8 {
             return;
         }
-        bindings.swept_at = now;
+        (bindings.swept_at, bindings.has_warned) = (now, false);
         bindings.by_session.retain(|session, _| self.state.summary.has_session(*session));
         for session in sessions.iter().copied().map(SessionId) {
             let away = || Binding { away_since: bindings.since, ..Binding::default() };
             let binding = bindings.by_session.entry(session).or_insert_with(away);
-            if binding.connection.is_none() && !binding.forgetting && now >= binding.away_since + patience {
+            if binding.connection.is_some() || binding.forgetting {
+                continue;
+            }
+            let is_in_the_way = (self.state.sessions.usage(session))
+                .is_some_and(|(subject, usage)| bindings.budget.is_in_the_way(ledger, subject, usage));
+            if now >= binding.away_since + patience(is_in_the_way) {
                 binding.forgetting = true;
                 self.leader.batches.push(Command::Forget(session), now);
                 self.host.counters.sessions_forgotten += 1;

@@ -71,12 +71,12 @@ impl Leading<'_> {
     fn call_applied(&mut self, Applied { origin, action, outcome, subject, is_birth, entry }: Applied) {
         // The others wait as queries, for a fence or for the news to spread.
         let answered_here = match action {
-            Action::Send(_) | Action::Append(_) => true,
+            Action::Send(_) | Action::Append(_) | Action::Release => true,
             Action::Change(.., change) => !change.stops_deliveries(),
             Action::Admin(_) => false,
         };
         // A call from before the client's last `Open` is answered when the client asks again.
-        let binding = self.leader.bindings.by_session.get(&origin.session);
+        let binding = self.leader.bindings.call_applied(origin.session);
         if let Some(connection) = binding
             .filter(|binding| answered_here && origin.number > binding.inherited)
             .and_then(|binding| binding.connection)
@@ -120,7 +120,7 @@ impl Leading<'_> {
                 }
                 self.changed(subject, (change != Change::Detach).then_some(Code::LoanEnded));
             }
-            Action::Admin(_) => {}
+            Action::Admin(_) | Action::Release => {}
         }
     }
 }

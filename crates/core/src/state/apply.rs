@@ -139,11 +139,11 @@ impl State {
         let (mut slots, mut record) = (entry.slots.iter().copied().enumerate(), Record::default());
         for command in commands {
             match command.expect(CHECKED) {
-                Command::Open(client) if self.sessions.of_client(&client).is_some() => {}
-                Command::Open(client) => {
+                Command::Open(client, _) if self.sessions.of_client(&client).is_some() => {}
+                Command::Open(client, subject) => {
                     self.summary.last_session += 1;
                     self.summary.sessions.push(self.summary.last_session);
-                    self.sessions.open(SessionId(self.summary.last_session), client);
+                    self.sessions.open(SessionId(self.summary.last_session), client, subject);
                 }
                 Command::Forget(session) => {
                     if let Ok(at) = self.summary.sessions.binary_search(&session.0) {
@@ -186,8 +186,10 @@ impl State {
                 Command::Full(topic, full) => {
                     self.summary.eras_mut(topic).into_iter().for_each(|eras| eras.census.full = full)
                 }
-                Command::Call(origin, action @ Action::Admin(bytes)) => {
-                    let outcome = self.administer(bytes).map_or_else(Outcome::Refused, |()| Outcome::Done);
+                Command::Call(origin, action @ (Action::Admin(_) | Action::Release)) => {
+                    let result =
+                        if let Action::Admin(bytes) = action { self.administer(bytes) } else { Ok(()) };
+                    let outcome = result.map_or_else(Outcome::Refused, |()| Outcome::Done);
                     self.sessions.record(origin, outcome);
                     observer.call_applied(
                         self,
@@ -248,7 +250,7 @@ impl State {
                 }
                 result
             }
-            Action::Admin(_) => unreachable!("it names no channel"),
+            Action::Admin(_) | Action::Release => unreachable!("it names no channel"),
         };
         let outcome = result.unwrap_or_else(Outcome::Refused);
         if outcome.is_effective() {

@@ -16,7 +16,7 @@ use runnel_proto::Position;
 use smallvec::SmallVec;
 
 pub use apply::{Applied, Observer, Subject};
-pub use sessions::{Outcome, Recollection, Sessions};
+pub use sessions::{Ledger, Outcome, Recollection, Sessions, Usage};
 pub use table::{Eviction, HoldId, SlotId, Table};
 
 use crate::channel::{Key, Record, Run};

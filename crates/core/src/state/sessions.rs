@@ -1,11 +1,13 @@
 //! What a shard remembers of each client: the outcomes of the calls that it may yet retry.
 //!
 //! Every call says which is the oldest that its client still awaits, so a session holds about as
-//! many outcomes as the client has calls in flight, however long it lives.
+//! many outcomes as the client has calls in flight, however long it lives. An outcome is never dropped while it
+//! is awaited. The memory is bounded by the leader instead, which refuses new calls by the [`Usage`] counted here.
 
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use runnel_proto::limits::RESERVED_OUTCOMES;
 use runnel_proto::wire::Paused;
 use runnel_proto::{Code, Position, Token};
 
@@ -13,7 +15,7 @@ use crate::append::Receipt;
 use crate::codec::{Malformed, Put, Reader};
 use crate::command::{ClientId, Origin};
 use crate::fingerprint::Fingerprint;
-use crate::ids::{Map, SessionId};
+use crate::ids::{Map, SessionId, SubjectId};
 
 /// What came of a call. Every replica comes to the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -81,9 +83,89 @@ impl Remembered {
     }
 }
 
+/// What some sessions take up in memory.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Usage {
+    pub sessions: u64,
+    /// The outcomes beyond the [`RESERVED_OUTCOMES`] of each session.
+    pub outcomes: u64,
+}
+
+impl Usage {
+    /// One session, with its reserved outcomes.
+    pub const SESSION: Usage = Usage { sessions: 1, outcomes: 0 };
+    pub const OUTCOME: Usage = Usage { sessions: 0, outcomes: 1 };
+
+    /// A session is charged 512 bytes: half for the tables that find it, and half for its reserved outcomes.
+    pub fn session_bytes(self) -> u64 {
+        self.sessions * 512
+    }
+
+    pub fn outcome_bytes(self) -> u64 {
+        self.outcomes * size_of::<Remembered>() as u64
+    }
+
+    pub fn bytes(self) -> u64 {
+        self.session_bytes() + self.outcome_bytes()
+    }
+}
+
+impl std::ops::Add for Usage {
+    type Output = Usage;
+
+    fn add(self, other: Usage) -> Usage {
+        Usage { sessions: self.sessions + other.sessions, outcomes: self.outcomes + other.outcomes }
+    }
+}
+
+impl std::ops::Sub for Usage {
+    type Output = Usage;
+
+    fn sub(self, other: Usage) -> Usage {
+        Usage { sessions: self.sessions - other.sessions, outcomes: self.outcomes - other.outcomes }
+    }
+}
+
+/// [`Usage`] summed for each subject and for the whole shard.
+#[derive(Debug, Default)]
+pub struct Ledger {
+    total: Usage,
+    /// Only the subjects that use something.
+    by_subject: Map<SubjectId, Usage>,
+}
+
+impl Ledger {
+    pub fn total(&self) -> Usage {
+        self.total
+    }
+
+    #[inline]
+    pub fn of(&self, subject: SubjectId) -> Usage {
+        self.by_subject.get(&subject).copied().unwrap_or_default()
+    }
+
+    #[inline]
+    pub fn add(&mut self, subject: SubjectId, usage: Usage) {
+        self.total = self.total + usage;
+        let sum = self.by_subject.entry(subject).or_default();
+        *sum = *sum + usage;
+    }
+
+    #[inline]
+    pub fn remove(&mut self, subject: SubjectId, usage: Usage) {
+        self.total = self.total - usage;
+        let sum = self.by_subject.get_mut(&subject).expect("only what was added is removed");
+        *sum = *sum - usage;
+        if *sum == Usage::default() {
+            self.by_subject.remove(&subject);
+        }
+    }
+}
+
 #[derive(Debug, Default, PartialEq)]
 struct Session {
     client: ClientId,
+    subject: SubjectId,
     /// The highest call that has been applied.
     last: u64,
     /// The outcomes of calls below this one have been dropped.
@@ -96,6 +178,7 @@ struct Session {
 pub struct Sessions {
     by_id: Map<SessionId, Session>,
     by_client: Map<ClientId, SessionId>,
+    ledger: Ledger,
     dirty: Vec<SessionId>,
     recent: Vec<(Origin, Outcome)>,
 }
@@ -106,6 +189,7 @@ impl Sessions {
         for (id, bytes) in saved {
             let session = Session::decode(bytes)?;
             sessions.by_client.insert(session.client, *id);
+            sessions.ledger.add(session.subject, session.usage());
             sessions.by_id.insert(*id, session);
         }
         Ok(sessions)
@@ -133,9 +217,28 @@ impl Sessions {
         }
     }
 
-    pub fn open(&mut self, id: SessionId, client: ClientId) {
+    /// What the sessions take up, as of the last [`Sessions::settle`].
+    pub fn ledger(&self) -> &Ledger {
+        &self.ledger
+    }
+
+    /// Whose a session is, and what it takes up.
+    pub fn usage(&self, id: SessionId) -> Option<(SubjectId, Usage)> {
+        self.by_id.get(&id).map(|session| (session.subject, session.usage()))
+    }
+
+    /// How many more outcomes a session could take without using more than it does now, once it had dropped
+    /// those of the calls below `oldest_awaited`.
+    pub fn room_in(&self, id: SessionId, oldest_awaited: u64) -> usize {
+        let Some(Session { outcomes, last, .. }) = self.by_id.get(&id) else { return 0 };
+        let dropped = outcomes.partition_point(|call| last - call.distance_below(*last) < oldest_awaited);
+        dropped + (RESERVED_OUTCOMES as usize).saturating_sub(outcomes.len())
+    }
+
+    pub fn open(&mut self, id: SessionId, client: ClientId, subject: SubjectId) {
+        self.ledger.add(subject, Usage::SESSION);
         self.by_client.insert(client, id);
-        self.by_id.insert(id, Session { client, dirty: true, ..Session::default() });
+        self.by_id.insert(id, Session { client, subject, dirty: true, ..Session::default() });
         self.dirty.push(id);
     }
 
@@ -143,6 +246,7 @@ impl Sessions {
         self.settle();
         if let Some(session) = self.by_id.remove(&id) {
             self.by_client.remove(&session.client);
+            self.ledger.remove(session.subject, session.usage());
             if !session.dirty {
                 self.dirty.push(id);
             }
@@ -172,6 +276,7 @@ impl Sessions {
         // A leader begins only once all earlier entries are applied, and keeps track from there.
         let session = self.by_id.get_mut(&origin.session).expect("a leader proposes only for open sessions");
         assert!(origin.number > session.last, "a leader proposes no call twice");
+        let usage_before = session.usage();
         let before = std::mem::replace(&mut session.last, origin.number);
         let oldest_awaited = origin.number.saturating_sub(origin.awaited.into());
         session.oldest_awaited = session.oldest_awaited.max(oldest_awaited);
@@ -179,6 +284,14 @@ impl Sessions {
         while session.outcomes.pop_front_if(is_given_up).is_some() {}
         let (number, fingerprint) = (origin.number as u32, origin.fingerprint);
         session.outcomes.push_back(Remembered { number, fingerprint, outcome });
+        // The budget counts outcomes and not capacity, so a burst's room is given back as soon as its outcomes go.
+        if session.outcomes.capacity() > 4 * session.outcomes.len().max(RESERVED_OUTCOMES as usize) {
+            session.outcomes.shrink_to(2 * session.outcomes.len().max(RESERVED_OUTCOMES as usize));
+        }
+        if session.usage() != usage_before {
+            self.ledger.add(session.subject, session.usage());
+            self.ledger.remove(session.subject, usage_before);
+        }
         if !std::mem::replace(&mut session.dirty, true) {
             self.dirty.push(origin.session);
         }
@@ -188,17 +301,25 @@ impl Sessions {
     pub fn take_changed(&mut self) -> Vec<(SessionId, Bytes)> {
         let encode = |session: &mut Session| {
             session.dirty = false;
-            session.outcomes.shrink_to(2 * session.outcomes.len() + 4);
+            session.outcomes.shrink_to(session.outcomes.len() * 5 / 4 + 4);
             session.encode()
         };
         self.dirty.drain(..).map(|id| (id, self.by_id.get_mut(&id).map(encode).unwrap_or_default())).collect()
     }
 }
 
-/// `client (16) | last | oldest_awaited | (last - number | fingerprint (4) | kind | fields)*`
+impl Session {
+    #[inline]
+    fn usage(&self) -> Usage {
+        Usage { sessions: 1, outcomes: (self.outcomes.len() as u64).saturating_sub(RESERVED_OUTCOMES.into()) }
+    }
+}
+
+/// `client (16) | subject | last | oldest_awaited | (last - number | fingerprint (4) | kind | fields)*`
 impl Session {
     fn encode(&self) -> Bytes {
         let mut out = self.client.to_vec();
+        out.number(self.subject.0);
         out.number(self.last);
         out.number(self.oldest_awaited);
         for call in &self.outcomes {
@@ -224,7 +345,8 @@ impl Session {
 
     fn decode(bytes: &[u8]) -> Result<Session, Malformed> {
         let mut reader = Reader(bytes);
-        let mut session = Session { client: reader.array()?, last: reader.number()?, ..Session::default() };
+        let (client, subject) = (reader.array()?, SubjectId(reader.number()?));
+        let mut session = Session { client, subject, last: reader.number()?, ..Session::default() };
         session.oldest_awaited = reader.number()?;
         while !reader.is_empty() {
             let number = session.last.checked_sub(reader.number()?).ok_or(Malformed)? as u32;
@@ -286,7 +408,7 @@ mod tests {
             Outcome::Refused(Code::Unread),
         ];
         let (session, mut sessions) = (SessionId(1), Sessions::default());
-        sessions.open(session, [9; 16]);
+        sessions.open(session, [9; 16], SubjectId(3));
         for (number, outcome) in (1..).zip(outcomes) {
             sessions
                 .record(Origin { session, number, awaited: number as u32 - 1, fingerprint: PRINT }, outcome);
@@ -319,7 +441,7 @@ mod tests {
     #[test]
     fn numbers_that_share_their_low_32_bits_are_different_calls() {
         let (session, mut sessions) = (SessionId(1), Sessions::default());
-        sessions.open(session, [9; 16]);
+        sessions.open(session, [9; 16], SubjectId(3));
         let sent = |number| Outcome::Sent(Position::new(1, number));
         let wrap = 1 << 32;
         for number in [1, wrap - 1, wrap + 1] {

@@ -54,6 +54,7 @@ mod refounding;
 mod rights;
 mod scenarios;
 mod serve;
+mod sessions;
 mod stopping;
 mod stream_access;
 mod streams;

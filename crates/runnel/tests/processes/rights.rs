@@ -75,7 +75,7 @@ fn rule_of_call(kind: &mut call::Kind, is_holders: bool) -> Rule {
             *prefix = PREFIX.into();
             (Action::Consume, Reach::Prefix)
         }
-        Describe(_) => return None,
+        Describe(_) | Release(_) => return None,
         Admin(admin) => match admin.kind.as_mut().unwrap() {
             CreateTopic(wire::TopicChange { name, .. })
             | SetTopic(wire::TopicChange { name, .. })

@@ -206,6 +206,7 @@ impl Replay {
                 self.keep(name, channel, matches!(change, Change::Delete { .. }));
                 Ok(answer)
             }
+            Action::Release => Ok(answer::Kind::Done(Empty {})),
             Action::Admin(_) => unreachable!("the control group is not replayed"),
         }
     }

@@ -7,7 +7,7 @@ use runnel_core::census::Full;
 use runnel_core::channel::{Eras, Key, Record};
 use runnel_core::command::{Action, Change, Command, Membership, Origin};
 use runnel_core::fingerprint::Fingerprint;
-use runnel_core::ids::{GroupId, ReplicaId, SessionId, SpaceId, TopicId};
+use runnel_core::ids::{GroupId, ReplicaId, SessionId, SpaceId, SubjectId, TopicId};
 use runnel_core::message::{Address, Location, Stored};
 use runnel_core::storage::{EntryHeader, Log, Mark};
 use runnel_proto::{Position, Token, wire};
@@ -79,7 +79,8 @@ fn the_commands_of_an_entry() {
     let key = Key { topic: TopicId(1), name: b"chat" };
     let change = |change| Command::Call(origin, Action::Change(key, GroupId(2), Token(4), change));
     let commands = [
-        Command::Open([7; 16]),
+        Command::Open([7; 16], SubjectId(9)),
+        Command::Call(origin, Action::Release),
         Command::Forget(SessionId(2)),
         Command::Topics(b"t"),
         Command::Call(origin, Action::Admin(b"a")),
@@ -107,7 +108,8 @@ fn the_commands_of_an_entry() {
         hex(&bytes)
     });
     let expected = [
-        "0107070707070707070707070707070707",
+        "010707070707070707070707070707070709",
+        "28020301f1f2f3f4",
         "0202",
         "030174",
         "06020301f1f2f3f40161",

@@ -82,7 +82,7 @@ impl Machine {
             Some(caller) => {
                 matches!(call.wire.kind, Some(Kind::Commit(_))) && caller.deadline > now + 2 * LINGER
             }
-            None => call.is_detach() && self.phase == Phase::Running,
+            None => (call.is_detach() || call.is_release()) && self.phase == Phase::Running,
         };
         let caller = call.caller;
         call.wire.shard = shard.0;
@@ -149,6 +149,10 @@ impl Machine {
                 }
                 self.end(&call, Ending::Done(outcome));
             }
+        }
+        if self.session(shard).take_release() {
+            let release = wire::Call { kind: Some(Kind::Release(wire::Empty {})), ..wire::Call::default() };
+            self.enqueue(now, shard, Call::new(release, None));
         }
     }
 
