@@ -47,6 +47,7 @@ When you add an entry, add one line for it under its subject.
 - [146](146-pages-of-a-former-life.md) A recycled segment is evicted from the page cache, because its old pages inflated the writes.
 - [148](148-a-merge-that-does-not-fit.md) What a node does when an index compaction does not fit on the disk.
 - [184](184-cutting-the-power-of-real-processes.md) A preloaded library lets tests of the real binary discard everything that was not synced.
+- [182](182-a-reserve-on-the-disk.md) A preallocated reserve lets a node start, commit and delete on a full disk, and calls are rationed so that they cannot use it up.
 
 ## Latency and CPU
 

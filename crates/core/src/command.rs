@@ -47,6 +47,8 @@ pub enum Command<'a> {
     Swept(TopicId, u64),
     /// The limits that a topic has reached in the whole cluster.
     Full(TopicId, Full),
+    /// Whether a replica's disk is nearly full from here on.
+    DiskFull(bool),
     Call(Origin, Action<'a>),
 }
 
@@ -115,6 +117,7 @@ mod tag {
     pub const TOUCH: u8 = 14;
     pub const RENEW: u8 = 15;
     pub const APPEND: u8 = 16;
+    pub const DISK_FULL: u8 = 30;
     pub const RELEASE: u8 = 40;
 }
 
@@ -167,6 +170,7 @@ impl<'a> Command<'a> {
                 out.number(topic.0);
                 out.extend([u8::from(full.of_channels), u8::from(full.of_bytes)]);
             }
+            Command::DiskFull(is_full) => out.extend([tag::DISK_FULL, u8::from(is_full)]),
             Command::Swept(topic, version) => {
                 out.push(tag::SWEPT);
                 out.number(topic.0);
@@ -223,6 +227,7 @@ impl<'a> Command<'a> {
                 let (topic, [channels, bytes]) = (TopicId(reader.number()?), reader.array()?);
                 return Ok(Command::Full(topic, Full { of_channels: channels != 0, of_bytes: bytes != 0 }));
             }
+            tag::DISK_FULL => return Ok(Command::DiskFull(reader.number::<u8>()? != 0)),
             tag::SWEPT => return Ok(Command::Swept(TopicId(reader.number()?), reader.number()?)),
             _ => {}
         }
@@ -268,6 +273,15 @@ impl Change {
     /// Whether its answer tells the caller that some deliveries have stopped.
     pub fn stops_deliveries(self) -> bool {
         !matches!(self, Change::Commit(_) | Change::Detach | Change::Resume)
+    }
+
+    /// Whether it writes a record for a name that has none. A holder's change fails for such a name anyway.
+    pub fn can_create_record(self, token: Token) -> bool {
+        match self {
+            Change::Attach | Change::Lease { .. } => true,
+            Change::SuspendUntil(_) | Change::SuspendFor(_) | Change::Resume => token == Token(0),
+            _ => false,
+        }
     }
 
     /// Whether a token in it names the hold on whose behalf it is made.
@@ -407,6 +421,7 @@ mod tests {
                 Command::Renew(key, GroupId(small), Token(a), b),
                 Command::Call(origin, Action::Change(key, GroupId(small), Token(0), Change::Lease { span: small })),
                 Command::Swept(TopicId(small), b),
+                Command::DiskFull(a % 2 == 0),
                 Command::Full(TopicId(small), Full { of_channels: a % 2 == 0, of_bytes: b % 2 == 0 }),
                 Command::Call(origin, Action::Send(&bytes)),
                 Command::Call(origin, Action::Append(&bytes)),

@@ -38,6 +38,9 @@ pub const UNWITNESSED: Duration = millis(900);
 /// A connection that has been silent this long is closed.
 pub const CLIENT_SILENCE: Duration = millis(60_000);
 
+/// What a call costs until it is checkpointed, and again if it is replayed, however small it is.
+pub const CALL_BYTES: u64 = 128;
+
 /// What one client's connection may ask of a node.
 #[derive(Clone, Copy, Debug)]
 pub struct PerConnection {

@@ -20,6 +20,7 @@ pub struct Item {
 
 /// The kinds of [`Item`].
 #[derive(Clone, PartialEq, prost::Oneof)]
+#[allow(clippy::large_enum_variant, reason = "a message is encoded as soon as it is made")]
 pub enum Kind {
     /// For one replica.
     #[prost(message, tag = "1")]
@@ -202,6 +203,9 @@ pub struct Health {
     /// How many clients it has heard from lately.
     #[prost(uint32, tag = "4")]
     pub clients: u32,
+    /// While its disk is nearly full, how many bytes each of its shards may log in one heartbeat.
+    #[prost(uint32, tag = "5")]
+    pub shard_allowance: u32,
 }
 
 /// One replica, in a beat.

@@ -125,11 +125,14 @@ pub enum Done {
     /// The chunk, or nothing if the transfer is no longer known.
     Exported(JobId, Option<Bytes>),
     /// The chunk is stored. If it was the last, the whole space is durable and this is its state.
+    /// A chunk that would need the disk's reserve is refused like a malformed one.
     Imported(JobId, Result<Option<Saved>, Malformed>),
     /// Unasked, or before a job's result: something that this space needs is damaged.
     Damaged(SpaceId, String),
     /// Unasked: the disk has become nearly full, or has room again.
     NearlyFull(bool),
+    /// Unasked, again and again while the disk is nearly full: how many more bytes calls can safely write.
+    Headroom(u64),
 }
 
 /// Why something could not be read.

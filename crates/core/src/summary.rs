@@ -61,6 +61,9 @@ pub struct Summary {
     /// and those that are not among the new.
     #[prost(uint64, repeated, tag = "16")]
     pub going: Vec<u64>,
+    /// A replica's disk is nearly full, so calls that would create a record are refused.
+    #[prost(bool, tag = "30")]
+    pub disk_full: bool,
 }
 
 /// What has become of some messages, as far as can be told without their channels' records.

@@ -122,7 +122,7 @@ pub fn run(
             move |result, took| syncer.post(News::Synced(result, took)),
         )?;
         let (is_syncing, was_whole) = (false, false);
-        Engine {
+        let engine = Engine {
             broker,
             network,
             disk,
@@ -135,8 +135,8 @@ pub fn run(
             mailbox,
             news,
             was_whole,
-        }
-        .run(membership, &config.vitals, stop)
+        };
+        folder.waiting_for_room(|| engine.run(membership, &config.vitals, stop))
     })
 }
 

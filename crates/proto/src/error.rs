@@ -65,7 +65,9 @@ impl Code {
             Code::NothingUnread => "there is no unread message that could have failed",
             Code::LimitReached => "a limit has been reached; let readers catch up, or raise the limit",
             Code::Overloaded => "the node has more work than it can take; try again shortly",
-            Code::DiskFull => "the shard's disks are nearly full; sends resume once there is room",
+            Code::DiskFull => {
+                "the shard's disks are nearly full; sends and new channels resume once there is room"
+            }
             Code::Damaged => "the only copy of the data is damaged; restore the node from a backup",
             Code::WrongShard => "the channel belongs to another shard; check the client's hash",
             Code::WrongVersion => "the two ends speak different protocol versions; upgrade the older",

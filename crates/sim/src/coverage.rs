@@ -16,6 +16,7 @@ const OWN: &[&str] = &[
     "compactions_cut",
     "recoveries_cut",
     "disks_nearly_full",
+    "records_refused_by_full_disks",
     "disks_wiped",
     "disks_rolled_back",
     "disks_damaged",

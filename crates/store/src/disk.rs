@@ -9,6 +9,8 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use crate::reserve::Reserve;
+
 /// The unit that a crash does not tear.
 pub const SECTOR_BYTES: usize = 512;
 
@@ -28,8 +30,15 @@ pub trait Disk: Send + Sync {
     fn remove(&self, name: &str) -> io::Result<()>;
     /// Makes all creations, renames and removals durable.
     fn sync_names(&self) -> io::Result<()>;
-    /// How much more may be written.
+    /// How much more may be written, counting the room that the reserve holds.
     fn free_bytes(&self) -> io::Result<u64>;
+    /// Keeps so much of the free room from other users of the disk. With 0, it releases that reserve.
+    fn set_reserve(&self, _bytes: u64) {}
+    /// Call when a write to the index has met a full disk. Releases the reserve, or else waits until
+    /// `bytes` are free, and says whether to try again. The disk's own files do this by themselves.
+    fn make_room(&self, _bytes: u64) -> bool {
+        false
+    }
 }
 
 /// An open file. It stays usable when its name changes or goes.
@@ -46,7 +55,10 @@ pub trait File: Send + Sync {
 }
 
 /// A folder of the real file system.
-pub struct Directory(pub PathBuf);
+pub struct Directory(pub PathBuf, pub Arc<Reserve>);
+
+/// A file of a [`Directory`], whose writes outlast a full disk.
+struct PatientFile(fs::File, Arc<Reserve>);
 
 /// Makes a real folder's names durable.
 pub fn sync_directory(path: &Path) -> io::Result<()> {
@@ -69,15 +81,17 @@ impl Disk for Directory {
     }
 
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        Ok(Arc::new(fs::File::create_new(self.0.join(name))?))
+        let file = self.1.retry(|| fs::File::create_new(self.0.join(name)))?;
+        Ok(Arc::new(PatientFile(file, self.1.clone())))
     }
 
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        Ok(Arc::new(fs::File::options().read(true).write(true).open(self.0.join(name))?))
+        let file = fs::File::options().read(true).write(true).open(self.0.join(name))?;
+        Ok(Arc::new(PatientFile(file, self.1.clone())))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        fs::rename(self.0.join(from), self.0.join(to))
+        self.1.retry(|| fs::rename(self.0.join(from), self.0.join(to)))
     }
 
     #[cfg(target_os = "linux")]
@@ -96,24 +110,37 @@ impl Disk for Directory {
     }
 
     fn free_bytes(&self) -> io::Result<u64> {
-        free_bytes(&self.0)
+        Ok(free_bytes(&self.0)?.saturating_add(self.1.bytes()))
+    }
+
+    fn set_reserve(&self, bytes: u64) {
+        self.1.set(bytes);
+    }
+
+    fn make_room(&self, bytes: u64) -> bool {
+        while self.1.make_room() {
+            if !free_bytes(&self.0).is_ok_and(|free| free < bytes) {
+                return true;
+            }
+        }
+        false
     }
 }
 
-impl File for fs::File {
+impl File for PatientFile {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        self.read_exact_at(buffer, offset)
+        self.0.read_exact_at(buffer, offset)
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        self.write_all_at(bytes, offset)
+        self.1.retry(|| self.0.write_all_at(bytes, offset))
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.sync_data()
+        self.0.sync_data()
     }
 
     fn length(&self) -> io::Result<u64> {
-        Ok(self.metadata()?.len())
+        Ok(self.0.metadata()?.len())
     }
 }

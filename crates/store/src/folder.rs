@@ -7,15 +7,17 @@ use std::fs;
 use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use prost::Message;
 use runnel_proto::versions::{DISK_FORMAT, Misfit, Versions};
 use runnel_proto::wire::Cluster;
 
-use crate::disk::{Directory, sync_directory};
+use crate::disk::{Directory, free_bytes, sync_directory};
 use crate::error::Error;
 use crate::index::Lsm;
 use crate::options::Options;
+use crate::reserve::{RESERVE_FILE, Reserve};
 use crate::store::{Opened, Store};
 
 /// What a blank folder gets: the oldest, so that a node can join nodes of the release before.
@@ -29,6 +31,8 @@ const INDEX: &str = "index";
 const SET_ASIDE: &str = "set-aside";
 /// In [`SET_ASIDE`]. While it exists, a move is unfinished.
 const MOVING: &str = "moving";
+/// A start that finds less free than this releases the reserve, since it may write before the store is open.
+const START_BYTES: u64 = 1 << 20;
 
 /// Whose a folder is.
 #[derive(Clone, PartialEq, Message)]
@@ -76,6 +80,7 @@ impl Identity {
 #[derive(Debug)]
 pub struct Folder {
     path: PathBuf,
+    reserve: Arc<Reserve>,
     _lock: fs::File,
 }
 
@@ -101,10 +106,14 @@ impl Folder {
                 return Err(Error::Locked { path, holder });
             }
         }
-        lock.set_len(0)?;
-        writeln!(lock, "{}", std::process::id())?;
+        let reserve = Arc::new(Reserve::in_folder(&path));
+        if free_bytes(&path)? < START_BYTES {
+            reserve.make_room();
+        }
+        // The process id only serves an error message, so a disk without room for it must not stop the start.
+        let _ = lock.set_len(0).and_then(|()| writeln!(lock, "{}", std::process::id()));
 
-        let folder = Folder { path, _lock: lock };
+        let folder = Folder { path, reserve, _lock: lock };
         if folder.path.join(SET_ASIDE).join(MOVING).try_exists()? {
             folder.set_aside()?;
         }
@@ -142,7 +151,16 @@ impl Folder {
         }
         sync_directory(&self.path)?;
         let index = Lsm::open(&self.path.join(INDEX), options.index_cache_bytes)?;
-        Store::open(Directory(self.path.join(LOG)), index, options)
+        Store::open(Directory(self.path.join(LOG), self.reserve.clone()), index, options)
+    }
+
+    /// Runs `serve`, during which the store's writes wait for room on a full disk instead of failing.
+    /// Afterwards they fail, so that the threads that make them can end.
+    pub fn waiting_for_room<T>(&self, serve: impl FnOnce() -> T) -> T {
+        self.reserve.allow_waiting(true);
+        let result = serve();
+        self.reserve.allow_waiting(false);
+        result
     }
 
     /// Leaves the folder blank, and what it held in `set-aside/N`, which it names. Every part of
@@ -197,7 +215,7 @@ fn refuse_foreign(path: &Path) -> Result<(), Error> {
     if names.iter().any(|name| name == IDENTITY || name == SET_ASIDE) {
         return Ok(());
     }
-    let expected = |name: &str| [LOCK, NEW_IDENTITY, LOG, INDEX, "lost+found"].contains(&name);
+    let expected = |name: &str| [LOCK, NEW_IDENTITY, LOG, INDEX, RESERVE_FILE, "lost+found"].contains(&name);
     match names.into_iter().find(|name| !expected(name) && !name.starts_with('.')) {
         Some(file) => Err(Error::Foreign { path: path.to_owned(), file }),
         None => Ok(()),

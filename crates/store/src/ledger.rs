@@ -10,9 +10,11 @@ use parking_lot::{Mutex, RwLock};
 
 use crate::catalog::Catalog;
 use crate::counters::Counters;
+use crate::disk::Disk;
 use crate::error::Error;
 use crate::index::{Index, Reach, Snapshot, Verdict, Write};
 use crate::keys::{IndexKey, Writes};
+use crate::reserve::is_out_of_room;
 
 /// The index at one moment. It keeps that moment's files, so it should not be held for nothing.
 #[derive(Clone)]
@@ -24,6 +26,7 @@ pub struct View {
 /// See the module.
 pub struct Ledger {
     index: Box<dyn Index>,
+    disk: Arc<dyn Disk>,
     counters: Arc<Counters>,
     view: RwLock<View>,
     /// Held from before the index changes until the view shows it.
@@ -33,9 +36,9 @@ pub struct Ledger {
 }
 
 impl Ledger {
-    pub fn new(index: Box<dyn Index>, view: View, counters: Arc<Counters>) -> Ledger {
+    pub fn new(index: Box<dyn Index>, disk: Arc<dyn Disk>, view: View, counters: Arc<Counters>) -> Ledger {
         let (committing, compacting) = Default::default();
-        Ledger { index, counters, view: RwLock::new(view), committing, compacting }
+        Ledger { index, disk, counters, view: RwLock::new(view), committing, compacting }
     }
 
     pub fn view(&self) -> View {
@@ -49,13 +52,23 @@ impl Ledger {
         change: impl FnOnce(&mut Catalog),
     ) -> Result<(), Error> {
         while self.view().index.is_crowded() && self.compact(Reach::Step)? {}
+        if self.view().index.is_crowded() {
+            // No merge fits beside the reserve, and the index takes only so many more commits without one.
+            self.disk.set_reserve(0);
+        }
 
         let _committing = self.committing.lock();
         let earlier = self.view().catalog;
         let mut catalog = Catalog { version: earlier.version + 1, ..Catalog::clone(&earlier) };
         change(&mut catalog);
         catalog.write_changes(&earlier, &mut writes);
-        self.index.ingest(&mut writes.sorted().inspect(|&write| self.count(write)))?;
+        let bytes = writes.bytes() as u64;
+        loop {
+            match self.index.ingest(&mut writes.sorted().inspect(|&write| self.count(write))) {
+                Err(Error::Io(error)) if is_out_of_room(&error) && self.disk.make_room(bytes) => {}
+                result => break result?,
+            }
+        }
         self.publish(Arc::new(catalog))
     }
 

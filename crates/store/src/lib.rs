@@ -22,6 +22,7 @@ mod options;
 mod parts;
 mod read;
 mod reclaim;
+mod reserve;
 mod scrub;
 mod segments;
 mod spares;

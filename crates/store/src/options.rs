@@ -13,6 +13,13 @@ pub struct Options {
     pub min_free_bytes: u64,
 }
 
+impl Options {
+    /// How much of `min_free_bytes` is allocated ahead of time, as the reserve.
+    pub(crate) fn reserve_bytes(&self) -> u64 {
+        self.min_free_bytes / 2
+    }
+}
+
 impl Default for Options {
     fn default() -> Options {
         Options {

@@ -71,12 +71,12 @@ impl Store {
         let counters = Arc::new(Counters::default());
         counters.torn_tails.add(replay.torn.into());
         let view = View { catalog: Arc::new(catalog), index: snapshot };
-        let ledger = Arc::new(Ledger::new(Box::new(index), view, counters.clone()));
+        let disk: Arc<dyn Disk> = Arc::new(disk);
+        let ledger = Arc::new(Ledger::new(Box::new(index), disk.clone(), view, counters.clone()));
         if is_new {
             ledger.commit(Writes::default(), |_| {})?;
         }
 
-        let disk: Arc<dyn Disk> = Arc::new(disk);
         let buffer = LogBuffer::new(replay.next_segment(), replay.number + 1, options.segment_bytes);
         let segments = Segments::new(disk.clone(), replay.lengths);
         let spares = Spares::new(disk.clone(), counters.clone(), options.segment_bytes);

@@ -82,9 +82,11 @@ pub fn evict(path: &Path) -> Result<()> {
     anyhow::bail!("only Linux can drop {} from the page cache", path.display())
 }
 
-/// The space that the files at or under `path` take up. The node may be running.
+/// The space that the files at or under `path` take up. The node may be running. A file without length, such
+/// as the node's reserve of free room, holds no data and is left out.
 pub fn bytes_held(path: &Path) -> u64 {
-    files(path).iter().filter_map(|file| file.metadata().ok()).map(|metadata| metadata.blocks() * 512).sum()
+    let sizes = files(path).into_iter().filter_map(|file| file.metadata().ok());
+    sizes.filter(|metadata| metadata.len() != 0).map(|metadata| metadata.blocks() * 512).sum()
 }
 
 /// Every file at or under `path`, in the order of their names. What vanishes meanwhile is left out.

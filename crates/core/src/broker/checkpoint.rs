@@ -6,7 +6,7 @@
 
 use super::Broker;
 use super::tally::{Tallied, Tally};
-use crate::config::Instant;
+use crate::config::{CALL_BYTES, Instant};
 use crate::counters::Counters;
 use crate::message::Address;
 use crate::notes::{Note, Witnessed};
@@ -47,10 +47,8 @@ impl Checkpoints {
     }
 }
 
-/// What a call costs until it is checkpointed, and again if it is replayed, however small it is.
-const CALL_BYTES: u64 = 128;
-
-fn work(tally: &Tally, counters: &Counters) -> u64 {
+/// All the work since the start, in bytes of log.
+pub fn work(tally: &Tally, counters: &Counters) -> u64 {
     tally.bytes + CALL_BYTES * (counters.calls_applied + counters.bulk)
 }
 

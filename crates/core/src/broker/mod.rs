@@ -146,6 +146,8 @@ pub struct Broker {
     noted_version: u64,
     disk: u64,
     sends_at_tick: u64,
+    /// The total of work at which the headroom that a nearly full disk last reported is used up.
+    work_limit: u64,
     slowness: Slowness,
     stopping: Option<Stopping>,
     clients_checked_at: Instant,
@@ -256,6 +258,9 @@ impl Broker {
     fn tick(&mut self, tally: &Tally, is_beat: bool) {
         let now = self.host.now;
         self.host.counters.ticks += 1;
+        if self.host.health.nearly_full {
+            self.update_allowance(checkpoint::work(tally, &self.host.counters));
+        }
         self.tick_peers();
         if now >= self.clients_checked_at + CLIENT_CHECK && now >= self.host.dazed_until {
             self.clients_checked_at = now;

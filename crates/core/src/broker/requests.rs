@@ -188,9 +188,10 @@ impl Broker {
                     "as a witness for node {unknown}, it must hear from that node or from all of its other witnesses"
                 ),
             ),
-            0 if self.host.health.nearly_full => {
-                (node_status::State::Serving, "the disk is nearly full, so sends are refused".into())
-            }
+            0 if self.host.health.nearly_full => (
+                node_status::State::Serving,
+                "the disk is nearly full, so sends and new channels are refused".into(),
+            ),
             0 if self.host.cluster.members.len() == 1 => {
                 (node_status::State::Serving, "a single node keeps one copy of the data".into())
             }

@@ -73,6 +73,15 @@ pub(crate) fn check(cluster: &Cluster, admin: &Admin) -> Result<(), Error> {
     }
 }
 
+/// Whether a change adds a topic or a group, which every shard must then store.
+pub(crate) fn adds_state(admin: &Admin) -> bool {
+    match &admin.kind {
+        Some(admin::Kind::CreateTopic(_)) => true,
+        Some(admin::Kind::SetTopic(change)) => !change.add_groups.is_empty(),
+        _ => false,
+    }
+}
+
 /// The description that follows from a change.
 pub(crate) fn change(before: &Cluster, admin: &Admin) -> Result<Cluster, Error> {
     let mut cluster = Cluster { version: before.version + 1, ..before.clone() };

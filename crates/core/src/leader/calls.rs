@@ -138,6 +138,9 @@ impl Leading<'_> {
             call::Kind::Admin(admin) => {
                 self.check_control()?;
                 control::check(&self.host.cluster, admin)?;
+                if self.leader.ration.is_disk_full() && control::adds_state(admin) {
+                    return self.shed(Code::DiskFull);
+                }
                 self.log(asker, call, Action::Admin(&admin.encode_to_vec()))?;
                 self.await_outcome(asker, call, Condition::Spread, None);
                 return Ok(());
@@ -206,11 +209,22 @@ impl Leading<'_> {
     /// Whether the shard takes more messages now.
     #[inline]
     pub(super) fn check_intake(&mut self) -> Result<(), Error> {
-        if self.leader.disk_full {
+        if self.leader.ration.is_disk_full() {
             return self.shed(Code::DiskFull);
         }
         let backlog = self.state.pending_bytes() + self.leader.batches.bytes();
         if self.host.is_behind || self.host.load >= Load::High || backlog > self.host.config.backlog_bytes / 4
+        {
+            return self.shed(Code::Overloaded);
+        }
+        Ok(())
+    }
+
+    /// Whether the shard can take one more call of any kind into its log now.
+    #[inline]
+    fn check_load(&mut self, asker: Asker, call: &Call) -> Result<(), Error> {
+        if self.host.load == Load::Extreme
+            || !self.leader.ration.admit(asker.connection, || call.encoded_len())
         {
             return self.shed(Code::Overloaded);
         }
@@ -224,9 +238,7 @@ impl Leading<'_> {
 
     #[inline]
     pub(super) fn log(&mut self, asker: Asker, call: &Call, action: Action) -> Result<(), Error> {
-        if self.host.load == Load::Extreme {
-            return self.shed(Code::Overloaded);
-        }
+        self.check_load(asker, call)?;
         self.reserve_outcome(asker.session, call)?;
         let now = self.host.now;
         let due = match action {
@@ -336,9 +348,7 @@ impl Leading<'_> {
             self.wait(query);
             return Ok(());
         }
-        if self.host.load == Load::Extreme {
-            return self.shed(Code::Overloaded);
-        }
+        self.check_load(asker, call)?;
         let query = match kind {
             call::Kind::Join(join) => return self.ask_to_join(asker, call, join),
             call::Kind::Follow(follow) => {

@@ -20,6 +20,7 @@ mod loans;
 mod pages;
 mod pools;
 mod queries;
+mod ration;
 mod recent;
 mod recount;
 mod rights;
@@ -35,6 +36,7 @@ use prost::Message;
 use runnel_proto::wire::{Answer, Call, Cluster, Route, Topic, answer, event};
 use runnel_proto::{Error, ShardId};
 
+pub use ration::shard_allowance;
 pub use stopwatch::Lap;
 pub use watch::Watch;
 
@@ -51,6 +53,7 @@ use follows::Follows;
 use holds::Holds;
 use pools::Pools;
 use queries::Query;
+use ration::Ration;
 use recent::Recent;
 use recount::Recount;
 use sessions::Bindings;
@@ -73,8 +76,9 @@ pub struct Leader {
     /// Calls that wait for the clock to be checked, each with its binding's generation.
     put_off: Vec<(ConnectionId, u64, Call)>,
     put_off_bytes: u64,
-    /// A replica of this shard is short of disk.
-    pub disk_full: bool,
+    ration: Ration,
+    /// What this leader has last said in the log about whether a disk is nearly full.
+    logged_disk_full: Option<bool>,
     batches: Batches,
     /// Entries that are not committed, with the moment at which each was proposed.
     in_flight: VecDeque<(u64, Instant)>,
@@ -120,7 +124,8 @@ impl Leader {
             reached: (0, now),
             put_off: Vec::new(),
             put_off_bytes: 0,
-            disk_full: false,
+            ration: Ration::default(),
+            logged_disk_full: None,
             batches: Batches::new(first_index),
             in_flight: VecDeque::new(),
             stopwatch: Stopwatch::default(),
@@ -173,7 +178,7 @@ impl Leader {
         let latest = host.clock.latest(until).max(reached + (until - at).as_millis() as u64);
         self.shard != ShardId::CONTROL
             && self.is_established()
-            && !self.disk_full
+            && !self.ration.is_disk_full()
             && self.batches.due().is_none()
             && self.put_off.is_empty()
             && self.held_back.is_empty()
@@ -181,6 +186,11 @@ impl Leader {
             && self.pools.is_empty()
             && self.holds.loans.is_empty()
             && self.holds.next_due(latest).is_none()
+    }
+
+    /// Sets how many bytes the shard may log in each heartbeat, or `None` unless a replica's disk is nearly full.
+    pub fn set_allowance(&mut self, allowance: Option<u32>, now: Instant) {
+        self.ration.update(allowance, now);
     }
 
     /// Proposes nothing before then, unless more comes that is in a hurry.
@@ -272,6 +282,7 @@ impl Leading<'_> {
             return;
         }
         self.propose_topics();
+        self.propose_disk_full();
         self.take_put_off();
         self.retry_held_back();
         self.wake_due();
@@ -284,8 +295,11 @@ impl Leading<'_> {
         }
         self.forget_absent_sessions();
         let Leader { active_at, proposed_at, .. } = *self.leader;
-        let quiet =
-            if self.leader.disk_full { Duration::ZERO } else { proposed_at.saturating_sub(active_at) };
+        let quiet = if self.leader.ration.is_disk_full() {
+            Duration::ZERO
+        } else {
+            proposed_at.saturating_sub(active_at)
+        };
         let pause = quiet.clamp(QUIET_PAUSES.0, QUIET_PAUSES.1);
         if self.state.summary.lives != 0 && self.host.now >= proposed_at + pause {
             self.leader.batches.hurry(self.host.now);
@@ -297,6 +311,15 @@ impl Leading<'_> {
         let deaths = self.state.summary.topics.iter().map(|eras| eras.census.deaths(time)).sum();
         let before = self.leader.deaths.replace((deaths, self.host.now));
         self.host.counters.deaths += before.map_or(0, |(before, _)| deaths.saturating_sub(before));
+    }
+
+    /// Says in the log whether a replica's disk is nearly full, if that is news. Whether a call would create a record is
+    /// known only when it is applied, and every replica must then refuse the same calls.
+    fn propose_disk_full(&mut self) {
+        let is_full = self.leader.ration.is_disk_full();
+        if self.leader.logged_disk_full.replace(is_full).unwrap_or(self.state.summary.disk_full) != is_full {
+            self.leader.batches.push(Command::DiskFull(is_full), self.host.now);
+        }
     }
 
     /// Says in the log which limits a topic has reached, if that is news. Unless it `is_sure`, none is lifted.

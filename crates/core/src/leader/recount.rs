@@ -37,6 +37,7 @@ impl Leading<'_> {
         if let Some(Recount { sweep, .. }) = &mut self.leader.recount
             && !sweep.is_over()
             && self.host.load == Load::Normal
+            && !self.leader.ration.is_used_up()
         {
             sweep.ask(PER_TICK.div_ceil(self.host.leaders.max(1)), self.leader.shard, self.state, self.host);
         }
@@ -60,6 +61,7 @@ impl Leading<'_> {
     fn rewrite(&mut self, records: &Records) {
         for (key, bytes) in records.iter() {
             if self.state.summary.record(key.topic, bytes).is_ok_and(|record| record.is_uncounted) {
+                self.leader.ration.charge(key.name.len() + bytes.len());
                 self.leader.batches.push(Command::Recall(key, EVERY_GROUP, Token(0)), self.host.now);
             }
         }

@@ -129,7 +129,7 @@ impl Leading<'_> {
         let bindings = &self.leader.bindings.by_session;
         let kept = |session: &SessionId| !bindings.get(session).is_some_and(|binding| binding.forgetting);
         let Some(session) = self.state.sessions.of_client(&client).filter(kept) else {
-            if self.host.load == Load::Extreme {
+            if self.host.load == Load::Extreme || !self.leader.ration.admit(connection, || client.len()) {
                 return self.close(connection);
             }
             if !self.leader.bindings.budget.admits_session(self.state.sessions.ledger(), subject) {

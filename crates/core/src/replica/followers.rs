@@ -165,6 +165,18 @@ impl Replica {
         }
     }
 
+    /// Tells the leader whether a replica's disk is nearly full, and how much the shard may then log.
+    pub(super) fn watch_disks(&mut self, host: &Host) {
+        // A disk that hangs never says that it has room again, and the shard can do without it.
+        let peers = self.member_nodes().filter_map(|node| host.peers.all.get(&node));
+        let counted = peers.filter(|peer| !peer.health.reluctant && peer.heard_within(host.now, SILENCE));
+        let full = counted.map(|peer| peer.health).chain([host.health]).filter(|health| health.nearly_full);
+        let allowance = full.map(|health| health.shard_allowance).min();
+        if let Some(leader) = &mut self.leader {
+            leader.set_allowance(allowance, host.now);
+        }
+    }
+
     pub(super) fn tend_followers(&mut self, host: &mut Host) {
         let now = host.now;
         self.count_confirmations(host);
@@ -185,15 +197,8 @@ impl Replica {
                 self.consensus.unreachable(follower.id);
             }
         }
-        // A disk that hangs never says that it has room again, and the shard can do without it.
-        let is_full = |node| {
-            host.peers.all.get(&node).is_some_and(|peer| {
-                peer.health.nearly_full && !peer.health.reluctant && peer.heard_within(now, SILENCE)
-            })
-        };
-        let disk_full = host.health.nearly_full || self.member_nodes().any(is_full);
+        self.watch_disks(host);
         let Some(leader) = &mut self.leader else { return };
-        leader.disk_full = disk_full;
         // Until the fence has passed, a member that is removed might be an earlier leader still at work.
         if !leader.is_established() {
             return;

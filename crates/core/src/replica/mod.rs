@@ -194,6 +194,7 @@ impl Replica {
         if leads && self.leader.is_none() {
             let term = self.consensus.term();
             self.leader = Some(Leader::new(self.shard, term, self.consensus.last_index(), host.now));
+            self.watch_disks(host);
             if self.followers.begin(term, host.now) {
                 host.counters.elections += u64::from(!self.vigil.won());
                 tracing::debug!(shard = self.shard.0, term, "leading");

@@ -34,6 +34,8 @@ pub struct Transfer {
     /// The leader's node, and when it last said that a transfer is needed.
     needed: Option<(NodeId, Instant)>,
     pull: Option<Pull>,
+    /// No pull begins before then, because the last one did not fit on the disk.
+    retry_at: Instant,
 }
 
 struct Pull {
@@ -90,7 +92,8 @@ impl Replica {
         let patience =
             |pull: &Pull| if source.is_some_and(|node| node != pull.from) { 2 * REPEAT } else { PATIENCE };
         transfer.pull.take_if(|pull| pull.importing.is_none() && now >= pull.progress_at + patience(pull));
-        if let Some(from) = source.filter(|_| transfer.pull.is_none() && host.pulls < MAX_PULLS) {
+        let may_begin = transfer.pull.is_none() && host.pulls < MAX_PULLS && now >= transfer.retry_at;
+        if let Some(from) = source.filter(|_| may_begin) {
             host.pulls += 1;
             let (id, space) = (host.random(), host.new_space());
             transfer.pull = Some(Pull {
@@ -155,6 +158,13 @@ impl Replica {
         self.transfer = Transfer::default();
         match result.and_then(|saved| State::restore(saved.expect("it was the last chunk"), host.random())) {
             Ok(state) => self.install(state, host),
+            Err(_) if host.health.nearly_full => {
+                tracing::warn!(
+                    shard = self.shard.0,
+                    "a shard transfer does not fit on the disk, and will start again"
+                );
+                self.transfer.retry_at = host.now + PATIENCE;
+            }
             Err(error) => {
                 tracing::warn!(shard = self.shard.0, %error, "a shard transfer failed, and will start again")
             }

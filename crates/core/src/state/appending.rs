@@ -53,6 +53,10 @@ impl State {
         let eras = self.summary.eras(topic).ok_or(Code::UnknownTopic)?;
         let verdict = record.judge(terms)?;
         if is_accepted(verdict) {
+            // The leader has checked the disks for an append with messages.
+            if self.summary.disk_full && terms.count == 0 && !record.exists() {
+                return Err(Code::DiskFull);
+            }
             eras.census.admit(eras.topic(), !record.is_in_use(), terms.count != 0, time)?;
             record.accept(terms, eras.topic(), time, &mut lives)?;
             counters.bulk += terms.count.saturating_sub(1);

@@ -186,6 +186,7 @@ impl State {
                 Command::Full(topic, full) => {
                     self.summary.eras_mut(topic).into_iter().for_each(|eras| eras.census.full = full)
                 }
+                Command::DiskFull(is_full) => self.summary.disk_full = is_full,
                 Command::Call(origin, action @ (Action::Admin(_) | Action::Release)) => {
                     let result =
                         if let Action::Admin(bytes) = action { self.administer(bytes) } else { Ok(()) };
@@ -298,6 +299,9 @@ impl State {
     ) -> Result<Outcome, Code> {
         let ((group, token, session), now) = (hold, self.summary.time);
         let eras = self.summary.eras(topic).ok_or(Code::UnknownTopic)?;
+        if self.summary.disk_full && change.can_create_record(token) && record.is_vacant() {
+            return Err(Code::DiskFull);
+        }
         let by = if token == Token(0) { Requester::Operator } else { Requester::Holder };
         match change {
             Change::Commit(position) => record.commit(hold, position, now, self.summary.lives)?,

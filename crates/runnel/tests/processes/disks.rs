@@ -99,11 +99,13 @@ impl Scene {
         until_some("the node's log has the message", located).await
     }
 
-    /// Those beside `log/` and `index/`.
+    /// Those beside `log/` and `index/`. The lock and the reserve hold nothing that a node reads.
     fn metadata_files(&self) -> Vec<PathBuf> {
         let folder = self.cluster.folder(HARMED);
         let mut files = disk::files(&folder);
-        files.retain(|file| file.parent() == Some(&folder) && !file.ends_with("lock"));
+        files.retain(|file| {
+            file.parent() == Some(&folder) && !file.ends_with("lock") && !file.ends_with("reserve")
+        });
         assert!(!files.is_empty());
         files
     }

@@ -1,12 +1,13 @@
 //! The real index, on a disk that has no room for its next merge.
 
 use std::fs;
+use std::io::ErrorKind;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use runnel_store::{Filter, Index, Lsm, Reach, Verdict};
+use runnel_store::{Error, Filter, Index, Lsm, Reach, Verdict};
 
 use crate::harness::isolation::{Namespaces, isolated};
 
@@ -160,6 +161,30 @@ async fn checkpoints_go_on_for_as_long_as_a_merge_does_not_fit() {
         rig.assert_holds(ROUNDS..END, 1);
         let newest = rig.index.snapshot().unwrap().get(&[0]).unwrap();
         assert_eq!(newest.as_deref(), Some(&(END - 1).to_be_bytes()[..]));
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn an_ingestion_that_meets_a_full_disk_leaves_nothing_behind_and_can_be_repeated() {
+    isolated(async |namespaces| {
+        let rig = Rig::due_for_a_merge(&namespaces);
+        let entries: Vec<_> = (0..LARGE).map(|number| entry(ROUNDS, number)).collect();
+        let before = rig.table_bytes();
+        // Every step of it meets the end of the disk in turn: the table, the list of tables, and `current`.
+        let mut filler = fs::File::create(rig.root.join("filler")).unwrap();
+        std::io::copy(&mut std::io::repeat(1), &mut filler).unwrap_err();
+        let mut failures = 0;
+        while let Err(error) =
+            rig.index.ingest(&mut entries.iter().map(|(key, value)| (&key[..], Some(&value[..]))))
+        {
+            assert!(matches!(&error, Error::Io(error) if error.kind() == ErrorKind::StorageFull), "{error}");
+            assert_eq!(rig.table_bytes(), before);
+            filler.set_len(filler.metadata().unwrap().len() - 4_096).unwrap();
+            failures += 1;
+        }
+        assert!(failures > 100);
+        rig.reopened().assert_holds(0..ROUNDS + 1, LARGE);
     })
     .await;
 }

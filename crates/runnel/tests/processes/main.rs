@@ -51,6 +51,8 @@ mod pools;
 mod power;
 #[cfg(target_os = "linux")]
 mod refounding;
+#[cfg(target_os = "linux")]
+mod reserve;
 mod rights;
 mod scenarios;
 mod serve;

@@ -60,6 +60,7 @@ pub struct Replay {
     lives: u64,
     tokens: u64,
     now: u64,
+    is_disk_full: bool,
 }
 
 /// The time of day as the log counts it.
@@ -123,6 +124,7 @@ impl Replay {
                     channel.cursors.entry(group.0).and_modify(|cursor| cursor.renew(token.0, now, until));
                 })
             }
+            Command::DiskFull(is_full) => self.is_disk_full = is_full,
             Command::Call(origin, action) => {
                 let outcome = self.call(origin.session.0, action, data, coverage);
                 let again =
@@ -202,6 +204,19 @@ impl Replay {
             }
             Action::Change(key, group, token, change) => {
                 let (name, mut channel) = self.load(key, coverage)?;
+                let is_held = channel.cursors.values().any(|cursor| cursor.hold.is_some());
+                let needs_no_hold = match change {
+                    Change::Attach | Change::Lease { .. } => true,
+                    Change::SuspendUntil(_) | Change::SuspendFor(_) | Change::Resume => token.0 == 0,
+                    _ => false,
+                };
+                if self.is_disk_full
+                    && needs_no_hold
+                    && !(channel.exists() || channel.is_suspended() || is_held)
+                {
+                    coverage.reach("records_refused_by_full_disks");
+                    return Err(Code::DiskFull);
+                }
                 let answer = self.change(&mut channel, (group.0, token.0, session), change)?;
                 self.keep(name, channel, matches!(change, Change::Delete { .. }));
                 Ok(answer)
@@ -214,7 +229,12 @@ impl Replay {
     fn append(&mut self, key: Key, terms: &Terms, bodies: Vec<Body>, coverage: &mut Coverage) -> Outcome {
         let (name, mut channel) = self.load(key, coverage)?;
         let before = channel.life.last;
-        let appended = channel.append(terms, self.now, &mut self.lives)?;
+        let mut lives = self.lives;
+        let appended = channel.append(terms, self.now, &mut lives)?;
+        if self.is_disk_full && terms.count == 0 && lives != self.lives {
+            return Err(Code::DiskFull);
+        }
+        self.lives = lives;
         for (seq, body) in (before + 1..=channel.life.last).zip(bodies) {
             // A new life knows no producer, and so takes its first append again.
             let earlier = self.bodies.insert(body, channel.life.number);

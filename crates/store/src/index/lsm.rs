@@ -22,6 +22,7 @@ use super::lsm_files::{self, Scrubber};
 use super::lsm_room::{self, Gauge};
 use super::{Entries, Filter, Index, Reach, Snapshot, Value, Verdict, Write};
 use crate::error::Error;
+use crate::reserve::is_out_of_room;
 
 /// Level 1 holds [`LEVEL_ONE_TABLES`] of these, and each further level ten times more.
 const TABLE_BYTES: u64 = 16 << 20;
@@ -100,7 +101,9 @@ impl Lsm {
         let is_long = tables().filter(|table| table.metadata.file_size >= TINY_BYTES).count()
             >= MERGE_AT_TABLES
             || tables().count() >= MERGE_AT_TINY_TABLES;
-        if merging.is_settled && !is_long && before.l0().size() < LEVEL_ONE_BYTES {
+        // The newest tables repeat each other's keys, so on a nearly full disk an early merge gives room back.
+        let is_large = before.l0().size() >= LEVEL_ONE_BYTES.min(lsm_room::allowance(&self.path)? / 2);
+        if merging.is_settled && !is_long && !is_large {
             return Ok(false);
         }
         let is_pressing = self.tables()?.is_crowded() && merging.stuck_in != Some(before.id());
@@ -141,7 +144,7 @@ impl Lsm {
         let result = guarded(run);
         self.next_filter.replace(None);
         let error = match result {
-            Err(Error::Io(error)) if lsm_room::has_run_out(&error) => error,
+            Err(Error::Io(error)) if is_out_of_room(&error) => error,
             result => return result.map(|()| Merge::Done),
         };
         let _ingesting = self.ingesting.lock();
@@ -164,12 +167,16 @@ impl Index for Lsm {
 
     fn ingest(&self, writes: &mut dyn Iterator<Item = Write<'_>>) -> Result<(), Error> {
         let _ingesting = self.ingesting.lock();
-        guarded(|| {
+        let mut table = None;
+        let result = guarded(|| {
             if self.tree.current_version().l0().run_count() >= MAX_RUNS {
                 let why = "the index can take no more until there is room to merge it";
-                return Err(io::Error::new(io::ErrorKind::StorageFull, why).into());
+                return Err(io::Error::other(why).into());
             }
+            let next = self.tree.next_table_id();
             let mut ingestion = self.tree.ingestion()?;
+            // A merge draws its tables' ids from the same counter.
+            table = (self.tree.next_table_id() == next + 1).then_some(next);
             for (key, value) in writes {
                 match value {
                     Some(value) => ingestion.write(key, value)?,
@@ -177,7 +184,18 @@ impl Index for Lsm {
                 }
             }
             ingestion.finish()
-        })
+        });
+        if let Err(Error::Io(error)) = &result
+            && is_out_of_room(error)
+        {
+            // If only the last sync failed, a start would want the new table and the tree does not have it.
+            if lsm_files::read_current(&self.path)?.0 > self.tree.current_version().id() {
+                return Err(io::Error::other(format!("the index could not be synced: {error}")).into());
+            }
+            // The next start removes any other table that the ingestion has begun.
+            lsm_room::remove_tables(&self.path, |id| Some(id) == table)?;
+        }
+        result
     }
 
     fn compact(&self, reach: Reach, filter: Filter) -> Result<bool, Error> {

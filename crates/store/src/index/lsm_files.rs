@@ -42,18 +42,26 @@ pub fn check_before_opening(path: &Path) -> Result<(), Error> {
 
 /// Gives the number of the version that a start would find. `current` is that, and its file's checksum.
 pub fn check_version(path: &Path) -> Result<u64, Error> {
-    let read = |name: &str| fs::read(path.join(name)).map_err(|e| Error::reading(format!("index/{name}"), e));
-    let current = read(CURRENT_VERSION_FILE)?;
+    let (number, checksum) = read_current(path)?;
+    let name = format!("v{number}");
+    if xxh3_128(&read(path, &name)?) != checksum {
+        return Err(Error::Damaged(format!("index/{name} fails its checksum")));
+    }
+    Ok(number)
+}
+
+/// The number and the checksum of the version that a start would find.
+pub fn read_current(path: &Path) -> Result<(u64, u128), Error> {
+    let current = read(path, CURRENT_VERSION_FILE)?;
     let mut reader = Reader(&current);
     let (Ok(number), Ok(checksum)) = (reader.array(), reader.array()) else {
         return Err(Error::Damaged("index/current is cut short".into()));
     };
-    let number = u64::from_le_bytes(number);
-    let name = format!("v{number}");
-    if xxh3_128(&read(&name)?) != u128::from_le_bytes(checksum) {
-        return Err(Error::Damaged(format!("index/{name} fails its checksum")));
-    }
-    Ok(number)
+    Ok((u64::from_le_bytes(number), u128::from_le_bytes(checksum)))
+}
+
+fn read(path: &Path, name: &str) -> Result<Vec<u8>, Error> {
+    fs::read(path.join(name)).map_err(|error| Error::reading(format!("index/{name}"), error))
 }
 
 /// A table ends with the offset and length of its list of sections, which starts with their count.

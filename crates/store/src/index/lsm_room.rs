@@ -1,4 +1,4 @@
-//! Keeps a merge from filling the disk, on which the log's next write would stop the node.
+//! Keeps a merge from filling the disk, which the log and the checkpoints need.
 //!
 //! A merge is stopped through its filter. `lsm-tree` then goes on with the tables that it had, but leaves the
 //! unfinished ones on the disk until the next start.
@@ -23,11 +23,6 @@ fn spared(free: u64) -> u64 {
 /// How much a merge that began now could write.
 pub fn allowance(path: &Path) -> io::Result<u64> {
     free_bytes(path).map(|free| free - spared(free))
-}
-
-/// Whether an error is the [`Gauge`]'s, or the system's own for the same reason.
-pub fn has_run_out(error: &io::Error) -> bool {
-    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
 /// Watches the disk during one merge.

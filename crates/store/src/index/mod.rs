@@ -53,7 +53,8 @@ pub enum Reach {
 pub trait Index: Send + Sync {
     /// The map as it is now.
     fn snapshot(&self) -> Result<Arc<dyn Snapshot>, Error>;
-    /// Makes writes durable, all or none. Their keys rise strictly.
+    /// Makes writes durable, all or none. Their keys rise strictly. If the error says that the disk is full,
+    /// nothing has changed and the call may be repeated.
     fn ingest(&self, writes: &mut dyn Iterator<Item = Write<'_>>) -> Result<(), Error>;
     /// Merges through the filter, and says whether it did anything. A merge that has no room on the disk
     /// is given up, which is no error.

@@ -28,8 +28,9 @@ const SEGMENTS_PER_STEP: usize = 8;
 const STEPS_PER_EXTRA_LOOK: u64 = 16;
 /// A merge needs room for its output before its input goes, but seldom more than this, unless compaction is behind.
 const USUAL_COMPACTION_BYTES: u64 = 512 << 20;
-/// The log is kept for transfers only while so many reserves are free, so that no send is refused for it.
-const RESERVES_FOR_TRANSFERS: u64 = 4;
+/// The log is kept for transfers only while so many times the threshold for a nearly full disk is free, so that
+/// no send is refused for it.
+const THRESHOLDS_FOR_TRANSFERS: u64 = 4;
 
 /// What reclaiming remembers. None of it need outlast the run.
 #[derive(Default)]
@@ -106,19 +107,31 @@ impl Reclaimer {
     fn watch_room(&mut self, parts: &Parts, done: &mut Vec<Done>) -> Result<(), Error> {
         let index = parts.ledger.view().index;
         let for_compaction = index.bytes().min(USUAL_COMPACTION_BYTES).max(index.merge_bytes());
-        let reserve = parts.options.min_free_bytes.saturating_add(for_compaction);
-        let needed = if self.nearly_full { reserve.saturating_add(reserve / 4) } else { reserve };
+        let threshold = parts.options.min_free_bytes.saturating_add(for_compaction);
+        let needed = if self.nearly_full { threshold.saturating_add(threshold / 4) } else { threshold };
         let free = parts.disk.free_bytes()?;
-        self.has_room_for_transfers = free >= reserve.saturating_mul(RESERVES_FOR_TRANSFERS);
+        self.has_room_for_transfers = free >= threshold.saturating_mul(THRESHOLDS_FOR_TRANSFERS);
+        // Calls must leave room for a merge, and for the log to finish its segment, or nothing could be reclaimed.
+        let reserve = parts.options.reserve_bytes();
+        let headroom = free.saturating_sub(for_compaction + reserve / 2);
+        if free < needed {
+            done.push(Done::Headroom(headroom));
+        }
         if self.nearly_full != (free < needed) {
             self.nearly_full = !self.nearly_full;
             (self.reviews, self.planned) = Default::default();
             done.push(Done::NearlyFull(self.nearly_full));
         }
-        // A node that has been drained writes too little to need a spare.
+        // A node that has been drained writes too little to need a spare or a reserve.
         let has_spaces = !parts.ledger.view().catalog.summaries.is_empty();
         self.has_had_spaces |= has_spaces;
-        parts.spares.pause(self.nearly_full || self.has_had_spaces && !has_spaces)?;
+        let is_drained = self.has_had_spaces && !has_spaces;
+        parts.spares.pause(self.nearly_full || is_drained)?;
+        if is_drained {
+            parts.disk.set_reserve(0);
+        } else if headroom >= reserve {
+            parts.disk.set_reserve(reserve);
+        }
         Ok(())
     }
 
@@ -166,7 +179,7 @@ impl Reclaimer {
                 }
             });
         match survivors {
-            // Copying must leave room for the log, which stops the node if it finds none.
+            // Copying must leave room for the log, without which no checkpoint can be made.
             Ok(Some(haul))
                 if haul.count() == 0 || 2 * (hauled + haul.bytes()) as u64 <= parts.disk.free_bytes()? =>
             {

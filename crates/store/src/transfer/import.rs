@@ -66,6 +66,11 @@ impl Imports {
             None => Err(Malformed),
         };
         let Ok(mut import) = import else { return Ok(Err(Malformed)) };
+        // A transfer may not use the reserve. Once it is given up, what it has stored is reclaimed.
+        let unstored = import.haul.bytes() + import.writes.bytes() + bytes.len();
+        if parts.disk.free_bytes()? < parts.options.reserve_bytes() + unstored as u64 {
+            return Ok(Err(Malformed));
+        }
         let Ok(is_last) = import.take(&mut chunk) else { return Ok(Err(Malformed)) };
         parts.counters.imported_bytes.add(bytes.len());
 

@@ -6,7 +6,7 @@ use runnel_core::codec::Malformed;
 use runnel_core::ids::SpaceId;
 use runnel_core::storage::{Done, Export, Job, JobId, Saved};
 use runnel_store::memory::Drive;
-use runnel_store::{Error, Store};
+use runnel_store::{Error, Options, Store};
 
 use crate::jobs::flip;
 use crate::rig::{HISTORY, Rig, SPACE, TINY, random, run, tidy};
@@ -65,6 +65,18 @@ fn a_copy_holds_the_same_and_can_be_copied_again() {
             assert_eq!(rig.shard.check(&store, SPACE).unwrap(), rig.check());
         }
     }
+}
+
+#[test]
+fn a_copy_that_does_not_fit_is_refused_before_it_takes_the_reserve() {
+    const RESERVE: u64 = 8 << 10;
+    let (chunks, drive) = (export_all(&source(0).store), Drive::new(0));
+    let capacity = RESERVE + chunks.iter().map(|chunk| chunk.len() as u64).sum::<u64>() / 2;
+    drive.set_capacity(capacity);
+    let store = drive.open(Options { min_free_bytes: 2 * RESERVE, ..TINY }).unwrap().store;
+    let taken = chunks.iter().take_while(|chunk| import(&store, COPY, chunk).unwrap().is_ok()).count();
+    assert!((1..chunks.len()).contains(&taken));
+    assert!(drive.files().iter().map(|(_, length)| length).sum::<u64>() <= capacity - RESERVE);
 }
 
 #[test]

@@ -1,0 +1,105 @@
+//! Limits what a shard logs while one of its replicas has a nearly full disk.
+//!
+//! Commits, deletes and reads must go on then, and each of them adds to the log and the index. That room
+//! comes back after a checkpoint, but a flood of calls could fill the disk first. So each nearly full node
+//! tells its shards' leaders how much they may log per heartbeat, and the amount falls with its free room.
+
+use crate::config::{BEAT, CALL_BYTES, Instant};
+use crate::ids::{ConnectionId, Map};
+
+/// In one heartbeat, a node's shards may together use its headroom divided by this, which is 4% of it a second.
+/// The room that a call takes comes back only seconds later, after a checkpoint and the end of its log segment.
+const HEADROOM_DIVISOR: u64 = 256;
+/// A node's shards may log this much in each heartbeat without any headroom, since only calls can make room.
+const TRICKLE_BYTES: u64 = 32 << 10;
+
+/// How many bytes each of a nearly full node's shards may log in one heartbeat.
+pub fn shard_allowance(headroom: u64, shards: usize) -> u32 {
+    ((headroom / HEADROOM_DIVISOR + TRICKLE_BYTES) / shards.max(1) as u64).try_into().unwrap_or(u32::MAX)
+}
+
+/// What is left of a shard's allowance in the present heartbeat, and who has used the rest.
+#[derive(Default)]
+pub struct Ration {
+    /// `None` while every replica has room.
+    left: Option<u64>,
+    used_by: Map<ConnectionId, u64>,
+    renews_at: Instant,
+}
+
+impl Ration {
+    /// Takes the lowest allowance among the shard's nearly full replicas, or `None` if there are none.
+    pub fn update(&mut self, allowance: Option<u32>, now: Instant) {
+        if now >= self.renews_at || allowance.is_some() != self.left.is_some() {
+            *self = Ration {
+                left: allowance.map(|it| it.max(1).into()),
+                used_by: Map::default(),
+                renews_at: now + BEAT,
+            };
+        }
+    }
+
+    /// Whether one of the shard's replicas has a nearly full disk.
+    #[inline]
+    pub fn is_disk_full(&self) -> bool {
+        self.left.is_some()
+    }
+
+    pub fn is_used_up(&self) -> bool {
+        self.left == Some(0)
+    }
+
+    /// Counts a command of about `bytes` against the allowance.
+    pub fn charge(&mut self, bytes: usize) {
+        self.left = self.left.map(|left| left.saturating_sub(CALL_BYTES + bytes as u64));
+    }
+
+    /// Says whether a connection may log a call, and counts it if so. A connection that has used as much as is
+    /// left must wait, so that a flood leaves something for an operator's calls.
+    #[inline]
+    pub fn admit(&mut self, connection: ConnectionId, bytes: impl FnOnce() -> usize) -> bool {
+        let Some(left) = self.left else { return true };
+        let used = self.used_by.get(&connection).copied().unwrap_or(0);
+        if used >= left {
+            return false;
+        }
+        let bytes = bytes();
+        self.used_by.insert(connection, used + CALL_BYTES + bytes as u64);
+        self.charge(bytes);
+        true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_flood_stays_within_the_allowance_and_leaves_some_for_others() {
+        const ALLOWANCE: u32 = 100 * (CALL_BYTES as u32 + 72);
+        let admitted = |ration: &mut Ration, connection| {
+            (0..1_000).filter(|_| ration.admit(ConnectionId(connection), || 72)).count()
+        };
+        let mut ration = Ration::default();
+        assert_eq!(admitted(&mut ration, 1), 1_000);
+
+        ration.update(Some(ALLOWANCE), Instant::ZERO);
+        assert_eq!([1, 2, 1].map(|connection| admitted(&mut ration, connection)), [50, 25, 0]);
+        assert_eq!((3..100).map(|connection| admitted(&mut ration, connection)).sum::<usize>(), 25);
+        ration.update(Some(ALLOWANCE), BEAT / 2);
+        assert!(ration.is_used_up());
+
+        // Even a node without headroom, and with very many shards, lets one call through.
+        ration.update(Some(shard_allowance(0, usize::MAX)), BEAT);
+        assert_eq!(admitted(&mut ration, 1), 1);
+        ration.update(None, BEAT);
+        assert_eq!(admitted(&mut ration, 1), 1_000);
+    }
+
+    #[test]
+    fn a_flood_leaves_most_of_the_headroom_even_if_nothing_is_reclaimed_for_five_seconds() {
+        const HEADROOM: u64 = 192 << 20;
+        let left = (0..50).fold(HEADROOM, |left, _| left - 60 * u64::from(shard_allowance(left, 60)));
+        assert!(left > HEADROOM * 3 / 4, "only {left} bytes were left");
+    }
+}
