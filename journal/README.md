@@ -104,6 +104,7 @@ When you add an entry, add one line for it under its subject.
 - [158](158-the-end-of-a-channel-in-the-clients.md) How the three clients tell an application that a closed channel has ended.
 - [178](178-clients-refuse-what-they-would-change.md) The clients refuse input that they would have changed, and report an unmet condition as a refusal.
 - [179](179-tail-only-watches.md) `runnel tail` watches without a hold, and `runnel consume` attaches and commits.
+- [174](174-pipelined-sends-without-holes.md) A send names the unanswered send before it, and the clients wait out an overload behind a window.
 
 ## Streams and HTTP
 

@@ -1,13 +1,14 @@
 /**
  * A call's life, from the moment it is made to its one ending.
  *
- * A call is refused only if the shard says so, or if it changes nothing or has never been written to a
- * socket. Once it has ended it is never sent again, but for a detach, which is never reported refused while
- * it may be.
+ * A call is refused only if the shard says so, if it changes nothing or has never been written to a socket,
+ * or if it is a send behind one that was refused. Once it has ended it is never sent again, but for a detach,
+ * which is never reported refused while it may be.
  */
 
 import { Refused, type RunnelError, Unknown } from "./errors.js";
 import type { CallKind, Subject } from "./limits.js";
+import type { Pipelines } from "./pipelines.js";
 import type { Queued, Session } from "./session.js";
 import type * as wire from "./wire/runnel.js";
 
@@ -51,6 +52,9 @@ const ONLY_LOOK = new Set<CallKind["$case"]>([
   "join",
 ]);
 
+/** `EARLIER_SEND_REFUSED` can overtake the earlier send's own answer, which decides what becomes of both. */
+const REPEATABLE = new Set<wire.Code>(["OVERLOADED", "EARLIER_SEND_REFUSED"]);
+
 export type AnswerTo<K extends CallKind> = AnswerOf<(typeof ANSWERS)[K["$case"]]>;
 
 export interface CallOptions {
@@ -76,18 +80,32 @@ export class Call<K extends CallKind = CallKind> implements Queued {
   waitsUntil: number | undefined;
   /** Absent until the cluster's description has come. */
   session: Session | undefined;
+  /** Set for a send or an append. */
+  pipelines: Pipelines | undefined;
   onEnd: ((ending: Ending) => void) | undefined;
 
   constructor(
     { topic, channel, group, token }: Subject,
     readonly kind: K,
   ) {
-    this.wire = { shard: 0, number: 0n, awaited: 0, topic, channel, group, token, salt: 0, kind };
+    this.wire = {
+      shard: 0,
+      number: 0n,
+      awaited: 0,
+      topic,
+      channel,
+      group,
+      token,
+      salt: 0,
+      previous: 0n,
+      kind,
+    };
   }
 
   enqueue(session: Session): void {
     this.session = session;
-    session.push(this, this.canLinger);
+    if (this.pipelines) this.pipelines.enqueue(this, session);
+    else session.push(this, this.canLinger);
   }
 
   mayHaveTakenEffect(): boolean {
@@ -95,8 +113,12 @@ export class Call<K extends CallKind = CallKind> implements Queued {
   }
 
   handleAnswer({ kind }: wire.Answer): void {
-    if (kind?.$case === "refused") this.end(new Refused(kind.value.code, kind.value.message));
-    else this.end(kind?.$case === ANSWERS[this.kind.$case] ? kind : new Unknown("BAD_FRAME"));
+    if (kind?.$case !== "refused") {
+      return this.end(kind?.$case === ANSWERS[this.kind.$case] ? kind : new Unknown("BAD_FRAME"));
+    }
+    const error = new Refused(kind.value.code, kind.value.message);
+    if (this.pipelines && REPEATABLE.has(error.code)) this.pipelines.repeatLater(this, error);
+    else this.end(error);
   }
 
   /** Its caller waits no longer. Which of the two errors it ends with depends on how far it has got. */
@@ -114,6 +136,7 @@ export class Call<K extends CallKind = CallKind> implements Queued {
     const onEnd = this.onEnd;
     this.onEnd = undefined;
     onEnd?.(ending);
+    this.pipelines?.end(this, ending instanceof Error ? ending : undefined);
   }
 }
 

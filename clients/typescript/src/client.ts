@@ -5,7 +5,7 @@ import { type TokenOptions, sourceOf } from "./bearer.js";
 import { type AnswerTo, Call, type CallOptions } from "./calls.js";
 import { Dialer, splitAddress } from "./dialer.js";
 import { Engine } from "./engine.js";
-import { Refused, handled, ignore } from "./errors.js";
+import { Refused, attempt, handled, ignore } from "./errors.js";
 import type { History } from "./history.js";
 import { Hold } from "./hold.js";
 import { Attach } from "./holding.js";
@@ -162,10 +162,11 @@ export class Client implements AsyncDisposable {
 
   /**
    * Appends a message to a channel, which appears on its first send. Answers with the message's position
-   * once it is synced on 2 of 3 replicas.
+   * once it is synced on 2 of 3 replicas. The send waits out an overload until its timeout. If it is refused,
+   * so is every later send to the channel until you have seen that refusal, so pipelined sends leave no holes.
    */
   send(channel: string, body: limits.Bytes, options: SendOptions = {}): Promise<Position> {
-    return limits.attemptWith(options, SEND_OPTIONS, () => {
+    return this.#attemptSend(channel, options, SEND_OPTIONS, () => {
       const [value, size] = limits.message(body, options.headers);
       const call = new Call(limits.onChannel(channel, options.topic), { $case: "send", value });
       call.size = size;
@@ -183,7 +184,7 @@ export class Client implements AsyncDisposable {
     messages: limits.Bytes | Iterable<Outgoing>,
     options: AppendOptions = {},
   ): Promise<Appended> {
-    return limits.attemptWith(options, APPEND_OPTIONS, () => {
+    return this.#attemptSend(channel, options, APPEND_OPTIONS, () => {
       const call = append(limits.onChannel(channel, options.topic), messages, options);
       return this.#engine.ask(call, appendedFrom, options);
     });
@@ -195,7 +196,7 @@ export class Client implements AsyncDisposable {
    * closed and empty. Closing again changes nothing.
    */
   closeChannel(channel: string, options: ChannelOptions = {}): Promise<Position> {
-    return limits.attemptWith(options, limits.CHANNEL_OPTIONS, () => {
+    return this.#attemptSend(channel, options, limits.CHANNEL_OPTIONS, () => {
       const call = append(limits.onChannel(channel, options.topic), [], { close: true });
       return this.#engine.ask(call, ({ end }) => positionFrom(end), options);
     });
@@ -402,6 +403,21 @@ export class Client implements AsyncDisposable {
 
   [Symbol.asyncDispose](): Promise<void> {
     return this.close();
+  }
+
+  /** Makes a send or an append now. If it is refused on the spot, the later sends to its channel are too. */
+  #attemptSend<T>(
+    channel: string,
+    options: ChannelOptions,
+    known: readonly string[],
+    call: () => Promise<T>,
+  ): Promise<T> {
+    try {
+      limits.checkOptions(options, known);
+      return call();
+    } catch (error) {
+      return attempt(() => this.#engine.refuseSend(limits.onChannel(channel, options?.topic), error));
+    }
   }
 
   #ask<const K extends limits.CallKind, T>(

@@ -16,6 +16,7 @@ import { type Dialer, newClientId } from "./dialer.js";
 import { HoldLost, Refused, RunnelError, Unknown, handled } from "./errors.js";
 import * as limits from "./limits.js";
 import { Nodes } from "./nodes.js";
+import { Pipelines, SendPromise, keyOf } from "./pipelines.js";
 import type { Recorder, Tape } from "./recorder.js";
 import { Session, isFollow } from "./session.js";
 import type { Cluster } from "./wire/cluster.js";
@@ -48,6 +49,7 @@ export class Engine implements Owner {
   readonly #sessions = new Map<number, Session>();
   /** Calls that wait for the description. */
   readonly #unrouted = new Set<Call>();
+  readonly #pipelines: Pipelines;
   readonly #started = new Waiters();
   #sweeper = setTimeout(() => this.#sweep(), SWEEP_MS);
   readonly #bearer: Bearer;
@@ -67,6 +69,7 @@ export class Engine implements Owner {
     readonly settings: Settings,
     token: TokenSource,
   ) {
+    this.#pipelines = new Pipelines(settings.timeout, (call) => this.#unrouted.delete(call as Call));
     this.#bearer = new Bearer(token, () => this.#showToken());
     this.#bearer.askIfDue();
     this.nodes = new Nodes(this, settings.dialer, settings.servers);
@@ -92,6 +95,9 @@ export class Engine implements Owner {
     const delay = limits.timeout(timeout);
     if (!this.isRunning) throw new Refused("CLOSED");
     if (signal?.aborted) throw abortedUnsent(signal);
+    const key = call.kind.$case === "send" || call.kind.$case === "append" ? keyOf(call.wire) : undefined;
+    const refused = key && this.#pipelines.refuseIfBlocked(key);
+    if (refused) return refused;
     const count = isFollow(call) ? "follows" : "calls";
     this.#checkRoom(call, this.#queued[count]);
     const record = this.settings.recorder?.begin(call, tape);
@@ -99,7 +105,7 @@ export class Engine implements Owner {
     const timer = setTimeout(() => this.#expire(call), delay);
     this.#queued[count]++;
     this.#queuedBytes += call.size;
-    const promise = new Promise<T>((resolve, reject) => {
+    const settle = (resolve: (value: T) => void, reject: (error: RunnelError) => void) => {
       call.onEnd = (ending) => {
         clearTimeout(timer);
         unwatch?.();
@@ -109,9 +115,23 @@ export class Engine implements Owner {
         if (ending instanceof RunnelError) reject(ending);
         else resolve(convert(ending.value as AnswerTo<K>));
       };
-    });
+    };
+    let promise: Promise<T>;
+    if (key) {
+      const sent = (promise = new SendPromise<T>(settle).markHandled());
+      call.pipelines = this.#pipelines;
+      this.#pipelines.add(key, call, sent);
+    } else {
+      promise = handled(new Promise<T>(settle));
+      if (call.kind.$case === "delete") this.#pipelines.keepAheadOfDelete(keyOf(call.wire));
+    }
     this.#route(call);
-    return handled(promise);
+    return promise;
+  }
+
+  /** The promise of a send or an append that is refused on the spot, which blocks its channel. */
+  refuseSend(subject: limits.Subject, error: unknown): Promise<never> {
+    return this.#pipelines.refuse(keyOf(subject), error);
   }
 
   async ready({ timeout = this.settings.timeout, signal }: CallOptions): Promise<Description> {
@@ -156,6 +176,7 @@ export class Engine implements Owner {
     this.#stop();
     clearTimeout(this.#sweeper);
     this.nodes.close();
+    this.#pipelines.giveUpWaiting(new Refused("CLOSED"));
     for (const call of this.#unrouted) call.giveUp("CLOSED");
     this.#unrouted.clear();
     for (const session of this.#sessions.values()) session.abort();
@@ -274,6 +295,7 @@ export class Engine implements Owner {
   #endEverything(why: Refused): void {
     const end = (call: Call) => call.expire(why, new Unknown(why.code, why.message));
     for (const pool of this.pools) pool.leave(why);
+    this.#pipelines.giveUpWaiting(why);
     for (const session of this.#sessions.values()) {
       for (const hold of session.holds.values()) hold.giveUp(new HoldLost(why.code, why.message));
       for (const call of [...session.calls.values()]) if (call instanceof Call && call.onEnd) end(call);
@@ -354,6 +376,7 @@ export class Engine implements Owner {
 
   #expire(call: Call, signal?: AbortSignal): void {
     this.#unrouted.delete(call);
+    if (!signal && this.#pipelines.expireIfWaiting(call)) return;
     if (!signal) return call.expire(this.nodes.unavailable(), new Unknown("DEADLINE"));
     const message = "the call was aborted, and may or may not have taken effect";
     call.expire(abortedUnsent(signal), new Unknown("DEADLINE", message, { cause: signal.reason }));
@@ -362,6 +385,7 @@ export class Engine implements Owner {
   #sweep(): void {
     this.#sweeper = setTimeout(() => this.#sweep(), untilSweep(Date.now()));
     this.#bearer.askIfDue();
+    this.#pipelines.sweep();
     let isStuck = false;
     for (const session of this.#sessions.values()) {
       if (session.connection && (session.calls.size || !session.isOpen)) session.connection.isAwaited = true;

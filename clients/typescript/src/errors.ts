@@ -12,6 +12,8 @@ const EXPLANATIONS: Partial<Record<Code, string>> = {
   CLIENT_COPIED: "the client has been copied, by a fork or a snapshot; make one in each process",
   HOLD_LOST: "the hold has ended; attach again if the channel is still yours",
   LOAN_ENDED: "the loan is over: the channel is caught up or paused, or has had its turn",
+  OVERLOADED: "the node has more work than it can take; try again shortly",
+  EARLIER_SEND_REFUSED: "an earlier send to the channel failed; deal with that one, then send this again",
   BAD_FRAME: "the node's answer does not fit the call",
 };
 

@@ -70,6 +70,7 @@ class Release implements Queued {
     group: new Uint8Array(),
     token: 0n,
     salt: 0,
+    previous: 0n,
     kind: { $case: "release", value: {} },
   };
   readonly size = 0;

@@ -20,6 +20,11 @@
 //! or make more calls first: those on one channel take effect in the order in which they were made.
 //! Every call ends by its deadline as ok, [refused](Failure::Refused) or [unknown](Failure::Unknown).
 //!
+//! Pipelined sends and appends leave no holes. If one is refused, the later ones to its channel are refused
+//! with `EARLIER_SEND_REFUSED` until you have seen the refusal, so you can send them all again in order.
+//! A send waits out an overload until its deadline. Later sends and deletes keep their place behind it, but
+//! other calls, such as commits and reads, go ahead without it.
+//!
 //! # Holds
 //!
 //! [`Client::attach`] takes a channel from whoever held it, and gives a [`Hold`]: a stream of everything

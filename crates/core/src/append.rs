@@ -90,14 +90,30 @@ impl<'a> Append<'a> {
 /// A `seq` and a producer's numbers are below 2^53, so seven bytes hold them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Receipt {
-    /// Twice the verdict, and 1 if the channel is closed.
+    /// Twice the verdict, plus 1 if the channel is closed, plus [`IGNORED_MESSAGES`].
     kind: u8,
     life: [u8; 8],
     seq: [u8; 7],
     producer: [u8; 7],
 }
 
+/// Set in a receipt's kind if the verdict is `EXISTS` and the append had messages, which were therefore not stored.
+const IGNORED_MESSAGES: u8 = 0x80;
+
 impl Receipt {
+    pub fn new(appended: Appended, has_messages: bool) -> Receipt {
+        let mut receipt = Receipt::from(appended);
+        if has_messages && appended.verdict() == wire::appended::Verdict::Exists {
+            receipt.kind |= IGNORED_MESSAGES;
+        }
+        receipt
+    }
+
+    /// Whether the sends that were pipelined behind the append may be stored.
+    pub fn is_success(self) -> bool {
+        Appended::from(self).verdict().refusal(self.kind & IGNORED_MESSAGES != 0).is_none()
+    }
+
     pub fn from_numbers([kind, life, seq, producer]: [u64; 4]) -> Receipt {
         let [[seq @ .., _], [producer @ .., _]] = [seq, producer].map(u64::to_le_bytes);
         Receipt { kind: kind as u8, life: life.to_le_bytes(), seq, producer }
@@ -124,7 +140,12 @@ impl From<Receipt> for Appended {
     fn from(receipt: Receipt) -> Appended {
         let [kind, life, seq, producer] = receipt.to_numbers();
         let end = (life != 0).then(|| Position::new(life, seq));
-        Appended { verdict: (kind / 2) as i32, end, closed: kind % 2 == 1, producer }
+        Appended {
+            verdict: (receipt.kind & !IGNORED_MESSAGES) as i32 / 2,
+            end,
+            closed: kind % 2 == 1,
+            producer,
+        }
     }
 }
 

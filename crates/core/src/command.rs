@@ -3,7 +3,7 @@
 //! ```text
 //! entry    time (8, little-endian) | command*
 //! command  tag | fields
-//! call     tag | session | number | awaited | fingerprint (4, little-endian) | fields
+//! call     (PREVIOUS | previous)? | tag | session | number | awaited | fingerprint (4, little-endian) | fields
 //! ```
 //!
 //! An entry without any bytes is the one with which Raft begins a term.
@@ -59,6 +59,8 @@ pub struct Origin {
     pub number: u64,
     pub awaited: u32,
     pub fingerprint: Fingerprint,
+    /// The number of the session's call that must have succeeded for this one to take effect, or 0 for none.
+    pub previous: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -119,11 +121,17 @@ mod tag {
     pub const APPEND: u8 = 16;
     pub const DISK_FULL: u8 = 30;
     pub const RELEASE: u8 = 40;
+    /// Precedes the tag of a call whose `Origin::previous` is not 0, so that other calls pay nothing for it.
+    pub const PREVIOUS: u8 = 50;
 }
 
 impl<'a> Command<'a> {
     pub fn encode(&self, out: &mut Vec<u8>) {
         let mut begin = |tag, origin: Origin| {
+            if origin.previous != 0 {
+                out.push(tag::PREVIOUS);
+                out.number(origin.previous);
+            }
             [u64::from(tag), origin.session.0, origin.number, origin.awaited.into()]
                 .into_iter()
                 .for_each(|n| out.number(n));
@@ -231,11 +239,14 @@ impl<'a> Command<'a> {
             tag::SWEPT => return Ok(Command::Swept(TopicId(reader.number()?), reader.number()?)),
             _ => {}
         }
+        let (previous, tag) =
+            if tag == tag::PREVIOUS { (reader.number()?, reader.number()?) } else { (0, tag) };
         let origin = Origin {
             session: SessionId(reader.number()?),
             number: reader.number()?,
             awaited: reader.number()?,
             fingerprint: Fingerprint(reader.array()?),
+            previous,
         };
         let action = match tag {
             tag::SEND => Action::Send(reader.string()?),
@@ -407,7 +418,7 @@ mod tests {
     proptest! {
         #[test]
         fn commands_round_trip(time: u64, [a, b, c]: [u64; 3], small: u32, kind in 1..=11u64, bytes: Vec<u8>) {
-            let origin = Origin { session: SessionId(a), number: b, awaited: small, fingerprint: Fingerprint([1, 2, 3, 4]) };
+            let origin = Origin { session: SessionId(a), number: b, awaited: small, fingerprint: Fingerprint([1, 2, 3, 4]), previous: 0 };
             let key = Key { topic: TopicId(small), name: &bytes };
             let change = Change::from_numbers([kind, b, c], &mut Reader(&[5])).unwrap();
             let commands = [
@@ -424,6 +435,7 @@ mod tests {
                 Command::DiskFull(a % 2 == 0),
                 Command::Full(TopicId(small), Full { of_channels: a % 2 == 0, of_bytes: b % 2 == 0 }),
                 Command::Call(origin, Action::Send(&bytes)),
+                Command::Call(Origin { previous: c, ..origin }, Action::Send(&bytes)),
                 Command::Call(origin, Action::Append(&bytes)),
                 Command::Call(origin, Action::Admin(&bytes)),
                 Command::Call(origin, Action::Change(key, GroupId(small), Token(a), change)),

@@ -16,7 +16,7 @@ use crate::codec::Put;
 pub struct Fingerprint(pub [u8; 4]);
 
 impl Fingerprint {
-    /// Hashes a call. `awaited` is left out, because a retry may have a different one.
+    /// Hashes a call. `awaited` and `previous` are left out, because a retry may have different ones.
     #[inline]
     pub fn of(call: &Call) -> Fingerprint {
         let mut fields = Vec::with_capacity(128);
@@ -81,6 +81,9 @@ mod tests {
         ];
         let fingerprints: BTreeSet<_> = calls.iter().map(|call| Fingerprint::of(call).0).collect();
         assert_eq!(fingerprints.len(), calls.len());
-        assert_eq!(Fingerprint::of(&send), Fingerprint::of(&Call { awaited: 9, ..send.clone() }));
+        assert_eq!(
+            Fingerprint::of(&send),
+            Fingerprint::of(&Call { awaited: 9, previous: 3, ..send.clone() })
+        );
     }
 }

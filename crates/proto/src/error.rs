@@ -100,6 +100,9 @@ impl Code {
             Code::SuspendedByOperator => {
                 "an operator has suspended the channel; wait for the resume time, or ask an operator to resume it"
             }
+            Code::EarlierSendRefused => {
+                "an earlier send to the channel failed; deal with that one, then send this again"
+            }
             Code::OtherForm => "the channel has another content type, expiry or closure; inspect it",
             Code::OutOfOrder => "the order does not sort above the last one that the channel accepted",
             Code::StaleEpoch => "the producer has begun a later epoch; stop writing with this one",

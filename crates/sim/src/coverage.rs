@@ -67,6 +67,7 @@ const OWN: &[&str] = &[
     "EPOCH_BEGUN_LATE",
     "GAP",
     "sends_to_closed_channels",
+    "sends_refused_behind_others",
     "holds_finished",
     "expiries_by_form",
     "expiries_put_off",

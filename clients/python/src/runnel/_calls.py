@@ -1,7 +1,8 @@
 """A call's life, from the moment it is made to its one ending.
 
-A call is refused only if the shard says so, or if it changes nothing or has never been written to a socket.
-Once it has ended it is never sent again, but for a detach, which is never reported refused while it may be.
+A call is refused only if the shard says so, if it changes nothing or has never been written to a socket, or
+if it is a send behind one that was refused. Once it has ended it is never sent again, but for a detach, which
+is never reported refused while it may be.
 """
 
 from __future__ import annotations
@@ -13,6 +14,7 @@ from typing import Any, Generic, TypeVar
 
 from ._errors import Error, Refused, Unknown, refusal
 from ._nodes import Nodes
+from ._pipelines import Pipelines
 from ._session import Session
 from ._values import channel_from, page_from, paused_from, position_from
 from .wire import runnel_pb2 as pb
@@ -23,6 +25,8 @@ T = TypeVar("T")
 # How long to wait before repeating a call of the library's own that an overloaded node refused.
 OVERLOAD_PAUSE = 0.1
 _ONLY_LOOK = frozenset({"read", "follow", "inspect", "list", "describe", "reattach", "join"})
+# `EARLIER_SEND_REFUSED` can overtake the earlier send's own answer, which decides what becomes of both.
+_REPEATABLE = frozenset({pb.OVERLOADED, pb.EARLIER_SEND_REFUSED})
 
 
 @dataclass(frozen=True)
@@ -59,7 +63,18 @@ class Budget:
 class Call(Generic[T]):
     """Until it is given a caller it is the library's own, which has no deadline and tells nobody."""
 
-    __slots__ = ("wire", "reply", "size", "number", "is_sent", "waits_until", "session", "record", "_caller")
+    __slots__ = (
+        "wire",
+        "reply",
+        "size",
+        "number",
+        "is_sent",
+        "waits_until",
+        "session",
+        "record",
+        "pipelines",
+        "_caller",
+    )
 
     def __init__(self, wire: pb.Call, reply: Reply[T], size: int = 0) -> None:
         self.wire, self.reply, self.size = wire, reply, size
@@ -71,6 +86,8 @@ class Call(Generic[T]):
         self.session: Session | None = None
         # Writes the ending to a history.
         self.record: Callable[[pb.Answer | Error], None] | None = None
+        # Set for a send or an append.
+        self.pipelines: Pipelines | None = None
         self._caller: tuple[asyncio.Future[T], asyncio.TimerHandle, Budget] | None = None
 
     def set_caller(self, future: asyncio.Future[T], timer: asyncio.TimerHandle, budget: Budget) -> None:
@@ -80,7 +97,10 @@ class Call(Generic[T]):
 
     def enqueue(self, session: Session) -> None:
         self.session = session
-        session.push(self)
+        if self.pipelines is None:
+            session.push(self)
+        else:
+            self.pipelines.enqueue(self, session)
 
     def may_have_taken_effect(self) -> bool:
         return self.is_sent and self.wire.WhichOneof("kind") not in _ONLY_LOOK
@@ -89,11 +109,15 @@ class Call(Generic[T]):
         kind = answer.WhichOneof("kind")
         if kind == self.reply.kind:
             self.succeed(answer)
+        elif kind == "refused" and self.pipelines is not None and answer.refused.code in _REPEATABLE:
+            self.pipelines.repeat_later(self, refusal(answer.refused))
         else:
             self.fail(refusal(answer.refused) if kind == "refused" else Unknown(Code.BAD_FRAME))
 
     def expire(self, nodes: Nodes) -> None:
         """The deadline has passed."""
+        if self.pipelines is not None and self.pipelines.expire_if_waiting(self):
+            return
         if self.session is not None:
             self.session.withdraw(self.number)
         if self.may_have_taken_effect():
@@ -111,10 +135,14 @@ class Call(Generic[T]):
     def succeed(self, answer: pb.Answer) -> None:
         if future := self._end(answer):
             future.set_result(self.reply.convert(answer))
+        if self.pipelines is not None:
+            self.pipelines.end(self, None)
 
     def fail(self, error: Error) -> None:
         if future := self._end(error):
             future.set_exception(error)
+        if self.pipelines is not None:
+            self.pipelines.end(self, error)
 
     def _end(self, outcome: pb.Answer | Error) -> asyncio.Future[T] | None:
         """Frees what the call counted for, and returns its future unless that has been cancelled."""

@@ -113,13 +113,15 @@ class Client:
     ) -> asyncio.Future[Position]:
         """Appends a message to a channel, which appears on its first send. Text is sent as UTF-8.
 
-        Answers with the message's position once it is synced on 2 of 3 replicas.
+        Answers with the message's position once it is synced on 2 of 3 replicas. The send waits out an
+        overload until its timeout. If it is refused, so is every later send to the channel until you have
+        seen that refusal, so pipelined sends leave no holes.
         """
         try:
             wire = limits.call_on(channel, topic)
             size = limits.fill(wire.send, body, headers)
         except Refused as error:
-            return self._engine.refuse(error)
+            return self._refuse_send(channel, topic, error)
         return self._engine.ask(Call(wire, SENT, size), timeout)
 
     def append(
@@ -160,7 +162,7 @@ class Client:
             streams.put_form(wire.append.form, content_type, close, expires)
             streams.put_conditions(wire.append, mode, order, producer, expected_last)
         except Refused as error:
-            return self._engine.refuse(error)
+            return self._refuse_send(channel, topic, error)
         return self._engine.ask(streams.AppendCall(wire, streams.APPENDED, size), timeout)
 
     def close_channel(
@@ -440,6 +442,14 @@ class Client:
 
     async def __aexit__(self, *_: object) -> None:
         await self.close()
+
+    def _refuse_send(self, channel: str, topic: str, error: Refused) -> asyncio.Future[T]:
+        try:
+            wire = limits.call_on(channel, topic)
+        except Refused:
+            # No send to a channel of this name can succeed, so there is nothing to block.
+            return self._engine.refuse(error)
+        return self._engine.refuse_send(wire, error)
 
     def _ask(
         self,

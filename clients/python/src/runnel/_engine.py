@@ -20,6 +20,7 @@ from ._connection import SWEEP, Connection, Dialer, new_client_id, until_sweep
 from ._errors import Error, Refused, refusal
 from ._limits import seconds
 from ._nodes import Description, Nodes, log
+from ._pipelines import Pipelines, SendFuture
 from ._session import Session
 from .history import Recorder, Tape
 from .wire import runnel_pb2 as pb
@@ -70,6 +71,7 @@ class Engine:
         self._sessions: dict[int, Session] = {}
         # Calls that wait for the description.
         self._unrouted: dict[AnyCall, None] = {}
+        self._pipelines = Pipelines(self.loop, lambda call: self._unrouted.pop(call, None))
         self._stuck_sweeps = 0
         # A node has been asked for a newer description since the last sweep.
         self._has_asked = False
@@ -88,6 +90,10 @@ class Engine:
         """Makes a call, which takes its place in the order now and ends within the timeout."""
         budget = self.settings.budget if call.waits_until is None else self.settings.follow_budget
         self.abort_if_forked()
+        kind = call.wire.WhichOneof("kind")
+        key = (call.wire.topic, call.wire.channel) if kind in ("send", "append") else None
+        if key and (refused := self._pipelines.refuse_if_blocked(key)):
+            return refused
         try:
             timeout = None if timeout is None else seconds(timeout)
             if not self.is_running:
@@ -95,8 +101,15 @@ class Engine:
             if is_bounded:
                 budget.check(call.size)
         except Refused as error:
-            return self.refuse(error)
-        future: asyncio.Future[T] = self.loop.create_future()
+            return self.refuse_send(call.wire, error) if key else self.refuse(error)
+        future: asyncio.Future[T]
+        if key:
+            future, call.pipelines = SendFuture(loop=self.loop), self._pipelines
+            self._pipelines.add(key, call, future)
+        else:
+            future = self.loop.create_future()
+            if kind == "delete":
+                self._pipelines.keep_ahead_of_delete((call.wire.topic, call.wire.channel))
         timer = self.loop.call_later(
             self.settings.timeout if timeout is None else timeout, self._expire, call
         )
@@ -111,6 +124,10 @@ class Engine:
         future: asyncio.Future[T] = self.loop.create_future()
         future.set_exception(Refused(error.code, error.message))
         return future
+
+    def refuse_send(self, wire: pb.Call, error: Error) -> asyncio.Future[T]:
+        """The future of a send or an append that is refused on the spot, which blocks its channel."""
+        return self._pipelines.refuse((wire.topic, wire.channel), Refused(error.code, error.message))
 
     def take_back(self, call: AnyCall) -> None:
         """Ends a call that has not been sent."""
@@ -158,7 +175,8 @@ class Engine:
         self._sweeper.cancel()
         self._bearer.close()
         self.nodes.close()
-        for call in self._unrouted:
+        self._pipelines.give_up_waiting(self.closed_by)
+        for call in list(self._unrouted):
             call.give_up(self.closed_by)
         self._unrouted.clear()
         for session in self._sessions.values():
@@ -274,6 +292,7 @@ class Engine:
         """The client goes on trying even so, and keeps its detaches for when it is let in again."""
         for _, leave in list(self.pools.values()):
             leave(Refused(why.code, why.message))
+        self._pipelines.give_up_waiting(why.code, why.message)
         for session in self._sessions.values():
             for hold in list(session.holds.values()):
                 hold.give_up(why)
@@ -377,6 +396,7 @@ class Engine:
     def _sweep(self) -> None:
         self._sweeper = self.loop.call_later(until_sweep(time.time()), self._sweep)
         self._bearer.ask_if_due()
+        self._pipelines.sweep()
         is_stuck = False
         for session in self._sessions.values():
             if session.connection and (session.calls or session.follows or not session.is_open):

@@ -19,6 +19,8 @@ _EXPLANATIONS = {
     Code.CLIENT_COPIED: "the client has been copied, by a fork or a snapshot; make one in each process",
     Code.HOLD_LOST: "the hold has ended; attach again if the channel is still yours",
     Code.LOAN_ENDED: "the loan is over: the channel is caught up or paused, or has had its turn",
+    Code.OVERLOADED: "the node has more work than it can take; try again shortly",
+    Code.EARLIER_SEND_REFUSED: "an earlier send to the channel failed; deal with that one first",
     Code.BAD_FRAME: "the node's answer does not fit the call",
 }
 

@@ -45,6 +45,7 @@ export const Code = {
   CHANNEL_CLOSED: "CHANNEL_CLOSED",
   SUSPENDED_BY_OPERATOR: "SUSPENDED_BY_OPERATOR",
   CLIENT_COPIED: "CLIENT_COPIED",
+  EARLIER_SEND_REFUSED: "EARLIER_SEND_REFUSED",
   OTHER_FORM: "OTHER_FORM",
   OUT_OF_ORDER: "OUT_OF_ORDER",
   STALE_EPOCH: "STALE_EPOCH",
@@ -96,6 +97,7 @@ export namespace Code {
   export type CHANNEL_CLOSED = typeof Code.CHANNEL_CLOSED;
   export type SUSPENDED_BY_OPERATOR = typeof Code.SUSPENDED_BY_OPERATOR;
   export type CLIENT_COPIED = typeof Code.CLIENT_COPIED;
+  export type EARLIER_SEND_REFUSED = typeof Code.EARLIER_SEND_REFUSED;
   export type OTHER_FORM = typeof Code.OTHER_FORM;
   export type OUT_OF_ORDER = typeof Code.OUT_OF_ORDER;
   export type STALE_EPOCH = typeof Code.STALE_EPOCH;
@@ -224,6 +226,9 @@ export function codeFromJSON(object: any): Code {
     case 40:
     case "CLIENT_COPIED":
       return Code.CLIENT_COPIED;
+    case 50:
+    case "EARLIER_SEND_REFUSED":
+      return Code.EARLIER_SEND_REFUSED;
     case 60:
     case "OTHER_FORM":
       return Code.OTHER_FORM;
@@ -330,6 +335,8 @@ export function codeToNumber(object: Code): number {
       return 37;
     case Code.CLIENT_COPIED:
       return 40;
+    case Code.EARLIER_SEND_REFUSED:
+      return 50;
     case Code.OTHER_FORM:
       return 60;
     case Code.OUT_OF_ORDER:
@@ -452,6 +459,7 @@ export interface Call {
   group: Uint8Array;
   token: bigint;
   salt: number;
+  previous: bigint;
   kind:
     | { $case: "send"; value: Send }
     | { $case: "commit"; value: Position }
@@ -2075,6 +2083,7 @@ function createBaseCall(): Call {
     group: new Uint8Array(0),
     token: 0n,
     salt: 0,
+    previous: 0n,
     kind: undefined,
   };
 }
@@ -2110,6 +2119,12 @@ export const Call: MessageFns<Call> = {
     }
     if (message.salt !== 0) {
       writer.uint32(325).fixed32(message.salt);
+    }
+    if (message.previous !== 0n) {
+      if (BigInt.asUintN(64, message.previous) !== message.previous) {
+        throw new globalThis.Error("value provided for field message.previous of type uint64 too large");
+      }
+      writer.uint32(400).uint64(message.previous);
     }
     switch (message.kind?.$case) {
       case "send":
@@ -2251,6 +2266,14 @@ export const Call: MessageFns<Call> = {
             }
 
             message.salt = reader.fixed32();
+            continue;
+          }
+          case 50: {
+            if (tag !== 400) {
+              break;
+            }
+
+            message.previous = reader.uint64() as bigint;
             continue;
           }
           case 8: {

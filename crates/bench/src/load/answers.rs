@@ -130,6 +130,7 @@ impl Worker {
     pub fn check_cause(&self, asked: &Asked, failure: &Failure) -> Verdict {
         let possible = match (failure.code(), asked.question) {
             (Code::Overloaded | Code::DiskFull | Code::Unavailable | Code::Deadline, _) => true,
+            (Code::EarlierSendRefused, Question::Send { .. }) => true,
             (Code::SessionForgotten | Code::HoldLost, _) => true,
             (Code::Closed, _) => !self.agents.is_running(asked.agent),
             // Its successor may not have been taken yet. The history says whether a loan ended rightly.

@@ -94,12 +94,16 @@ impl<'a> Step<'a> {
 
     /// Whether this certainly did not take effect after `other` did. Both must be calls that change
     /// something: a client's take effect in the order in which it made them, even the unknown ones.
+    /// The exception is a send that waits out an overload, which only later sends and deletes stay behind.
     pub fn precedes(&self, other: &Step<'_>) -> bool {
         let made_first = || match (self.call.number, other.call.number) {
             (Some(own), Some(others)) => own < others,
             _ => self.call.end < other.call.start,
         };
-        self.span.end < other.span.start || (self.call.client == other.call.client && made_first())
+        let may_be_overtaken = matches!(self.operation(), Operation::Send { .. })
+            && !matches!(other.operation(), Operation::Send { .. } | Operation::Delete { .. });
+        self.span.end < other.span.start
+            || (self.call.client == other.call.client && made_first() && !may_be_overtaken)
     }
 
     /// A value that may hold from the start of this call.
@@ -192,7 +196,7 @@ fn keep_last_lines<'a>(sorted: Vec<Step<'a>>) -> Result<Vec<Step<'a>>, Flaw<'a>>
     Ok(steps)
 }
 
-/// An unknown call takes effect, if ever, before the next call of its client does.
+/// An unknown call takes effect, if ever, before the next call of its client that cannot overtake it.
 fn bound_unknown(steps: &mut [Step<'_>]) {
     steps.sort_by_key(|step| step.span.start);
     let barriers: Vec<Step> = steps.iter().filter(|step| step.is_barrier()).copied().collect();

@@ -1,9 +1,9 @@
 //! Each send has one position, each position one message, and positions follow the order of sends.
 
-use runnel_proto::Position;
+use runnel_proto::{Code, Position};
 
 use crate::facts::{Channel, Conflict, Ending, Log, Step};
-use crate::history::Operation;
+use crate::history::{Call, Operation};
 use crate::promise::Promise;
 use crate::tally::Tally;
 use crate::timeline::Highest;
@@ -12,6 +12,7 @@ pub fn check(channel: &Channel<'_>, tally: &mut Tally) {
     report_conflicts(&channel.log, tally);
     check_order(&channel.log, tally);
     check_pipelines(&channel.log, tally);
+    check_sends_behind_refusals(channel, tally);
     check_holes(&channel.log, tally);
     count_exercise(channel, tally);
 }
@@ -60,6 +61,43 @@ fn check_pipelines(log: &Log<'_>, tally: &mut Tally) {
         if pipelined && first_entry.position > second_entry.position {
             let events = [first.event, first_entry.witness, second.event, second_entry.witness];
             tally.violated(Promise::Ordered, "a client's pipelined sends changed places", events);
+        }
+    }
+}
+
+/// No send may be stored that its client made after a refused one, and before that refusal was reported.
+fn check_sends_behind_refusals(channel: &Channel<'_>, tally: &mut Tally) {
+    let is_numbered_send =
+        |step: &&Step| matches!(step.operation(), Operation::Send { .. }) && step.call.number.is_some();
+    let mut refused: Vec<&Step> =
+        channel.steps.iter().filter(is_numbered_send).filter(|send| !send.may_have_effect()).collect();
+    if refused.is_empty() {
+        return;
+    }
+    refused.sort_by_key(|send| (&send.call.client, send.call.end));
+    let mut stored: Vec<(&Step, _)> =
+        channel.log.entries.iter().filter_map(|entry| Some((entry.send.as_ref()?, entry.witness))).collect();
+    stored.sort_by_key(|(send, _)| (&send.call.client, send.call.number));
+
+    for send in &refused {
+        let Call { client, number, start, end, .. } = send.call;
+        // A send that is refused because of another shares that one's report. The application may send again
+        // as soon as it has seen the first of them, without looking at the rest.
+        let reported_at = match send.ending {
+            Ending::Refused(Code::EarlierSendRefused | Code::Unauthenticated | Code::TokenExpired) => {
+                refused[refused.partition_point(|it| (&it.call.client, it.call.end) < (client, *start))]
+                    .call
+                    .end
+            }
+            _ => *end,
+        };
+        let later = stored.partition_point(|(it, _)| (&it.call.client, it.call.number) <= (client, *number));
+        if let Some((next, witness)) = stored.get(later)
+            && next.call.client == *client
+            && next.call.start < reported_at
+        {
+            let what = "a send was stored although an earlier one in its pipeline was refused";
+            tally.violated(Promise::Ordered, what, [send.event, next.event, witness]);
         }
     }
 }

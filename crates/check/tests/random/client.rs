@@ -39,6 +39,10 @@ pub struct Client {
     pub events: Vec<Event>,
     awaited: BTreeMap<u64, Call>,
     calls_made: u64,
+    /// How many refusals of sends are on their way to the client.
+    pub unreported_refusals: u32,
+    /// How many calls had been made when a send's refusal was last reported.
+    calls_at_last_refusal: u64,
 }
 
 #[derive(Default)]
@@ -85,6 +89,11 @@ impl Client {
         }
     }
 
+    /// Whether a send that reaches the broker now was made before an earlier one's refusal was reported.
+    pub fn is_behind_a_refusal(&self, number: u64) -> bool {
+        self.unreported_refusals > 0 || number <= self.calls_at_last_refusal
+    }
+
     pub fn is_waiting(&self) -> bool {
         !self.awaited.is_empty()
     }
@@ -94,6 +103,10 @@ impl Client {
         let at = self.now;
         match reply {
             Reply::Answer(number, mut operation) => {
+                if matches!(operation, Operation::Send { outcome: Outcome::Refused(_), .. }) {
+                    self.unreported_refusals -= 1;
+                    self.calls_at_last_refusal = self.calls_made;
+                }
                 let Some(call) = self.awaited.remove(&number) else { return };
                 if let Operation::Attach { hold, outcome: Outcome::Ok(answer), .. } = &mut operation {
                     answer.token = answer.token.filter(|_| self.detail.tokens);

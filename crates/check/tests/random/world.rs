@@ -246,9 +246,14 @@ impl World {
                 .collect()
         };
         let before = holders(&self.broker);
+        let is_behind = |number| self.clients[client].is_behind_a_refusal(number);
         let reply = match request {
-            Request::Call(number, Operation::Send { body, .. }) if self.random.random_bool(0.05) => {
-                Reply::Answer(number, Operation::Send { body, outcome: Refused(Code::Overloaded) })
+            Request::Call(number, Operation::Send { body, .. })
+                if self.random.random_bool(0.05) || is_behind(number) =>
+            {
+                let code = if is_behind(number) { Code::EarlierSendRefused } else { Code::Overloaded };
+                self.clients[client].unreported_refusals += 1;
+                Reply::Answer(number, Operation::Send { body, outcome: Refused(code) })
             }
             Request::Call(number, mut operation) => {
                 self.broker.apply(&self.clients[client].name, &mut operation);

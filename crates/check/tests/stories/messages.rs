@@ -67,6 +67,27 @@ fn sends_change_places() {
 }
 
 #[test]
+fn a_send_is_stored_behind_a_refused_one() {
+    for code in [Code::Overloaded, Code::LimitReached, Code::EarlierSendRefused] {
+        plant(Ordered, "an earlier one in its pipeline was refused", |story, bug| {
+            let start = story.now();
+            story.send_body(Body(7), Refused(code)).number = Some(1);
+            let next = story.send(at(1));
+            (next.start, next.number) = (if bug { start } else { next.start }, Some(2));
+        });
+    }
+    // The application sends again once it has seen the first refusal, and looks at the second only later.
+    plant(Ordered, "an earlier one in its pipeline was refused", |story, bug| {
+        let start = story.now();
+        story.send_body(Body(7), Refused(Code::LimitReached)).number = Some(1);
+        story.send(at(1)).number = Some(3);
+        let code = if bug { Code::LimitReached } else { Code::EarlierSendRefused };
+        let second = story.send_body(Body(8), Refused(code));
+        (second.start, second.number) = (start, Some(2));
+    });
+}
+
+#[test]
 fn positions_have_a_hole() {
     plant(Ordered, "no send can have filled", |story, bug| {
         story.send(at(1));

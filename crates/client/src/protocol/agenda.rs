@@ -54,7 +54,8 @@ pub enum Output {
     Disconnect(ConnectionId),
     /// There is something to send. This is not repeated until polling the connection has given `None`.
     Transmit(ConnectionId),
-    /// A call has ended. Each does so exactly once.
+    /// A call has ended. Each does so exactly once. Follow this with
+    /// [`handle_reported`](super::Machine::handle_reported) or [`handle_discarded`](super::Machine::handle_discarded).
     Ended(CallId, Ending),
     /// A hold may have an event to [take](super::Machine::take). This is not repeated until a take, and
     /// follows each take that leaves more.
@@ -83,6 +84,10 @@ pub(super) enum Timer {
     Deadline(ShardId, CallNumber),
     /// The deadline of a call that was made before the client knew the cluster.
     Unrouted(CallId),
+    /// The deadline of a send that is waiting out an overload.
+    Throttled(ShardId, CallId),
+    /// The pause after an overloaded shard refused a send is over.
+    Unpause(ShardId),
     /// What is not urgent has waited long enough for company.
     Linger(ConnectionId),
     /// A node's back-off is over.

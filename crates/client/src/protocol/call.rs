@@ -24,13 +24,22 @@ pub(super) struct Call {
     pub is_sent: bool,
     /// It is for a lease, of which the machine knows nothing, and not for one of its holds.
     pub is_leased: bool,
+    /// Whether it is a send or an append that has a place in its channel's pipeline.
+    pub is_pipelined: bool,
     /// For a follow: when its wait is over, however often it is sent.
     pub waits_until: Option<Instant>,
 }
 
 impl Call {
     pub fn new(wire: wire::Call, caller: Option<Caller>) -> Box<Call> {
-        Box::new(Call { wire, caller, is_sent: false, is_leased: false, waits_until: None })
+        Box::new(Call {
+            wire,
+            caller,
+            is_sent: false,
+            is_leased: false,
+            is_pipelined: false,
+            waits_until: None,
+        })
     }
 
     pub fn is_follow(&self) -> bool {

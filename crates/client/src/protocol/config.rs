@@ -37,6 +37,8 @@ pub struct Config {
     pub max_queued_calls: usize,
     /// With this many bytes in unanswered sends, new sends are refused with `OVERLOADED`.
     pub max_queued_bytes: usize,
+    /// Whether each send stands alone: it fails no other send, and does not wait out an overload.
+    pub independent_sends: bool,
 }
 
 impl Default for Config {
@@ -48,6 +50,7 @@ impl Default for Config {
             window: DEFAULT_WINDOW,
             max_queued_calls: 1 << 18,
             max_queued_bytes: 128 << 20,
+            independent_sends: false,
         }
     }
 }

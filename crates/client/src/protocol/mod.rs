@@ -6,6 +6,7 @@
 //! A driver makes calls with [`Machine::call`] and [`Machine::call_hold`], reports what happens through
 //! the `handle_*` methods, and after each input acts on [`Machine::poll_output`] until it is `None`. It
 //! calls [`Machine::handle_timeout`] when [`Machine::poll_timeout`] says. [`Machine::join`] makes a member of a pool.
+//! When it has passed a call's ending on to the application, it calls [`Machine::handle_reported`].
 //!
 //! ```
 //! use std::time::Instant;
@@ -30,8 +31,10 @@ mod hold;
 mod machine;
 mod member;
 mod operation;
+mod pipelines;
 mod salt;
 mod session;
+mod throttle;
 mod tokens;
 
 pub use agenda::{CallId, ConnectionId, Ending, HoldId, MemberId, Output};

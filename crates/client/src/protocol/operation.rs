@@ -155,6 +155,14 @@ impl HoldOperation {
 }
 
 impl Operation {
+    /// The channel that a send or an append adds to.
+    pub(super) fn destination(&self) -> Option<&Channel> {
+        match self {
+            Operation::Send(channel, ..) | Operation::Append(channel, _) => Some(channel),
+            _ => None,
+        }
+    }
+
     /// The call, without its number. One on a channel has no shard yet, and `Ready` has no kind.
     pub(super) fn into_call(self, window: u32) -> Result<wire::Call, Error> {
         let (channel, kind) = match self {

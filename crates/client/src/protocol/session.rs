@@ -12,6 +12,7 @@ use runnel_proto::{ShardId, Token, wire};
 
 use super::agenda::{CallNumber, ConnectionId};
 use super::call::Call;
+use super::throttle::Throttle;
 use super::tokens::Tokens;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -38,6 +39,8 @@ pub(super) struct Search {
 #[derive(Debug, Default)]
 pub(super) struct Session {
     pub search: Search,
+    /// The sends that wait, without a number, for an overload to pass.
+    pub throttle: Throttle,
     /// The holds that are not lost.
     pub holds: Tokens,
     /// The holds whose credit is due.
@@ -57,6 +60,8 @@ pub(super) struct Session {
     attempt: u64,
     calls: BTreeMap<CallNumber, Box<Call>>,
     follows: BTreeMap<CallNumber, Box<Call>>,
+    /// How many of `calls` are pipelined sends.
+    sends: usize,
     last_number: u64,
     /// The highest number of a call that has been handed to the driver.
     last_sent: u64,
@@ -138,6 +143,7 @@ impl Session {
         let number = self.next_number();
         self.last_number = number.0;
         call.wire.number = number.0;
+        self.sends += usize::from(call.is_pipelined);
         if call.is_follow() { &mut self.follows } else { &mut self.calls }.insert(number, call);
         number
     }
@@ -152,7 +158,14 @@ impl Session {
 
     /// Stops awaiting a call.
     pub fn remove(&mut self, number: CallNumber) -> Option<Box<Call>> {
-        self.calls.remove(&number).or_else(|| self.follows.remove(&number))
+        let call = self.calls.remove(&number).or_else(|| self.follows.remove(&number))?;
+        self.sends -= usize::from(call.is_pipelined);
+        Some(call)
+    }
+
+    /// How many pipelined sends have a number and no answer.
+    pub fn sends_in_flight(&self) -> usize {
+        self.sends
     }
 
     pub fn numbers_where(&self, wanted: impl Fn(&Call) -> bool) -> Vec<CallNumber> {

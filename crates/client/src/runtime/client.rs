@@ -143,6 +143,14 @@ impl Builder {
         self
     }
 
+    /// Makes each send stand alone, for a gateway whose sends come from unrelated users. A refused send then
+    /// fails no later one, and an overloaded node's refusal is reported at once instead of being waited out.
+    /// Pipelined sends can leave holes, unless they are appends with a producer.
+    pub fn independent_sends(mut self) -> Builder {
+        self.config.independent_sends = true;
+        self
+    }
+
     /// Starts the client and returns at once. Its calls wait for the cluster, up to their deadlines.
     ///
     /// # Panics

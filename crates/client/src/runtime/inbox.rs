@@ -103,7 +103,8 @@ impl Inbox {
         let taken = ready!(self.handle.turn(|state| {
             while let Some(entry) = state.waiters.next_entry() {
                 match entry {
-                    Entry::Ended(tagged, ending) => {
+                    Entry::Ended(call, tagged, ending) => {
+                        state.machine.handle_reported(call);
                         if let Ending::Attached(Ok((hold, _))) = ending {
                             state.waiters.tag_hold(hold, tagged.tag);
                         }

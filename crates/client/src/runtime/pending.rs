@@ -37,6 +37,9 @@ pub(super) const CLUSTER: Finish<Arc<Cluster>> =
 /// A call that has already taken its place in the order. Await it for its [`Outcome`].
 ///
 /// Dropping it does not cancel the call. An attach that is dropped is detached once it is answered.
+///
+/// If a send is refused, so is every later send to its channel until this has been awaited, dropped, or
+/// taken from the inbox.
 pub struct Pending<T> {
     handle: Handle,
     /// `None` once it has finished or been tagged.
@@ -95,7 +98,11 @@ impl<T> Future for Pending<T> {
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Outcome<T>> {
         let call = self.call.expect("a call was polled after it had finished");
-        let ending = ready!(self.handle.turn(|state| state.waiters.poll_call(call, context.waker())));
+        let ending = ready!(self.handle.turn(|state| {
+            let ending = ready!(state.waiters.poll_call(call, context.waker()));
+            state.machine.handle_reported(call);
+            Poll::Ready(ending)
+        }));
         self.call = None;
         Poll::Ready(match (ending, &self.finish) {
             (Ending::Done(outcome), Finish::Reply(finish)) => outcome
@@ -114,7 +121,7 @@ impl<T> Drop for Pending<T> {
         let Some(call) = self.call else { return };
         self.handle.turn(|state| {
             if let Some(ending) = state.waiters.forget(call) {
-                state.discard(ending);
+                state.discard(call, ending);
             }
         });
     }

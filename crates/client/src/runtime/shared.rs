@@ -14,7 +14,7 @@ use tokio::time::Sleep;
 
 use super::clock::now;
 use super::waiters::Waiters;
-use crate::protocol::{ConnectionId, Ending, Machine, Output};
+use crate::protocol::{CallId, ConnectionId, Ending, Machine, Output};
 
 type Woken = SmallVec<[Waker; 8]>;
 
@@ -77,7 +77,8 @@ impl Shared {
 
 impl State {
     /// Disposes of an ending that nobody wants. If it is a hold, nobody would ever detach it.
-    pub fn discard(&mut self, ending: Ending) {
+    pub fn discard(&mut self, call: CallId, ending: Ending) {
+        self.machine.handle_discarded(call);
         if let Ending::Attached(Ok((hold, _))) = ending {
             self.machine.release(now(), hold);
         }
@@ -122,7 +123,7 @@ impl State {
             }
             Output::Ended(call, ending) => {
                 if let Some(unwanted) = self.waiters.end(call, ending, woken) {
-                    self.discard(unwanted);
+                    self.discard(call, unwanted);
                 }
                 false
             }

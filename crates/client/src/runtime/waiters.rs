@@ -46,7 +46,7 @@ impl Reader {
 /// What the inbox has to look at.
 #[derive(Debug)]
 pub(super) enum Entry {
-    Ended(Tagged, Ending),
+    Ended(CallId, Tagged, Ending),
     Readable(HoldId),
     Lent(MemberId),
 }
@@ -75,7 +75,7 @@ impl Waiters {
                 self.calls.insert(call, Waiter::Ended(ending));
                 woken.extend([waker]);
             }
-            Some(Waiter::Inbox(tag)) => self.inbox.push_back(Entry::Ended(tag, ending)),
+            Some(Waiter::Inbox(tag)) => self.inbox.push_back(Entry::Ended(call, tag, ending)),
             Some(Waiter::Ended(_)) => unreachable!("a call ends once"),
             None => return Some(ending),
         }
@@ -101,7 +101,7 @@ impl Waiters {
     pub fn tag_call(&mut self, call: CallId, tag: Tagged) {
         if let Some(Waiter::Ended(ending)) = self.calls.insert(call, Waiter::Inbox(tag)) {
             self.calls.remove(&call);
-            self.inbox.push_back(Entry::Ended(tag, ending));
+            self.inbox.push_back(Entry::Ended(call, tag, ending));
         }
     }
 

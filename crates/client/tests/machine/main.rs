@@ -9,4 +9,5 @@ mod holds;
 mod members;
 mod pools;
 mod routing;
+mod sends;
 mod stage;

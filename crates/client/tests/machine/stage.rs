@@ -45,6 +45,8 @@ pub struct Stage {
     pub last_call: u64,
     /// The client's id in each `Hello`.
     pub ids: Vec<Bytes>,
+    /// Whether the application looks at each ending as soon as there is one.
+    pub is_attentive: bool,
     start: Instant,
     attempt: u64,
     requests: Vec<(u32, request::Kind)>,
@@ -108,6 +110,7 @@ impl Stage {
             is_closed: false,
             last_call: 0,
             ids: Vec::new(),
+            is_attentive: true,
             start,
             attempt: 0,
             requests: Vec::new(),
@@ -273,7 +276,12 @@ impl Stage {
                 Output::Connect { connection, address } => self.connect(connection, &address),
                 Output::Disconnect(id) => self.connections.retain(|_, known| *known != id),
                 Output::Transmit(id) => self.receive(id),
-                Output::Ended(call, ending) => assert_eq!(self.endings.insert(call, ending), None),
+                Output::Ended(call, ending) => {
+                    assert_eq!(self.endings.insert(call, ending), None);
+                    if self.is_attentive {
+                        self.machine.handle_reported(call);
+                    }
+                }
                 Output::Readable(hold) => self.readable.push(hold),
                 Output::Lent(member) => self.lent.push(member),
                 Output::Closed => self.is_closed = true,

@@ -239,6 +239,11 @@ impl Leading<'_> {
     #[inline]
     pub(super) fn log(&mut self, asker: Asker, call: &Call, action: Action) -> Result<(), Error> {
         self.check_load(asker, call)?;
+        let previous = if matches!(action, Action::Send(_) | Action::Append(_)) { call.previous } else { 0 };
+        // The previous send is not in the log, so this one would be written only to be refused when it is applied.
+        if previous != 0 && previous > self.leader.bindings.by_session[&asker.session].proposed {
+            return Err(Code::EarlierSendRefused.into());
+        }
         self.reserve_outcome(asker.session, call)?;
         let now = self.host.now;
         let due = match action {
@@ -247,10 +252,11 @@ impl Leading<'_> {
             }
             _ => now,
         };
-        let Asker { session, number, .. } = asker;
-        let origin = Origin { session, number, awaited: call.awaited, fingerprint: Fingerprint::of(call) };
-        self.leader.batches.push(Command::Call(origin, action), due);
         self.leader.bindings.by_session.get_mut(&asker.session).expect("it is bound").proposed = asker.number;
+        let Asker { session, number, .. } = asker;
+        let origin =
+            Origin { session, number, awaited: call.awaited, fingerprint: Fingerprint::of(call), previous };
+        self.leader.batches.push(Command::Call(origin, action), due);
         self.leader.active_at = now;
         Ok(())
     }

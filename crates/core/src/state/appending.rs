@@ -3,7 +3,7 @@
 use runnel_proto::Code;
 
 use super::{Outcome, Pending, SlotId, State};
-use crate::append::Append;
+use crate::append::{Append, Receipt};
 use crate::channel::{Record, Run, is_accepted};
 use crate::counters::Counters;
 use crate::ids::TopicId;
@@ -67,7 +67,7 @@ impl State {
                 self.place(slot, topic, record, location, run);
             }
         }
-        Ok(Outcome::Appended(record.appended(terms, verdict).into()))
+        Ok(Outcome::Appended(Receipt::new(record.appended(terms, verdict), terms.count != 0)))
     }
 
     /// Notes for the next checkpoint where a record's last message lies, and the run that it completed.

@@ -239,6 +239,9 @@ impl State {
             observer.counters().sends_meeting_expiry += 1;
         }
         let result = match action {
+            _ if origin.previous != 0 && !self.sessions.has_succeeded(origin.session, origin.previous) => {
+                Err(Code::EarlierSendRefused)
+            }
             Action::Send(message) => self.send(slot, topic, record, entry.locate(message)),
             Action::Append(append) => self.apply_append(slot, record, append, entry, observer.counters()),
             Action::Change(key, group, token, change) => {

@@ -209,11 +209,20 @@ impl Sessions {
         let Some(session) = self.by_id.get(&id).filter(|session| number >= session.oldest_awaited) else {
             return Recollection::GivenUp;
         };
-        let number_of = |call: &Remembered| session.last - call.distance_below(session.last);
-        match session.outcomes.binary_search_by_key(&number, number_of).map(|at| session.outcomes[at]) {
-            Ok(call) if call.fingerprint == fingerprint => Recollection::Applied(call.outcome),
-            Ok(_) => Recollection::OtherCall,
-            Err(_) => Recollection::NeverApplied,
+        match session.find(number) {
+            Some(call) if call.fingerprint == fingerprint => Recollection::Applied(call.outcome),
+            Some(_) => Recollection::OtherCall,
+            None => Recollection::NeverApplied,
+        }
+    }
+
+    /// Whether a call is known to have succeeded, which may have been earlier in the entry that is being applied.
+    pub fn has_succeeded(&mut self, id: SessionId, number: u64) -> bool {
+        self.settle();
+        match self.by_id.get(&id).and_then(|session| session.find(number)).map(|call| call.outcome) {
+            None | Some(Outcome::Refused(_)) => false,
+            Some(Outcome::Appended(receipt)) => receipt.is_success(),
+            Some(_) => true,
         }
     }
 
@@ -317,6 +326,12 @@ impl Session {
 
 /// `client (16) | subject | last | oldest_awaited | (last - number | fingerprint (4) | kind | fields)*`
 impl Session {
+    /// The call that was applied under a number, unless its outcome has been dropped.
+    fn find(&self, number: u64) -> Option<Remembered> {
+        let number_of = |call: &Remembered| self.last - call.distance_below(self.last);
+        self.outcomes.binary_search_by_key(&number, number_of).ok().map(|at| self.outcomes[at])
+    }
+
     fn encode(&self) -> Bytes {
         let mut out = self.client.to_vec();
         out.number(self.subject.0);
@@ -410,8 +425,10 @@ mod tests {
         let (session, mut sessions) = (SessionId(1), Sessions::default());
         sessions.open(session, [9; 16], SubjectId(3));
         for (number, outcome) in (1..).zip(outcomes) {
-            sessions
-                .record(Origin { session, number, awaited: number as u32 - 1, fingerprint: PRINT }, outcome);
+            sessions.record(
+                Origin { session, number, awaited: number as u32 - 1, fingerprint: PRINT, previous: 0 },
+                outcome,
+            );
         }
 
         sessions.settle();
@@ -423,7 +440,10 @@ mod tests {
         );
         assert_eq!(restored.recall(session, 2, Fingerprint::default()), Recollection::OtherCall);
 
-        restored.record(Origin { session, number: 7, awaited: 2, fingerprint: PRINT }, Outcome::Done);
+        restored.record(
+            Origin { session, number: 7, awaited: 2, fingerprint: PRINT, previous: 0 },
+            Outcome::Done,
+        );
         restored.settle();
         assert_eq!(
             [4, 5, 6].map(|number| restored.recall(session, number, PRINT)),
@@ -445,7 +465,10 @@ mod tests {
         let sent = |number| Outcome::Sent(Position::new(1, number));
         let wrap = 1 << 32;
         for number in [1, wrap - 1, wrap + 1] {
-            sessions.record(Origin { session, number, awaited: 5, fingerprint: PRINT }, sent(number));
+            sessions.record(
+                Origin { session, number, awaited: 5, fingerprint: PRINT, previous: 0 },
+                sent(number),
+            );
         }
         sessions.settle();
         let applied = |number| Recollection::Applied(sent(number));

@@ -59,7 +59,9 @@ impl Streams {
                 "with tokens, streams need --tls, for they are served with the rights of the node's certificate",
             ));
         }
-        let build = || self.config.client.clone().name("http").build().map_err(Failure::Refused);
+        // One user's refused request must not fail another's, and an overloaded node must answer 503 at once.
+        let builder = || self.config.client.clone().name("http").independent_sends();
+        let build = || builder().build().map_err(Failure::Refused);
         self.client.get_or_init(build).as_ref().map_err(|failure| failure.clone().into())
     }
 }

@@ -44,6 +44,7 @@ mod names;
 #[cfg(target_os = "linux")]
 mod partitions;
 mod pauses;
+mod pipelines;
 #[cfg(target_os = "linux")]
 mod pods;
 mod pools;

@@ -1,6 +1,6 @@
 //! Takes one shard's log through the model, and keeps each outcome, message and state on the way.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use bytes::Bytes;
@@ -53,6 +53,9 @@ pub struct Replay {
     pub touches: BTreeMap<Bytes, u64>,
     pub topics: BTreeMap<u32, Rc<Topic>>,
     topics_version: u64,
+    /// For each session, the calls behind which a pipelined send may be stored: those that succeeded, until a
+    /// later call says that they are no longer awaited.
+    successes: HashMap<SessionId, BTreeSet<u64>>,
     /// The place at which each session ended.
     forgotten: BTreeMap<u64, usize>,
     /// The life in which each body was stored last.
@@ -126,7 +129,24 @@ impl Replay {
             }
             Command::DiskFull(is_full) => self.is_disk_full = is_full,
             Command::Call(origin, action) => {
-                let outcome = self.call(origin.session.0, action, data, coverage);
+                let outcome = if origin.previous == 0
+                    || self.successes.get(&origin.session).is_some_and(|it| it.contains(&origin.previous))
+                {
+                    self.call(origin.session.0, action, data, coverage)
+                } else {
+                    coverage.reach("sends_refused_behind_others");
+                    Err(Code::EarlierSendRefused)
+                };
+                let has_succeeded = match (&outcome, action) {
+                    (Ok(answer::Kind::Appended(appended)), Action::Append(bytes)) => {
+                        let count = Append::decode(bytes).expect("a leader encoded it").terms.count;
+                        appended.verdict().refusal(count != 0).is_none()
+                    }
+                    _ => outcome.is_ok(),
+                };
+                let successes = self.successes.entry(origin.session).or_default();
+                *successes = successes.split_off(&origin.number.saturating_sub(origin.awaited.into()));
+                successes.extend(has_succeeded.then_some(origin.number));
                 let again =
                     self.outcomes.insert((origin.session, origin.number), (self.times.len() - 1, outcome));
                 assert!(again.is_none(), "a call is in the log twice: {origin:?}");

@@ -214,6 +214,7 @@ impl World {
     }
 
     fn call_ended(&mut self, id: ClientId, call: CallId, ending: Ending) {
+        self.client(id).machine.handle_reported(call);
         let (lines, hold) = self.client(id).pending.remove(&call).expect("a call ends once");
         let (outcome, attached) = match ending {
             Ending::Done(outcome) => (outcome, None),

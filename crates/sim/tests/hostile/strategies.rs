@@ -138,10 +138,11 @@ prop_compose! {
         awaited in prop_oneof![9 => 0..100u32, 1 => small_number()],
         (topic, channel, group) in (label(), channel(), label()),
         token in prop_oneof![4 => Just(NEWEST_TOKEN), 1 => Just(0), 1 => number()],
+        previous in prop_oneof![8 => Just(0), 1 => 1..20u64, 1 => number()],
     ) -> wire::Call {
         let is_control = matches!(kind, Some(call::Kind::Admin(_) | call::Kind::Describe(_)));
         let (shard, number) = (shard.unwrap_or(if is_control { 0 } else { SHARD }), number.unwrap_or(0));
-        wire::Call { shard, number, awaited, topic: topic.into(), channel, group: group.into(), token, salt: 0, kind }
+        wire::Call { shard, number, awaited, topic: topic.into(), channel, group: group.into(), token, salt: 0, previous, kind }
     }
 }
 

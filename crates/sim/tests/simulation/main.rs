@@ -8,6 +8,7 @@ mod leader_lease;
 mod leaps;
 mod members;
 mod old_news;
+mod pipelines;
 mod pools;
 mod quiet;
 mod restored;

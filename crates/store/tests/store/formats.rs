@@ -75,6 +75,7 @@ fn the_commands_of_an_entry() {
         number: 3,
         awaited: 1,
         fingerprint: Fingerprint([0xf1, 0xf2, 0xf3, 0xf4]),
+        previous: 0,
     };
     let key = Key { topic: TopicId(1), name: b"chat" };
     let change = |change| Command::Call(origin, Action::Change(key, GroupId(2), Token(4), change));
@@ -85,6 +86,7 @@ fn the_commands_of_an_entry() {
         Command::Topics(b"t"),
         Command::Call(origin, Action::Admin(b"a")),
         Command::Call(origin, Action::Send(&message)),
+        Command::Call(Origin { previous: 2, ..origin }, Action::Send(&message)),
         change(Change::Commit(Position::new(5, 6))),
         change(Change::Attach),
         change(Change::Detach),
@@ -114,6 +116,7 @@ fn the_commands_of_an_entry() {
         "030174",
         "06020301f1f2f3f40161",
         "04020301f1f2f3f413cb12d3ba010463686174e80701016801766869",
+        "320204020301f1f2f3f413cb12d3ba010463686174e80701016801766869",
         "05020301f1f2f3f40104636861740204010506",
         "05020301f1f2f3f40104636861740204020000",
         "05020301f1f2f3f40104636861740204030000",
@@ -152,6 +155,7 @@ fn an_append_and_the_record_that_it_makes() {
         number: 3,
         awaited: 1,
         fingerprint: Fingerprint([0xf1, 0xf2, 0xf3, 0xf4]),
+        previous: 0,
     };
     Command::Call(origin, Action::Append(&append)).encode(&mut command);
     assert_eq!(

@@ -151,9 +151,7 @@ impl Machine {
         for hold in self.live_holds() {
             self.give_up_hold(now, hold, why.clone());
         }
-        for call in std::mem::take(&mut self.unrouted).into_values() {
-            self.give_up(&call, why.clone());
-        }
+        self.give_up_unnumbered(why);
         for shard in self.shards_where(Session::has_calls) {
             // Detaches are kept for when the client is let in again.
             for number in self.session(shard).numbers_where(|call| call.caller.is_some() && !call.is_detach())

@@ -1,8 +1,8 @@
 //! A call's life, from the moment it is made to its one ending.
 //!
 //! A call is refused only if the shard says so, or if it changes nothing or has never been handed to the
-//! driver. Once it has ended it is never sent again, but for a detach, which is never reported refused
-//! while it may still be sent.
+//! driver, or if it is a send behind one that was refused. Once it has ended it is never sent again, but for
+//! a detach, which is never reported refused while it may still be sent.
 
 use std::time::{Duration, Instant};
 
@@ -16,6 +16,7 @@ use crate::protocol::agenda::{CallId, CallNumber, Ending, MemberId, Output, Time
 use crate::protocol::call::{self, Call, Caller};
 use crate::protocol::connection::{Haste, LINGER};
 use crate::protocol::operation::Operation;
+use crate::protocol::pipelines::ChannelKey;
 use crate::protocol::session::State;
 
 impl Machine {
@@ -25,6 +26,9 @@ impl Machine {
         let caller = self.new_caller(deadline);
         let is_attach = matches!(operation, Operation::Attach(_));
         let is_leased = matches!(operation, Operation::Leased(..));
+        let pipeline = (operation.destination().filter(|_| !self.config.independent_sends))
+            .map(|channel| ChannelKey::new(&channel.topic, &channel.name));
+        let is_pipelined = pipeline.is_some();
         let call = operation.into_call(self.config.window).map(|wire| {
             let waits_until = match wire.kind {
                 Some(Kind::Follow(follow)) => {
@@ -32,11 +36,38 @@ impl Machine {
                 }
                 _ => None,
             };
-            Box::new(Call { wire, caller: Some(caller), is_sent: false, is_leased, waits_until })
+            Box::new(Call {
+                wire,
+                caller: Some(caller),
+                is_sent: false,
+                is_leased,
+                is_pipelined,
+                waits_until,
+            })
         });
+        // A send that is wrong in itself gets its own error, even if its channel is blocked.
+        if call.is_ok()
+            && let Some(error) =
+                pipeline.as_ref().and_then(|key| self.pipelines.refuse_if_blocked(key, caller.id))
+        {
+            self.refuse(caller, false, error);
+            return caller.id;
+        }
         match call.and_then(|call| self.admit(call)) {
-            Ok(call) => self.route(now, call),
-            Err(error) => self.refuse(caller, is_attach, error),
+            Ok(call) => {
+                if let Some(key) = pipeline {
+                    self.pipelines.push(key, caller.id);
+                } else if let Some(Kind::Delete(_)) = call.wire.kind {
+                    self.keep_sends_ahead_of(&call);
+                }
+                self.route(now, call)
+            }
+            Err(error) => {
+                if let Some(key) = pipeline {
+                    self.pipelines.block(&key, caller.id, &error);
+                }
+                self.refuse(caller, is_attach, error)
+            }
         }
         caller.id
     }
@@ -88,7 +119,11 @@ impl Machine {
         call.wire.shard = shard.0;
         call.wire.salt = self.salt.stir(now) as u32;
         call.shorten_wait(now);
-        let number = self.sessions.entry(shard).or_default().push(call);
+        let session = self.sessions.entry(shard).or_default();
+        if call.is_pipelined {
+            call.wire.previous = self.pipelines.assign_number(&call, shard, session.next_number());
+        }
+        let number = session.push(call);
         if let Some(caller) = caller {
             self.agenda.set(caller.deadline, Timer::Deadline(shard, number));
         }
@@ -137,6 +172,7 @@ impl Machine {
                 self.fail(&call, Failure::Unknown(error));
                 self.postpone_detach(now, call.wire);
             }
+            (_, answer) if call.is_pipelined => self.handle_send_answer(now, call, answer),
             (_, answer) => {
                 let outcome = Reply::from_wire(answer);
                 self.note_renewal(now, &call);
@@ -167,6 +203,7 @@ impl Machine {
         self.note_renewal(now, &call);
         let cause = if call.may_have_taken_effect() { Code::Deadline.into() } else { self.unavailable() };
         self.give_up(&call, cause);
+        self.release_sends(now, shard);
         let session = self.session(shard);
         if call.is_attach() && call.is_sent && matches!(session.state(), State::Open(_)) {
             session.abandoned.insert(number, call);
@@ -176,6 +213,19 @@ impl Machine {
     pub(super) fn expire_unrouted(&mut self, id: CallId) {
         if let Some(call) = self.unrouted.remove(&id) {
             self.give_up(&call, self.unavailable());
+        }
+    }
+
+    /// Ends the calls that wait for the cluster's description, and the sends that wait out an overload.
+    pub(super) fn give_up_unnumbered(&mut self, cause: &Error) {
+        while let Some((_, call)) = self.unrouted.pop_first() {
+            self.give_up(&call, cause.clone());
+        }
+        for shard in self.shards_where(|session| session.throttle.is_active()) {
+            while let Some(id) = self.session(shard).throttle.oldest() {
+                let call = self.take_throttled(shard, id);
+                self.give_up(&call, cause.clone());
+            }
         }
     }
 
@@ -191,8 +241,13 @@ impl Machine {
         self.fail(call, call.given_up(cause));
     }
 
-    /// Tells the caller, if there is one, and frees what the call counted for.
+    /// Ends a call. If it is a send that was refused, the later sends to its channel end with it.
     pub(super) fn end(&mut self, call: &Call, ending: Ending) {
+        if call.is_pipelined { self.end_send(call, ending) } else { self.tell_caller(call, ending) }
+    }
+
+    /// Tells the caller, if there is one, and frees what the call counted for.
+    pub(super) fn tell_caller(&mut self, call: &Call, ending: Ending) {
         if let Some(caller) = call.caller {
             *self.queued.count_of(call) -= 1;
             self.queued.bytes -= call.bytes();
@@ -219,6 +274,7 @@ impl Machine {
             Some(_) => cluster.shard_of(&call.wire.topic, &call.wire.channel),
         };
         match shard {
+            Some(shard) if call.is_pipelined => self.enqueue_send(now, shard, call),
             Some(shard) => self.enqueue(now, shard, call),
             None => self.give_up(&call, Error::new(Code::WrongShard, "the cluster has no such shard")),
         }

@@ -2,7 +2,8 @@
 //!
 //! Its other methods are grouped by what they concern: `transport` turns bytes into events and requests
 //! into bytes, `routing` keeps each session open at its shard's leader, `calls` sees each call to its
-//! one ending, `holds` looks after deliveries, `pools` after members and their loans, and `bearer`
+//! one ending, `sends` keeps each channel's sends in order, `holds` looks after deliveries,
+//! `pools` after members and their loans, and `bearer`
 //! after the access token.
 
 mod bearer;
@@ -10,6 +11,7 @@ mod calls;
 mod holds;
 mod pools;
 mod routing;
+mod sends;
 mod transport;
 
 use std::collections::BTreeMap;
@@ -28,6 +30,7 @@ use super::connection::{Haste, SWEEP, Sweeps};
 use super::connections::Connections;
 use super::hold::Hold;
 use super::member::{Member, Terms};
+use super::pipelines::Pipelines;
 use super::salt::Salt;
 use super::session::{Session, State};
 
@@ -95,6 +98,7 @@ pub struct Machine {
     sessions: BTreeMap<ShardId, Session>,
     /// Calls that wait for the cluster's description.
     unrouted: BTreeMap<CallId, Box<Call>>,
+    pipelines: Pipelines,
     last_call: u64,
     queued: Queued,
     holds: Slab<Hold>,
@@ -130,6 +134,7 @@ impl Machine {
             leaders: BTreeMap::new(),
             sessions: BTreeMap::new(),
             unrouted: BTreeMap::new(),
+            pipelines: Pipelines::default(),
             last_call: 0,
             queued: Queued::default(),
             holds: Slab::new(),
@@ -171,6 +176,8 @@ impl Machine {
             match timer {
                 Timer::Deadline(shard, number) => self.expire(now, shard, number),
                 Timer::Unrouted(id) => self.expire_unrouted(id),
+                Timer::Throttled(shard, id) => self.expire_throttled(shard, id),
+                Timer::Unpause(shard) => self.unpause(now, shard),
                 Timer::Linger(id) => {
                     if let Some(connection) = self.connections.get_mut(id) {
                         connection.hasten(Haste::Now, &mut self.agenda);
@@ -219,9 +226,7 @@ impl Machine {
         for hold in self.live_holds() {
             self.lose(hold, self.closed_by.into());
         }
-        for call in std::mem::take(&mut self.unrouted).into_values() {
-            self.give_up(&call, self.closed_by.into());
-        }
+        self.give_up_unnumbered(&self.closed_by.into());
         for shard in self.shards_where(Session::has_calls) {
             self.give_up_where(shard, self.closed_by, |_| true);
         }
@@ -249,6 +254,7 @@ impl Machine {
         }
         for shard in self.shards_where(Session::has_calls) {
             self.give_up_where(shard, Code::ClientCopied, Call::may_have_taken_effect);
+            self.release_sends(now, shard);
         }
         for hold in self.live_holds() {
             self.lose(hold, Code::ClientCopied.into());

@@ -168,6 +168,7 @@ impl Machine {
         let holds = session.holds.all();
         if forgotten {
             self.give_up_where(shard, Code::SessionForgotten, Call::may_have_taken_effect);
+            self.release_sends(now, shard);
             let reason = "the client was away for so long that the hold has ended; attach again";
             holds.into_iter().for_each(|hold| self.lose(hold, Error::new(Code::SessionForgotten, reason)));
         } else {

@@ -191,7 +191,7 @@ impl Machine {
             self.learn_route(now, route);
         }
         self.seek_with(now, node);
-        for call in std::mem::take(&mut self.unrouted).into_values() {
+        while let Some((_, call)) = self.unrouted.pop_first() {
             self.route_late(now, call);
         }
     }

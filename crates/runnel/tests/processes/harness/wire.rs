@@ -168,6 +168,7 @@ impl Session {
             group: Bytes::new(),
             token,
             salt: self.salt,
+            previous: 0,
             kind,
         }));
         self.last_number

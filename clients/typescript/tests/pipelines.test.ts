@@ -1,0 +1,157 @@
+/** Pipelined sends leave no holes and wait out an overload, against scripted nodes. */
+
+import { deepEqual, equal, rejects } from "node:assert/strict";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { until } from "./cluster.js";
+import { answer, refused, route, sent, stage } from "./stage.js";
+
+const BEHIND = { name: "Refused", code: "EARLIER_SEND_REFUSED" };
+const OVERLOADED = { name: "Refused", code: "OVERLOADED" };
+const TOO_LARGE = Buffer.alloc((1 << 20) + 1);
+
+test("a refusal ends the later sends of its channel and no others", async () => {
+  using s = await stage();
+  const [first, other] = [s.client.send("chat", "a"), s.client.send("other", "x")];
+  const later: Promise<unknown>[] = [s.client.append("chat", "b"), s.client.send("chat", "c")];
+  await s.one.open();
+  const [a, x] = [await s.one.call("send"), await s.one.call("send")];
+  const [b, c] = [await s.one.call("append"), await s.one.call("send")];
+  deepEqual(
+    [a, x, b, c].map((call) => call.previous),
+    [0n, 0n, a.number, b.number],
+  );
+  s.one.send(refused(a, "LIMIT_REACHED"), sent(x, 1));
+  await other;
+  // The application has not looked at the refusal yet.
+  later.push(s.client.send("chat", "d"));
+  await rejects(first, { code: "LIMIT_REACHED" });
+  const again = s.client.send("chat", "a");
+  s.one.send(sent(await s.one.call("send"), 1));
+  equal((await again).seq, 1);
+  for (const send of later) await rejects(send, BEHIND);
+});
+
+test("a refusal by the library blocks the channel until it is seen", async () => {
+  using s = await stage({ maxQueuedCalls: 1 });
+  void s.client.send("chat", TOO_LARGE);
+  await sleep(1);
+  await rejects(s.client.send("chat", "b"), BEHIND);
+
+  const [first, full] = [s.client.send("chat", "a"), s.client.send("chat", "b")];
+  await s.one.open();
+  s.one.send(sent(await s.one.call("send"), 1));
+  await first;
+  const third = s.client.send("chat", "c");
+  await rejects(full, OVERLOADED);
+  await rejects(third, BEHIND);
+});
+
+test("a refusal that nobody looks at blocks the channel for no longer than the client's timeout", async () => {
+  using s = await stage({ timeout: 1000 });
+  void s.client.send("chat", TOO_LARGE);
+  await sleep(1050);
+  void s.client.send("chat", "b", { timeout: 60_000 });
+  await s.one.open();
+  await s.one.call("send");
+});
+
+test("a send whose deadline passes unwritten takes the later ones with it", async () => {
+  using s = await stage();
+  const [hasty, patient] = [s.client.send("chat", "a", { timeout: 50 }), s.client.send("chat", "b")];
+  await rejects(patient, BEHIND);
+  await rejects(hasty, { name: "Refused", code: "UNAVAILABLE" });
+});
+
+test("sends wait out an overload in order, and return gradually", async () => {
+  using s = await stage();
+  const sends = ["a", "b", "c"].map((body) => s.client.send("chat", body));
+  await s.one.open();
+  const first = [await s.one.call("send"), await s.one.call("send"), await s.one.call("send")] as const;
+  s.one.send(refused(first[1], "EARLIER_SEND_REFUSED"), refused(first[0], "OVERLOADED"));
+  s.one.send(refused(await s.one.call("send"), "OVERLOADED"));
+  const a = await s.one.call("send");
+  sends.push(s.client.send("chat", "d"));
+  void s.client.resume("chat");
+  await s.one.call("resume");
+  s.one.send(sent(a, 1));
+  const [b, c] = [await s.one.call("send"), await s.one.call("send")];
+  s.one.send(sent(b, 2));
+  const d = await s.one.call("send");
+  deepEqual(
+    [a, b, c, d].map((call) => [Buffer.from(call.kind.value.body).toString(), call.previous]),
+    [
+      ["a", 0n],
+      ["b", 0n],
+      ["c", b.number],
+      ["d", c.number],
+    ],
+  );
+  s.one.send(sent(c, 3), sent(d, 4));
+  deepEqual(
+    (await Promise.all(sends)).map(({ seq }) => seq),
+    [1, 2, 3, 4],
+  );
+});
+
+test("a waiting send ends at its deadline, at a delete, or with the client", async () => {
+  using s = await stage();
+  const [probe, waiting] = [s.client.send("probe", "p"), s.client.send("deleted", "w")];
+  await s.one.open();
+  s.one.send(
+    refused(await s.one.call("send"), "OVERLOADED"),
+    refused(await s.one.call("send"), "OVERLOADED"),
+  );
+  // The probe is never answered, so the window stays full.
+  await s.one.call("send");
+  const [hasty, behind] = [s.client.send("chat", "a", { timeout: 50 }), s.client.send("chat", "b")];
+  await rejects(hasty, OVERLOADED);
+  await rejects(behind, BEHIND);
+
+  const deleted = s.client.delete("deleted");
+  await rejects(waiting, OVERLOADED);
+  s.one.send(answer(await s.one.call("delete")));
+  await deleted;
+  const last = s.client.send("chat", "a");
+  s.client.abort();
+  await rejects(probe, { name: "Unknown", code: "CLOSED" });
+  await rejects(last, { name: "Refused", code: "CLOSED" });
+});
+
+test("a send behind an unknown one is stored only if that one was", async () => {
+  using s = await stage();
+  const aborter = new AbortController();
+  const first = s.client.send("chat", "a");
+  const second = s.client.send("chat", "b", { signal: aborter.signal });
+  const third = s.client.send("chat", "c");
+  await s.one.open();
+  const [a, , c] = [await s.one.call("send"), await s.one.call("send"), await s.one.call("send")];
+  aborter.abort();
+  await rejects(second, { name: "Unknown" });
+  s.one.send(sent(a, 1));
+  await first;
+  await until(() => s.two.socket);
+  s.two.send(route(2n, 2));
+  await s.two.open({ term: 2n });
+  const retry = await s.two.call("send");
+  deepEqual([retry.number, retry.previous], [c.number, c.previous]);
+  s.two.send(refused(retry, "EARLIER_SEND_REFUSED"));
+  await rejects(third, BEHIND);
+});
+
+test("an append whose condition fails counts as refused", async () => {
+  using s = await stage();
+  const [stale, behind] = [s.client.append("chat", "a"), s.client.send("chat", "b")];
+  await s.one.open();
+  const [a, b] = [await s.one.call("append"), await s.one.call("send")];
+  const value = { verdict: "STALE_EPOCH", end: undefined, closed: false, producer: 0n } as const;
+  s.one.send(answer(a, { $case: "appended", value }), refused(b, "EARLIER_SEND_REFUSED"));
+  await Promise.allSettled([stale]);
+  const again = s.client.send("chat", "c");
+  const c = await s.one.call("send");
+  equal(Buffer.from(c.kind.value.body).toString(), "c");
+  s.one.send(sent(c, 1));
+  await again;
+  await rejects(behind, BEHIND);
+});

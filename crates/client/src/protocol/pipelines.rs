@@ -1,0 +1,199 @@
+//! The unanswered sends of each channel, in the order in which the application made them.
+//!
+//! A send names the one before it in `Call.previous`, and the shard stores it only if that one was stored. So
+//! when a send is refused, the client knows without asking that the sends behind it have had no effect and never
+//! will. The channel then stays blocked until the application has been told, because a send that it makes in
+//! ignorance of the refusal would leave a hole. Appends count as sends throughout.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use runnel_proto::{Code, Error, ShardId, name};
+
+use super::agenda::{CallId, CallNumber};
+use super::call::Call;
+
+/// A topic and a channel's name. The default topic has only its empty spelling here.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(super) struct ChannelKey(Bytes, Bytes);
+
+impl ChannelKey {
+    pub fn new(topic: &Bytes, channel: &Bytes) -> ChannelKey {
+        let topic = if topic == name::DEFAULT { Bytes::new() } else { topic.clone() };
+        ChannelKey(topic, channel.clone())
+    }
+
+    pub fn of(call: &Call) -> ChannelKey {
+        ChannelKey::new(&call.wire.topic, &call.wire.channel)
+    }
+}
+
+/// Where the machine keeps a send. In a pipeline, the sends that have numbers come before those that have none.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Place {
+    Unrouted,
+    Throttled(ShardId),
+    Numbered(ShardId, CallNumber),
+}
+
+/// One unanswered send.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Slot {
+    pub id: CallId,
+    pub place: Place,
+    /// Whether the send may be made again under a new number. It may not if the send before it ended as unknown,
+    /// since it could then leave a hole, nor if the channel's deletion is behind it, since it would pass that.
+    pub may_repeat: bool,
+    /// Whether the send before it ended as unknown, so that only the shard can tell if this one may be stored.
+    pub is_behind_unknown: bool,
+}
+
+#[derive(Debug, Default)]
+struct Pipeline {
+    /// Sorted by id.
+    sends: VecDeque<Slot>,
+    /// The refused sends that the application has not been told of, each with the error for the sends behind it.
+    blockers: Vec<(CallId, Error)>,
+}
+
+impl Pipeline {
+    fn index_of(&self, call: &Call) -> usize {
+        let id = call.caller.expect("only the application makes sends").id;
+        self.sends.binary_search_by_key(&id, |slot| slot.id).expect("a send is in its pipeline until it ends")
+    }
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Pipelines {
+    /// Only the channels that have an unanswered send or are blocked. Nothing iterates over it.
+    by_channel: HashMap<ChannelKey, Pipeline>,
+    /// For each refused send that has not been reported: its channel, and the send whose refusal caused its own.
+    unreported: BTreeMap<CallId, (ChannelKey, CallId)>,
+}
+
+impl Pipelines {
+    /// Adds a new send at the end of its channel's pipeline.
+    pub fn push(&mut self, key: ChannelKey, id: CallId) {
+        let slot = Slot { id, place: Place::Unrouted, may_repeat: true, is_behind_unknown: false };
+        self.by_channel.entry(key).or_default().sends.push_back(slot);
+    }
+
+    /// Records a send's number, and returns the number of the send before it, or 0 if there is none.
+    pub fn assign_number(&mut self, call: &Call, shard: ShardId, number: CallNumber) -> u64 {
+        let (sends, index) = self.find(call);
+        sends[index].place = Place::Numbered(shard, number);
+        match index.checked_sub(1).map(|before| sends[before].place) {
+            None => 0,
+            Some(Place::Numbered(_, previous)) => previous.0,
+            Some(_) => unreachable!("a channel's sends are numbered in order"),
+        }
+    }
+
+    /// Records that a send waits in its shard's throttle.
+    pub fn mark_throttled(&mut self, call: &Call, shard: ShardId) {
+        let (sends, index) = self.find(call);
+        sends[index].place = Place::Throttled(shard);
+    }
+
+    /// A send's slot, followed by the slots behind it that have numbers.
+    pub fn numbered_from(&mut self, call: &Call) -> Vec<Slot> {
+        let (sends, index) = self.find(call);
+        sends.range(index..).take_while(|slot| matches!(slot.place, Place::Numbered(..))).copied().collect()
+    }
+
+    /// Forbids making any of a channel's present sends again. Returns the first of them that is throttled.
+    pub fn forbid_repeats(&mut self, key: &ChannelKey) -> Option<(ShardId, CallId)> {
+        for slot in &mut self.by_channel.get_mut(key)?.sends {
+            slot.may_repeat = false;
+            if let Place::Throttled(shard) = slot.place {
+                return Some((shard, slot.id));
+            }
+        }
+        None
+    }
+
+    /// Removes a send that succeeded or ended as unknown, and returns the send behind it, with whether that
+    /// is now the first.
+    pub fn remove(&mut self, call: &Call, has_succeeded: bool) -> Option<(Slot, bool)> {
+        let key = ChannelKey::of(call);
+        let pipeline = self.by_channel.get_mut(&key).expect("a send is in its pipeline until it ends");
+        let index = pipeline.index_of(call);
+        pipeline.sends.remove(index);
+        if let Some(next) = pipeline.sends.get_mut(index) {
+            next.may_repeat &= has_succeeded;
+            next.is_behind_unknown |= !has_succeeded;
+            return Some((*next, index == 0));
+        }
+        self.remove_if_idle(&key);
+        None
+    }
+
+    /// Removes a refused send and all behind it, and blocks the channel. Returns the sends behind it, and the
+    /// error to refuse them with.
+    pub fn remove_refused(&mut self, call: &Call, cause: &Error) -> (VecDeque<Slot>, Error) {
+        let (key, (sends, index)) = (ChannelKey::of(call), self.find(call));
+        let mut behind = sends.split_off(index);
+        let refused = behind.pop_front().expect("the send itself is first").id;
+        self.unreported.extend(behind.iter().map(|slot| (slot.id, (key.clone(), refused))));
+        self.block(&key, refused, cause);
+        (behind, error_behind(cause))
+    }
+
+    /// Refuses a channel's new sends until the refusal of this one has been reported.
+    pub fn block(&mut self, key: &ChannelKey, refused: CallId, cause: &Error) {
+        self.by_channel.entry(key.clone()).or_default().blockers.push((refused, error_behind(cause)));
+        self.unreported.insert(refused, (key.clone(), refused));
+    }
+
+    /// The error that a new send must be refused with, if its channel is blocked.
+    pub fn refuse_if_blocked(&mut self, key: &ChannelKey, id: CallId) -> Option<Error> {
+        if self.unreported.is_empty() {
+            return None;
+        }
+        let (blocker, error) = self.by_channel.get(key)?.blockers.first()?;
+        self.unreported.insert(id, (key.clone(), *blocker));
+        Some(error.clone())
+    }
+
+    /// Forgets a call's refusal, if it had one. That unblocks its channel if the application saw it, since every
+    /// refusal tells of the one that caused it, or if it was the cause itself and can now never be seen.
+    pub fn forget_refusal(&mut self, id: CallId, was_seen: bool) {
+        if let Some((key, blocker)) = self.unreported.remove(&id)
+            && (was_seen || blocker == id)
+            && let Some(pipeline) = self.by_channel.get_mut(&key)
+        {
+            pipeline.blockers.retain(|(other, _)| *other != blocker);
+            self.remove_if_idle(&key);
+        }
+    }
+
+    fn find(&mut self, call: &Call) -> (&mut VecDeque<Slot>, usize) {
+        let pipeline =
+            self.by_channel.get_mut(&ChannelKey::of(call)).expect("a send is in its pipeline until it ends");
+        let index = pipeline.index_of(call);
+        (&mut pipeline.sends, index)
+    }
+
+    fn remove_if_idle(&mut self, key: &ChannelKey) {
+        if self.by_channel.get(key).is_some_and(|it| it.sends.is_empty() && it.blockers.is_empty()) {
+            self.by_channel.remove(key);
+        }
+    }
+}
+
+/// The error for the sends behind one that was refused with `cause`.
+fn error_behind(cause: &Error) -> Error {
+    match cause.code() {
+        // These end all of the client's calls, so they are as true of the later sends.
+        Code::Closed
+        | Code::ClientCopied
+        | Code::Unauthenticated
+        | Code::TokenExpired
+        | Code::EarlierSendRefused => cause.clone(),
+        _ => Error::new(
+            Code::EarlierSendRefused,
+            format!("an earlier send to the channel was refused: {cause}"),
+        ),
+    }
+}
