@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use runnel_client::Code;
 use runnel_client::protocol::Operation;
 use runnel_core::control::REPLICAS;
 use runnel_proto::wire::{Member, Shard};
@@ -35,11 +34,7 @@ impl World {
             world.vouch_where_witnesses_are_lost();
             world.has_ended(set)
         });
-        let mut outcome = self.outcome(set);
-        if outcome.as_ref().is_err_and(|failure| failure.code() == Code::Overloaded) {
-            outcome = self.insist(|world| world.administer(client, Operation::SetHealAfter(HEAL_AFTER)));
-        }
-        outcome.expect("a healed cluster takes a setting");
+        self.outcome(set).expect("a healed cluster takes a setting");
     }
 
     /// A node with two witnesses can't start unaided once one of them has been destroyed.

@@ -25,7 +25,7 @@ pub enum Load {
     Normal,
     /// Sends are refused. Commits and attaches go on, since they are what ends a backlog.
     High,
-    /// Every call that needs the log is refused.
+    /// Every call that needs the log is refused, except an operator's calls to the control group.
     Extreme,
 }
 

@@ -212,9 +212,7 @@ impl Leading<'_> {
         if self.leader.ration.is_disk_full() {
             return self.shed(Code::DiskFull);
         }
-        let backlog = self.state.pending_bytes() + self.leader.batches.bytes();
-        if self.host.is_behind || self.host.load >= Load::High || backlog > self.host.config.backlog_bytes / 4
-        {
+        if self.host.is_behind || self.host.load >= Load::High || self.has_large_backlog() {
             return self.shed(Code::Overloaded);
         }
         Ok(())
@@ -223,12 +221,25 @@ impl Leading<'_> {
     /// Whether the shard can take one more call of any kind into its log now.
     #[inline]
     fn check_load(&mut self, asker: Asker, call: &Call) -> Result<(), Error> {
-        if self.host.load == Load::Extreme
-            || !self.leader.ration.admit(asker.connection, || call.encoded_len())
-        {
+        if self.is_log_overloaded() || !self.leader.ration.admit(asker.connection, || call.encoded_len()) {
             return self.shed(Code::Overloaded);
         }
         Ok(())
+    }
+
+    /// Whether the node is too far behind to add any call or session to this shard's log.
+    ///
+    /// The control group is refused only if its own backlog is large too. An operator needs it most when messages
+    /// overload a node, for example to drain that node or to limit a topic.
+    #[inline]
+    pub(super) fn is_log_overloaded(&self) -> bool {
+        self.host.load == Load::Extreme && (self.leader.shard != ShardId::CONTROL || self.has_large_backlog())
+    }
+
+    /// Whether this shard alone has too many bytes that are accepted and not yet applied.
+    #[inline]
+    fn has_large_backlog(&self) -> bool {
+        self.state.pending_bytes() + self.leader.batches.bytes() > self.host.config.backlog_bytes / 4
     }
 
     fn shed(&mut self, code: Code) -> Result<(), Error> {

@@ -17,7 +17,7 @@ use super::pages::PageCall;
 use super::queries::Query;
 use crate::command::Command;
 use crate::config::Instant;
-use crate::host::{Connection, Load};
+use crate::host::Connection;
 use crate::ids::{ConnectionId, Map, SessionId, SubjectId};
 use crate::state::{HoldId, Usage};
 
@@ -129,7 +129,7 @@ impl Leading<'_> {
         let bindings = &self.leader.bindings.by_session;
         let kept = |session: &SessionId| !bindings.get(session).is_some_and(|binding| binding.forgetting);
         let Some(session) = self.state.sessions.of_client(&client).filter(kept) else {
-            if self.host.load == Load::Extreme || !self.leader.ration.admit(connection, || client.len()) {
+            if self.is_log_overloaded() || !self.leader.ration.admit(connection, || client.len()) {
                 return self.close(connection);
             }
             if !self.leader.bindings.budget.admits_session(self.state.sessions.ledger(), subject) {

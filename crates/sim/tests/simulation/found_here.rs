@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use runnel_client::Code;
 use runnel_client::protocol::{Operation, Suspension};
+use runnel_proto::ShardId;
 use runnel_sim::{ClientId, Setup, Subject, World};
 
 use crate::cast::*;
@@ -99,6 +100,33 @@ fn two_leaders_with_a_backlog_each_still_follow_each_other() {
         world.heal();
         world.run_for(seconds(3));
         world.sent(client);
+    });
+}
+
+#[test]
+fn an_operator_is_served_while_messages_overload_the_leader_of_the_control_group() {
+    let setup = |seed| {
+        let mut setup = Setup::plain(3, seed);
+        setup.config.backlog_bytes = 4_000;
+        setup
+    };
+    play_on(setup, |world, client| {
+        let set_heal_after = |world: &mut World, operator| {
+            let call = world.administer(operator, Operation::SetHealAfter(seconds(60)));
+            world.outcome(call).unwrap();
+        };
+        set_heal_after(world, client);
+        world.sent(client);
+        let leader = world.leader(ShardId::CONTROL).unwrap();
+        world.hang_disk(leader);
+        world.send(client, &chat(), 100_000);
+        world.run_for(Duration::from_millis(150));
+
+        // The first operator has a session already, and the second must be given one.
+        let newcomer = world.add_client();
+        set_heal_after(world, client);
+        set_heal_after(world, newcomer);
+        assert_eq!(world.leader(ShardId::CONTROL), Some(leader), "the calls waited for another leader");
     });
 }
 
