@@ -166,3 +166,5 @@ When you add an entry, add one line for it under its subject.
 - [057](057-audit-after-streams.md) The audit repeated after streams were added, which found a wrong notice to a pool worker.
 - [115](115-second-review-of-changed-tests.md) The second review of changed tests.
 - [139](139-third-review-of-changed-tests.md) The third review of changed tests, and an attack on the rule that a cluster bootstraps only once.
+- [185](185-three-fault-tests-restored.md) Three fault tests that had been made easier are restored, and an overloaded node now serves its operator.
+- [186](186-an-event-that-ran-on.md) A test of live readers failed because it assumed where an event ends.
