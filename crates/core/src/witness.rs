@@ -312,3 +312,24 @@ impl Witnessing {
         self.unwitnessed.front().is_none_or(|(_, since)| now < *since + UNWITNESSED)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use runnel_proto::wire::Member;
+
+    use super::*;
+
+    #[test]
+    fn a_running_node_that_is_taken_for_dead_begins_a_run_above_all_that_its_new_witnesses_have_missed() {
+        let mut cluster = crate::control::found(1, vec![Member::default(); 3], 1);
+        let mut witnessing = Witnessing::new(Mark { run: 1, writes: 9 }, false, BTreeMap::new());
+        witnessing.follow(&cluster, NodeId(1));
+        witnessing.begin(cluster.version);
+
+        // A later copy of this disk may have begun any run of versions 1 to 4.
+        (cluster.version, cluster.members[0].witnesses_version) = (5, 5);
+        witnessing.follow(&cluster, NodeId(1));
+        assert!(witnessing.lose_data());
+        assert!(witnessing.mark.run > 4 * RUNS_PER_VERSION);
+    }
+}

@@ -111,3 +111,16 @@ impl Member {
         self.passed.remove(self.passed.iter().position(|&shard| is_open(shard))?)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn shards_hear_of_room_in_the_order_in_which_they_were_passed() {
+        let mut member = Member::new(Pool::new().room(1));
+        member.passed.extend([2, 3, 1].map(ShardId));
+        let told: Vec<_> = std::iter::from_fn(|| member.next_to_tell(Instant::now(), |_| true)).collect();
+        assert_eq!(told, [2, 3, 1].map(ShardId));
+    }
+}

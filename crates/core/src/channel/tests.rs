@@ -135,6 +135,34 @@ fn stories() {
 }
 
 #[test]
+fn a_borrow_is_refused_if_the_channel_was_attached_read_or_paused_since_the_offer() {
+    let borrow_after = |steps: &[(&str, [u64; 3])], offered| {
+        let mut shard = Shard::new();
+        for (verb, arguments) in [("send", [0; 3]), ("attach", [0; 3])].iter().chain(steps) {
+            shard.act(verb, *arguments).unwrap();
+        }
+        shard.act("borrow", [offered, 0, 0])
+    };
+    assert_eq!(borrow_after(&[], 1), Ok(()));
+    assert_eq!(borrow_after(&[("attach", [0; 3])], 1), Err(Code::NotAvailable));
+    assert_eq!(borrow_after(&[("commit", [1, 1, 1])], 1), Err(Code::NotAvailable));
+    assert_eq!(borrow_after(&[("suspend", [1, 50, 0])], 1), Err(Code::NotAvailable));
+}
+
+#[test]
+fn a_late_recall_does_not_end_the_next_loan() {
+    let mut shard = Shard::new();
+    for (verb, offered) in [("send", 0), ("borrow", 0), ("borrow", 1)] {
+        shard.act(verb, [offered, 0, 0]).unwrap();
+    }
+    let mut record = shard.record();
+    record.recall(GroupId(1), Token(1));
+    assert_eq!(record.cursors[0].token, Token(2));
+    record.recall(GroupId(1), Token(2));
+    assert_eq!(record.cursors[0].token, Token(0));
+}
+
+#[test]
 fn settings_that_change_back_and_forth_leave_few_eras() {
     let cycles = [
         vec![topic(100, 40, 1), topic(5_000, 9_000, 1)],

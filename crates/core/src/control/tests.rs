@@ -102,6 +102,21 @@ fn a_move_to_a_node_that_dies_is_begun_again() {
 }
 
 #[test]
+fn a_shard_that_has_lost_its_majority_is_not_moved() {
+    let (mut cluster, dead) = (founded(&[""; 6]), [5, 6]);
+    let stopped =
+        cluster.shards[1..].iter().filter(|shard| dead.iter().all(|node| shard.nodes.contains(node)));
+    let stopped: Vec<_> = stopped.cloned().collect();
+    assert!(!stopped.is_empty());
+
+    // Such a move could never end, and would keep a receiving node's turn from the shards that can be healed.
+    while let Some(next) = review(&cluster, &news(&cluster, &dead)) {
+        cluster = next;
+        assert!(stopped.iter().all(|shard| cluster.shards.contains(shard)));
+    }
+}
+
+#[test]
 fn nothing_is_evened_out_while_a_node_is_away() {
     let mut cluster = founded(&[""; 3]);
     join(&mut cluster, "new:1");
@@ -145,4 +160,12 @@ fn a_shard_in_an_exchange_needs_a_salvage_if_the_old_voters_or_the_new_have_lost
         let losses = salvage::Losses::find(&cluster, &survivors.map(status));
         assert_eq!(losses.shards.iter().any(|(shard, _)| *shard == 0), is_lost);
     }
+}
+
+#[test]
+fn a_node_keeps_two_witnesses_while_all_others_are_draining() {
+    let mut cluster = found(1, vec![Member::default(); 4], 1);
+    cluster.members[..3].iter_mut().for_each(|member| member.draining = true);
+    let chosen = witnesses::choose(&cluster, |_| true);
+    assert!(chosen.iter().all(|witnesses| witnesses.len() >= 2), "{chosen:?}");
 }

@@ -163,6 +163,33 @@ mod tests {
     }
 
     #[test]
+    fn a_replica_keeps_its_vote_through_a_restart() {
+        let cluster = crate::control::found(1, vec![Member::default(); 3], 1);
+        let mut host = Host::new(NodeId(2), Config::default(), cluster, 0, Instant::ZERO);
+        let [first, second] = [1, 3].map(|node| ReplicaId::founder(NodeId(node)).0);
+        let ask_for_vote = |replica: &mut Replica, candidate| {
+            replica.consensus.step(raft::eraftpb::Message {
+                msg_type: raft::eraftpb::MessageType::MsgRequestVote,
+                from: candidate,
+                to: replica.id().0,
+                term: 2,
+                index: 1,
+                log_term: 1,
+                ..Default::default()
+            });
+            replica.consensus.vote()
+        };
+
+        let (mut replica, mut log) = (Replica::founder(ShardId(1), &mut host), NotedIdentities::default());
+        assert_eq!(ask_for_vote(&mut replica, first), Vote { term: 2, for_replica: first });
+        replica.advance(&mut host, &mut log);
+
+        let identity = *log.0.last().unwrap();
+        let mut restarted = Replica::recover(identity, None, Replay::default(), &mut host).unwrap();
+        assert_eq!(ask_for_vote(&mut restarted, second), Vote { term: 2, for_replica: first });
+    }
+
+    #[test]
     fn a_change_of_members_that_only_the_checkpoint_has_is_reported_once_the_log_has_it_too() {
         let (me, leader, space) = (NodeId(2), NodeId(1), SpaceId(1));
         let cluster = crate::control::found(1, vec![Member::default(); 3], 1);

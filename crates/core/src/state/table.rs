@@ -461,6 +461,23 @@ mod tests {
     }
 
     #[test]
+    fn a_record_stays_until_its_checkpoint_is_durable() {
+        let mut table = Table::new(1);
+        let key = Key { topic: TopicId(1), name: b"chat" };
+        let id = table.pin(key);
+        table.loaded(key, &[]).unwrap();
+        table.put(id, &Record::default());
+        table.unpin(id);
+        table.eviction = Eviction { second: 9, age: 2, ..Eviction::default() };
+
+        // Until then a lookup in the index could find the record's older version.
+        table.begin_saving();
+        assert_eq!(table.sweep(1), 0);
+        table.saved();
+        assert_eq!(table.sweep(1), 1);
+    }
+
+    #[test]
     fn a_quiet_table_gives_back_all_but_what_is_pinned_or_unsaved() {
         let mut table = Table::new(1);
         let names: Vec<String> = (0..1_000).map(|number| number.to_string()).collect();

@@ -26,7 +26,7 @@ impl World {
     }
 
     /// The names of the files in which a node has its log and its messages.
-    pub(crate) fn segments(&self, id: NodeId) -> Vec<String> {
+    pub fn segments(&self, id: NodeId) -> Vec<String> {
         let names = self.nodes[id.0 as usize - 1].drive.files().into_iter().map(|(name, _)| name);
         names.filter(|name| !name.ends_with(".spare")).collect()
     }

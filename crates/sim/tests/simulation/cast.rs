@@ -26,6 +26,21 @@ pub fn chat() -> Subject {
     Subject::new("default", "chat")
 }
 
+/// Three nodes that soon write their records to the index, and then drop them from memory.
+pub fn with_short_memory(seed: u64) -> Setup {
+    let mut setup = Setup::plain(3, seed);
+    setup.config.checkpoint_age = Duration::from_millis(200);
+    setup.config.cache_age = seconds(1);
+    setup
+}
+
+/// Waits until a node has no channel in memory.
+pub fn await_eviction(world: &mut World, node: NodeId) {
+    world.run_until("every record is evicted", seconds(10), |world| {
+        world.counter(node, "cached_channels") == 0
+    });
+}
+
 /// Plays a script, which gets a cluster and a client. Then heals, reads back and judges, as for any seed.
 pub fn play(nodes: u32, script: impl Fn(&mut World, ClientId)) {
     play_on(|seed| Setup::plain(nodes, seed), script);

@@ -176,3 +176,18 @@ fn a_founder_that_loses_its_seat_before_it_has_ever_served_still_founds_its_othe
         world.finish(&[chat()]);
     }
 }
+
+#[test]
+fn a_witness_without_replicas_reclaims_its_log() {
+    let setup = |seed| Setup { nodes: 4, ..with_short_memory(seed) };
+    play_on(setup, |world, client| {
+        assert!(world.status(D).unwrap().replicas.is_empty());
+        let first_segments = world.segments(D);
+        let is_reclaimed = |world: &mut World| {
+            world.sent(client);
+            world.run_for(Duration::from_millis(100));
+            world.segments(D).iter().all(|segment| !first_segments.contains(segment))
+        };
+        assert!((0..600).any(|_| is_reclaimed(world)), "D keeps every note that it has written as a witness");
+    });
+}

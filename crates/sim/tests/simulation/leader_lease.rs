@@ -2,12 +2,14 @@
 //! that commits it, from the newest messages that are kept in memory, and from a read of the disk. Each way checks
 //! the lease by itself, so each has a script here.
 //!
-//! In every script node A is about to deliver when it is deposed without knowing it, and another client attaches
+//! In those scripts node A is about to deliver when it is deposed without knowing it, and another client attaches
 //! through the new leader. The audit of fences fails the script if A delivers after that.
 
 use std::time::Duration;
 
-use runnel_client::Code;
+use runnel_client::protocol::Operation;
+use runnel_client::{Code, Reply};
+use runnel_core::config::LEASE;
 use runnel_sim::{ClientId, HoldId, Setup, World};
 
 use crate::cast::*;
@@ -107,5 +109,60 @@ fn a_deposed_leader_does_not_push_a_message_whose_commit_it_hears_of_late() {
 
         displace_behind_a(world, holder, successor);
         assert_withheld(world, hold, |world| world.unpause(A));
+    });
+}
+
+#[test]
+fn a_backlog_goes_on_unprompted_when_the_lease_comes_back() {
+    play(3, |world, holder| {
+        let hold = hold_with_backlog(world, holder);
+        let withheld = world.counter(A, "unleased_deliveries");
+        [B, C].into_iter().for_each(|follower| world.cut(follower, A));
+        world.run_for(LEASE + MOMENT);
+        world.go_on(hold);
+        world.run_for(MOMENT);
+        assert!(world.counter(A, "unleased_deliveries") > withheld, "the script never brought A to deliver");
+
+        world.heal();
+        world.run_until("the backlog is taken", seconds(2), |world| {
+            world.hold(hold).taken.len() == BACKLOG_MESSAGES
+        });
+        assert_eq!(
+            world.counter(B, "elections") + world.counter(C, "elections"),
+            0,
+            "a failover has woken the hold"
+        );
+    });
+}
+
+#[test]
+fn a_deposed_leader_does_not_answer_an_inspect_from_its_own_state() {
+    play(3, |world, loyal| {
+        let writer = connected_client(world);
+        world.sent(loyal);
+        world.depose(A, loyal);
+        world.stall_requests(writer, A);
+        let newest = world.sent(writer);
+
+        let inspect = world.call(loyal, &chat(), None, Operation::Inspect);
+        world.run_for(5 * MOMENT);
+        assert!(!world.has_ended(inspect));
+        world.heal();
+        let Ok(Reply::Channel(info)) = world.outcome(inspect) else { panic!("the inspect has failed") };
+        assert_eq!(info.last, Some(newest));
+    });
+}
+
+#[test]
+fn a_deposed_leader_keeps_no_record_in_memory_for_the_calls_that_it_has_dropped() {
+    play_on(with_short_memory, |world, loyal| {
+        world.sent(loyal);
+        world.depose(A, loyal);
+        let inspect = world.call(loyal, &chat(), None, Operation::Inspect);
+        world.run_for(5 * MOMENT);
+        assert!(!world.has_ended(inspect));
+        world.heal();
+        world.outcome(inspect).unwrap();
+        await_eviction(world, A);
     });
 }

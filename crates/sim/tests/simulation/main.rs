@@ -14,6 +14,8 @@ mod quiet;
 mod restored;
 mod seeds;
 mod streams;
+mod syncs;
+mod unread;
 mod witnesses;
 mod zones;
 

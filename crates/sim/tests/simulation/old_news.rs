@@ -54,3 +54,31 @@ fn a_dead_node_returns_empty_and_reaches_none_of_the_nodes_that_it_knew() {
         world.await_rest();
     });
 }
+
+#[test]
+fn an_empty_disk_that_began_a_run_under_the_founding_description_is_not_set_aside() {
+    play(2, |world, client| {
+        let founding = world.back_up(A);
+        (0..3).for_each(|_| _ = world.joined(""));
+        world.removed(client, B);
+        world.kill(A);
+        world.start(A);
+        world.await_rest();
+
+        // A's one witness of that time has been removed and is empty too, so A begins a run that it has had before.
+        assert!(world.wipe(A));
+        for other in world.member_ids().into_iter().filter(|&node| node != A) {
+            [A, B].into_iter().for_each(|founder| world.cut(other, founder));
+        }
+        world.run_for(seconds(1));
+        for founder in [A, B] {
+            world.stand_in(founder, &founding);
+            world.start(founder);
+        }
+        world.run_until("A has begun a run", seconds(5), |world| !world.is_waiting(A));
+
+        // The members remember a higher run. The simulator fails the script if A takes its disk for an old one.
+        world.heal();
+        world.await_rest();
+    });
+}

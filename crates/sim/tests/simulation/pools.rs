@@ -251,3 +251,80 @@ fn a_loan_that_is_suspended_and_lent_again_before_its_answer_arrives_ends_in_the
         assert_eq!(told_after_a_lost_answer(world, operator, lend_again), [Code::LoanEnded]);
     });
 }
+
+#[test]
+fn a_member_is_lent_channels_by_a_new_leader() {
+    play(3, |world, client| {
+        let (_, worker) = join(world, seconds(30));
+        world.run_for(seconds(1));
+        world.kill(A);
+        let position = world.sent(client);
+        let loan = borrowed(world, worker, seconds(5));
+        world.committed(loan, position);
+    });
+}
+
+#[test]
+fn a_recalled_channel_is_lent_to_another_member() {
+    play(3, |world, client| {
+        let (position, (_, stuck)) = (world.sent(client), join(world, seconds(2)));
+        borrowed(world, stuck, seconds(1));
+        let (_, worker) = join(world, seconds(30));
+        world.run_for(seconds(1));
+        world.leave_pool(stuck);
+        let loan = borrowed(world, worker, seconds(5));
+        world.committed(loan, position);
+    });
+}
+
+#[test]
+fn a_channel_whose_holder_dies_is_lent() {
+    play(3, |world, holder| {
+        let (_, position) = (world.attached(holder), world.sent(holder));
+        let (_, worker) = join(world, seconds(30));
+        world.run_for(seconds(1));
+        world.kill_client(holder);
+        let loan = borrowed(world, worker, seconds(10));
+        world.committed(loan, position);
+    });
+}
+
+#[test]
+fn a_loan_gets_no_more_than_its_turn() {
+    play(3, |world, client| {
+        let positions = [(); 3].map(|()| world.sent(client));
+        let worker = world.join_pool(client, Terms { turn: 2, ..Terms::new("default", GROUP) });
+        let loan = borrowed(world, worker, seconds(1));
+        world.run_for(seconds(1));
+        assert_eq!(world.hold(loan).taken, positions[..2]);
+        world.leave_pool(worker);
+        world.committed(loan, positions[1]);
+    });
+}
+
+#[test]
+fn a_member_is_told_when_its_group_is_removed() {
+    play(3, |world, client| {
+        let (_, worker) = join(world, seconds(30));
+        world.run_for(seconds(1));
+        let remove_groups = vec![GROUP.into()];
+        let change =
+            runnel_client::TopicChange { name: "default".into(), remove_groups, ..Default::default() };
+        world.ask(client, Operation::SetTopic(change)).unwrap();
+        world.run_until("the member is told", seconds(5), |world| {
+            world.worker(worker).ended == Some(Code::UnknownGroup)
+        });
+    });
+}
+
+#[test]
+fn a_channel_is_not_offered_while_its_holder_is_there() {
+    play(3, |world, holder| {
+        let hold = world.attached(holder);
+        join(world, seconds(30));
+        let position = world.sent(holder);
+        world.run_for(seconds(10));
+        assert_eq!(world.counter(A, "offers"), 0);
+        world.committed(hold, position);
+    });
+}

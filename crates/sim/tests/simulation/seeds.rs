@@ -2,7 +2,8 @@
 
 use runnel_sim::{CHANGING, POOLED, RESTORING, STREAMING, simulate, simulate_all};
 
-/// Each of these once failed. Journal entries 041, 096 and 108 say why, and at which commit.
+/// Each of these once failed, but takes another course now and no longer meets its bug. Journal entry 188 names the
+/// mutant that guards each of those bugs. Do not add to this list: write a script and a mutant instead.
 const ONCE_FAILED: &[u64] = &[
     17, 84, 95, 274, 317, 443, 25_841, 46_764, 82_777, 107_168, 132_740, 177_709, 219_064, 1_062_575,
     1_086_802, 2_000_530, 2_019_936,

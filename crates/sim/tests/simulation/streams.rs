@@ -8,7 +8,7 @@ use runnel_client::{
     Append, Code, Follow, FollowStart, Followed, Outcome, Position, Producer, ReplicaRole, Reply, Token,
     Verdict,
 };
-use runnel_sim::{ClientId, Setup, Subject, Ticket, World};
+use runnel_sim::{ClientId, Setup, Subject, Terms, Ticket, World};
 
 use crate::cast::{A, GROUP, SHARD, play_on, seconds};
 
@@ -147,5 +147,45 @@ fn a_producer_repeats_through_another_client_and_leader_what_a_lost_one_had_take
         let Ok(Reply::Appended(appended)) = world.outcome(again) else { panic!("the repeat has failed") };
         assert_eq!((appended.verdict(), appended.end), (Verdict::Repeated, end));
         assert_ne!(world.leader(SHARD), Some(A));
+    });
+}
+
+#[test]
+fn a_deletion_ends_a_follow_that_waits() {
+    play(|world, [reader, operator], first| {
+        let read = follow(world, reader, after(first, 30_000, true));
+        world.run_for(Duration::from_millis(100));
+        let delete =
+            world.call(operator, &feed(), None, |feed| Operation::Delete { channel: feed, force: true });
+        world.outcome(delete).unwrap();
+        world.run_until("the follow is answered", seconds(1), |world| world.has_ended(read));
+        assert_eq!(world.outcome(read).unwrap_err().code(), Code::NoSuchChannel);
+    });
+}
+
+#[test]
+fn a_lease_is_given_again_what_it_had_not_committed_when_it_was_suspended() {
+    play(|world, [holder, operator], first| {
+        let token = leased(world, holder);
+        let suspend =
+            world.call(operator, &feed(), None, |it| Operation::Suspend(it, Suspension::For(seconds(1))));
+        world.outcome(suspend).unwrap();
+
+        // The follow names the round from before the suspension, so its position no longer counts.
+        let read = follow_for(world, holder, token, after(first, 5_000, true));
+        let messages = followed(world.outcome(read)).messages;
+        assert_eq!(messages.first().and_then(|message| message.position), Some(first));
+    });
+}
+
+#[test]
+fn a_channel_whose_lease_lapses_is_lent_although_nobody_makes_a_call() {
+    play(|world, [holder, member], _| {
+        leased(world, holder);
+        let worker = world.join_pool(member, Terms::new("feeds", GROUP));
+        world.run_for(seconds(20));
+        assert_eq!(world.worker(worker).loans, []);
+        world.run_until("it is lent", seconds(10), |world| !world.worker(worker).loans.is_empty());
+        world.leave_pool(worker);
     });
 }

@@ -150,6 +150,13 @@ fn a_monotonic_clock_that_is_fast_or_slow_does_not_carry_the_time_away() {
 }
 
 #[test]
+fn of_two_middle_clocks_the_lower_one_sets_the_earliest_time() {
+    let mut node = Node::new(100);
+    node.run(5_000, 0, &[(200, Trust::Right)]);
+    assert_eq!(node.errors().0, 0);
+}
+
+#[test]
 fn a_step_that_a_pause_could_hide_is_not_followed() {
     let mut node = Node::new(100);
     node.elapsed += 8_000;

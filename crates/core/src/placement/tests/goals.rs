@@ -218,3 +218,25 @@ fn without_zones_a_cluster_begins_on_a_ring() {
     let placed: Vec<_> = World::even(5, 0, 7).shards.iter().map(ids).collect();
     assert_eq!(placed, [[1, 2, 3], [2, 3, 4], [3, 4, 5], [4, 5, 1], [5, 1, 2], [1, 3, 2], [2, 4, 3]]);
 }
+
+#[test]
+fn a_shard_that_is_short_of_replicas_only_gains_them() {
+    for (nodes, shards, seed) in (3..8).flat_map(|nodes| (0..60).map(move |it| (nodes, 1 + it % 12, it))) {
+        let mut world = World::new([0], shards, seed.into());
+        loop {
+            let is_growing = world.sites.len() < nodes;
+            if is_growing {
+                world.join(0);
+            }
+            let mut effort = Effort::default();
+            let has_begun = world.ask(&mut effort);
+            for (shard, moved) in effort.moves {
+                let placed = &world.shards[shard];
+                assert!(moved.from.is_none() || placed.nodes.len() == REPLICAS, "{placed:?}");
+            }
+            if !world.wait() && !has_begun && !is_growing {
+                break;
+            }
+        }
+    }
+}
