@@ -46,7 +46,8 @@ We expected these existing tests to kill their mutants, and they did not.
 | `pool-held-channel-offered` | The leader refuses the borrow, and the audit of offers only knows when a holder was last served | A script that counts the offers |
 | `move-without-majority-takes-a-turn` | The script still heals the other shards in time without that check | A unit test of the review |
 | `witness-blank-disk-set-aside` | In that script the empty disk does not need to outrun a mark | A script of the story in 096 |
-| `witness-dead-node-keeps-its-run` | The model's story passes without the fix | A unit test |
+| `witness-dead-node-not-taken-for-empty` | The witness model's story ended before the returned disk could begin a run, so it could not fail | The same story, with three more rounds of beats |
+| `witness-dead-node-keeps-its-run` | It named that story too | A unit test |
 | `move-deleted-replica-is-taken-back` | The fix has two parts, and we had undone only one | The same script, with both parts undone |
 
 ## Left out

@@ -85,7 +85,7 @@ pub const RETURN_FROM_THE_DEAD: &[&[Step]] = &[
     &[GiveUp; 8],
     &[Betray, Update, Spread, Spread, Evade, Talk, Talk, Talk, Talk, Report, Review, Review, Review, Update],
     WORK,
-    &[Return, Update, Evade, Talk],
+    &[Return, Update, Evade, Talk, Talk, Talk, Talk],
 ];
 
 /// An empty disk hears late of a former one and leaps past it. A copy from before the leap then works on.
