@@ -153,6 +153,7 @@ When you add an entry, add one line for it under its subject.
 - [096](096-bugs-in-changes-of-members.md) The bugs that the simulator found in membership changes.
 - [108](108-simulating-pools.md) How the simulator tests worker pools, and the bugs that it found there.
 - [159](159-the-log-as-the-order.md) The simulator checks streams by replaying the log against a model.
+- [187](187-what-a-mutant-costs.md) Why mutants are built with the usual optimised profile, and what one costs.
 - [188](188-a-test-for-each-old-bug.md) Each bug that a seed found, or that was planted by hand, has a mutant and a deterministic test.
 
 ## Independent audits and reviews
