@@ -35,6 +35,8 @@ When you add an entry, add one line for it under its subject.
 - [133](133-witnesses-that-learn-again.md) A disk witness that lost its own disk must relearn what it knew before it vouches for another node.
 - [134](134-witnesses-must-know-of-their-relief.md) The old disk witnesses must learn that they have been replaced before the change completes.
 - [135](135-a-model-of-the-witnesses.md) A small model that tests the disk witnesses with disks that have several different pasts.
+- [210](210-excusing-absent-witnesses.md) A node excuses its absent disk witnesses by itself, so that it can restart while another node or a zone is down.
+- [211](211-a-majority-without-witnesses.md) Why a shard whose majority lacks disk witnesses must wait, and how status names it.
 
 ## Storage
 

@@ -7,6 +7,7 @@ recorded, and judged by operations.py.
 import asyncio
 import contextlib
 import itertools
+import json
 import shutil
 import signal
 import subprocess
@@ -205,8 +206,12 @@ class Members(Cluster):
             await asyncio.sleep(self.random.uniform(0.3, 1))
 
     async def outage_window(self, rule, down, witnessed=False):
-        """Notes the shards that must go on while these nodes are away, and waits."""
+        """Notes the shards that must go on while these nodes are away, and waits.
+
+        With `witnessed`, a shard whose majority lacks disk witnesses may wait, but then the status must name it.
+        """
         start, up = now(), {node.id for node in self.nodes if node not in down}
+        majorities = [shard["id"] for shard in self.view["shards"][1:] if len(up.intersection(shard["nodes"])) >= 2]
         if witnessed:
             lists = {id: self.members[id].get("witnesses", []) for id in up}
             up = {id for id, witnesses in lists.items() if 2 * len(up.intersection(witnesses)) >= len(witnesses)}
@@ -214,6 +219,15 @@ class Members(Cluster):
         witnesses = {id: member.get("witnesses") for id, member in self.members.items()}
         await asyncio.sleep(OUTAGE)
         self.record.write("window", rule=rule, start=start, shards=shards, up=sorted(up), witnesses=witnesses)
+        if witnessed:
+            waiting = [shard for shard in majorities if shard not in shards]
+            what = "status names just the shards that wait for witnesses"
+            self.record.expect("members", what, waiting, await self.named_as_waiting())
+
+    async def named_as_waiting(self):
+        status, output = await self.command("`cluster status` answers", 0, "cluster", "status", "--json")
+        shards = [] if status else json.loads(output)["shards"]
+        return [shard["shard"] for shard in shards if shard["shard"] and shard["waiting"]]
 
     # ---- The steps ----
 

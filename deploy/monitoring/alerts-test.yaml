@@ -39,6 +39,18 @@ tests:
           - exp_labels: { severity: warning, instance: a, state: serving }
             exp_annotations: { summary: "a runs, but does not serve" }
 
+  - name: a lack of disk witnesses is told at once
+    interval: 1m
+    input_series:
+      - { series: 'runnel_lacking_witnesses{instance="a"}', values: 0 3 }
+    alert_rule_test:
+      - { alertname: RunnelShortOfWitnesses, eval_time: 0m }
+      - alertname: RunnelShortOfWitnesses
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: a }
+            exp_annotations: { summary: "a confirms no writes, for lack of disk witnesses" }
+
   - name: a full disk is told at once
     interval: 1m
     input_series:

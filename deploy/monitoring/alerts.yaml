@@ -24,6 +24,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} runs, but does not serve"
 
+      - alert: RunnelShortOfWitnesses
+        expr: runnel_lacking_witnesses > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} confirms no writes, for lack of disk witnesses"
+
       - alert: RunnelDiskFull
         expr: runnel_disk_nearly_full == 1
         labels: { severity: critical }

@@ -99,6 +99,9 @@ pub struct Config {
     pub absence: Duration,
     /// Replicas are evened out only when no node has come or gone for this long.
     pub calm: Duration,
+    /// A node excuses half of its disk witnesses once they have not answered for this long. Promise 11 allows 10 s.
+    /// A shorter time would let more brief outages leave the node dependent on the other half.
+    pub excuse_after: Duration,
     /// Clients must show an access token, or a node's certificate.
     pub needs_tokens: bool,
     /// What each of them may ask.
@@ -126,6 +129,7 @@ impl Default for Config {
             follow_bytes: 1 << 20,
             absence: Duration::from_secs(3),
             calm: Duration::from_secs(3),
+            excuse_after: Duration::from_secs(7),
             needs_tokens: false,
             per_connection: PerConnection::default(),
         }

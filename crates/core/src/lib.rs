@@ -24,6 +24,7 @@ pub mod config;
 mod consensus;
 pub mod control;
 pub mod counters;
+mod excuse;
 pub mod fingerprint;
 mod host;
 pub mod ids;

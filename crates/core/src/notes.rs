@@ -30,6 +30,20 @@ pub struct Note {
     pub entrusted: Vec<Witnessed>,
     #[prost(message, optional, tag = "15")]
     pub clock: Option<SavedClock>,
+    /// The witnesses that this node has excused, if that has changed.
+    #[prost(message, optional, tag = "80")]
+    pub excuse: Option<ExcuseNote>,
+}
+
+/// The durable part of a node's excuse for its absent disk witnesses.
+#[derive(Clone, PartialEq, Message)]
+pub struct ExcuseNote {
+    /// A watermark that only these have recorded does not count as witnessed. Empty if there is no excuse.
+    #[prost(uint32, repeated, tag = "1")]
+    pub witnesses: Vec<u32>,
+    /// This disk may also start without their answers.
+    #[prost(bool, tag = "2")]
+    pub is_granted: bool,
 }
 
 /// What a node knew of the time of day at one moment. A later process can use it until the machine reboots.

@@ -13,20 +13,25 @@
 //! So a disk that does not know of the change, even an empty one, is told of it by the old ones, and an
 //! old disk that does know is found out by the new.
 //!
+//! A node whose witnesses are half down [excuses](crate::excuse) that half, so that it can restart without them.
+//!
 //! All of this compares marks, so a copy of a disk must never get ahead of a later one without being noticed.
 //! Hence a mark stands still until its run has been recorded, and leaps only on a disk without replicas.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use runnel_proto::NodeId;
 use runnel_proto::wire::Cluster;
-use smallvec::SmallVec;
 
 use crate::config::{Instant, TICK, UNWITNESSED};
+use crate::excuse::{Excuse, Stage};
 use crate::storage::Mark;
 
 /// A blank disk's runs begin at so many for each version of the description.
 const RUNS_PER_VERSION: u64 = 1 << 10;
+/// Status reports a witness as lacking once it has not answered, or not recorded a watermark, for this long.
+const LACKING_AFTER: Duration = Duration::from_secs(3);
 
 /// What this node knows of another's disk.
 #[derive(Clone, Copy, Debug, Default)]
@@ -45,6 +50,14 @@ pub enum Answer {
     Sound,
 }
 
+/// When a witness was last known to hear this node, and to be heard by it.
+#[derive(Clone, Copy)]
+struct Contact {
+    /// The moment that its latest answer echoed. Until it has answered, the moment at which this node began to listen.
+    at: Instant,
+    has_answered: bool,
+}
+
 pub struct Witnessing {
     /// What this node can say of others.
     pub others: BTreeMap<NodeId, Testimony>,
@@ -61,8 +74,14 @@ pub struct Witnessing {
     pub entrusted: BTreeMap<NodeId, Mark>,
     /// The best answer of each since the start.
     answers: BTreeMap<NodeId, Answer>,
-    /// The disk has no replicas, so it has nothing to be wrong about.
+    contacts: BTreeMap<NodeId, Contact>,
+    excuse: Excuse,
+    /// The excuse has changed, and must go into the log in this turn.
+    pub must_note_excuse: bool,
+    /// The disk has no replicas and no excuse, so it has nothing to be wrong about.
     blank: bool,
+    /// An operator has vouched for the disk in this run.
+    is_vouched_for: bool,
     at_start: Mark,
     highest_heard: Mark,
     /// What the next batch of the log carries. Its `run` rises when the disk is found trustworthy.
@@ -78,14 +97,36 @@ fn quorum(witnesses: &[NodeId]) -> usize {
     witnesses.len().div_ceil(2)
 }
 
+/// Whether the witnesses that `is_among` picks from `set` could record a mark by themselves, under an excuse.
+fn can_record(set: &[NodeId], excuse: &Excuse, is_among: impl Fn(NodeId) -> bool) -> bool {
+    set.is_empty()
+        || set.iter().filter(|&&node| is_among(node)).count() >= quorum(set) && !excuse.covers(set, is_among)
+}
+
+/// Whether the witnesses that `is_among` picks from `set` include one of any that could record a mark.
+fn meets_every_record(set: &[NodeId], excuse: &Excuse, is_among: impl Fn(NodeId) -> bool) -> bool {
+    set.is_empty() || !can_record(set, excuse, |node| !is_among(node))
+}
+
 /// Above every run that began under an earlier description. Witnesses that were chosen while a node was
 /// dead know nothing of those.
 fn floor(version: u64) -> u64 {
     version.saturating_sub(1) * RUNS_PER_VERSION
 }
 
+/// Where a blank disk begins, if a former disk is known to have reached `run`. A copy of that disk may have begun one
+/// more run that nobody has recorded. The blank disk skips that number, so that its first mark exposes the copy.
+fn first_mark_after(run: u64) -> Mark {
+    Mark { run: run + 2, writes: 0 }
+}
+
 impl Witnessing {
-    pub fn new(at_start: Mark, blank: bool, others: BTreeMap<NodeId, Mark>) -> Witnessing {
+    pub fn new(
+        at_start: Mark,
+        has_replicas: bool,
+        excuse: Excuse,
+        others: BTreeMap<NodeId, Mark>,
+    ) -> Witnessing {
         let testimony = |(node, mark)| {
             (node, Testimony { heard: mark, noted: mark, noted_at: Instant::ZERO, recorded: mark })
         };
@@ -98,7 +139,12 @@ impl Witnessing {
             durable_version: 0,
             entrusted: BTreeMap::new(),
             answers: BTreeMap::new(),
-            blank,
+            contacts: BTreeMap::new(),
+            // An excuse can be out of date, just as a replica can.
+            blank: !has_replicas && excuse.stage == Stage::None,
+            excuse,
+            must_note_excuse: false,
+            is_vouched_for: false,
             at_start,
             highest_heard: at_start,
             mark: at_start,
@@ -115,6 +161,7 @@ impl Witnessing {
         self.sets =
             [&member.witnesses, &member.next_witnesses].map(|set| set.iter().copied().map(NodeId).collect());
         self.entrusted.retain(|node, _| self.sets.iter().any(|set| set.contains(node)));
+        self.contacts.retain(|node, _| self.sets.iter().any(|set| set.contains(node)));
         if member.witnesses_version != self.sets_since.0 {
             // Until a run is recorded the mark must stand still, or an old disk could creep up on its witnesses.
             self.mark.writes += u64::from(self.is_established());
@@ -127,7 +174,7 @@ impl Witnessing {
     /// The version in which the witnesses last changed, once they have recorded it, and that this disk knows.
     pub fn witnessed_version(&self) -> u64 {
         let (version, since) = self.sets_since;
-        let knows = |node: &&NodeId| self.informed.get(node).is_some_and(|known| *known >= version);
+        let knows = |node| self.informed.get(&node).is_some_and(|known| *known >= version);
         let is_known = self.durable_version >= version && self.is_so_of_enough(knows);
         if is_known && self.is_established() && self.witnessed >= since { version } else { 0 }
     }
@@ -165,11 +212,14 @@ impl Witnessing {
     /// The witnesses whose word is lacking, while more of them must give it.
     pub fn awaited(&self) -> Vec<NodeId> {
         let mut awaited = BTreeSet::new();
+        let no_excuse = Excuse::default();
+        let excuse = if self.excuse.stage == Stage::Granted { &self.excuse } else { &no_excuse };
         for set in self.sets.iter().filter(|_| !self.has_begun()) {
             let below = |least| set.iter().filter(move |node| self.answers.get(node).copied() < Some(least));
             // That is a loss of power with one bad disk, which needs no operator.
             let is_cold_start = below(Answer::Forgetful).count() == 0 && below(Answer::Sound).count() == 1;
-            if below(Answer::Sound).count() >= quorum(set) && !is_cold_start {
+            let is_sound = |node| self.answers.get(&node) == Some(&Answer::Sound);
+            if !meets_every_record(set, excuse, is_sound) && !is_cold_start {
                 awaited.extend(below(Answer::Sound));
             }
         }
@@ -191,8 +241,10 @@ impl Witnessing {
     pub fn begin(&mut self, cluster_version: u64) -> bool {
         let is_new = !self.has_begun();
         if is_new {
-            let floor = if self.blank { floor(cluster_version) } else { 0 };
-            self.mark = Mark { run: self.highest_heard.run.max(floor) + 1, writes: 0 };
+            self.mark = match self.blank {
+                true => first_mark_after(self.highest_heard.run.max(floor(cluster_version))),
+                false => Mark { run: self.highest_heard.run + 1, writes: 0 },
+            };
         }
         is_new
     }
@@ -205,18 +257,21 @@ impl Witnessing {
     /// Whether the disk's last run must be recorded before it begins another. Starts that nobody knows of would
     /// add up, and carry a copy of the disk past the writes of a later run.
     pub fn has_unrecorded_run(&self) -> bool {
-        let knows = |node: &&NodeId| self.mine.get(node).map_or(0, |mark| mark.run) >= self.at_start.run;
+        let knows = |node| self.mine.get(&node).map_or(0, |mark| mark.run) >= self.at_start.run;
         !self.blank && !self.has_begun() && !self.is_so_of_enough(knows)
     }
 
-    fn is_so_of_enough(&self, is_so: impl Fn(&&NodeId) -> bool) -> bool {
-        self.sets.iter().all(|set| set.iter().filter(&is_so).count() >= quorum(set))
+    fn is_so_of_enough(&self, is_so: impl Fn(NodeId) -> bool) -> bool {
+        self.sets.iter().all(|set| can_record(set, &self.excuse, &is_so))
     }
 
     /// The node has been taken for dead, and its disk has no replicas left. Says whether it has begun another
     /// run, as it must if its witnesses may have been replaced in its absence.
     pub fn lose_data(&mut self) -> bool {
         self.blank = true;
+        if !self.is_established() {
+            self.drop_excuse();
+        }
         self.outrun(Mark { run: floor(self.sets_since.0), writes: 0 })
     }
 
@@ -226,7 +281,8 @@ impl Witnessing {
     pub fn outrun(&mut self, heard: Mark) -> bool {
         let is_needed = self.blank && self.has_begun() && heard > self.mark;
         if is_needed {
-            self.mark = Mark { run: heard.run + 1, writes: 0 };
+            self.mark = first_mark_after(heard.run);
+            self.drop_excuse();
         }
         is_needed
     }
@@ -292,18 +348,121 @@ impl Witnessing {
     }
 
     fn count_records(&mut self) {
-        let recorded_by_enough = |set: &Vec<NodeId>| {
-            let mut recorded: SmallVec<[Mark; 4]> =
-                set.iter().map(|node| self.mine.get(node).copied().unwrap_or_default()).collect();
-            recorded.sort_unstable_by(|a, b| b.cmp(a));
-            quorum(set).checked_sub(1).map(|at| recorded[at])
-        };
-        let enough = self.sets.iter().filter_map(recorded_by_enough).min();
-        while let Some((mark, _)) =
-            self.unwitnessed.pop_front_if(|(mark, _)| enough.is_none_or(|enough| *mark <= enough))
+        while let Some(&(mark, _)) = self.unwitnessed.front()
+            && self.are_enough(|node| self.has_recorded(node, mark))
         {
             self.witnessed = mark;
+            self.unwitnessed.pop_front();
         }
+    }
+
+    fn has_recorded(&self, node: NodeId, mark: Mark) -> bool {
+        self.mine.get(&node).copied().unwrap_or_default() >= mark
+    }
+
+    /// Whether the records of the witnesses that `is_among` picks are enough for the next mark to count as witnessed.
+    fn are_enough(&self, is_among: impl Fn(NodeId) -> bool) -> bool {
+        // A blank disk does not know whom its predecessor had excused, so its first mark must reach both halves.
+        if self.blank && !self.is_established() && !self.is_vouched_for {
+            return self.sets.iter().all(|set| meets_every_record(set, &Excuse::default(), &is_among));
+        }
+        self.is_so_of_enough(is_among)
+    }
+
+    /// A node has answered something that this one sent at `moment`.
+    pub fn answered(&mut self, node: NodeId, moment: Instant) {
+        if let Some(contact) = self.contacts.get_mut(&node) {
+            *contact = Contact { at: contact.at.max(moment), has_answered: true };
+        }
+    }
+
+    pub fn excuse(&self) -> &Excuse {
+        &self.excuse
+    }
+
+    /// Whether a copy of this disk may be able to start without asking `node`.
+    pub fn has_excused(&self, node: NodeId) -> bool {
+        !matches!(self.excuse.stage, Stage::None | Stage::Pledged(_)) && self.excuse.witnesses.contains(&node)
+    }
+
+    /// Takes the excuse to its next stage, if that is due. A witness is absent when it has been silent for `patience`.
+    pub fn review_excuse(&mut self, now: Instant, patience: Duration) {
+        for &node in self.sets.iter().flatten() {
+            self.contacts.entry(node).or_insert(Contact { at: now, has_answered: false });
+        }
+        // Until a run is recorded its mark must stand still.
+        if !self.is_established() {
+            return;
+        }
+        let is_absent = |node: &NodeId| now >= self.contacts[node].at + patience;
+        // A node that is no longer a witness needs no excuse either.
+        let is_back = |node| self.contacts.get(node).is_none_or(|it| it.has_answered && !is_absent(node));
+        let is_any_back = self.excuse.witnesses.iter().any(is_back);
+        let next_mark = Mark { writes: self.mark.writes + 1, ..self.mark };
+        self.excuse.stage = match self.excuse.stage {
+            Stage::None => {
+                let is_half_absent =
+                    |set: &&Vec<NodeId>| 2 * set.iter().filter(|it| is_absent(it)).count() == set.len();
+                let absent: BTreeSet<NodeId> =
+                    self.sets.iter().filter(is_half_absent).flatten().copied().filter(is_absent).collect();
+                if absent.is_empty() {
+                    return;
+                }
+                self.excuse.witnesses = absent.into_iter().collect();
+                Stage::Pledged(next_mark)
+            }
+            // No disk has been granted this excuse, so nothing relies on the pledge.
+            Stage::Pledged(_) if is_any_back => return self.drop_excuse(),
+            Stage::Pledged(since) if self.witnessed >= since => Stage::Granted,
+            Stage::Granted if is_any_back => Stage::Recalled(next_mark),
+            Stage::Interrupted => Stage::Recalled(next_mark),
+            Stage::Recalled(since) if self.witnessed >= since => return self.drop_excuse(),
+            Stage::Pledged(_) | Stage::Granted | Stage::Recalled(_) => return,
+        };
+        tracing::info!(witnesses = ?self.excuse.witnesses, stage = ?self.excuse.stage, "excusing absent witnesses");
+        (self.mark, self.must_note_excuse) = (next_mark, true);
+    }
+
+    fn drop_excuse(&mut self) {
+        if std::mem::take(&mut self.excuse).stage != Stage::None {
+            tracing::info!("no witness is excused any more");
+            self.must_note_excuse = true;
+            self.count_records();
+        }
+    }
+
+    /// Whether a witness answers, and records what it is told.
+    fn is_working(&self, node: NodeId, now: Instant) -> bool {
+        let is_overdue =
+            |&(mark, since): &(Mark, Instant)| now >= since + LACKING_AFTER && !self.has_recorded(node, mark);
+        self.contacts.get(&node).is_none_or(|contact| now < contact.at + LACKING_AFTER)
+            && !self.unwitnessed.front().is_some_and(is_overdue)
+    }
+
+    /// The witnesses that are not working, if this node can confirm no write for lack of them.
+    pub fn lacking(&self, now: Instant) -> Vec<NodeId> {
+        if self.are_enough(|node| self.is_working(node, now)) {
+            return Vec::new();
+        }
+        let lacking: BTreeSet<NodeId> =
+            self.witnesses().filter(|&node| !self.is_working(node, now)).collect();
+        lacking.into_iter().collect()
+    }
+
+    /// Whether the excused witnesses are back, and the others have failed before the excuse could be recalled.
+    pub fn is_stranded(&self, now: Instant) -> bool {
+        let has_answered = |node| self.contacts.get(&node).is_some_and(|contact| contact.has_answered);
+        let is_there = |node| has_answered(node) && self.is_working(node, now);
+        self.sets.iter().any(|set| !set.is_empty() && self.excuse.covers(set, is_there))
+    }
+
+    /// Takes an operator's word that this disk is the node's latest, and that no copy of it will be started.
+    pub fn vouch(&mut self, now: Instant) {
+        if self.is_stranded(now) {
+            self.drop_excuse();
+        }
+        self.is_vouched_for = true;
+        self.count_records();
     }
 
     /// Whether writes may be confirmed. A rollback that nobody can prove is thus confined to the
@@ -322,7 +481,8 @@ mod tests {
     #[test]
     fn a_running_node_that_is_taken_for_dead_begins_a_run_above_all_that_its_new_witnesses_have_missed() {
         let mut cluster = crate::control::found(1, vec![Member::default(); 3], 1);
-        let mut witnessing = Witnessing::new(Mark { run: 1, writes: 9 }, false, BTreeMap::new());
+        let mut witnessing =
+            Witnessing::new(Mark { run: 1, writes: 9 }, true, Excuse::default(), BTreeMap::new());
         witnessing.follow(&cluster, NodeId(1));
         witnessing.begin(cluster.version);
 

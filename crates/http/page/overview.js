@@ -22,6 +22,7 @@ const FEW_NODES = 12;
 function nodeState(node) {
   if (node.state === "unreachable") return ["bad", node.dead ? "Dead" : "Unreachable"];
   if (node.refuses_sends) return ["bad", "Disk full"];
+  if (node.lacks_witnesses) return ["bad", "Short of witnesses"];
   if (node.state === "waiting") return ["warn", "Waiting"];
   if (node.state === "catching_up") return ["warn", "Catching up"];
   return node.draining ? ["calm", node.replicas ? "Draining" : "Drained"] : ["good", "Serving"];

@@ -58,6 +58,12 @@ const SIZES: &[(&str, &str, &str)] = &[
     ("follows", "follows", "Reads that are waiting for a message, or for their turn."),
     ("disk_nearly_full", "disk_nearly_full", "1 while sends are refused for want of disk."),
     ("clock_error_seconds", "clock_error_seconds", "How far the wall clock has leapt, rounded up, or 0."),
+    (
+        "lacking_witnesses",
+        "lacking_witnesses",
+        "Disk witnesses for lack of which this node confirms no writes.",
+    ),
+    ("excused_witnesses", "excused_witnesses", "Absent disk witnesses without which this node can restart."),
     ("cache_bytes", "cached_bytes", "Memory taken by cached channels."),
     ("session_bytes", "session_bytes", "Memory taken by sessions and the outcomes that they remember."),
     ("segment_bytes", "held_segment_bytes", "Disk taken by the log."),

@@ -1,6 +1,6 @@
 //! Questions that nodes and clients ask of the cluster's description.
 
-use crate::wire::{Cluster, Group, Member, ReplicaStatus, Shard, Topic};
+use crate::wire::{Cluster, Group, Member, NodeStatus, ReplicaStatus, Shard, Topic};
 use crate::{NodeId, ShardId, name};
 
 impl Cluster {
@@ -74,6 +74,18 @@ impl Shard {
     /// Whether its voters may be other than its nodes.
     pub fn is_moving(&self) -> bool {
         !self.joining.is_empty() || !self.leaving.is_empty()
+    }
+}
+
+impl NodeStatus {
+    /// Whether the node confirms no writes, because too few of its disk witnesses record them.
+    pub fn lacks_witnesses(&self) -> bool {
+        self.counters.get("lacking_witnesses").is_some_and(|&count| count > 0)
+    }
+
+    /// Whether the node has excused half of its disk witnesses, and so depends on the other half.
+    pub fn has_excused_witnesses(&self) -> bool {
+        self.counters.get("excused_witnesses").is_some_and(|&count| count > 0)
     }
 }
 

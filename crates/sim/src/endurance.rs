@@ -86,7 +86,7 @@ impl World {
         }
     }
 
-    fn assert_sent_in_time(&mut self, client: ClientId, subject: &Subject) -> Position {
+    pub(crate) fn assert_sent_in_time(&mut self, client: ClientId, subject: &Subject) -> Position {
         let began = self.now();
         let sent = self.insist(|world| world.send(client, subject, 20));
         let Ok(Reply::Sent(position)) = sent else { panic!("a send has ended as {sent:?}") };

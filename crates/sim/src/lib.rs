@@ -21,6 +21,7 @@ mod lending;
 mod model;
 mod nemesis;
 mod operator;
+mod outage;
 mod pools;
 mod record;
 mod rest;

@@ -147,6 +147,15 @@ pub fn simulate(seed: u64) -> Transcript {
     if restores && world.can_endure_a_fault() {
         workload.subjects.extend(world.assert_copies_are_held_off(&mut chance));
     }
+    // This has draws of its own, so that a seed keeps its other choices.
+    let mut outage = Chance::new(!seed);
+    if outage.one_in(4) && world.can_endure_a_fault() {
+        world.await_whole();
+        workload.subjects.extend(world.assert_restarts_in_an_outage(&mut outage));
+        if is_changing {
+            world.await_rest();
+        }
+    }
     world.read_back(&workload.subjects);
     if chance.one_in(4) {
         world.assert_nothing_is_left(&workload.subjects);

@@ -86,7 +86,10 @@ impl Setup {
         let described_shards = if config.cache_bytes.is_multiple_of(2) { 0 } else { config.described_shards };
         // Likewise, in a quarter a few messages stay in memory. In the rest every backlog is read from disk.
         let recent_bytes = if config.checkpoint_bytes.is_multiple_of(4) { 1 << 10 } else { 0 };
-        let config = Config { recent_bytes, described_shards, ..config };
+        // Likewise, in half of the runs witnesses are excused so soon that most faults last long enough for it.
+        let excuse_after =
+            if config.backlog_bytes.is_multiple_of(2) { millis(600) } else { config.excuse_after };
+        let config = Config { recent_bytes, described_shards, excuse_after, ..config };
         let options = Options {
             segment_bytes: 512 * chance.scaled(8..128) as u32,
             chunk_bytes: chance.scaled(256..32 << 10) as usize,

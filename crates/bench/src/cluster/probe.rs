@@ -109,6 +109,9 @@ impl Survey {
                 Ok(Probed { status, .. }) if status.state() != State::Serving => {
                     return Some(format!("{address} is {}: {}", status.state().as_str_name(), status.detail));
                 }
+                Ok(Probed { status, .. }) if status.has_excused_witnesses() => {
+                    return Some(format!("{address} still depends on half of its disk witnesses"));
+                }
                 Ok(_) => {}
             }
         }

@@ -40,6 +40,8 @@ impl Broker {
             Some(Kind::Beat(beat)) => self.beat_arrived(from, beat),
             Some(Kind::Cluster(cluster)) => self.host.adopt(&cluster),
             _ if !self.host.health.serving => {}
+            // A leader hears of every write that it counts, but that protects nothing if no start has to ask it.
+            Some(Kind::Raft(_)) if self.witnessing.has_excused(from) => {}
             Some(Kind::Raft(message)) => {
                 if let Some(replica) = self.replicas.touch(ShardId(message.shard)) {
                     replica.receive(message, &mut self.host);
@@ -106,6 +108,9 @@ impl Broker {
             return self.host.distrust = Some(why);
         }
         self.must_note_start |= self.witnessing.entrust();
+        if let Some(moment) = moment {
+            self.witnessing.answered(from, moment);
+        }
         if is_answer {
             self.hearsay_arrived(from, &beat);
         }
@@ -227,9 +232,11 @@ impl Broker {
             Witnessed { node: node.0, mark: testimony.heard }
         });
         let witnessed: Vec<Witnessed> = witnessed.collect();
-        if take(&mut self.must_note_start) || !witnessed.is_empty() {
+        let excuse = take(&mut self.witnessing.must_note_excuse).then(|| self.witnessing.excuse().to_note());
+        if take(&mut self.must_note_start) || !witnessed.is_empty() || excuse.is_some() {
             self.checkpoints.has_garbage = true;
-            let note = Note { witnessed: witnessed.clone(), entrusted: self.entrusted(), ..Note::default() };
+            let note =
+                Note { witnessed: witnessed.clone(), entrusted: self.entrusted(), excuse, ..Note::default() };
             let address = note.append(self.host.next_space, log);
             self.recording
                 .extend(witnessed.into_iter().map(|Witnessed { node, mark }| (address, NodeId(node), mark)));
@@ -241,6 +248,7 @@ impl Broker {
     }
 
     pub(super) fn tick_peers(&mut self) {
+        self.witnessing.review_excuse(self.host.now, self.host.config.excuse_after);
         self.witnesses_changed();
         for node in self.witnessing.witnesses() {
             self.host.peers.tell_mark(node);

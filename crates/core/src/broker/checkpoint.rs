@@ -85,6 +85,7 @@ impl Broker {
             replicas: self.replicas.iter().map(Replica::identity).collect(),
             witnessed: witnessed.collect(),
             entrusted: self.entrusted(),
+            excuse: Some(self.witnessing.excuse().to_note()),
             cluster: Some(self.followed.clone()),
             has_served: true,
             clock: self.saved_clock(),

@@ -379,6 +379,11 @@ impl Broker {
         self.host.health.serving && self.unbuilt_replicas() == 0 && self.unknown_nodes().next().is_none()
     }
 
+    /// How many of its disk witnesses it has excused for their absence. It can't write without the others meanwhile.
+    pub fn excused_witnesses(&self) -> usize {
+        self.witnessing.excuse().witnesses.iter().filter(|&&node| self.witnessing.has_excused(node)).count()
+    }
+
     /// How many of its replicas are no voters yet. One that the shard is leaving counts too, unless it has
     /// been a voter: it may stand for one that was lost, and that the shard is short of until the move is over.
     fn unbuilt_replicas(&self) -> usize {

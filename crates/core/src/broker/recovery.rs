@@ -8,6 +8,7 @@ use runnel_proto::{NodeId, ShardId};
 
 use super::{Broker, Replicas, Timekeeping};
 use crate::config::{Boot, Config, Instant};
+use crate::excuse::Excuse;
 use crate::host::{Clock, Host};
 use crate::ids::SpaceId;
 use crate::message::Address;
@@ -43,6 +44,7 @@ impl Broker {
         let (mut replays, mut replayed_bytes) = (BTreeMap::<SpaceId, Replay>::new(), 0);
         let (mut has_served, mut noted_version, mut entrusted) = (false, 0, Vec::new());
         let mut saved_clock = None;
+        let mut excuse = Excuse::default();
         for logged in recovered.log {
             match logged {
                 Logged::Entry(header, address, data) => {
@@ -62,6 +64,7 @@ impl Broker {
                         entrusted = note.entrusted;
                     }
                     saved_clock = note.clock.or(saved_clock);
+                    excuse = note.excuse.map_or(excuse, Excuse::from_note);
                     if let Some(cluster) = &note.cluster {
                         host.adopt(cluster);
                         noted_version = cluster.version;
@@ -97,9 +100,9 @@ impl Broker {
             }
         }
 
-        let is_blank = replicas.iter().next().is_none();
+        let has_replicas = replicas.iter().next().is_some();
         let mut broker = Broker {
-            witnessing: Witnessing::new(recovered.mark, is_blank, marks),
+            witnessing: Witnessing::new(recovered.mark, has_replicas, excuse, marks),
             hearsay: Default::default(),
             steward: Default::default(),
             usages: Default::default(),

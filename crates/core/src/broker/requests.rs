@@ -6,7 +6,7 @@ use runnel_proto::grants::Grants;
 use runnel_proto::wire::{
     Empty, Hello, NodeStatus, ReplicaStatus, Request, Route, Welcome, event, node_status, request,
 };
-use runnel_proto::{Code, Error, ShardId};
+use runnel_proto::{Code, Error, NodeId, ShardId};
 
 use super::{Broker, guard};
 use crate::host::Connection;
@@ -89,6 +89,7 @@ impl Broker {
                     tracing::warn!("an operator has vouched for this node's disk");
                     self.trust_disk();
                 }
+                self.witnessing.vouch(self.host.now);
                 self.host.clients.send(id, event::Kind::Status(self.status()));
             }
             Some(request::Kind::Salvage(order)) => match self.salvage(&order) {
@@ -180,6 +181,7 @@ impl Broker {
     pub fn status(&self) -> NodeStatus {
         let behind = self.unbuilt_replicas();
         let unknown = self.unknown_nodes().next().map_or(0, |node| node.0);
+        let lacking = self.witnessing.lacking(self.host.now);
         let (state, detail) = match behind {
             _ if !self.host.health.serving => (node_status::State::Waiting, self.why_waiting()),
             0 if unknown != 0 => (
@@ -201,6 +203,11 @@ impl Broker {
                 format!("{behind} replicas are being rebuilt from other nodes"),
             ),
         };
+        let detail = match state {
+            node_status::State::Waiting if !self.witnessing.is_stranded(self.host.now) => detail,
+            _ if lacking.is_empty() => detail,
+            _ => self.why_unwitnessed(&lacking),
+        };
         let sum = |size: fn(&Replica) -> usize| self.replicas.iter().map(size).sum::<usize>() as u64;
         let sizes = [
             ("cached_channels", sum(|replica| replica.state.table.len())),
@@ -210,6 +217,8 @@ impl Broker {
             ("follows", sum(|replica| replica.leader().map_or(0, |leader| leader.follow_count()))),
             ("disk_nearly_full", self.host.health.nearly_full.into()),
             ("clock_error_seconds", self.host.clock.leap_millis().unsigned_abs().div_ceil(1_000)),
+            ("lacking_witnesses", lacking.len() as u64),
+            ("excused_witnesses", self.excused_witnesses() as u64),
             ("refused_tokens", self.host.clients.refused_tokens),
             ("forbidden", self.host.clients.forbidden),
             ("connections", self.host.clients.all.len() as u64),
@@ -237,6 +246,22 @@ impl Broker {
             unread_topics: topics.filter(|topic| topic.unread_channels > 0).collect(),
             ..replica.status()
         }
+    }
+
+    fn why_unwitnessed(&self, lacking: &[NodeId]) -> String {
+        let address = |&node| self.host.cluster.member(node).map_or("?", |member| &member.address);
+        let lacking = lacking.iter().map(address).collect::<Vec<_>>().join(" or ");
+        let why = format!(
+            "confirms no writes, because too few of its disk witnesses record them: bring back {lacking}"
+        );
+        if !self.witnessing.is_stranded(self.host.now) {
+            return why;
+        }
+        format!(
+            "{why}. Its other witnesses were away, and don't count until then. If you are sure that this disk is the \
+             node's latest, and that no copy of it will be restored, run `runnel node vouch {}`",
+            address(&self.host.node),
+        )
     }
 
     fn why_waiting(&self) -> String {

@@ -30,7 +30,11 @@ impl Health {
     pub fn new(cluster: Arc<Cluster>, reports: Vec<Report>) -> Health {
         let (mut states, mut leaders) = (HashMap::new(), HashMap::<_, (_, ReplicaStatus)>::new());
         for status in reports.iter().filter_map(|report| report.status.as_ref().ok()) {
-            states.insert(status.node, status.state());
+            // A node that can confirm no write is of no more use to its shards than one that has not begun to serve.
+            states.insert(
+                status.node,
+                if status.lacks_witnesses() { NodeState::Waiting } else { status.state() },
+            );
             for replica in status.replicas.iter().filter(|replica| replica.role() == ReplicaRole::Leader) {
                 // A deposed leader may not know it yet.
                 if leaders.get(&replica.shard).is_none_or(|(_, other)| other.term < replica.term) {
@@ -75,6 +79,7 @@ impl Health {
                 "state": status.map_or("unreachable", |status| probes::word(status.state())),
                 "detail": status.map_or_else(|why| why, |status| &status.detail),
                 "refuses_sends": status.is_ok_and(|status| status.counters.get("disk_nearly_full") == Some(&1)),
+                "lacks_witnesses": status.is_ok_and(NodeStatus::lacks_witnesses),
                 "replicas": status.ok().map(|status| status.replicas.len()),
                 "leads": leads.get(&member.id).unwrap_or(&0),
                 "lag": lags.get(&member.id),

@@ -54,6 +54,9 @@ pub enum Command {
     ///
     /// Do this only if you know that the disk was not restored, replaced or damaged since the node last
     /// ran. Vouching for an older disk can lose acknowledged messages.
+    ///
+    /// It also releases a node whose only remaining witness has failed. Never restore an earlier copy of that
+    /// node's disk afterwards.
     Vouch {
         /// The waiting node
         #[arg(value_name = "HOST:PORT")]

@@ -34,8 +34,11 @@ struct Node {
 struct Placement<'a> {
     shard: &'a Shard,
     leader: Option<u32>,
-    /// The voters whose nodes answered and don't wait.
+    /// The voters whose nodes answered and can confirm writes.
     serving: Vec<u32>,
+    /// The voters whose nodes run but wait for disk witnesses, if the shard would have a majority with them and has
+    /// none without.
+    waiting: Vec<u32>,
 }
 
 pub async fn status(every_shard: bool, connection: &Connection) -> Result<()> {
@@ -66,9 +69,8 @@ pub async fn status(every_shard: bool, connection: &Connection) -> Result<()> {
 
     let all_shards = || cluster.iter().flat_map(|cluster| &cluster.shards);
     let placements: Vec<Placement> = all_shards().map(|shard| Placement::find(shard, &nodes)).collect();
-    let healthy = cluster.is_some()
-        && nodes.iter().all(|node| node.state() == Some(NodeState::Serving))
-        && placements.iter().all(Placement::is_whole);
+    let healthy =
+        cluster.is_some() && nodes.iter().all(Node::is_serving) && placements.iter().all(Placement::is_whole);
     if connection.json {
         let moving = all_shards().filter(|shard| shard.is_moving());
         let moves =
@@ -138,13 +140,25 @@ async fn newer_description(known: Option<&Cluster>, nodes: &[Node], asker: &Buil
 fn summary(cluster: &Cluster, healthy: bool, placements: &[Placement]) -> String {
     let (control, shards) = placements.split_at(placements.len().min(1));
     let has_control = control.iter().all(|control| control.leader.is_some());
+    let waiting = shards.iter().filter(|placement| !placement.waiting.is_empty());
+    let waiting: Vec<String> = waiting.map(|placement| placement.shard.id.to_string()).collect();
     let state = match shards.iter().filter(|placement| placement.leader.is_none()).count() {
         0 if healthy && cluster.members.len() == 1 => "is healthy, and keeps one copy of each message".into(),
         0 if healthy => "is healthy".into(),
+        0 if !waiting.is_empty() => {
+            format!("takes no sends in {} of its {} shards", waiting.len(), shards.len())
+        }
         0 => "is degraded, but every shard has a leader".into(),
         leaderless => format!("has no leader for {leaderless} of its {} shards", shards.len()),
     };
     let mut text = format!("Cluster {:016x} {state}.", cluster.id);
+    if !waiting.is_empty() {
+        text += &format!(
+            "\nThese shards have a majority running, but take no sends because their nodes wait for disk witnesses: {}. \
+             Each node's detail below says which node to bring back.",
+            waiting.join(", ")
+        );
+    }
     if !has_control {
         text += "\nThe control group has no leader. Messages don't need one, but no topic or member can change, \
                  and nothing is moved or healed.";
@@ -164,8 +178,10 @@ impl Node {
         self.member.as_ref().map(|member| member.id).or(self.status.as_ref().ok().map(|status| status.node))
     }
 
-    fn state(&self) -> Option<NodeState> {
-        self.status.as_ref().ok().map(NodeStatus::state)
+    fn is_serving(&self) -> bool {
+        self.status
+            .as_ref()
+            .is_ok_and(|status| status.state() == NodeState::Serving && !status.lacks_witnesses())
     }
 
     fn leads(&self) -> Option<usize> {
@@ -221,10 +237,19 @@ impl<'a> Placement<'a> {
             .filter(|(_, replica)| replica.shard == shard.id && replica.role() == ReplicaRole::Leader)
             .max_by_key(|(_, replica)| replica.term);
         let voters = leading.map_or(&shard.nodes, |(_, replica)| &replica.voters);
-        let serving = statuses()
-            .filter(|status| voters.contains(&status.node) && status.state() != NodeState::Waiting)
-            .map(|status| status.node);
-        Placement { shard, leader: leading.map(|(node, _)| node), serving: serving.collect() }
+        let running = statuses().filter(|status| voters.contains(&status.node));
+        let (mut serving, mut waiting) = (Vec::new(), Vec::new());
+        for status in running {
+            match status.state() == NodeState::Waiting || status.lacks_witnesses() {
+                true => waiting.push(status.node),
+                false => serving.push(status.node),
+            }
+        }
+        let is_majority = |count: usize| 2 * count > voters.len();
+        if is_majority(serving.len()) || !is_majority(serving.len() + waiting.len()) {
+            waiting.clear();
+        }
+        Placement { shard, leader: leading.map(|(node, _)| node), serving, waiting }
     }
 
     /// A move adds a voter before it takes one away, so a planned one leaves a shard whole throughout.
@@ -247,12 +272,19 @@ impl<'a> Placement<'a> {
     }
 
     fn json(&self) -> Value {
-        json!({ "shard": self.shard.id, "leader": self.leader, "nodes": self.shard.nodes, "serving": self.serving })
+        json!({
+            "shard": self.shard.id,
+            "leader": self.leader,
+            "nodes": self.shard.nodes,
+            "serving": self.serving,
+            "waiting": self.waiting,
+        })
     }
 }
 
 pub fn state_in_words(status: &NodeStatus) -> &'static str {
     match status.state() {
+        NodeState::Serving | NodeState::CatchingUp if status.lacks_witnesses() => "short of witnesses",
         NodeState::Serving => "serving",
         NodeState::Waiting => "waiting",
         NodeState::CatchingUp => "catching up",

@@ -92,8 +92,13 @@ impl Look {
         if moving > 0 {
             return Err(format!("{moving} shards are being moved"));
         }
-        if let Some(status) = statuses.iter().find(|status| status.state() != NodeState::Serving) {
+        if let Some(status) =
+            statuses.iter().find(|it| it.state() != NodeState::Serving || it.lacks_witnesses())
+        {
             return Err(format!("node {}: {}", status.node, printable(status.detail.as_bytes())));
+        }
+        if let Some(status) = statuses.iter().find(|status| status.has_excused_witnesses()) {
+            return Err(format!("node {} still depends on half of its disk witnesses", status.node));
         }
         if !cluster.is_at_rest() || statuses.iter().any(|status| status.cluster_version != cluster.version) {
             return Err("the cluster's description is still changing".into());

@@ -162,6 +162,48 @@ async fn with_one_of_three_away_a_restarted_node_waits_says_why_and_is_freed_by_
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn with_one_of_three_away_for_long_the_others_restart_unaided() {
+    let mut cluster = Cluster::start(3);
+    let (running, away) = ([1, 2].map(NodeId), NodeId(3));
+    let client = cluster.client().await;
+    let mut ledger = Ledger::new(&client, "chat").await;
+    cluster.kill(away).unwrap();
+    for node in running {
+        until("the absent witness is excused", async || cluster.status(node).await.has_excused_witnesses())
+            .await;
+    }
+    for node in running {
+        ledger.write(&client).await;
+        cluster.restart(node).unwrap();
+        ledger.verify(&client).await;
+    }
+    cluster.start_node(away).unwrap();
+    cluster.run("cluster wait").await.ok();
+    cluster.kill(running[0]).unwrap();
+    ledger.write(&client).await;
+    ledger.verify(&client).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn status_names_the_shards_whose_majority_lacks_witnesses() {
+    let mut cluster = Cluster::start_sharded(5, 10, 0);
+    let description = cluster.description().await;
+    let (running, away) = ([1, 2].map(NodeId), [3, 4, 5].map(NodeId));
+    away.into_iter().for_each(|node| cluster.kill(node).unwrap());
+    let shards = description.shards[1..].iter().filter(|shard| running.iter().all(|&node| shard.is_on(node)));
+    let shards: Vec<String> = shards.map(|shard| shard.id.to_string()).collect();
+    assert!(!shards.is_empty());
+
+    let named = format!("wait for disk witnesses: {}.", shards.join(", "));
+    until("status names them", async || cluster.run("cluster status").await.ok().contains(&named)).await;
+    let detail = cluster.status(running[0]).await.detail;
+    assert!(detail.contains(&format!("bring back {}", cluster.address(away[0]))), "{detail}");
+    cluster.start_node(away[0]).unwrap();
+    cluster.start_node(away[1]).unwrap();
+    until("they serve again", async || !cluster.run("cluster status").await.ok().contains("witnesses")).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_single_node_says_that_it_keeps_one_copy_and_keeps_it_through_a_crash() {
     let mut cluster = Cluster::start(1);
     let log = std::fs::read_to_string(cluster.log(NodeId(1))).unwrap();

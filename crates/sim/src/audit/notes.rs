@@ -34,17 +34,24 @@ pub struct Contents {
     /// The last that it has.
     pub description: Cluster,
     pub replicas: Vec<(ShardId, ReplicaId)>,
+    /// The excused witnesses that the disk may start without.
+    pub excused: Vec<u32>,
 }
 
 impl Contents {
     pub fn of(appends: &[Logged], given: &Cluster) -> Contents {
         let (mut description, mut replicas) = (given.clone(), BTreeMap::new());
+        let mut excused = Vec::new();
         for note in decode(appends) {
+            if let Some(excuse) = note.excuse {
+                excused = if excuse.is_granted { excuse.witnesses } else { Vec::new() };
+            }
             replicas.extend(note.replicas.iter().map(|it| (ShardId(it.shard), ReplicaId(it.replica))));
             description = note.cluster.filter(|it| it.version > description.version).unwrap_or(description);
         }
         Contents {
             description,
+            excused,
             replicas: replicas.into_iter().filter(|(_, replica)| replica.0 != 0).collect(),
         }
     }

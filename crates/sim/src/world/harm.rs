@@ -104,9 +104,13 @@ impl World {
         let Some((drive, disk, given)) = self.node(id).copy.clone() else { return false };
         let Some((mark, contents)) = self.older(id, &drive, &given) else { return false };
         let then = contents.description.member(id).map(|member| member.witnesses.clone());
+        let has_excuse = !contents.excused.is_empty();
         let Some(bad) = self.can_be_found_out(id, mark, contents).filter(|_| self.may_harm()) else {
             return false;
         };
+        if has_excuse {
+            self.coverage.reach("rollbacks_to_an_excuse");
+        }
         if self.cluster.member(id).is_some_and(|now| Some(&now.witnesses) != then.as_ref()) {
             self.coverage.reach("rollbacks_past_new_witnesses");
         }
@@ -159,7 +163,10 @@ impl World {
 
     /// Vouches for the disk of a node that waits for its witnesses, if the disk is in truth good.
     pub fn vouch(&mut self, id: NodeId) {
-        if !self.is_bad(id) && self.status(id).is_some_and(|status| status.state() == State::Waiting) {
+        let has_excuse = self.gauge(id, "excused_witnesses") > 0;
+        let is_waiting = self.status(id).is_some_and(|status| status.state() == State::Waiting);
+        if !self.is_bad(id) && (is_waiting || has_excuse && self.gauge(id, "lacking_witnesses") > 0) {
+            self.node(id).is_released |= has_excuse;
             self.coverage.reach("disks_vouched_for");
             self.ask_once(id, request::Kind::Vouch(Empty {}));
         }
@@ -183,9 +190,13 @@ impl World {
     /// confirmed long enough before the node's last confirmed write, or so many of its witnesses are running
     /// and have heard a later mark that it can't start without meeting one, whichever description it goes by.
     fn can_be_found_out(&self, id: NodeId, mark: Mark, contents: Contents) -> Option<BadDisk> {
-        let (Contents { description, replicas }, known) = (contents, &self.audit.descriptions);
+        let (Contents { description, replicas, excused }, known) = (contents, &self.audit.descriptions);
         // A disk from the time when the node was alone asks nobody.
         let member = description.member(id).filter(|member| !member.witnesses.is_empty())?;
+        // An operator who overrides an excuse undertakes not to restore a copy that has it.
+        if !excused.is_empty() && self.nodes[id.0 as usize - 1].is_released {
+            return None;
+        }
         // Nobody rebuilds a removed node's disk, so one that was emptied stays a bad one beside this.
         if member.witness_ids().any(|witness| self.nodes[witness.0 as usize - 1].has_forgotten) {
             return None;
@@ -198,7 +209,10 @@ impl World {
         };
         let present = self.cluster.member(id).into_iter().flat_map(witness_lists);
         let mut lists = present.chain(known.former_witnesses(id, description.version));
-        let is_heard = lists.all(|list| list.iter().filter(knows).count() >= list.len().div_ceil(2));
+        let is_heard = lists.all(|list| {
+            let is_one_asked = list.is_empty() || list.iter().filter(knows).any(|it| !excused.contains(it));
+            list.iter().filter(knows).count() >= list.len().div_ceil(2) && is_one_asked
+        });
         let old = BadDisk {
             must_go: true,
             is_forgotten: replicas.is_empty() || known.was_given_up(id, description.version),

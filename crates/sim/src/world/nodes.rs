@@ -62,6 +62,8 @@ pub struct Node {
     pub is_new: bool,
     /// Its disk was emptied, and it has not been a whole member since.
     pub has_forgotten: bool,
+    /// An operator has vouched for it while it had excused witnesses, which may have overridden the excuse.
+    pub is_released: bool,
     /// Its disk is a [backup](super::Backup).
     pub is_restored: bool,
     pub drive: Drive,
@@ -124,6 +126,7 @@ impl Node {
             given: Cluster::default(),
             is_new: false,
             has_forgotten: false,
+            is_released: false,
             is_restored: false,
             drive: Drive::new(chance.number()),
             disk: chance.number(),
@@ -355,11 +358,12 @@ impl World {
         self.node_ids().into_iter().filter_map(claim).max().map(|(_, node)| node)
     }
 
-    /// Whether every member that has a machine serves with all of its replicas voting, and every shard has a leader.
+    /// Whether every member that has a machine serves with all of its replicas voting and no witness excused, and
+    /// every shard has a leader.
     pub fn is_whole(&self) -> bool {
-        self.member_ids()
-            .into_iter()
-            .all(|node| self.process(node).is_some_and(|process| process.broker.is_whole()))
+        let is_whole =
+            |process: &Process| process.broker.is_whole() && process.broker.excused_witnesses() == 0;
+        self.member_ids().into_iter().all(|node| self.process(node).is_some_and(is_whole))
             && (0..=self.setup.shards).all(|shard| self.leader(ShardId(shard)).is_some())
     }
 

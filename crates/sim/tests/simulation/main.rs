@@ -1,6 +1,7 @@
 //! Seeds drawn at random, and scripts of the cases that have broken this broker or others.
 
 mod cast;
+mod excuses;
 mod found_here;
 mod found_in_moves;
 mod known_elsewhere;

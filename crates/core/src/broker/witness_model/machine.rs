@@ -6,6 +6,7 @@ use runnel_proto::wire::Cluster;
 
 use crate::broker::{Broker, Start};
 use crate::config::{BEAT, Config, Instant};
+use crate::excuse::Stage;
 use crate::message::Address;
 use crate::notes::Note;
 use crate::peer::{Item, Kind};
@@ -23,12 +24,14 @@ pub struct Disk {
     pub replicas: Vec<u64>,
     /// The numbers of the writes that it has, or had until it deleted their replicas.
     pub writes: Vec<usize>,
+    /// The excused witnesses, if it may start without them.
+    pub may_skip: Vec<NodeId>,
 }
 
 impl Disk {
     pub fn empty(given: &Cluster) -> Disk {
         let (notes, mark, replicas, writes) = Default::default();
-        Disk { given: given.clone(), notes, mark, replicas, writes }
+        Disk { given: given.clone(), notes, mark, replicas, writes, may_skip: Vec::new() }
     }
 }
 
@@ -99,10 +102,26 @@ impl Machine {
         if self.notes.0.len() > self.disk.notes.len() && self.broker.distrust().is_none() {
             self.disk.notes.extend_from_slice(&self.notes.0[self.disk.notes.len()..]);
             (self.disk.mark, self.disk.replicas) = (self.broker.mark(), self.replicas());
+            let excuse = self.broker.witnessing.excuse();
+            self.disk.may_skip =
+                if excuse.stage == Stage::Granted { excuse.witnesses.clone() } else { Vec::new() };
             self.disk.writes.append(&mut self.unsynced);
             self.broker.handle_done(Done::Synced(Address(self.notes.0.len() as u64 + 1), self.disk.mark));
             self.flush();
         }
+    }
+
+    /// Lets the node reconsider which witnesses it excuses, as it does at every tick.
+    pub fn review_excuse(&mut self) {
+        self.broker.witnessing.review_excuse(self.broker.host.now, self.broker.host.config.excuse_after);
+        self.flush();
+    }
+
+    /// Lets so much time pass that every witness is absent until it answers again.
+    pub fn wait(&mut self) {
+        self.review_excuse();
+        self.broker.host.now += self.broker.host.config.excuse_after;
+        self.broker.ticks.put_off(self.broker.host.now + BEAT);
     }
 
     /// The ids of its replicas.

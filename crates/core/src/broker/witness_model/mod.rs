@@ -1,4 +1,4 @@
-//! One node's disk is wiped and rolled back at random, among witnesses that restart and change.
+//! One node's disk is wiped and rolled back at random, among witnesses that restart, change and are excused.
 //!
 //! The brokers and the control group's review are the real ones. Raft is left out, so that histories are
 //! cheap, and beats and descriptions come late, twice or never. A disk must not begin a run with its replicas
@@ -8,7 +8,7 @@ mod machine;
 mod steps;
 mod world;
 
-use steps::{LEAP, PHRASES, RETURN_FROM_THE_DEAD, Step};
+use steps::{EXCUSING, LEAP, PHRASES, RETURN_FROM_THE_DEAD, Step};
 use world::World;
 
 /// The same numbers for the same seed.
@@ -32,15 +32,17 @@ impl Chance {
 }
 
 const PHRASES_IN_A_HISTORY: usize = 40;
+const SIZES: &[usize] = &[4, 5, 6, 8, 8, 8];
 
-/// Gives how many writes were witnessed, how many changes of witnesses ended, and how many disks were found out.
-fn play(seed: u64) -> [usize; 3] {
+/// Counts the writes that were witnessed, the changes of witnesses that ended, the disks that were found out, and
+/// the starts without excused witnesses.
+fn play(seed: u64, sizes: &[usize], phrases: &[&[Step]]) -> [usize; 4] {
     let mut chance = Chance::new(seed);
     // Each history has its own mix, and does without some phrases altogether.
-    let mut mix = PHRASES[..2].to_vec();
-    PHRASES.into_iter().for_each(|phrase| mix.extend([phrase].repeat([0, 1, 1, 3][chance.below(4)])));
-    let (steps, disorder) = (PHRASES.concat(), 8 << chance.below(3));
-    let mut world = World::new(seed, Chance(chance.below(usize::MAX) as u64));
+    let mut mix = phrases[..2].to_vec();
+    phrases.iter().for_each(|&phrase| mix.extend([phrase].repeat([0, 1, 1, 3][chance.below(4)])));
+    let (steps, disorder) = (phrases.concat(), 8 << chance.below(3));
+    let mut world = World::new(seed, sizes, Chance(chance.below(usize::MAX) as u64));
     for _ in 0..PHRASES_IN_A_HISTORY {
         for &step in mix[chance.below(mix.len())] {
             if chance.below(disorder) == 0 {
@@ -54,18 +56,31 @@ fn play(seed: u64) -> [usize; 3] {
     world.reached()
 }
 
+/// Plays many histories. Gives their number, and the sums of what [`play`] counts.
+fn play_many(sizes: &[usize], phrases: &[&[Step]]) -> (usize, [usize; 4]) {
+    let seeds = std::env::var("WITNESS_SEEDS").map_or(2_000, |seeds| seeds.parse().expect("it is a number"));
+    let histories = (0..seeds).map(|seed| play(seed, sizes, phrases));
+    let reached = histories.fold([0; 4], |sum, one| std::array::from_fn(|at| sum[at] + one[at]));
+    println!("writes witnessed, changes ended, disks found out and excused starts: {reached:?}");
+    (seeds as usize, reached)
+}
+
 #[test]
 fn no_disk_that_lacks_a_witnessed_write_begins_a_run() {
-    let seeds = std::env::var("WITNESS_SEEDS").map_or(2_000, |seeds| seeds.parse().expect("it is a number"));
-    let reached = (0..seeds).map(play).fold([0; 3], |sum, one| std::array::from_fn(|at| sum[at] + one[at]));
-    println!("writes witnessed, changes ended and disks found out: {reached:?}");
-    assert!(reached.iter().all(|&count| count as u64 > seeds / 4), "{reached:?}");
+    let (seeds, reached) = play_many(SIZES, &PHRASES);
+    assert!(reached[..3].iter().all(|&count| count > seeds / 4), "{reached:?}");
+}
+
+#[test]
+fn no_disk_that_lacks_a_witnessed_write_begins_a_run_by_excusing_witnesses() {
+    let (seeds, [witnessed, _, found_out, excused_starts]) = play_many(&[3, 3, 5, 8], &EXCUSING);
+    assert!(witnessed.min(found_out).min(excused_starts) > seeds / 4);
 }
 
 /// For what is too long to come about by chance. The seeds still choose the cluster, and each step's particulars.
 fn tell(story: &[&[Step]]) {
     for seed in 0..500 {
-        let mut world = World::new(seed, Chance::new(seed));
+        let mut world = World::new(seed, SIZES, Chance::new(seed));
         story.concat().into_iter().for_each(|step| world.take(step));
     }
 }

@@ -16,6 +16,12 @@ pub enum Step {
     Narrow,
     /// It reaches those that know of no later mark and no later description than it has.
     Evade,
+    /// It reaches just the witnesses that the latest copy with an excuse can start without.
+    Neglected,
+    /// So much time passes that the witnesses which it does not hear from next are absent.
+    Wait,
+    /// It takes the next step in excusing witnesses, or in recalling the excuse.
+    Excuse,
     /// Its disk syncs, and nobody hears.
     Sync,
     /// A beat is sent and held up.
@@ -47,6 +53,8 @@ pub enum Step {
     Undo,
     /// To one that lacks a witnessed write, and mostly the one with the highest mark.
     Betray,
+    /// To one that has been granted an excuse, and it reaches the witnesses that this one relies on.
+    Exploit,
     /// It gets back the disk that it had before that.
     Return,
 }
@@ -69,6 +77,30 @@ pub const PHRASES: [&[Step]; 16] = [
     &[RollBack, Update, Evade, Talk, Talk],
     &[Betray, Tell, Evade, Talk, Return],
     &[Cut, Delay, Talk, Deliver, Deliver],
+];
+
+/// Phrases in which the node excuses half of its witnesses, and a copy from that time comes back later.
+pub const EXCUSING: [&[Step]; 14] = [
+    &[
+        Mend, Talk, Talk, Talk, Talk, Excuse, Talk, Excuse, Narrow, Wait, Talk, Excuse, Sync, Talk, Excuse,
+        Sync,
+    ],
+    &[Neglected, Talk, Talk, Excuse, Talk, Excuse, Write, Talk, Talk, Exploit, Talk, Return],
+    &[
+        Mend, Talk, Talk, Talk, Talk, Narrow, Wait, Talk, Excuse, Sync, Excuse, Sync, Undo, Undo, Mend,
+        Whisper,
+    ],
+    &[Mend, Talk, Excuse, Sync, Talk, Excuse, Sync],
+    &[Neglected, Talk, Talk, Excuse, Sync, Restart, Mend, Whisper, RestartOthers],
+    &[Exploit, Talk, Talk, Talk, Write, Talk, Talk],
+    &[Exploit, Whisper, Undo, Undo, Mend, Whisper, RestartOthers],
+    &[Wipe, Mend, Whisper, RestartOthers, Neglected, Talk, Talk, Write, Talk, Talk, Exploit, Talk, Return],
+    &[Exploit, Whisper, Wipe, Mend, Talk, Talk, Talk, Neglected, Write, Talk, Talk, Exploit, Talk, Return],
+    &[Neglected, Wait, Talk, Excuse, Sync, Talk, Excuse, Sync, Write, Talk, Talk],
+    PHRASES[1],
+    PHRASES[3],
+    PHRASES[5],
+    PHRASES[6],
 ];
 
 const WORK: &[Step] = &[Evade, Talk, Talk, Talk, Talk, Write, Talk, Talk];

@@ -44,6 +44,8 @@ pub struct World {
     starts: u64,
     has_begun: bool,
     found_out: usize,
+    /// Counts the runs that began without the answer of any excused witness.
+    excused_starts: usize,
     story: Vec<String>,
 }
 
@@ -52,8 +54,9 @@ fn node_at(at: usize) -> NodeId {
 }
 
 impl World {
-    pub fn new(seed: u64, mut chance: Chance) -> World {
-        let count = [4, 5, 6, 8, 8, 8][chance.below(6)];
+    /// The cluster has one of `sizes`.
+    pub fn new(seed: u64, sizes: &[usize], mut chance: Chance) -> World {
+        let count = sizes[chance.below(sizes.len())];
         let founder = |at| Member { address: format!("node:{at}"), ..Member::default() };
         let mut cluster = control::found(1, (0..count).map(founder).collect(), [1, 1, 3, 6][chance.below(4)]);
         // Uneven zones leave a node with fewer.
@@ -75,6 +78,7 @@ impl World {
             starts: 0,
             has_begun: false,
             found_out: 0,
+            excused_starts: 0,
             story: Vec::new(),
         }
     }
@@ -103,6 +107,13 @@ impl World {
                 };
                 self.reachable = self.witnesses().into_iter().filter(is_harmless).collect();
             }
+            Step::Neglected => {
+                if let Some(copy) = self.copies.iter().rfind(|copy| !copy.may_skip.is_empty()) {
+                    self.reachable = copy.may_skip.iter().map(|node| node.0 as usize - 1).collect();
+                }
+            }
+            Step::Wait => self.machines[0].wait(),
+            Step::Excuse => self.machines[0].review_excuse(),
             Step::Sync => self.sync(),
             Step::Update => self.deliver(1, 0, Kind::Cluster(self.cluster().clone())),
             Step::Delay => {
@@ -171,15 +182,27 @@ impl World {
                     self.start(0, copy);
                 }
             }
+            Step::Exploit => {
+                let copies: Vec<&Disk> =
+                    self.copies.iter().filter(|copy| !copy.may_skip.is_empty()).collect();
+                if !copies.is_empty() {
+                    let copy = copies[self.chance.recent(copies.len())].clone();
+                    self.put_by = Some(self.machines[0].disk.clone());
+                    self.start(0, copy);
+                    let is_relied_on =
+                        |&at: &usize| !self.machines[0].broker.witnessing.has_excused(node_at(at));
+                    self.reachable = self.witnesses().into_iter().filter(is_relied_on).collect();
+                }
+            }
             Step::Return => self.put_by.take().into_iter().for_each(|disk| self.start(0, disk)),
         }
         self.tell_story(step);
     }
 
-    pub fn reached(&self) -> [usize; 3] {
+    pub fn reached(&self) -> [usize; 4] {
         let ends = |pair: &&[Cluster]| pair[0].members[0].next_witnesses == pair[1].members[0].witnesses;
         let witnessed = self.writes.iter().filter(|write| write.is_witnessed).count();
-        [witnessed, self.descriptions.windows(2).filter(ends).count(), self.found_out]
+        [witnessed, self.descriptions.windows(2).filter(ends).count(), self.found_out, self.excused_starts]
     }
 
     fn cluster(&self) -> &Cluster {
@@ -314,6 +337,9 @@ impl World {
         if !witnessing.has_begun() || std::mem::replace(&mut self.has_begun, true) {
             return;
         }
+        let excused = &witnessing.excuse().witnesses;
+        self.excused_starts +=
+            usize::from(!excused.is_empty() && !excused.iter().any(|&it| witnessing.has_answered(it)));
         // Witnesses that have not heard of its being given up may let it begin, with replicas that no shard has.
         let is_uninformed = node.broker.cluster().version <= self.given_up;
         let Some(birth) = replicas.iter().map(|id| self.births[id]).min() else { return };
@@ -334,11 +360,12 @@ impl World {
             (&self.machines[0], &self.cluster().members[0]);
         let Mark { run, writes } = node.disk.mark;
         self.story.push(format!(
-            "{step:?}: disk at {run}.{writes} with {} replicas, goes by version {}, reaches {:?}; \
+            "{step:?}: disk at {run}.{writes} with {} replicas, goes by version {}, reaches {:?}, {:?}; \
              version {} has {witnesses:?} {next_witnesses:?}, dead: {dead}",
             node.replicas().len(),
             node.broker.cluster().version,
             self.reachable.iter().map(|at| at + 1).collect::<Vec<_>>(),
+            node.broker.witnessing.excuse(),
             self.cluster().version,
         ));
     }
