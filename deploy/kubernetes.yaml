@@ -34,7 +34,7 @@ spec:
   serviceName: runnel
   # Never lower this before the highest pod's node has been removed with `runnel node remove`.
   replicas: 3
-  # Founders wait for each other, and so do nodes that all restart at once.
+  # Founders all wait for `runnel cluster init`, and nodes that restart at once wait for each other.
   podManagementPolicy: Parallel
   # Time to catch up and take its shards back, before an upgrade stops the next pod.
   minReadySeconds: 30
@@ -77,9 +77,6 @@ spec:
           image: registry.example.com/runnel:0.1.0
           command: [start-pod]
           env:
-            # Set it to "0" once the cluster exists, and never back.
-            - name: FOUNDERS
-              value: "3"
             # Fixed at founding: four for each node that the cluster may ever have.
             - name: RUNNEL_SHARDS
               value: "120"

@@ -37,6 +37,7 @@ When you add an entry, add one line for it under its subject.
 - [135](135-a-model-of-the-witnesses.md) A small model that tests the disk witnesses with disks that have several different pasts.
 - [210](210-excusing-absent-witnesses.md) A node excuses its absent disk witnesses by itself, so that it can restart while another node or a zone is down.
 - [211](211-a-majority-without-witnesses.md) Why a shard whose majority lacks disk witnesses must wait, and how status names it.
+- [212](212-founding-on-an-order.md) `runnel cluster init` founds a cluster, which can then grow with no restart.
 
 ## Storage
 

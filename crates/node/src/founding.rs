@@ -1,6 +1,7 @@
 //! How a node with an empty disk finds its cluster, joins one, or helps to found one.
 //!
-//! The first of the peers founds the cluster, and only when every one of them says that it has none.
+//! A node with `--join` only waits, until it finds its cluster or an operator [founds one](crate::init). With `--peers`,
+//! the first of the peers founds the cluster, and only when every one of them says that it has none.
 //! The description names each founder's disk. So a node that is wiped later is told of the cluster by
 //! any other, sees that its disk is not the one named, and can never found it a second time.
 //!
@@ -33,6 +34,8 @@ const LISTEN_FIRST: Duration = Duration::from_millis(500);
 /// A joiner prefers the cluster that it has named, and gives that so long to answer.
 const NAMED_FIRST: Duration = Duration::from_secs(2);
 
+const INIT_HINT: &str = "If the cluster has never existed, found it with `runnel cluster init`";
+
 /// What a node looks for.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Aim {
@@ -52,6 +55,8 @@ struct Search<'a> {
     newest: Option<Cluster>,
     /// From a member that has called this node.
     offered: &'a Mutex<Option<Cluster>>,
+    /// Some member has passed its request to join on to the control group.
+    is_heeded: bool,
     /// What it waits for, in words.
     trouble: String,
 }
@@ -68,7 +73,15 @@ pub fn find_cluster(
 ) -> Result<Option<Cluster>, Error> {
     let is_founder = aim == Aim::Belong && config.join.is_empty();
     let peers = if is_founder { config.peers.clone() } else { Vec::new() };
-    let own = &Greeting { disk, peers, zone: config.zone.clone(), ..Greeting::default() };
+    let own = &Greeting {
+        disk,
+        peers,
+        address: config.address().clone(),
+        zone: config.zone.clone(),
+        join: config.join.clone(),
+        shards: config.shards,
+        ..Greeting::default()
+    };
     let (done, offered, own_ip) = (AtomicBool::new(false), &Mutex::new(None), listener.local_addr()?.ip());
     let (admit, nodes) = crossbeam_channel::unbounded();
     // Callers are answered one at a time, so strangers must not get that far.
@@ -97,8 +110,8 @@ pub fn find_cluster(
             }
         });
         let (started, trouble) = (Instant::now(), String::new());
-        let found =
-            Search { config, own, own_ip, aim, started, newest, offered, trouble }.run(is_founder, stop);
+        let found = Search { config, own, own_ip, aim, started, newest, offered, is_heeded: false, trouble }
+            .run(is_founder, stop);
         done.store(true, Ordering::Relaxed);
         found
     })
@@ -133,9 +146,11 @@ impl Search<'_> {
     fn take_offer(&mut self) -> Option<Cluster> {
         let offer = self.offered.lock().take().filter(|offer| self.own_member(offer).is_some())?;
         let names_one = !self.config.join.is_empty() && self.config.named().next().is_some();
+        // Only the founding of a new cluster can have named this disk.
+        let names_this_disk = self.own.disk != 0 && self.own_member(&offer)?.founding_disk == self.own.disk;
         let is_welcome = match &self.newest {
             Some(newest) => offer.id == newest.id && offer.version >= newest.version,
-            None => !names_one || self.started.elapsed() >= NAMED_FIRST,
+            None => names_this_disk || !names_one || self.started.elapsed() >= NAMED_FIRST,
         };
         is_welcome.then_some(offer)
     }
@@ -197,21 +212,25 @@ impl Search<'_> {
         let members = self.newest.iter().flat_map(|cluster| &cluster.members).map(|member| &member.address);
         let leads: Vec<&String> = self.config.named().chain(members).collect();
         let Some(lead) = leads.get(round % leads.len().max(1)).map(|lead| lead.to_string()) else {
-            self.trouble = "--join names no other node; waiting to be called by a member".into();
+            self.trouble =
+                format!("--join names no other node; waiting to be called by a member. {INIT_HINT}");
             return Ok(None);
         };
         let joins = self.newest.as_ref().filter(|_| self.aim == Aim::Belong).map_or(0, |cluster| cluster.id);
-        let request = Greeting { joins, address: self.config.address().clone(), ..self.own.clone() };
+        let request = Greeting { joins, ..self.own.clone() };
         // One name may stand for all the nodes, this one among them.
         let resolved: Vec<_> = lead.to_socket_addrs().into_iter().flatten().collect();
         let pick = resolved.get(rand::random_range(0..resolved.len().max(1)));
         let why = match self.ask(&pick.map_or(lead.clone(), ToString::to_string), &request)? {
-            Ok(Greeting { cluster: Some(cluster), .. }) => return self.consider(cluster),
+            Ok(Greeting { cluster: Some(cluster), admits, .. }) => {
+                self.is_heeded |= admits;
+                return self.consider(cluster);
+            }
             Ok(_) => "it is in none yet".into(),
             Err(error) => error.to_string(),
         };
         if self.newest.is_none() {
-            self.trouble = format!("waiting to hear of the cluster; {lead}: {why}");
+            self.trouble = format!("waiting to hear of the cluster; {lead}: {why}. {INIT_HINT}");
         }
         Ok(None)
     }
@@ -237,7 +256,7 @@ impl Search<'_> {
         }
         self.trouble =
             format!("waiting for the control group of cluster {:016x} to admit this node", cluster.id);
-        if let Some(remedy) = growth::remedy(&cluster, self.config.address()) {
+        if let Some(remedy) = growth::remedy(&cluster, self.config.address()).filter(|_| !self.is_heeded) {
             self.trouble += &format!(". {remedy}");
         }
         self.newest = Some(cluster);

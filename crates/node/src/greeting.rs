@@ -62,11 +62,29 @@ pub struct Greeting {
     pub oldest: u32,
     #[prost(uint32, tag = "15")]
     pub newest: u32,
+    /// From a node that is still looking, for `runnel cluster init`: its `--join` and its `--shards`.
+    #[prost(string, repeated, tag = "80")]
+    pub join: Vec<String>,
+    #[prost(uint32, optional, tag = "81")]
+    pub shards: Option<u32>,
+    /// From a member: it passes every request to join on to the control group.
+    #[prost(bool, tag = "82")]
+    pub admits: bool,
 }
 
 impl Greeting {
     /// Greets a node on a connection of its own, and blocks for the reply.
     pub fn ask(&self, from: IpAddr, to: &str, credentials: Option<&Credentials>) -> io::Result<Greeting> {
+        Ok(self.call(from, to, credentials)?.1)
+    }
+
+    /// Like [`Self::ask`], but keeps the connection open.
+    pub fn call(
+        &self,
+        from: IpAddr,
+        to: &str,
+        credentials: Option<&Credentials>,
+    ) -> io::Result<(Line, Greeting)> {
         let mut line = link::call(from, to, credentials)?;
         line.stream.set_read_timeout(Some(PATIENCE))?;
         line.send(&[&Caller::Node.preamble()[..], &self.to_frame()].concat())?;
@@ -78,7 +96,7 @@ impl Greeting {
             Err(error) if credentials.is_some() && error.kind() == io::ErrorKind::InvalidData => {
                 Err(runnel_tls::explain(error))
             }
-            answer => answer,
+            answer => Ok((line, answer?)),
         }
     }
 

@@ -1,5 +1,8 @@
 //! Why a cluster can't be founded twice: it does not outgrow its founders while they could do it again.
 //!
+//! This restricts only a cluster that founded itself, from `--peers` or as a single node. One that an operator has
+//! [founded](crate::init) has `--join` on every founder from the start.
+//!
 //! Founders that have all lost their disks, and hear from nobody, can't tell that from a first start. But it takes
 //! every one of them to found, and one with `--join` takes no part. So until one has that flag, the cluster stays so
 //! small that each shard has most of its replicas on founders, and to lose them all is to lose the shards too.

@@ -12,6 +12,7 @@ mod engine;
 mod founding;
 mod greeting;
 mod growth;
+mod init;
 mod limits;
 mod link;
 mod lobby;
@@ -37,6 +38,7 @@ use runnel_store::{Folder, Identity};
 
 pub use config::Config;
 use founding::Aim;
+pub use init::{InitError, init};
 pub use limits::{Limits, Sockets};
 use membership::Membership;
 pub use vitals::{Phase, Vitals};

@@ -59,6 +59,7 @@ pub fn run(args: Args) -> Result<()> {
         addresses: free_addresses(&args)?,
         http: http_addresses(&args)?,
         data: args.data.as_deref().map(path::absolute).transpose()?,
+        uses_init: true,
         ..Options::new(&broker, 1)?
     })?;
     if !wait_until_whole(&mut cluster, &stop)? {
@@ -110,6 +111,7 @@ fn wait_until_whole(cluster: &mut LocalCluster, stop: &AtomicBool) -> Result<boo
         if let Some(&(node, status)) = cluster.exited()?.first() {
             bail!("node {node} ended with {status}:\n{}", cluster.log_tail(node));
         }
+        cluster.init_if_new()?;
         let Some(reason) = Survey::take(cluster.addresses()).unready() else { return Ok(true) };
         if last_word.elapsed() >= SLOW_START {
             say!("Still starting: {reason}")?;
@@ -182,11 +184,10 @@ fn watch(cluster: &mut LocalCluster, program: &str, stop: &AtomicBool) -> Result
 
 /// The flags would do as well, but with forty peers they fill the screen.
 fn write_settings(cluster: &LocalCluster, node: NodeId) -> Result<()> {
-    let peers = cluster.addresses().iter().map(SocketAddr::to_string);
     let settings = Settings {
         listen: Some(cluster.address(node).to_string()),
         data: Some(cluster.folder(node)),
-        peers: if peers.len() > 1 { peers.collect() } else { vec![] },
+        join: cluster.addresses().iter().map(SocketAddr::to_string).collect(),
         http: cluster.http(node).map(|address| address.to_string()),
         ..Settings::default()
     };

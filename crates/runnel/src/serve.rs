@@ -52,12 +52,12 @@ pub struct Settings {
     /// The node's folder, which is created if it is missing
     #[arg(long, env = "RUNNEL_DATA", value_name = "DIR")]
     pub data: Option<PathBuf>,
-    /// All founding nodes, this one included, in the same order on each. Without it or --join
-    /// the node is a cluster of one
+    /// Instead of --join: all founding nodes, this one included, in the same order on each. They found a cluster by
+    /// themselves, but one must be restarted with --join before it can grow. Without either flag the node is a cluster of one
     #[arg(long, env = "RUNNEL_PEERS", value_name = "A,B,C", value_delimiter = ',')]
     pub peers: Vec<String>,
-    /// One or more nodes of a running cluster, of which this one is to be a member. It never founds one.
-    /// A founder must be restarted with this before the cluster can outgrow its founders
+    /// One or more nodes of the cluster of which this one is to be a member. If that cluster is new, name all of its
+    /// first nodes, and then run `runnel cluster init` once
     #[arg(long, env = "RUNNEL_JOIN", value_name = "A,B", value_delimiter = ',')]
     pub join: Vec<String>,
     /// The rack or availability zone. A shard's replicas are kept in different ones

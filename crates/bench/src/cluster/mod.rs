@@ -63,6 +63,9 @@ pub struct Options {
     pub tls: bool,
     /// With TLS, this process reaches them with a node's certificate, and so needs no access token.
     pub as_node: bool,
+    /// The founders get `--join`, and `runnel cluster init` founds the cluster, so that it can grow with no restart.
+    /// Otherwise they found it by themselves.
+    pub uses_init: bool,
 }
 
 impl Options {
@@ -80,6 +83,7 @@ impl Options {
             cores: vec![],
             tls: false,
             as_node: false,
+            uses_init: false,
         })
     }
 }
@@ -92,6 +96,8 @@ pub struct LocalCluster {
     founders: usize,
     /// The founders that are started with `--join` by now.
     switched: BTreeSet<NodeId>,
+    /// The founders may be waiting for `runnel cluster init`.
+    needs_init: bool,
     /// Nodes that will never be started again.
     retired: BTreeSet<NodeId>,
     /// `None` for a node that is down.
@@ -112,12 +118,32 @@ impl LocalCluster {
         let keeper = Keeper::start(options.data.is_none().then_some(root.as_path()))?;
         let processes = options.addresses.iter().map(|_| None).collect();
         let (founders, switched, retired) = (options.addresses.len(), BTreeSet::new(), BTreeSet::new());
-        let mut cluster = LocalCluster { options, root, founders, switched, retired, processes, keeper };
+        let needs_init = options.uses_init;
+        let mut cluster =
+            LocalCluster { options, root, founders, switched, needs_init, retired, processes, keeper };
         for node in cluster.nodes() {
             cluster.certify(node)?;
             cluster.start_node(node)?;
         }
         Ok(cluster)
+    }
+
+    /// Tries `runnel cluster init` if the options ask for it. Does nothing once the cluster has been seen to exist.
+    pub fn init_if_new(&mut self) -> Result<()> {
+        self.needs_init = self.needs_init && Survey::take(self.addresses()).cluster().is_none();
+        if self.needs_init {
+            let mut command = Command::new(&self.options.broker);
+            command.args(["cluster", "init", "--deadline", "1s", "--servers", &self.servers()]);
+            for name in ["TLS", "TLS_CA", "TLS_NAME"] {
+                command.env_remove(format!("RUNNEL_{name}"));
+            }
+            if self.options.tls {
+                command.arg("--tls").arg(self.certificates_of(NodeId(1)));
+            }
+            // It fails while a node is still starting, or if the folders hold a cluster from an earlier run.
+            self.needs_init = !command.output().context("running `runnel cluster init`")?.status.success();
+        }
+        Ok(())
     }
 
     /// Restarts a founder with `--join`, now and from now on, so that the cluster can grow. Does not wait for it to serve.
@@ -257,7 +283,7 @@ impl LocalCluster {
         command.arg("--data").arg(self.folder(node));
         if index(node) >= self.founders {
             command.args(["--join", &self.list(self.nodes().filter(|&other| other != node))]);
-        } else if self.switched.contains(&node) {
+        } else if self.options.uses_init || self.switched.contains(&node) {
             command.args(["--join", &self.list(self.all_nodes().take(self.founders))]);
         } else if self.founders > 1 {
             command.args(["--peers", &self.list(self.all_nodes().take(self.founders))]);
@@ -355,6 +381,7 @@ impl LocalCluster {
             if let Some((node, status)) = self.exited()?.first() {
                 bail!("node {node} ended with {status}:\n{}", self.log_tail(*node));
             }
+            self.init_if_new()?;
             let survey = self.survey();
             let Some(reason) = survey.unready() else { return Ok(survey) };
             ensure!(Instant::now() < deadline, "the cluster is not ready after {patience:?}: {reason}");

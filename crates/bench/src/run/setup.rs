@@ -31,17 +31,10 @@ pub fn start_cluster(
         cores: cores.brokers.clone(),
         zones: scenario.zones,
         tls: scenario.tls,
+        uses_init: scenario.all_nodes() > scenario.nodes,
         ..cluster::Options::new(binary, scenario.nodes)?
     })?;
     cluster.wait_until_ready(scenario.limits.patience)?;
-    if scenario.all_nodes() > scenario.nodes {
-        // Any of them may be down or gone when the newcomers ask. But the first of three or more keeps its
-        // --peers, since it is the one that could found another cluster when it is emptied.
-        for founder in cluster.nodes().skip(usize::from(scenario.nodes >= 3)) {
-            cluster.switch_to_join(founder, scenario.limits.patience)?;
-            cluster.wait_until_ready(scenario.limits.patience)?;
-        }
-    }
     if let Some(after) = scenario.heal_after {
         Errand::new(format!("cluster set --heal-after {}ms", after.as_millis()))
             .finish(&cluster, scenario.limits.patience)?;

@@ -66,7 +66,11 @@ impl Network {
         }
         if dialled.is_none() || greeting.cluster_id == 0 {
             let cluster = (greeting.cluster_id == 0).then(|| broker.cluster().clone());
-            self.send(key, Greeting { cluster, ..self.greeting(broker) }.to_frame(), broker);
+            self.send(
+                key,
+                Greeting { cluster, admits: self.admits_any(broker), ..self.greeting(broker) }.to_frame(),
+                broker,
+            );
         }
         let Some(connection) = self.connections.get_mut(key) else { return Ok(()) };
         if !is_ours || !is_meant {
@@ -86,16 +90,22 @@ impl Network {
     /// A joiner asks every member in turn, so it comes to the one that can let it in.
     fn asked_to_admit(&mut self, address: String, zone: String, broker: &mut Broker) {
         let cluster = broker.cluster();
-        let admission = Admission::of(cluster);
-        if admission == Admission::Any || self.never_founds && growth::is_founder(cluster, self.node) {
+        if self.admits_any(broker) {
             broker.handle_join(address, zone);
-        } else if admission == Admission::One {
+        } else if Admission::of(cluster) == Admission::One {
             broker.handle_first_join(address, zone);
         } else if let Some(remedy) = growth::remedy(cluster, &address)
+            && !self.never_founds
             && self.complaints.is_due("a node asks to join", self.now)
         {
             tracing::warn!("{address} asks to join. {remedy}");
         }
+    }
+
+    fn admits_any(&self, broker: &Broker) -> bool {
+        let cluster = broker.cluster();
+        Admission::of(cluster) == Admission::Any
+            || self.never_founds && growth::is_founder(cluster, self.node)
     }
 
     fn greeting(&self, broker: &Broker) -> Greeting {

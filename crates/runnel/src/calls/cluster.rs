@@ -5,11 +5,17 @@ use std::time::Duration;
 use anyhow::Result;
 
 use super::connection::Connection;
-use super::{json, salvage, status, wait};
+use super::{init, json, salvage, status, wait};
 use crate::units;
 
 #[derive(Debug, clap::Subcommand)]
 pub enum ClusterCommand {
+    /// Found a new cluster, of nodes that have been started with --join
+    ///
+    /// The founders are the nodes at --servers and all that those name in --join. Each must be running and empty.
+    /// Run this once, by hand. In a start-up script it would found a second cluster when the founders lose their disks.
+    /// With TLS it needs a node's certificate, so give --tls.
+    Init,
     /// Show each node's state, and the shards that are moving or not whole
     Status {
         /// Show every shard
@@ -37,6 +43,7 @@ pub enum ClusterCommand {
 
 pub async fn run(command: ClusterCommand, connection: &Connection) -> Result<()> {
     match command {
+        ClusterCommand::Init => init::init(connection).await,
         ClusterCommand::Status { shards } => status::status(shards, connection).await,
         ClusterCommand::Wait(args) => wait::wait(args, connection).await,
         ClusterCommand::Salvage(args) => salvage::salvage(args, connection).await,

@@ -1,7 +1,7 @@
 //! The flags that the commands share: which cluster, which channel, and in what form to answer.
 
 use std::path::PathBuf;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -54,6 +54,12 @@ pub fn is_denial(failure: &Failure) -> bool {
     matches!(failure.error().code(), Code::Unauthenticated | Code::TokenExpired | Code::Forbidden)
 }
 
+fn read_credentials(folder: &str, node_name: Option<&str>) -> Result<Arc<Credentials>, TlsError> {
+    let mut files = Files::in_folder(&PathBuf::from(folder));
+    files.node_name = node_name.map_or(files.node_name, Into::into);
+    Credentials::follow(files)
+}
+
 fn secret(token: &str) -> Result<Secret> {
     Ok(Secret(token.into()))
 }
@@ -84,15 +90,27 @@ impl Connection {
         })
     }
 
+    /// The credentials for a command that must speak as a node, or nothing if the flags ask for no TLS.
+    pub fn node_credentials(&self) -> Result<Option<Arc<Credentials>>, Failure> {
+        let refusal = |why: String| Failure::Refused(Error::new(Code::BadRequest, why));
+        let [folder, authority, name] = [&self.tls, &self.tls_ca, &self.tls_name]
+            .map(|flag| flag.as_deref().filter(|flag| !flag.is_empty()));
+        match folder {
+            Some(folder) => {
+                read_credentials(folder, name).map(Some).map_err(|error| refusal(error.to_string()))
+            }
+            None if authority.is_none() => Ok(None),
+            None => Err(refusal(
+                "this command needs a node's certificate: give --tls with a node's folder".into(),
+            )),
+        }
+    }
+
     fn read_tls(&self) -> Result<Option<Tls>, TlsError> {
         let [folder, authority, name] = [&self.tls, &self.tls_ca, &self.tls_name]
             .map(|flag| flag.as_deref().filter(|flag| !flag.is_empty()));
         let tls = match (folder, authority) {
-            (Some(folder), _) => {
-                let mut files = Files::in_folder(&PathBuf::from(folder));
-                files.node_name = name.map_or(files.node_name, Into::into);
-                Tls::of_node(Credentials::follow(files)?)
-            }
+            (Some(folder), _) => Tls::of_node(read_credentials(folder, name)?),
             (None, None) if name.is_none() => return Ok(None),
             (None, None | Some("system")) => Tls::with_system_roots()?,
             (None, Some(file)) => Tls::with_authority(file)?,

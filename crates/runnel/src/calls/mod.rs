@@ -3,6 +3,7 @@
 mod channel;
 mod cluster;
 mod connection;
+mod init;
 mod json;
 mod messages;
 mod node;

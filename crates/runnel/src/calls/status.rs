@@ -60,7 +60,7 @@ pub async fn status(every_shard: bool, connection: &Connection) -> Result<()> {
         let cause = nodes.first().and_then(|node| node.status.as_ref().err());
         let message = format!(
             "no node answers at {addresses}; start `runnel dev`, or give --servers. A node that is still founding or \
-             joining does not answer yet, and its log says why{}",
+             joining, or that waits for `runnel cluster init`, does not answer yet, and its log says why{}",
             cause
                 .map_or(String::new(), |failure| format!(". The first attempt: {}", failure.error().message))
         );

@@ -1,7 +1,7 @@
 //! The start script and the probes of `deploy/kubernetes.yaml`, with processes for pods and a hosts file for
 //! the headless service.
 
-use std::net::SocketAddr;
+use std::net::{SocketAddr, TcpStream};
 use std::path::Path;
 use std::process::Command;
 use std::{env, fs};
@@ -30,13 +30,12 @@ fn secret(root: &Path) -> std::path::PathBuf {
     root.join("certs").join(SERVICE)
 }
 
-fn start(root: &Path, pod: usize, founders: usize) -> Running {
+fn start(root: &Path, pod: usize) -> Running {
     let path = format!("{}:{}", Path::new(RUNNEL).parent().unwrap().display(), env::var("PATH").unwrap());
     let mut command = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/start-pod"));
     command.env_clear().env("PATH", path).env("RUNNEL_DATA", root.join(pod.to_string())).envs([
         ("POD", format!("runnel-{pod}")),
         ("SERVICE", SERVICE.into()),
-        ("FOUNDERS", founders.to_string()),
         ("RUNNEL_LISTEN", format!("{}:7400", ip(pod))),
         ("RUNNEL_HTTP", http(pod).to_string()),
         ("RUNNEL_SHARDS", "8".into()),
@@ -80,7 +79,17 @@ async fn pods_found_a_cluster_and_it_is_scaled_up_rolled_and_scaled_down() {
         };
 
         assert!(!passes("startup", 0).await && !passes("liveness", 0).await);
-        let mut pods: Vec<Running> = (0..3).map(|pod| start(root.path(), pod, 3)).collect();
+        let mut pods: Vec<Running> = (0..3).map(|pod| start(root.path(), pod)).collect();
+        for pod in 0..3 {
+            until("the pod has started", async || passes("startup", pod).await).await;
+            until("it listens", async || TcpStream::connect((ip(pod), 7400)).is_ok()).await;
+            assert!(!passes("readiness", pod).await);
+        }
+        // Only a node's certificate can found a cluster.
+        let mut with_token = runnel(&format!("cluster init --deadline 1s -s {SERVICE}:7400"));
+        run(with_token.env("RUNNEL_TOKEN", token.trim())).await.failed(3, "does not answer");
+        run(with_token.env("RUNNEL_TLS_CA", root.path().join("certs/ca.pem"))).await.failed(3, "give --tls");
+        assert!(operate("cluster init").await.ok().contains("8 shards"));
         until_ready(0..3).await;
         let client = Client::builder().servers([format!("{SERVICE}:7400")]).deadline(PATIENCE);
         let client = client.tls(tls).token(token.trim()).connect().await.unwrap();
@@ -89,17 +98,17 @@ async fn pods_found_a_cluster_and_it_is_scaled_up_rolled_and_scaled_down() {
 
         // A pod that waits for its witnesses must be left alive, and not be counted on.
         pods.clear();
-        pods.push(start(root.path(), 0, 3));
+        pods.push(start(root.path(), 0));
         until("the pod has started", async || passes("startup", 0).await).await;
         until("it waits", async || web::probe(http(0), "/readyz").unwrap().1 == "waiting").await;
         assert!(passes("liveness", 0).await && !passes("readiness", 0).await);
-        pods.extend((1..4).map(|pod| start(root.path(), pod, 3)));
+        pods.extend((1..4).map(|pod| start(root.path(), pod)));
         until_ready(0..4).await;
         operate("cluster wait").await.ok();
         let members = &client.describe().await.unwrap().members;
         assert!(members.iter().map(|member| &member.zone).eq(["a", "b", "c", ""]));
 
-        // Now without founders, and one of them has lost its volume.
+        // One of them has lost its volume.
         for pod in (0..4).rev() {
             let old = pods.remove(pod);
             old.signal(Signal::TERM);
@@ -107,7 +116,7 @@ async fn pods_found_a_cluster_and_it_is_scaled_up_rolled_and_scaled_down() {
             if pod == 1 {
                 disk::wipe(&root.path().join("1")).unwrap();
             }
-            pods.insert(pod, start(root.path(), pod, 0));
+            pods.insert(pod, start(root.path(), pod));
             until_ready(pod..pod + 1).await;
             ledger.write(&client).await;
         }

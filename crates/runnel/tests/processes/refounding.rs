@@ -11,7 +11,7 @@ use runnel_bench::cluster::{disk, free_addresses};
 use runnel_client::{Client, NodeId};
 
 use crate::harness::isolation::{Namespaces, isolated};
-use crate::harness::program::{Running, run, runnel};
+use crate::harness::program::{Ended, Running, run, runnel};
 use crate::harness::*;
 
 /// A node, and the command line in its unit file.
@@ -228,4 +228,80 @@ async fn the_only_founder_with_join_is_removed_and_may_not_be_struck_from_the_ot
     run(tidied.arg("--data").arg(cluster.folder(first))).await.failed(1, "with which they were founded");
     cluster.start_node(first).unwrap();
     cluster.until_even(4).await;
+}
+
+/// Starts nodes that wait for `runnel cluster init`.
+fn start_waiting(addresses: &[SocketAddr], named: &[SocketAddr]) -> Vec<Unit> {
+    addresses.iter().map(|&address| Unit::start(address, &format!("--join {}", list(named)))).collect()
+}
+
+async fn init(addresses: &[SocketAddr], deadline: &str) -> Ended {
+    run(&mut runnel(&format!("cluster init --deadline {deadline} --servers {}", list(addresses)))).await
+}
+
+async fn cluster_founded_by_init_grows_and_its_founders_are_emptied(network: Namespaces, count: usize) {
+    let all = free_addresses(count + 3).unwrap();
+    let (old, new) = all.split_at(count);
+    let mut founders = start_waiting(old, old);
+    assert_nothing_is_acknowledged(old).await;
+    // The first names the others.
+    assert!(init(&old[..1], "30s").await.ok().contains(&list(old).replace(',', ", ")));
+    let client = connect(old).await;
+    let mut ledger = Ledger::new(&client, "chat").await;
+    ledger.write(&client).await;
+
+    let _joined = start_waiting(new, &old[..1]);
+    for &address in new {
+        until_serving(address).await;
+    }
+    for node in 1..=count {
+        operate(new, &format!("node drain {node}")).await;
+    }
+    operate(new, "cluster wait").await;
+
+    separate(&network, old, new);
+    founders.iter_mut().for_each(|founder| founder.running = None);
+    founders.iter_mut().for_each(Unit::lose_disk);
+    assert_nothing_is_acknowledged(old).await;
+    ledger.write(&client).await;
+    network.heal();
+    for (node, &address) in (1..).zip(old) {
+        assert_eq!(until_serving(address).await, node);
+    }
+    ledger.verify(&client).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn three_founders_by_init_admit_nodes_without_a_restart_and_never_found_again() {
+    isolated(async |network| cluster_founded_by_init_grows_and_its_founders_are_emptied(network, 3).await)
+        .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_founder_by_init_admits_nodes_without_a_restart_and_never_founds_again() {
+    isolated(async |network| cluster_founded_by_init_grows_and_its_founders_are_emptied(network, 1).await)
+        .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn init_needs_every_founder_and_founds_one_cluster_however_often_it_is_run() {
+    let _turn = Turn::wait();
+    let all = free_addresses(3).unwrap();
+    let mut founders = start_waiting(&all[..2], &all);
+    init(&all[..1], "2s").await.failed(3, "every founder must be running");
+
+    founders.extend(start_waiting(&all[2..], &all));
+    let at_once = tokio::join!(init(&all[..1], "30s"), init(&all[1..2], "30s"), init(&all[2..], "30s"));
+    let at_once = <[Ended; 3]>::from(at_once);
+    assert_eq!(at_once.iter().filter(|ended| ended.status == Some(0)).count(), 1, "{at_once:?}");
+    operate(&all, "cluster wait").await;
+    init(&all, "30s").await.failed(3, "already");
+
+    // An operator who mistakes an emptied member for a new cluster is stopped by the nodes that it names.
+    founders.iter_mut().for_each(|founder| founder.running = None);
+    founders[0].lose_disk();
+    init(&all[..1], "2s").await.failed(3, "every founder must be running");
+    founders.iter_mut().skip(1).for_each(Unit::restart);
+    init(&all[..1], "30s").await.failed(3, "already");
+    operate(&all, "cluster wait").await;
 }
