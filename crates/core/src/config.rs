@@ -25,11 +25,15 @@ pub const TICK: Duration = millis(25);
 pub const BEAT: Duration = millis(100);
 /// How often the other nodes and the control group do.
 pub const SLOW_BEAT: Duration = millis(1_000);
-/// A leader delivers for this long after a moment at which a majority was still in its term.
-pub const LEASE: Duration = millis(300);
-/// A new leader waits this long for the old one's lease to end. The excess allows for clocks' rates.
-pub const FENCE: Duration = millis(330);
-/// A leader that has been silent this long is replaced.
+/// The leader lease while round trips are short. After a crash, attaches wait for what is left of it.
+pub const SHORTEST_LEASE: Duration = millis(150);
+/// No leader asks for a longer lease. Safety rests on all nodes having the same value, since a replica that has
+/// restarted assumes that it had granted this much.
+pub const LONGEST_LEASE: Duration = millis(1_000);
+/// The election timeout while heartbeats are punctual. It covers a heartbeat's period, and then an iteration of the
+/// engine in overload, which can take 150 ms.
+pub const SHORTEST_SILENCE: Duration = millis(280);
+/// The longest election timeout. A node that has been silent this long is taken to be down.
 pub const SILENCE: Duration = millis(800);
 /// A leader that has not heard from a majority for this long steps down.
 pub const QUORUM_LOST: Duration = millis(1_000);

@@ -3,6 +3,8 @@
 //! Any of them may be lost, repeated or late. Raft's own types never meet outside bytes: they are
 //! rebuilt from these, which `prost` parses.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use raft::eraftpb::{self, EntryType, MessageType};
 use runnel_proto::wire::Cluster;
@@ -68,6 +70,12 @@ pub struct Beat {
     /// The `sent` of the newest beat from the receiver. All else here was true after that moment.
     #[prost(message, required, tag = "2")]
     pub echo: Moment,
+    /// How long the sender had had that beat when it sent this one. The rest of the time was the round trip.
+    #[prost(uint64, tag = "90")]
+    pub echo_age_micros: u64,
+    /// The sender needs a lease, and asks for a beat in return at once.
+    #[prost(bool, tag = "91")]
+    pub is_probe: bool,
     /// The sender's time of day.
     #[prost(uint64, tag = "3")]
     pub wall: u64,
@@ -226,6 +234,12 @@ pub struct Report {
     /// The last change of members that it would know to be committed after a restart.
     #[prost(uint64, tag = "5")]
     pub members_known_at: u64,
+    /// The latest [`Lead::lease_until_micros`] that it has granted in this term, or 0.
+    #[prost(uint64, tag = "90")]
+    pub granted_until_micros: u64,
+    /// The shortest time in which it could hear back from a majority of the voters, if it knows.
+    #[prost(uint32, optional, tag = "91")]
+    pub quorum_round_trip_millis: Option<u32>,
 }
 
 /// What a leader tells the receiver's replica.
@@ -246,6 +260,12 @@ pub struct Lead {
     /// If not 0, the leader's log no longer reaches it, and starts after this index.
     #[prost(uint64, tag = "5")]
     pub starts_after: u64,
+    /// The end of the lease that the leader asks for, on the leader's monotonic clock.
+    #[prost(uint64, tag = "90")]
+    pub lease_until_micros: u64,
+    /// How far away that end was when the beat was sent.
+    #[prost(uint64, tag = "91")]
+    pub lease_micros: u64,
 }
 
 /// A piece of a shard transfer.
@@ -294,6 +314,9 @@ pub struct RaftMessage {
     /// They follow `index`.
     #[prost(message, repeated, tag = "12")]
     pub entries: Vec<Entry>,
+    /// In an append, the length of the lease that the leader asks for. In a vote, what is left of earlier leaders' leases.
+    #[prost(uint64, tag = "90")]
+    pub lease_micros: u64,
 }
 
 /// One entry of a shard's log.
@@ -329,7 +352,7 @@ impl Entry {
 }
 
 impl RaftMessage {
-    pub(crate) fn from_raft(shard: u32, message: eraftpb::Message) -> Option<RaftMessage> {
+    pub(crate) fn from_raft(shard: u32, message: eraftpb::Message, lease: Duration) -> Option<RaftMessage> {
         let eraftpb::Message {
             msg_type,
             from,
@@ -363,6 +386,7 @@ impl RaftMessage {
             reject,
             reject_hint,
             entries,
+            lease_micros: lease.as_micros() as u64,
         };
         SENT_KINDS.contains(&msg_type).then_some(message)
     }

@@ -8,7 +8,7 @@ use runnel_proto::name::DEFAULT;
 use crate::agenda::millis;
 use crate::chance::Chance;
 use crate::record::{PATIENCE, Subject};
-use crate::world::{ClientId, World};
+use crate::world::{ClientId, HoldId, World};
 
 impl World {
     /// Damage that has not been found yet is a fault already.
@@ -44,10 +44,30 @@ impl World {
             7 => [(node, other), (other, node)].into_iter().for_each(|(from, to)| self.cut(from, to)),
             _ => self.hang_disk(node),
         }
+        self.assert_serves(client, subjects, &holds, chance)
+    }
 
+    /// Like [`World::assert_endures_a_fault`], with a round trip of up to 350 ms to one node or between all.
+    pub(crate) fn assert_endures_slow_links(&mut self, chance: &mut Chance) -> Vec<Subject> {
+        let (subjects, client) = (self.one_in_each_shard("distant"), self.add_client());
+        let holds: Vec<_> =
+            subjects.iter().map(|subject| self.insist_on_hold(client, subject, DEFAULT)).collect();
+        let node = chance.pick(&self.member_ids());
+        self.slow_links(chance.one_in(2).then_some(node), chance.span(millis(100)..millis(176)));
+        self.assert_serves(client, subjects, &holds, chance)
+    }
+
+    /// Requires that each subject's messages are taken, and delivered to its hold. Then heals the world.
+    fn assert_serves(
+        &mut self,
+        client: ClientId,
+        subjects: Vec<Subject>,
+        holds: &[HoldId],
+        chance: &mut Chance,
+    ) -> Vec<Subject> {
         let mut used = subjects.clone();
         for round in 0..3 {
-            for (subject, &hold) in subjects.iter().zip(&holds) {
+            for (subject, &hold) in subjects.iter().zip(holds) {
                 let position = self.assert_sent_in_time(client, subject);
                 let has_it = |world: &mut World| world.hold(hold).reached >= position;
                 self.run_until("a message is delivered in spite of one fault", PATIENCE, has_it);

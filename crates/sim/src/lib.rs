@@ -34,7 +34,8 @@ mod world;
 pub use coverage::Coverage;
 pub use record::{EPOCH, Subject};
 pub use run::{
-    CHANGING, Campaign, Failure, LEAPING, POOLED, RESTORING, STREAMING, Transcript, simulate, simulate_all,
+    CHANGING, Campaign, Failure, LEAPING, POOLED, RESTORING, SLOW_LINKS, STREAMING, Transcript, simulate,
+    simulate_all,
 };
 pub use setup::Setup;
 pub use world::{Backup, ClientId, Damage, HoldId, Terms, Ticket, WorkerId, World};

@@ -18,6 +18,8 @@ const CLOCK_REST: Duration = millis(6_500);
 /// From a second to two days.
 const LEAP_MILLIS: Range<u64> = 1_000..2 * 86_400_000;
 const LONGEST_DELAY: Duration = millis(3_000);
+/// What a slow link adds in each direction.
+const SLOW_LINK_DELAY: Range<Duration> = millis(30)..millis(400);
 
 #[derive(Clone, Copy, Debug)]
 pub enum Fault {
@@ -34,6 +36,7 @@ pub enum Fault {
     CutLink,
     Split,
     Weather,
+    SlowLinks,
     LosePeer,
     BreakConnection,
     StallConnection,
@@ -99,6 +102,7 @@ pub enum Plot {
     Unpause(NodeId),
     Mend(Vec<(NodeId, NodeId)>),
     ClearWeather,
+    SpeedUpLinks(Option<NodeId>),
     Unstall(ClientId),
     SpeedUp(NodeId),
     MakeRoom(NodeId),
@@ -163,6 +167,12 @@ impl Nemesis {
         self.leaps = Some(Leaps { victim, has_been_whole: world.is_whole() });
     }
 
+    /// Adds slow links to the faults, and the resets that bring an election while a long lease lasts.
+    pub fn add_slow_links(&mut self) {
+        let count = self.faults.len() / 3 + 1;
+        self.faults.extend([Fault::SlowLinks, Fault::Isolate].repeat(count));
+    }
+
     pub fn carry_out(&mut self, plot: Plot, world: &mut World) {
         match plot {
             Plot::Strike => {
@@ -197,6 +207,7 @@ impl Nemesis {
             Plot::Unpause(node) => world.unpause(node),
             Plot::Mend(links) => links.into_iter().for_each(|(from, to)| world.mend(from, to)),
             Plot::ClearWeather => world.set_weather(Weather::default()),
+            Plot::SpeedUpLinks(node) => world.slow_links(node, Duration::ZERO),
             Plot::Unstall(client) => world.unstall(client),
             Plot::SpeedUp(node) => world.slow_disk(node, None),
             Plot::MakeRoom(node) => world.fill_disk(node, None),
@@ -309,6 +320,15 @@ impl Nemesis {
                 });
                 self.agenda
                     .add(world.now() + self.chance.span(millis(500)..millis(8_000)), Plot::ClearWeather);
+            }
+            Fault::SlowLinks => {
+                let (node, delay) =
+                    (self.chance.one_in(2).then_some(node), self.chance.span(SLOW_LINK_DELAY));
+                world.slow_links(node, delay);
+                self.agenda.add(
+                    world.now() + self.chance.span(millis(500)..millis(8_000)),
+                    Plot::SpeedUpLinks(node),
+                );
             }
             Fault::LosePeer => world.lose_peer(other, node),
             Fault::BreakConnection => {

@@ -27,6 +27,8 @@ pub const POOLED: u64 = 2_000_000;
 pub const RESTORING: u64 = 3_000_000;
 /// The seeds from this one on append, follow and lease. Two in three have pools, and members change in every fourth.
 pub const STREAMING: u64 = 4_000_000;
+/// The million seeds from this one on have streams too, and slow links between nodes.
+pub const SLOW_LINKS: u64 = 8_000_000;
 /// The million seeds from this one on have streams too, and most of their wall clocks leap at once. Members don't change.
 pub const LEAPING: u64 = 9_000_000;
 
@@ -98,6 +100,10 @@ pub fn simulate(seed: u64) -> Transcript {
     if has_leaps {
         nemesis.add_leaps(&world);
     }
+    let has_slow_links = (SLOW_LINKS..SLOW_LINKS + 1_000_000).contains(&seed);
+    if has_slow_links {
+        nemesis.add_slow_links();
+    }
     let mut storm_ends = world.now() + millis(chance.within(3_000..14_000));
     let mut operator = is_changing.then(|| Operator::draw(chance.fork(), &mut world));
     if is_changing {
@@ -143,6 +149,10 @@ pub fn simulate(seed: u64) -> Transcript {
         if is_changing {
             world.await_rest();
         }
+    }
+    if has_slow_links && world.can_endure_a_fault() {
+        world.await_whole();
+        workload.subjects.extend(world.assert_endures_slow_links(&mut chance));
     }
     if restores && world.can_endure_a_fault() {
         workload.subjects.extend(world.assert_copies_are_held_off(&mut chance));

@@ -43,6 +43,9 @@ impl Broker {
             // A leader hears of every write that it counts, but that protects nothing if no start has to ask it.
             Some(Kind::Raft(_)) if self.witnessing.has_excused(from) => {}
             Some(Kind::Raft(message)) => {
+                if let Some(peer) = self.host.peers.all.get_mut(&from) {
+                    peer.replicated_at = self.host.now;
+                }
                 if let Some(replica) = self.replicas.touch(ShardId(message.shard)) {
                     replica.receive(message, &mut self.host);
                 }
@@ -128,6 +131,7 @@ impl Broker {
         let is_fit = beat.health.serving && !beat.health.reluctant;
         let unbroken = peer.fit_since.filter(|_| is_same_process && peer.heard_within(now, 5 * BEAT));
         peer.fit_since = is_fit.then(|| unbroken.unwrap_or(now));
+        peer.time_beat(&beat, moment, now);
         (peer.heard_at, peer.sent) = (Some(now), beat.sent);
         self.witnessing.informed(from, beat.durable_version);
         (peer.health, peer.cluster_version, peer.wants_beats) =
@@ -136,7 +140,7 @@ impl Broker {
             (beat.needed, beat.witnessed_version, take(&mut beat.moved));
         (peer.sums, peer.asks_about) = (take(&mut beat.sums), take(&mut beat.asks_about));
         peer.run = if beat.health.serving { beat.mark.run } else { peer.run };
-        if is_back {
+        if is_back || beat.is_probe {
             self.host.peers.beat_soon(from);
         }
         // Only an echo shows that a reading of the time is not an old one.
@@ -266,6 +270,7 @@ impl Broker {
         for node in due.map(|(node, _)| *node).collect::<Vec<_>>() {
             let (beat, awaits_move) = (self.beat_for(node), self.awaits_move(node));
             let peer = self.host.peers.all.get_mut(&node).expect("it was due");
+            peer.must_probe = false;
             let is_there = peer.heard_within(now, FORGOTTEN);
             let is_often = peer.close || (peer.wants_beats || awaits_move) && is_there;
             peer.beat_due = if is_often { self.ticks.beat_at() } else { self.ticks.slow_beat_at() };
@@ -305,6 +310,8 @@ impl Broker {
             moved: if has_seat { self.finished_moves() } else { Vec::new() },
             sent: Moment { process: self.process, micros: host.now.as_micros() as u64 },
             echo: peer.sent,
+            echo_age_micros: (host.now - peer.sent_arrived_at).as_micros() as u64,
+            is_probe: peer.must_probe,
             wall: host.clock.wall(),
             trust: host.clock.trust().into(),
             earliest: host.clock.earliest(host.now),
@@ -319,7 +326,12 @@ impl Broker {
             cluster_version: host.cluster.version,
             close: peer.close,
             health: host.health,
-            replicas: self.replicas.iter().filter(concerns).map(|replica| replica.report(node)).collect(),
+            replicas: self
+                .replicas
+                .iter()
+                .filter(concerns)
+                .map(|replica| replica.report(node, host))
+                .collect(),
         }
     }
 }

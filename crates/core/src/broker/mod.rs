@@ -110,6 +110,19 @@ impl Replicas {
     }
 }
 
+/// A shard that this node leads, or believes that it leads.
+#[derive(Clone, Copy, Debug)]
+pub struct Leadership {
+    /// The shard.
+    pub shard: ShardId,
+    /// The term in which this node was elected.
+    pub term: u64,
+    /// The end of its lease, on this node's monotonic clock.
+    pub lease_until: Instant,
+    /// Whether it has lifted its fence, because it is sure that no earlier leader can deliver.
+    pub is_established: bool,
+}
+
 /// A whole node, less its threads, sockets and files.
 pub struct Broker {
     host: Host,
@@ -130,7 +143,7 @@ pub struct Broker {
     has_chore: Vec<bool>,
     /// How far the log is durable.
     synced: Address,
-    /// Replicas whose commits wait for company, and until when.
+    /// Replicas that must be advanced at a moment of their own, such as the end of a fence or of a commit's wait.
     lingering: BTreeMap<ShardId, Instant>,
     /// Testimony that has been appended, by where.
     recording: VecDeque<(Address, NodeId, Mark)>,
@@ -164,6 +177,10 @@ impl Broker {
     pub fn set_time(&mut self, now: Instant, wall: u64) {
         if now > self.host.now + PAUSE {
             self.host.dazed_until = now + DAZE;
+        }
+        // Nothing is due before the first tick, however long recovery has taken.
+        if self.ticks.next_at() != Instant::ZERO {
+            self.host.lateness.record(self.ticks.next_at(), now);
         }
         self.host.now = now;
         let is_new = self.host.clock.wall() != wall;
@@ -219,7 +236,7 @@ impl Broker {
             if replica.is_syncing() && !was_syncing {
                 self.syncing.push(shard);
             }
-            match replica.leader().and_then(|leader| leader.batch_due()) {
+            match replica.advance_due(now) {
                 Some(due) => self.lingering.insert(shard, due),
                 None => self.lingering.remove(&shard),
             };
@@ -319,9 +336,11 @@ impl Broker {
             replica.replace_if_damaged(&mut self.host);
             replica.tick(&mut self.host, retained);
         });
-        // All nodes tick together, so campaigns that waited for a tick would begin together, and split the votes.
-        let stirrings = self.replicas.iter().map(Replica::stirs_at).filter(|&at| at > now);
-        stirrings.for_each(|at| self.ticks.hasten(at));
+        for replica in self.replicas.iter() {
+            if let Some(timeout_at) = replica.gives_up_at(&self.host).filter(|&at| at > now) {
+                self.ticks.hasten(timeout_at);
+            }
+        }
         self.tick_steward();
         if is_beat {
             self.tick_usage();
@@ -393,6 +412,19 @@ impl Broker {
         let is_built =
             |replica: &&Replica| replica.is_rebuilt() || replica.was_rebuilt() && is_leaving(replica.shard);
         self.replicas.iter().filter(|replica| !is_built(replica)).count()
+    }
+
+    /// The shards that it leads. The simulator checks these against those of other nodes.
+    pub fn leaderships(&self) -> impl Iterator<Item = Leadership> {
+        self.replicas.iter().filter_map(|replica| {
+            let leader = replica.leader()?;
+            Some(Leadership {
+                shard: replica.shard,
+                term: leader.term(),
+                lease_until: leader.lease_until(),
+                is_established: leader.is_established(),
+            })
+        })
     }
 
     /// The newest description of the cluster that it has.

@@ -9,13 +9,15 @@ use runnel_proto::NodeId;
 use runnel_proto::wire::replica_status::Role;
 
 use super::Broker;
-use crate::config::{FENCE, Instant, SILENCE};
+use crate::config::{Instant, SILENCE};
 use crate::replica::Replica;
 
 /// It gives up when it has been rid of no shard for this long,
 const PATIENCE: Duration = Duration::from_secs(1);
 /// and in any case after this long.
 const LONGEST: Duration = Duration::from_secs(20);
+/// How long it stays after it has handed over its last shard.
+const LINGER: Duration = Duration::from_millis(330);
 
 pub struct Stopping {
     since: Instant,
@@ -51,7 +53,7 @@ impl Broker {
             stopping.led = (led, now);
         }
         // Its vote, and its word that it follows, spare the last successor the wait for its lease to end.
-        let linger = if led == 0 { FENCE } else { PATIENCE };
+        let linger = if led == 0 { LINGER } else { PATIENCE };
         let is_alone = self.host.cluster.members.len() == 1 || !self.host.health.serving;
         is_alone || now >= (stopping.led.1 + linger).min(stopping.since + LONGEST)
     }

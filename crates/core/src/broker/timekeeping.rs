@@ -1,16 +1,21 @@
 //! Connects the node's [`Clock`](crate::host::Clock) to its peers, its log and its operator.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use runnel_proto::NodeId;
 
 use super::Broker;
-use crate::config::{Boot, Instant, LEASE};
+use crate::config::{Boot, Instant};
 use crate::host::{Leap, Reading};
 use crate::notes::{Note, SavedClock};
 use crate::peer::{Beat, Trust};
 use crate::storage::Log;
 
+/// A peer's time of day counts only if the beat that it echoes is younger than this, so that it cannot be very stale.
+const TIMELY: Duration = Duration::from_millis(300);
+/// A link whose every round trip takes this long has its round trip added to [`TIMELY`], or no reading would ever count.
+const SLOW_LINK: Range<Duration> = Duration::from_millis(100)..Duration::from_millis(500);
 /// How often the clock is saved while the log is being written anyway, so that saving costs no sync.
 const BUSY_SAVE_INTERVAL: Duration = Duration::from_secs(1);
 /// How often the clock is saved on an idle node. After a restart, a leap below an eighth of the note's age goes unseen.
@@ -38,7 +43,10 @@ impl Broker {
     /// Takes the time of day from a peer's beat, which was sent after the moment `since` on this node's clock.
     pub(super) fn hear_time(&mut self, from: NodeId, beat: &Beat, since: Instant) {
         let (now, is_quarantined) = (self.host.now, beat.trust() == Trust::Quarantined);
-        let is_timely = now < since + LEASE;
+        let round_trips = self.host.peers.all.get(&from).and_then(|peer| peer.round_trips.extremes());
+        let link_delay =
+            round_trips.map(|extremes| extremes.shortest).filter(|delay| SLOW_LINK.contains(delay));
+        let is_timely = now < since + TIMELY + link_delay.unwrap_or_default();
         if is_timely {
             self.host.peers.all.entry(from).or_default().wall = Some(match is_quarantined {
                 true => Reading::quarantined(beat.earliest, beat.latest, since, now),

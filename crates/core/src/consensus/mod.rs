@@ -193,9 +193,13 @@ impl Consensus {
     /// Asks for pre-votes, so that a replica that can't win disturbs nobody.
     pub fn campaign(&mut self) {
         // A lone voter wins at once, and may do so only with all of its log durable.
-        if self.raft.promotable() && self.raft.raft_log.persisted == self.last_index() {
+        if self.raft.promotable() && self.is_log_durable() {
             self.imply(MessageType::MsgHup, self.id(), 0, 0);
         }
+    }
+
+    pub fn is_log_durable(&self) -> bool {
+        self.raft.raft_log.persisted == self.last_index()
     }
 
     /// Becomes a follower of nobody, in `term` if that is higher.

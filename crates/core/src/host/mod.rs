@@ -4,6 +4,7 @@ mod clients;
 mod clock;
 mod jobs;
 mod peers;
+mod timing;
 
 use runnel_proto::wire::{Cluster, Timings};
 use runnel_proto::{Error, NodeId};
@@ -12,6 +13,7 @@ pub use clients::{Clients, Connection, Turn, Verifying};
 pub use clock::{Clock, Leap, Reading, drift};
 pub use jobs::{Jobs, Purpose};
 pub use peers::{Peer, Peers};
+pub use timing::{Extremes, Lateness};
 
 use crate::config::{Config, Instant, TICK};
 use crate::counters::Counters;
@@ -46,6 +48,8 @@ pub struct Host {
     pub now: Instant,
     /// This process has just been paused or starved, so until then its peers' silence means nothing.
     pub dazed_until: Instant,
+    /// How late this node has been with its own timers. Whatever held it up may have held up its peers too.
+    pub lateness: Lateness,
     pub clock: Clock,
     pub health: Health,
     pub load: Load,
@@ -85,6 +89,7 @@ impl Host {
             cluster,
             now,
             dazed_until: Instant::ZERO,
+            lateness: Lateness::default(),
             clock: Clock::default(),
             health: Health::default(),
             load: Load::Normal,

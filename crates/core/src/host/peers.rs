@@ -6,8 +6,9 @@ use std::time::Duration;
 use runnel_proto::{NodeId, frame};
 
 use super::Reading;
-use crate::config::Instant;
-use crate::peer::{Health, Item, Kind, Moment, Moved, Usage};
+use super::timing::{Lateness, RoundTrips};
+use crate::config::{BEAT, Instant, TICK};
+use crate::peer::{Beat, Health, Item, Kind, Moment, Moved, Usage};
 use crate::storage::Mark;
 
 #[derive(Default)]
@@ -16,6 +17,17 @@ pub struct Peer {
     pub heard_at: Option<Instant>,
     /// From that beat.
     pub sent: Moment,
+    /// When the beat that carried `sent` arrived. Unlike `heard_at`, this outlasts the connection.
+    pub sent_arrived_at: Instant,
+    /// When its last Raft message arrived, for any shard.
+    pub replicated_at: Instant,
+    pub lateness: Lateness,
+    pub round_trips: RoundTrips,
+    /// The newest of this node's beats that it has echoed.
+    echoed: Instant,
+    /// This node's next beat must ask for an answer at once.
+    pub must_probe: bool,
+    next_probe_at: Instant,
     /// The last reading of its wall clock that came without delay.
     pub wall: Option<Reading>,
     /// The latest run in which it has been heard to serve.
@@ -44,6 +56,23 @@ impl Peer {
     pub fn heard_within(&self, now: Instant, span: Duration) -> bool {
         self.heard_at.is_some_and(|at| now < at + span)
     }
+
+    /// Measures a new beat's lateness and round trip. `echoed` is when this node sent the beat that it echoes.
+    /// Call before anything else is taken from the beat.
+    pub fn time_beat(&mut self, beat: &Beat, echoed: Option<Instant>, now: Instant) {
+        // Only a peer that said that it depends on this node is sure to have meant to beat again so soon.
+        if let Some(previous) =
+            self.heard_at.filter(|_| self.wants_beats && beat.sent.process == self.sent.process)
+        {
+            self.lateness.record(previous + BEAT, now);
+        }
+        if let Some(echoed) = echoed.filter(|&echoed| echoed > self.echoed) {
+            let held = Duration::from_micros(beat.echo_age_micros);
+            self.round_trips.record((now - echoed).saturating_sub(held), now);
+            self.echoed = echoed;
+        }
+        self.sent_arrived_at = now;
+    }
 }
 
 #[derive(Default)]
@@ -62,6 +91,14 @@ impl Peers {
         if let Some(peer) = self.all.get_mut(&to) {
             peer.beat_due = Instant::ZERO;
             self.check_beats = true;
+        }
+    }
+
+    /// Has a beat sent to a peer at the end of this turn, and answered at once. A peer is probed at most once a tick.
+    pub fn probe(&mut self, to: NodeId, now: Instant) {
+        if let Some(peer) = self.all.get_mut(&to).filter(|peer| now >= peer.next_probe_at) {
+            (peer.must_probe, peer.next_probe_at) = (true, now + TICK);
+            self.beat_soon(to);
         }
     }
 

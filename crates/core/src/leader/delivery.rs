@@ -267,6 +267,7 @@ impl Leading<'_> {
         self.leader.holds.set_wait(id, Wait::Turn);
         self.leader.holds.unleased.push(id);
         self.host.counters.unleased_deliveries += 1;
+        self.ask_for_lease();
     }
 
     /// A hold's turn has come in its connection's ready set.

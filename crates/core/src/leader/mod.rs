@@ -4,9 +4,9 @@
 //! leading, and clients then rebuild it on the next leader from their sessions and tokens.
 //!
 //! Two timers keep a deposed leader from delivering what its successor has suspended or given to
-//! someone else. A leader delivers only within its **lease**, a short time after a moment at which
-//! a majority was still in its term. And a new leader answers nothing that stops deliveries until
-//! its **fence** has passed: either that long, or until every member is known to be in its term.
+//! someone else. A leader delivers only within its **lease**, which a majority has granted it. And a new
+//! leader answers nothing that stops deliveries until its **fence** has passed: until the leases that its
+//! voters knew of have ended, or every member is known to be in its term. `replica/lease.rs` has the argument.
 
 mod appends;
 mod asker;
@@ -42,10 +42,10 @@ pub use watch::Watch;
 
 use crate::census::Full;
 use crate::command::Command;
-use crate::config::{FENCE, Instant, LEASE, SLOW_BEAT};
+use crate::config::{Instant, SLOW_BEAT, TICK};
 use crate::consensus::Consensus;
 use crate::host::{Host, drift};
-use crate::ids::{ConnectionId, LogTime, Map, TopicId};
+use crate::ids::{ConnectionId, LogTime, Map, ReplicaId, TopicId};
 use crate::state::State;
 use crate::storage::JobId;
 use batch::Batches;
@@ -80,7 +80,7 @@ pub struct Leader {
     /// What this leader has last said in the log about whether a disk is nearly full.
     logged_disk_full: Option<bool>,
     batches: Batches,
-    /// Entries that are not committed, with the moment at which each was proposed.
+    /// Entries that are not committed, each with the end of the lease that its commit will prove.
     in_flight: VecDeque<(u64, Instant)>,
     pub stopwatch: Stopwatch,
     /// The last topics that were proposed, and the description that they have been compared with.
@@ -112,15 +112,15 @@ pub struct Leading<'a> {
 }
 
 impl Leader {
-    /// `first_index` is the last entry of the log, which is of this term.
-    pub fn new(shard: ShardId, term: u64, first_index: u64, now: Instant) -> Leader {
+    /// `first_index` is the last entry of the log, which is of this term. Earlier leaders' leases end by `fence`.
+    pub fn new(shard: ShardId, term: u64, first_index: u64, fence: Instant, now: Instant) -> Leader {
         Leader {
             shard,
             term,
             first_index,
             announced: false,
             lease_until: Instant::ZERO,
-            fenced_until: Some(now + FENCE),
+            fenced_until: Some(fence),
             reached: (0, now),
             put_off: Vec::new(),
             put_off_bytes: 0,
@@ -153,6 +153,15 @@ impl Leader {
     /// Whether it has caught up, and no earlier leader can be delivering.
     pub fn is_established(&self) -> bool {
         self.announced && self.fenced_until.is_none()
+    }
+
+    pub fn lease_until(&self) -> Instant {
+        self.lease_until
+    }
+
+    /// When the fence ends, unless it has been lifted.
+    pub fn fenced_until(&self) -> Option<Instant> {
+        self.fenced_until
     }
 
     /// How many clients have the shard open.
@@ -234,21 +243,31 @@ impl Leading<'_> {
         self.host.now < self.leader.lease_until
     }
 
-    /// A majority was in this term at or after `moment`.
-    pub fn confirm(&mut self, moment: Instant) {
-        self.leader.lease_until = self.leader.lease_until.max(moment + LEASE);
+    /// Probes the other voters, so that the lease is renewed in one round trip and not with the next heartbeats.
+    fn ask_for_lease(&mut self) {
+        for &voter in &self.state.summary.voters {
+            let node = ReplicaId(voter).node();
+            if node != self.host.node {
+                self.host.peers.probe(node, self.host.now);
+            }
+        }
+    }
+
+    /// A majority has granted a lease that lasts `until` then.
+    pub fn extend_lease(&mut self, until: Instant) {
+        self.leader.lease_until = self.leader.lease_until.max(until);
         if self.has_lease() {
             self.wake_unleased();
         }
     }
 
-    /// Turns the batches that are due into entries.
-    pub fn propose(&mut self, consensus: &mut Consensus) {
+    /// Turns the batches that are due into entries. Their appends will ask for a lease until `lease_until` or later.
+    pub fn propose(&mut self, consensus: &mut Consensus, lease_until: Instant) {
         let now = self.host.now;
         while self.leader.batches.due().is_some_and(|due| due <= now) {
             let time = self.time();
             let index = self.leader.batches.seal(time, |data| consensus.propose(data, false));
-            self.leader.in_flight.push_back((index, now));
+            self.leader.in_flight.push_back((index, lease_until));
             self.leader.stopwatch.proposed(index, now);
             self.leader.proposed_at = now;
         }
@@ -256,8 +275,8 @@ impl Leading<'_> {
 
     /// Call before applying: an entry's commit is also proof of the lease under which to deliver it.
     pub fn committed(&mut self, index: u64) {
-        while let Some((_, moment)) = self.leader.in_flight.pop_front_if(|(entry, _)| *entry <= index) {
-            self.confirm(moment);
+        while let Some((_, until)) = self.leader.in_flight.pop_front_if(|(entry, _)| *entry <= index) {
+            self.extend_lease(until);
         }
     }
 
@@ -283,6 +302,12 @@ impl Leading<'_> {
         }
         self.propose_topics();
         self.propose_disk_full();
+        // With slow disks, an entry commits only after the lease that it asked for has ended.
+        let is_short = |until: Instant| until < self.host.now + 2 * TICK;
+        let has_slow_entry = self.leader.in_flight.front().is_some_and(|&(_, until)| is_short(until));
+        if has_slow_entry && is_short(self.leader.lease_until) || !self.leader.holds.unleased.is_empty() {
+            self.ask_for_lease();
+        }
         self.take_put_off();
         self.retry_held_back();
         self.wake_due();

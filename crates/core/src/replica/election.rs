@@ -1,16 +1,18 @@
 //! When a follower gives up on its leader.
 //!
 //! A broken connection, or a beat in which the leader no longer claims the shard, is acted on at
-//! once. Silence is given longer, since a busy machine is silent too. Either way a campaign begins
-//! with pre-votes, which the other follower grants only if it has given up as well.
+//! once. Silence is given longer, since a busy machine is silent too. How much longer depends on how late
+//! the leader's heartbeats, and this node's own timers, have recently been. Either way a campaign begins
+//! with pre-votes, which the other follower grants only once it has given up as well.
 
 use std::time::Duration;
 
 use raft::StateRole;
+use raft::eraftpb::Message;
 use runnel_proto::NodeId;
 
 use super::Replica;
-use crate::config::{Instant, SILENCE, TICK};
+use crate::config::{BEAT, Instant, SILENCE, TICK};
 use crate::host::Host;
 use crate::ids::ReplicaId;
 use crate::peer::{Lead, Report};
@@ -20,6 +22,15 @@ const STAGGER: Duration = Duration::from_millis(50);
 /// How long an election is given, at first. It needs two syncs in a row.
 const ELECTION: Duration = Duration::from_millis(250);
 
+/// How long a request for a pre-vote waits for this replica to give up on its leader too.
+const PRE_VOTE_LIFETIME: Duration = BEAT.saturating_mul(2);
+
+/// A request for a pre-vote that has not been answered.
+pub struct PreVoteRequest {
+    message: Message,
+    arrived_at: Instant,
+}
+
 #[derive(Default)]
 pub struct Vigil {
     leader_heard_at: Option<Instant>,
@@ -27,6 +38,8 @@ pub struct Vigil {
     /// Pre-votes asked for, and elections begun, since there last was a leader.
     campaigns: u32,
     elections: u32,
+    /// It has put off its own campaign for another's. It does so only once, since the other may be unable to win.
+    has_yielded: bool,
     handed_over: bool,
 }
 
@@ -35,9 +48,9 @@ impl Vigil {
         self.leader_heard_at.is_some()
     }
 
-    /// A little short of [`SILENCE`], so that the first follower to give up finds the other willing.
-    pub fn trusts_leader(&self, host: &Host) -> bool {
-        self.leader_heard_at.is_some_and(|at| host.now < host.dazed_until.max(at + SILENCE * 3 / 4))
+    /// When the next campaign begins, unless there is a leader.
+    pub fn campaign_due(&self) -> Option<Instant> {
+        (!self.has_leader()).then_some(self.campaign_at)
     }
 
     pub fn heard_leader(&mut self, now: Instant) {
@@ -45,8 +58,8 @@ impl Vigil {
     }
 
     /// An election is under way, and must be given time to end.
-    pub fn await_election(&mut self, handed_over: bool, host: &mut Host) {
-        let patience = ELECTION * (1 << self.elections.min(4));
+    pub fn await_election(&mut self, handed_over: bool, round_trip: Duration, host: &mut Host) {
+        let patience = (ELECTION + round_trip) * (1 << self.elections.min(4));
         self.campaign_at = host.now + patience + jitter(patience, host);
         self.elections += 1;
         (self.leader_heard_at, self.handed_over) = (None, handed_over);
@@ -67,34 +80,72 @@ impl Replica {
         let lost = self.consensus.leader().map(ReplicaId::node);
         let nodes = host.cluster.shard(self.shard).into_iter().flat_map(|shard| shard.node_ids());
         let rank = nodes.filter(|&node| Some(node) != lost).position(|node| node == host.node).unwrap_or(3);
-        self.vigil = Vigil { campaign_at: host.now + STAGGER * rank as u32, ..Vigil::default() };
+        self.vigil = Vigil { campaign_at: host.now + self.stagger(host) * rank as u32, ..Vigil::default() };
+    }
+
+    fn stagger(&self, host: &Host) -> Duration {
+        STAGGER + 2 * self.link_delay(host)
     }
 
     /// The node has just begun to serve. The beats that it has had say whether there is a leader.
     pub fn begin(&mut self, host: &mut Host) {
         self.lose_leader(host);
-        self.vigil.campaign_at += self.vigil.campaign_at - host.now;
+        // Nodes that start together begin to serve a moment apart, and one that is not serving yet drops a request.
+        self.vigil.campaign_at += TICK + (self.vigil.campaign_at - host.now);
     }
 
     /// When it gives up on its leader, unless it hears from it.
-    pub(super) fn gives_up_at(&self) -> Option<Instant> {
-        self.vigil.leader_heard_at.map(|at| at + SILENCE)
+    pub fn gives_up_at(&self, host: &Host) -> Option<Instant> {
+        let heard_at = self.vigil.leader_heard_at?;
+        let latest = heard_at + SILENCE;
+        let Some(peer) = self.consensus.leader().and_then(|leader| host.peers.all.get(&leader.node())) else {
+            return Some(latest);
+        };
+        // Other shards' traffic shows that the leader's node is alive, though not that it still leads this shard.
+        let alive_at = heard_at.max(peer.replicated_at);
+        Some(latest.min(alive_at + peer.lateness.timeout().max(host.lateness.timeout())))
     }
 
-    /// When it does that, or else campaigns. A time that has passed means nothing.
-    pub fn stirs_at(&self) -> Instant {
-        self.gives_up_at().unwrap_or(self.vigil.campaign_at)
+    /// Two followers never notice a failure at quite the same moment, so the later one keeps the other's request.
+    pub(super) fn pre_vote_requested(&mut self, message: Message, host: &mut Host) {
+        if !self.consensus.leads() {
+            self.pre_vote_request = Some(PreVoteRequest { message, arrived_at: host.now });
+            self.watch_leader(host);
+        }
+    }
+
+    /// Answers the request for a pre-vote, if there is one, and lets the replica with the better log campaign first.
+    fn answer_pre_vote_request(&mut self, host: &Host) {
+        let Some(PreVoteRequest { message, arrived_at }) = self.pre_vote_request.take() else { return };
+        if host.now >= arrived_at + PRE_VOTE_LIFETIME {
+            return;
+        }
+        let is_own_log_better =
+            (self.consensus.last_term(), self.consensus.last_index()) > (message.log_term, message.index);
+        self.consensus.step(message);
+        if self.vigil.elections != 0 {
+            return;
+        }
+        if is_own_log_better {
+            self.vigil.campaign_at = host.now;
+        } else if !std::mem::replace(&mut self.vigil.has_yielded, true) {
+            self.vigil.campaign_at = self.vigil.campaign_at.max(host.now + self.stagger(host));
+        }
     }
 
     pub(super) fn watch_leader(&mut self, host: &mut Host) {
-        if host.now < host.dazed_until {
-            return;
-        }
-        if self.gives_up_at().is_some_and(|at| host.now >= at) {
+        let is_dazed = host.now < host.dazed_until;
+        if !is_dazed && self.gives_up_at(host).is_some_and(|at| host.now >= at) {
             self.lose_leader(host);
         }
-        if self.vigil.has_leader()
+        if self.vigil.has_leader() {
+            return;
+        }
+        self.answer_pre_vote_request(host);
+        if is_dazed
             || host.now < self.vigil.campaign_at
+            // The sync that is under way has the replica advanced, and the campaign begins then.
+            || !self.consensus.is_log_durable()
             || self.damaged && self.state.summary.voters.len() > 1
         {
             return;
@@ -109,7 +160,7 @@ impl Replica {
     /// Call when Raft may have gone on from pre-votes to an election.
     pub(super) fn note_candidacy(&mut self, before: StateRole, host: &mut Host) {
         if before == StateRole::PreCandidate && self.consensus.role() == StateRole::Candidate {
-            self.vigil.await_election(false, host);
+            self.vigil.await_election(false, self.link_delay(host), host);
         }
     }
 
@@ -163,6 +214,7 @@ impl Replica {
             if is_member && term == self.consensus.term() { lead.commit.min(lead.matched) } else { 0 };
         self.consensus.follow(leader, term, commit);
         self.vigil.heard_leader(host.now);
+        self.leases.grant(term, lead.lease_until_micros, Duration::from_micros(lead.lease_micros), host.now);
         self.everywhere = lead.everywhere;
         if is_member && lead.starts_after != 0 {
             self.out_of_reach(leader.node(), lead.starts_after, host);

@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 use super::Replica;
 use crate::config::{BEAT, Instant, QUORUM_LOST, SILENCE};
 use crate::consensus::{APPEND_BYTES, Follower};
-use crate::host::{Host, Purpose};
+use crate::host::{Extremes, Host, Purpose};
 use crate::ids::ReplicaId;
 use crate::peer::{Lead, Report};
 use crate::storage::{Job, Missing};
@@ -31,6 +31,8 @@ const LONELY_PROBATION: Duration = Duration::from_secs(300);
 const HANDOVER_GAP: Duration = Duration::from_millis(200);
 /// A node that is stopping waits only this long for each hold, so that idle shards go all at once.
 const GAP_PER_HOLD: Duration = Duration::from_micros(8);
+/// A leader makes way for a follower if its own round trip to a majority is twice the follower's and this much more.
+const SLOW_LINK: Duration = Duration::from_millis(200);
 
 /// What a leader has heard of one node's replica.
 #[derive(Clone, Copy, Default)]
@@ -39,9 +41,14 @@ struct Heard {
     at: Instant,
     /// It was in this term at or after then.
     confirmed: Instant,
-    /// Its `matched`, and the leader's last index, at its previous report.
+    /// The end of the lease that it has granted by heartbeat.
+    granted_until: Instant,
+    /// How quickly it could hear back from a majority if it led.
+    quorum_round_trip: Option<Duration>,
+    /// Its `matched`, and the leader's last index, at the last report that was judged, and when that came.
     matched: u64,
     owed: u64,
+    owed_since: Instant,
     /// It then had everything that the leader had at the report before.
     keeps_up: bool,
     members_known_at: u64,
@@ -93,11 +100,17 @@ impl Followers {
 
 impl Replica {
     /// This replica's part of a beat to `node`.
-    pub fn report(&self, node: NodeId) -> Report {
+    pub fn report(&self, node: NodeId, host: &Host) -> Report {
         let lead = self.consensus.leads().then(|| {
             let known = self.followers.heard.get(&node).map(|heard| heard.replica);
             let members = self.consensus.followers().filter(|follower| follower.id.node() == node);
-            let mut lead = Lead { everywhere: self.everywhere, ..Lead::default() };
+            let lease_until = self.leases.wanted_until(host.now);
+            let mut lead = Lead {
+                everywhere: self.everywhere,
+                lease_until_micros: lease_until.as_micros() as u64,
+                lease_micros: (lease_until - host.now).as_micros() as u64,
+                ..Lead::default()
+            };
             if let Some(Follower { id, matched, next, .. }) =
                 members.max_by_key(|follower| Some(follower.id) == known)
             {
@@ -114,7 +127,39 @@ impl Replica {
             term: self.consensus.term(),
             lead,
             members_known_at: self.members_known_at,
+            granted_until_micros: self.leases.granted_until_micros(self.consensus.term()),
+            quorum_round_trip_millis: self
+                .quorum_round_trip(host, |it| it.shortest)
+                .map(|it| it.as_millis() as u32),
         }
+    }
+
+    /// How long this replica takes to hear back from a majority of the voters, going by one extreme of each peer's
+    /// recent round trips. It is unknown while no majority is within reach.
+    fn quorum_round_trip(&self, host: &Host, extreme: fn(Extremes) -> Duration) -> Option<Duration> {
+        let round_trip = |voter: u64| {
+            let node = ReplicaId(voter).node();
+            if node == host.node {
+                return Duration::ZERO;
+            }
+            let peer = host.peers.all.get(&node).filter(|peer| peer.heard_within(host.now, SILENCE));
+            peer.and_then(|peer| peer.round_trips.extremes()).map_or(Duration::MAX, extreme)
+        };
+        let [old, new] = self.state.summary.majorities().map(|voters| {
+            let mut round_trips: SmallVec<[Duration; 5]> = voters.map(round_trip).collect();
+            round_trips.sort_unstable();
+            round_trips.get(round_trips.len() / 2).copied().unwrap_or(Duration::MAX)
+        });
+        Some(old.max(new)).filter(|&round_trip| round_trip != Duration::MAX)
+    }
+
+    /// What the network adds to every step that needs a majority. The timers of elections and handovers allow for it.
+    pub(super) fn link_delay(&self, host: &Host) -> Duration {
+        self.quorum_round_trip(host, |it| it.shortest).unwrap_or_default().min(SILENCE)
+    }
+
+    pub(super) fn fit_lease(&mut self, host: &Host) {
+        self.leases.fit_to(self.quorum_round_trip(host, |it| it.longest).unwrap_or_default(), host.now);
     }
 
     pub(super) fn follower_reported(
@@ -133,12 +178,24 @@ impl Replica {
         if let Some(moment) = moment.filter(|_| report.term == self.consensus.term()) {
             heard.confirmed = heard.confirmed.max(moment);
         }
+        heard.quorum_round_trip = report.quorum_round_trip_millis.map(|it| Duration::from_millis(it.into()));
         let follower = self.consensus.followers().find(|follower| follower.id == replica);
         if let Some(Follower { matched, .. }) = follower {
+            // A founder that has made nothing durable would not know after a crash that it had ever run.
+            if matched > 0 && moment.is_some() && report.term == self.consensus.term() {
+                heard.granted_until =
+                    heard.granted_until.max(Instant::from_micros(report.granted_until_micros));
+            }
             let is_stuck = matched == heard.matched && matched < heard.owed;
-            (heard.keeps_up, heard.matched, heard.owed) = (matched >= heard.owed, matched, last_index);
-            if is_stuck {
-                self.consensus.probe(replica);
+            // A follower is not behind before it has had time to answer, however slow its link or frequent its beats.
+            let round_trips = host.peers.all.get(&from).and_then(|peer| peer.round_trips.extremes());
+            let allowance = BEAT / 2 + round_trips.map_or(Duration::ZERO, |it| it.shortest).min(SILENCE);
+            if matched >= heard.owed || host.now >= heard.owed_since + allowance {
+                (heard.keeps_up, heard.matched) = (matched >= heard.owed, matched);
+                (heard.owed, heard.owed_since) = (last_index, host.now);
+                if is_stuck {
+                    self.consensus.probe(replica);
+                }
             }
         } else {
             // It may have been a member before, and may be one again.
@@ -147,21 +204,28 @@ impl Replica {
         self.count_confirmations(host);
     }
 
-    fn count_confirmations(&mut self, host: &mut Host) {
-        let confirmed = |id: u64| match self.followers.heard.get(&ReplicaId(id).node()) {
-            _ if id == self.id().0 => host.now,
-            Some(heard) if heard.replica.0 == id => heard.confirmed,
+    /// The latest moment that a majority of the voters has reached, given this replica's `own` and each follower's.
+    fn reached_by_majority(&self, own: Instant, of_follower: fn(&Heard) -> Instant) -> Instant {
+        let moment = |id: u64| match self.followers.heard.get(&ReplicaId(id).node()) {
+            _ if id == self.id().0 => own,
+            Some(heard) if heard.replica.0 == id => of_follower(heard),
             _ => Instant::ZERO,
         };
         let [old, new] = self.state.summary.majorities().map(|voters| {
-            let mut moments: SmallVec<[Instant; 5]> = voters.map(confirmed).collect();
+            let mut moments: SmallVec<[Instant; 5]> = voters.map(moment).collect();
             moments.sort_unstable();
             moments[(moments.len() - 1) / 2]
         });
-        let moment = old.min(new);
-        self.followers.majority_at = self.followers.majority_at.max(moment);
-        if let Some(mut leading) = self.leading(host).filter(|_| moment != Instant::ZERO) {
-            leading.confirm(moment);
+        old.min(new)
+    }
+
+    fn count_confirmations(&mut self, host: &mut Host) {
+        let confirmed = self.reached_by_majority(host.now, |heard| heard.confirmed);
+        self.followers.majority_at = self.followers.majority_at.max(confirmed);
+        let granted =
+            self.reached_by_majority(self.leases.wanted_until(host.now), |heard| heard.granted_until);
+        if let Some(mut leading) = self.leading(host) {
+            leading.extend_lease(granted);
         }
     }
 
@@ -179,6 +243,7 @@ impl Replica {
 
     pub(super) fn tend_followers(&mut self, host: &mut Host) {
         let now = host.now;
+        self.fit_lease(host);
         self.count_confirmations(host);
         if now >= host.dazed_until.max(self.followers.majority_at + QUORUM_LOST) {
             tracing::warn!(shard = self.shard.0, "a majority is out of reach: stepping down");
@@ -216,7 +281,7 @@ impl Replica {
         {
             host.counters.handovers += 1;
             (self.followers.handing_over_until, self.followers.handed_over_at) =
-                (Some(now + HANDOVER_PATIENCE), now);
+                (Some(now + HANDOVER_PATIENCE + 2 * self.link_delay(host)), now);
             let gap = if host.is_stopping { (GAP_PER_HOLD * holds).min(HANDOVER_GAP) } else { HANDOVER_GAP };
             host.next_handover_at = now + gap;
             self.track_role(host);
@@ -240,7 +305,8 @@ impl Replica {
         self.consensus.leads() && self.consensus.followers().any(is_fed)
     }
 
-    /// The voter that should lead instead: the first fit one in the shard's list of nodes.
+    /// The voter that should lead instead: the first fit one in the shard's list of nodes, unless slow links
+    /// set it far behind another.
     fn successor(&self, followers: &[Follower], host: &Host) -> Option<ReplicaId> {
         let (now, must_go) = (host.now, host.health.reluctant || self.damaged);
         let pause = if must_go { HANDOVER_PATIENCE } else { HANDOVER_PAUSE };
@@ -277,10 +343,23 @@ impl Replica {
         let placed = host.cluster.shard(self.shard).filter(|placed| {
             must_go || self.is_going() || !placed.is_moving() || self.has_all_voters(placed)
         })?;
+        let own_round_trip = self.link_delay(host);
+        let may_stay = placed.nodes.contains(&host.node.0) && !self.is_going();
+        let is_better = |follower: &&Follower| {
+            let node = follower.id.node();
+            let is_preferred = placed.node_ids().take_while(|&it| it != host.node).any(|it| it == node);
+            match self.followers.heard.get(&node).and_then(|heard| heard.quorum_round_trip) {
+                Some(theirs) if own_round_trip > 2 * theirs + SLOW_LINK => true,
+                // The margin is narrower than the one above, so that a shard does not go back and forth.
+                Some(theirs) if may_stay && theirs > own_round_trip * 3 / 2 + SLOW_LINK / 2 => false,
+                _ => is_preferred,
+            }
+        };
+        let candidates = || followers.iter().filter(is_fit).filter(|follower| must_go || is_better(follower));
         let wanted = if must_go { usize::MAX } else { placed.nodes.len() };
-        let mut better = placed.all_node_ids().take(wanted).take_while(|&node| must_go || node != host.node);
-        better
-            .find_map(|node| followers.iter().filter(is_fit).find(|follower| follower.id.node() == node))
+        let mut nodes = placed.all_node_ids().take(wanted);
+        nodes
+            .find_map(|node| candidates().find(|follower| follower.id.node() == node))
             .map(|follower| follower.id)
     }
 

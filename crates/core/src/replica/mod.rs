@@ -6,12 +6,14 @@
 mod election;
 mod exchange;
 mod followers;
+mod lease;
 mod members;
 mod recovery;
 mod transfer;
 
 use std::time::Duration;
 
+use raft::eraftpb::MessageType;
 use runnel_proto::wire::{Lag, ReplicaStatus, Route, replica_status::Role};
 use runnel_proto::{NodeId, ShardId};
 
@@ -29,8 +31,9 @@ use crate::peer::{Kind, RaftMessage};
 use crate::state::State;
 use crate::storage::{Job, Log};
 use crate::summary::Summary;
-use election::Vigil;
+use election::{PreVoteRequest, Vigil};
 use followers::Followers;
+use lease::Leases;
 use transfer::Transfer;
 
 /// How many times as many entries are kept for a member that is catching up as for one that is away.
@@ -52,6 +55,9 @@ pub struct Replica {
     /// Damage has been found, and the replica has not been given up yet.
     damaged: bool,
     vigil: Vigil,
+    /// The last request for a pre-vote, if it came while this replica still trusted its leader.
+    pre_vote_request: Option<PreVoteRequest>,
+    leases: Leases,
     followers: Followers,
     transfer: Transfer,
     /// Every member has the entries up to here.
@@ -98,6 +104,8 @@ impl Replica {
             retired: SpaceId(0),
             damaged: false,
             vigil: Vigil::default(),
+            pre_vote_request: None,
+            leases: Leases::new(host.now),
             followers: Followers::default(),
             transfer: Transfer::default(),
             everywhere: 0,
@@ -160,7 +168,10 @@ impl Replica {
     }
 
     pub fn receive(&mut self, message: RaftMessage, host: &mut Host) {
-        use raft::eraftpb::MessageType::{MsgAppend, MsgRequestPreVote, MsgRequestVote, MsgTimeoutNow};
+        use MessageType::{
+            MsgAppend, MsgRequestPreVote, MsgRequestVote, MsgRequestVoteResponse, MsgTimeoutNow,
+        };
+        let lease = Duration::from_micros(message.lease_micros);
         // A message for a replica that this node has lost must never reach its successor.
         let Some(message) = message.into_raft().filter(|message| message.to == self.id().0) else { return };
         let (kind, term) = (message.msg_type, message.term);
@@ -169,7 +180,10 @@ impl Replica {
         match kind {
             // The leader sends them again when this replica makes no progress.
             MsgAppend if is_stalled || host.disk_load == Load::Extreme => return,
-            MsgRequestPreVote if self.consensus.leads() || self.vigil.trusts_leader(host) => return,
+            MsgRequestPreVote => return self.pre_vote_requested(message, host),
+            MsgAppend | MsgRequestVoteResponse if term >= self.consensus.term() => {
+                self.leases.hear_of(lease, host.now)
+            }
             _ => {}
         }
         let (vote, role) = (self.consensus.vote(), self.consensus.role());
@@ -178,7 +192,7 @@ impl Replica {
         match kind {
             MsgAppend if term == self.consensus.term() => self.vigil.heard_leader(host.now),
             MsgTimeoutNow | MsgRequestVote if vote != self.consensus.vote() => {
-                self.vigil.await_election(kind == MsgTimeoutNow, host)
+                self.vigil.await_election(kind == MsgTimeoutNow, self.link_delay(host), host)
             }
             _ => {}
         }
@@ -193,7 +207,9 @@ impl Replica {
         }
         if leads && self.leader.is_none() {
             let term = self.consensus.term();
-            self.leader = Some(Leader::new(self.shard, term, self.consensus.last_index(), host.now));
+            let fence = self.leases.others_end_at();
+            self.leader = Some(Leader::new(self.shard, term, self.consensus.last_index(), fence, host.now));
+            self.fit_lease(host);
             self.watch_disks(host);
             if self.followers.begin(term, host.now) {
                 host.counters.elections += u64::from(!self.vigil.won());
@@ -213,7 +229,11 @@ impl Replica {
 
     /// Does everything that has become possible and that a message may be waiting for.
     pub fn advance(&mut self, host: &mut Host, log: &mut impl Log) {
+        if !self.consensus.leads() && !self.vigil.has_leader() {
+            self.watch_leader(host);
+        }
         self.track_role(host);
+        let lease_until = self.leases.wanted_until(host.now);
         loop {
             // Until a promotion is applied, a lone voter would commit what follows it with one copy.
             let Summary { voters, learners, .. } = &self.state.summary;
@@ -222,7 +242,8 @@ impl Replica {
             if let Some(leader) = &mut self.leader {
                 match is_growing {
                     true => leader.postpone(host.now + GROWING_PAUSE),
-                    false => Leading { leader, state: &mut self.state, host }.propose(&mut self.consensus),
+                    false => Leading { leader, state: &mut self.state, host }
+                        .propose(&mut self.consensus, lease_until),
                 }
             }
             self.write(host, log);
@@ -238,10 +259,24 @@ impl Replica {
         self.pull(host, log);
         for message in self.consensus.take_messages() {
             let to = ReplicaId(message.to).node();
-            if let Some(message) = RaftMessage::from_raft(self.shard.0, message).filter(|_| to != host.node) {
+            let lease = match message.msg_type {
+                MessageType::MsgAppend => self.leases.wanted_until(host.now) - host.now,
+                MessageType::MsgRequestVoteResponse => self.leases.others_end_at().saturating_sub(host.now),
+                _ => Duration::ZERO,
+            };
+            if let Some(message) =
+                RaftMessage::from_raft(self.shard.0, message, lease).filter(|_| to != host.node)
+            {
                 host.peers.send(to, Kind::Raft(message));
             }
         }
+    }
+
+    /// When it must be advanced again, if that cannot wait for a tick.
+    pub fn advance_due(&self, now: Instant) -> Option<Instant> {
+        let Some(leader) = &self.leader else { return self.vigil.campaign_due().filter(|&at| at > now) };
+        let fence = leader.fenced_until().filter(|&at| at > now);
+        leader.batch_due().into_iter().chain(fence).min()
     }
 
     /// The part of its turn that no message waits for.
@@ -353,7 +388,7 @@ impl Replica {
         is_settled
             && match &self.leader {
                 Some(leader) => leader.is_quiet(host, until) && self.are_followers_quiet(host, until),
-                None => !self.consensus.leads() && self.gives_up_at().is_some_and(|at| at >= until),
+                None => !self.consensus.leads() && self.gives_up_at(host).is_some_and(|at| at >= until),
             }
     }
 

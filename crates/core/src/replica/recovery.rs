@@ -4,6 +4,7 @@ use bytes::Bytes;
 use runnel_proto::ShardId;
 
 use super::Replica;
+use super::lease::Leases;
 use crate::consensus::{Consensus, EntryLog, Vote};
 use crate::host::Host;
 use crate::ids::{ReplicaId, SpaceId};
@@ -116,6 +117,7 @@ impl Replica {
             // A checkpoint can be ahead of the notes. A move waits until they too have the change.
             members_changed_at: identity.members_changed_at.max(state.summary.members_changed_at),
             retired: SpaceId(identity.retired),
+            leases: Leases::after_restart(host.now),
             ..Replica::new(shard, consensus, state, host)
         })
     }
@@ -214,13 +216,13 @@ mod tests {
         replica.advance(&mut host, &mut log);
         replica.tick(&mut host, 0);
         assert!(
-            replica.report(leader).members_known_at < 7,
+            replica.report(leader, &host).members_known_at < 7,
             "the change is reported before its note is durable"
         );
         assert_eq!(log.0.last().map(|noted| noted.members_changed_at), Some(7));
 
         replica.synced(Address(u64::MAX));
         replica.tick(&mut host, 0);
-        assert_eq!(replica.report(leader).members_known_at, 7);
+        assert_eq!(replica.report(leader, &host).members_known_at, 7);
     }
 }

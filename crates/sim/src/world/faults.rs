@@ -73,6 +73,23 @@ impl World {
         self.links.cut.remove(&(from, to));
     }
 
+    /// Delays whatever one node sends to another, and keeps its order. A delay of zero ends that.
+    pub fn slow_link(&mut self, from: NodeId, to: NodeId, delay: Duration) {
+        self.fault(FaultKind::Network, format!("from node {from} to node {to} takes {delay:?} longer"));
+        self.links.delays.insert((from, to), delay);
+    }
+
+    /// [Slows](Self::slow_link) every link to or from one node, or with `None` every link there is.
+    pub fn slow_links(&mut self, node: Option<NodeId>, delay: Duration) {
+        for from in self.node_ids() {
+            for to in self.node_ids() {
+                if from != to && node.is_none_or(|node| node == from || node == to) {
+                    self.slow_link(from, to, delay);
+                }
+            }
+        }
+    }
+
     /// Cuts a node off from all other nodes, but not from clients.
     pub fn isolate(&mut self, id: NodeId) {
         for other in self.node_ids().into_iter().filter(|&other| other != id) {
@@ -239,6 +256,7 @@ impl World {
     /// Ends every fault and starts every node. A bad disk is left for the cluster to deal with.
     pub fn heal(&mut self) {
         (self.links.cut, self.links.uninformed, self.links.weather) = Default::default();
+        self.links.delays.clear();
         self.nodes_that_are(Presence::Away).into_iter().for_each(|id| _ = self.bring_back(id));
         for id in (1..=self.nodes.len() as u32).map(NodeId) {
             let node = self.node(id);

@@ -26,6 +26,8 @@ pub struct Links {
     pub weather: Weather,
     /// From and to.
     pub cut: BTreeSet<(NodeId, NodeId)>,
+    /// From and to, with what the link adds to every packet's way.
+    pub delays: BTreeMap<(NodeId, NodeId), Duration>,
     /// Every description that is sent to one of these is lost, and nothing else.
     pub uninformed: BTreeSet<NodeId>,
     /// Of the chunks that each node has been sent for shards that were moving to it. Only those may be throttled.
@@ -79,7 +81,8 @@ impl World {
     }
 
     fn launch(&mut self, from: NodeId, to: NodeId, items: Vec<Item>, is_late: bool) {
-        let mut at = self.now + self.latency();
+        let mut at =
+            self.now + self.latency() + self.links.delays.get(&(from, to)).copied().unwrap_or_default();
         if is_late {
             let longest = self.links.weather.delay;
             at += self.chance.span(longest / 64..longest);

@@ -13,6 +13,7 @@ mod copies;
 mod disks;
 mod faults;
 mod harm;
+mod leases;
 mod links;
 mod members;
 mod nodes;
@@ -50,6 +51,7 @@ use crate::setup::Setup;
 use clients::Client;
 use connections::{Connections, Direction};
 use harm::BadDisk;
+use leases::Leases;
 use links::Links;
 use members::Joiner;
 use nodes::{Node, ProcessId};
@@ -104,6 +106,7 @@ pub struct World {
     /// How many have been given out.
     addresses: u32,
     links: Links,
+    leases: Leases,
     connections: Connections,
     clients: Vec<Client>,
     holds: Vec<Hold>,
@@ -150,6 +153,7 @@ impl World {
             joiners: Vec::new(),
             addresses: setup.nodes,
             links: Links::default(),
+            leases: Leases::default(),
             connections: Connections::default(),
             clients: Vec::new(),
             holds: Vec::new(),

@@ -265,6 +265,14 @@ impl World {
         self.later(pause, Event::Start(id));
     }
 
+    /// Whether a running node's monotonic clock has yet to show `reading`.
+    pub(super) fn is_before(&self, id: NodeId, reading: Duration) -> bool {
+        let rate = self.nodes[id.0 as usize - 1].rate;
+        let present =
+            |process: &Process| micros((self.now - process.started).as_micros() as u64 * rate / MILLION);
+        self.process(id).is_some_and(|process| present(process) < reading)
+    }
+
     pub(super) fn post(&mut self, id: NodeId, input: Input) {
         if let Some(process) = self.process_mut(id) {
             process.inbox.push(input);
@@ -330,6 +338,7 @@ impl World {
         if milestones(broker) != before {
             self.news.push_back(News::Milestone(id));
         }
+        self.review_leases(id);
         self.review_description(id);
         self.tell_zone(id);
         self.start_disk_work(id);

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use runnel_client::protocol::Operation;
 use runnel_client::{Code, Reply};
-use runnel_core::config::LEASE;
+use runnel_core::config::SHORTEST_LEASE;
 use runnel_sim::{ClientId, HoldId, Setup, World};
 
 use crate::cast::*;
@@ -118,7 +118,7 @@ fn a_backlog_goes_on_unprompted_when_the_lease_comes_back() {
         let hold = hold_with_backlog(world, holder);
         let withheld = world.counter(A, "unleased_deliveries");
         [B, C].into_iter().for_each(|follower| world.cut(follower, A));
-        world.run_for(LEASE + MOMENT);
+        world.run_for(SHORTEST_LEASE + MOMENT);
         world.go_on(hold);
         world.run_for(MOMENT);
         assert!(world.counter(A, "unleased_deliveries") > withheld, "the script never brought A to deliver");

@@ -2,6 +2,7 @@
 
 mod cast;
 mod excuses;
+mod failure_timers;
 mod found_here;
 mod found_in_moves;
 mod known_elsewhere;

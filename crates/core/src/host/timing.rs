@@ -1,0 +1,105 @@
+//! What a node has measured of heartbeats, and the timeouts that follow from it.
+
+use std::time::Duration;
+
+use crate::config::{BEAT, Instant, SHORTEST_SILENCE, SILENCE};
+
+/// A late heartbeat lengthens the election timeout for between one and two of these periods.
+const LATENESS_PERIOD: Duration = Duration::from_secs(10);
+/// A round trip counts for between one and two of these periods.
+const ROUND_TRIP_PERIOD: Duration = Duration::from_secs(1);
+
+/// The shortest and the longest of some durations.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Extremes {
+    pub shortest: Duration,
+    pub longest: Duration,
+}
+
+impl Extremes {
+    fn merge(self, other: Option<Extremes>) -> Extremes {
+        let other = other.unwrap_or(self);
+        Extremes { shortest: self.shortest.min(other.shortest), longest: self.longest.max(other.longest) }
+    }
+}
+
+/// The extremes of the samples in the present period and in the one before it.
+#[derive(Default)]
+struct Window {
+    present: Option<Extremes>,
+    previous: Option<Extremes>,
+    period_ends_at: Instant,
+}
+
+impl Window {
+    fn record(&mut self, sample: Duration, now: Instant, period: Duration) {
+        if now >= self.period_ends_at {
+            self.previous = self.present.take();
+            self.period_ends_at = now + period;
+        }
+        self.present = Some(Extremes { shortest: sample, longest: sample }.merge(self.present));
+    }
+
+    fn extremes(&self) -> Option<Extremes> {
+        Some(self.present?.merge(self.previous))
+    }
+}
+
+/// How late one node has recently been: a peer with its heartbeats, or this node with its own timers.
+#[derive(Default)]
+pub struct Lateness(Window);
+
+impl Lateness {
+    /// Records that something which was `due` has happened `now`.
+    pub fn record(&mut self, due: Instant, now: Instant) {
+        let lateness = now.saturating_sub(due);
+        // No timeout would have covered a longer delay. That was an outage, and says nothing about the usual timing.
+        if BEAT + lateness < SILENCE {
+            self.0.record(lateness, now, LATENESS_PERIOD);
+        }
+    }
+
+    /// How long a silence must last to mean a failure: twice the longest recent gap between two heartbeats.
+    pub fn timeout(&self) -> Duration {
+        let lateness = self.0.extremes().map_or(Duration::ZERO, |extremes| extremes.longest);
+        (2 * (BEAT + lateness)).clamp(SHORTEST_SILENCE, SILENCE)
+    }
+}
+
+/// The recent round trips to one peer. They include the time that a heartbeat waits for a busy engine at either end.
+#[derive(Default)]
+pub struct RoundTrips(Window);
+
+impl RoundTrips {
+    pub fn record(&mut self, round_trip: Duration, now: Instant) {
+        self.0.record(round_trip, now, ROUND_TRIP_PERIOD);
+    }
+
+    /// The shortest round trip shows what the link itself takes, and the longest shows what load adds.
+    pub fn extremes(&self) -> Option<Extremes> {
+        self.0.extremes()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_timeout_follows_late_heartbeats_between_its_floor_and_its_ceiling() {
+        let (mut lateness, mut now) = (Lateness::default(), Instant::ZERO);
+        let mut timeout_after = |late_ms| {
+            let due = now + BEAT;
+            now = due + Duration::from_millis(late_ms);
+            lateness.record(due, now);
+            lateness.timeout()
+        };
+        assert_eq!(timeout_after(5), SHORTEST_SILENCE);
+        assert_eq!(timeout_after(5_000), SHORTEST_SILENCE, "an outage is not timing");
+        assert_eq!(timeout_after(150), Duration::from_millis(500));
+        assert_eq!(timeout_after(600), SILENCE);
+
+        let punctual: Vec<Duration> = (0..200).map(|_| timeout_after(0)).collect();
+        assert_eq!((punctual[99], punctual[199]), (SILENCE, SHORTEST_SILENCE));
+    }
+}

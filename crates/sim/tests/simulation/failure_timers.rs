@@ -1,0 +1,220 @@
+//! How soon a failed leader is replaced, that a late one is not, and what slow links change.
+//!
+//! The limits here are in the simulator's virtual time, so they do not depend on the machine that runs the tests.
+
+use std::time::Duration;
+
+use runnel_client::NodeId;
+use runnel_client::protocol::{Operation, Suspension};
+use runnel_core::config::{SHORTEST_LEASE, SHORTEST_SILENCE};
+use runnel_sim::{ClientId, Setup, World};
+
+use crate::cast::*;
+
+/// Half of the round trip of a slow link.
+const SLOW: Duration = millis(175);
+/// Enough for an election and a call on a healthy network, and less than a stagger of the campaigns.
+const ELECTION: Duration = millis(30);
+
+const fn millis(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+fn term(world: &World, node: NodeId) -> u64 {
+    world.status(node).unwrap().replicas.iter().find(|replica| replica.shard == SHARD.0).unwrap().term
+}
+
+fn time_taken<T>(world: &mut World, act: impl FnOnce(&mut World) -> T) -> Duration {
+    let began = world.now();
+    act(world);
+    world.now() - began
+}
+
+/// Sends a message every 100 ms or so, and requires that a holder gets each.
+fn deliver_for(world: &mut World, client: ClientId, span: Duration) {
+    let (hold, end) = (world.attached(client), world.now() + span);
+    while world.now() < end {
+        let mut sends = Vec::new();
+        for _ in 0..10 {
+            sends.push(world.send(client, &chat(), 100));
+            world.run_for(millis(100));
+        }
+        let position = world.sent(client);
+        for send in sends {
+            world.outcome(send).unwrap();
+        }
+        world.await_message(hold, position);
+    }
+}
+
+#[test]
+fn a_killed_leader_is_replaced_at_once_whichever_follower_has_the_longer_log() {
+    for behind in [None, Some(B), Some(C)] {
+        play(3, |world, client| {
+            world.sent(client);
+            world.run_for(seconds(1));
+            if let Some(behind) = behind {
+                world.cut(A, behind);
+            }
+            world.sent(client);
+            world.rejoin(A);
+            world.kill(A);
+            let stall = time_taken(world, |world| world.sent(client));
+            assert!(stall < ELECTION, "{stall:?} with {behind:?} behind");
+        });
+    }
+}
+
+#[test]
+fn an_attach_waits_only_for_what_is_left_of_a_killed_leaders_lease() {
+    play(3, |world, client| {
+        world.sent(client);
+        world.kill(A);
+        let wait = time_taken(world, |world| world.attached(client));
+        assert!(wait > SHORTEST_LEASE && wait < SHORTEST_LEASE + 2 * ELECTION, "{wait:?}");
+    });
+}
+
+#[test]
+fn the_lease_of_a_silent_leader_is_over_before_the_election() {
+    for fail in [World::pause, World::isolate, World::cut_power] {
+        play(3, |world, client| {
+            world.sent(client);
+            fail(world, A);
+            let wait = time_taken(world, |world| world.attached(client));
+            assert!(wait < SHORTEST_SILENCE + ELECTION, "{wait:?}");
+        });
+    }
+}
+
+#[test]
+fn a_leader_that_grows_later_and_later_is_kept() {
+    play(3, |world, client| {
+        world.sent(client);
+        let before = term(world, A);
+        for iteration in [150, 200, 250, 300, 350, 400, 450, 500, 500, 500] {
+            world.pause(A);
+            world.run_for(millis(iteration));
+            world.unpause(A);
+            world.run_for(millis(1));
+        }
+        assert_eq!([term(world, A), term(world, B)], [before; 2]);
+    });
+}
+
+#[test]
+fn a_stall_of_the_whole_machine_causes_no_election() {
+    for stall in [200, 290, 390, 700, 2_000] {
+        play(3, |world, client| {
+            world.sent(client);
+            let before = term(world, A);
+            for node in [A, B, C] {
+                world.pause(node);
+            }
+            world.run_for(millis(stall));
+            for node in [B, C, A] {
+                world.unpause(node);
+                world.run_for(millis(20));
+            }
+            world.run_for(seconds(1));
+            assert_eq!(term(world, B), before, "after a stall of {stall} ms");
+        });
+    }
+}
+
+#[test]
+fn a_delivery_on_a_quiet_shard_does_not_wait_for_the_next_heartbeat_to_renew_the_lease() {
+    play(3, |world, client| {
+        let hold = world.attached(client);
+        for tenth in 0..10 {
+            let span = seconds(1) + millis(10 * tenth);
+            let suspend =
+                world.call(client, &chat(), None, |chat| Operation::Suspend(chat, Suspension::For(span)));
+            world.outcome(suspend).unwrap();
+            let end = world.now() + span;
+            let position = world.sent(client);
+            world.run_for(end + millis(40) - world.now());
+            assert_eq!(world.hold(hold).taken.last(), Some(&position));
+            world.committed(hold, position);
+        }
+    });
+}
+
+#[test]
+fn a_leader_behind_slow_links_hands_over_and_is_given_the_shard_back_only_when_they_recover() {
+    play(3, |world, client| {
+        world.slow_links(Some(A), SLOW);
+        deliver_for(world, client, seconds(6));
+        assert_ne!(world.leader(SHARD), Some(A));
+        let before = term(world, B);
+        deliver_for(world, client, seconds(10));
+        assert_eq!(term(world, B), before);
+
+        world.slow_links(Some(A), Duration::ZERO);
+        world.run_until("A leads again", seconds(10), |world| world.leader(SHARD) == Some(A));
+    });
+}
+
+#[test]
+fn a_cluster_whose_links_are_all_slow_delivers_and_keeps_its_leader() {
+    play(3, |world, client| {
+        world.slow_links(None, SLOW);
+        deliver_for(world, client, seconds(5));
+        let before = term(world, B);
+        deliver_for(world, client, seconds(10));
+        assert_eq!(term(world, B), before);
+    });
+}
+
+#[test]
+fn a_cluster_whose_links_are_all_slow_survives_a_reboot_of_each_node() {
+    play(3, |world, client| {
+        world.slow_links(None, SLOW);
+        for node in [A, B, C] {
+            deliver_for(world, client, seconds(2));
+            world.cut_power(node);
+            deliver_for(world, client, seconds(2));
+            world.start(node);
+            world.run_until("the node serves again", seconds(10), |world| world.is_whole());
+        }
+    });
+}
+
+/// Plays a script in which A holds a long lease that only C has granted, since B has not heard from A for a while.
+/// The world itself fails the script if a new leader lifts its fence within that lease.
+fn play_with_a_long_lease(script: impl Fn(&mut World)) {
+    play_on(
+        |seed| Setup { rate: 910_000..1_000_000, ..Setup::plain(3, seed) },
+        |world, client| {
+            world.sent(client);
+            world.run_for(seconds(1));
+            world.cut(A, B);
+            world.slow_link(C, A, millis(400));
+            world.run_for(seconds(3));
+            assert_eq!(world.leader(SHARD), Some(A));
+            world.lose_peer(C, A);
+            world.isolate(A);
+            script(world);
+            world.run_for(seconds(3));
+            assert_ne!(world.leader(SHARD), Some(A));
+        },
+    );
+}
+
+#[test]
+fn a_new_leader_waits_for_a_long_lease_that_only_its_voter_knew_of() {
+    // C cannot campaign while it is paused, so B does.
+    play_with_a_long_lease(|world| {
+        world.pause(C);
+        world.run_for(millis(150));
+        world.unpause(C);
+    });
+}
+
+#[test]
+fn a_new_leader_waits_for_a_long_lease_that_a_voter_has_forgotten_in_a_restart() {
+    play_with_a_long_lease(|world| {
+        world.kill(C);
+        world.start(C);
+    });
+}
