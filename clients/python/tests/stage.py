@@ -68,9 +68,10 @@ class Node:
         assert call.WhichOneof("kind") == kind, call
         return call
 
-    async def open(self, term: int = 1, session: int = 7) -> pb.Open:
+    async def open(self, term: int = 1, session: int = 7, invites: bool = False) -> pb.Open:
         request = (await self.expect("open")).open
-        self.push(opened=pb.Opened(shard=request.shard, term=term, session=session, attempt=request.attempt))
+        shard, attempt = request.shard, request.attempt
+        self.push(opened=pb.Opened(shard=shard, term=term, session=session, attempt=attempt, invites=invites))
         return request
 
     def answer(self, call: pb.Call, **kind: Any) -> None:
@@ -149,10 +150,10 @@ class Stage:
         self.a.grant(await self.a.call("attach"))
         return client, await attaching
 
-    async def fail_over(self, session: int = 7) -> pb.Open:
+    async def fail_over(self, session: int = 7, invites: bool = False) -> pb.Open:
         """Node `b` wins term 2, and node `a` says nothing."""
         self.b.push(route=pb.Route(shard=SHARD, term=2, leader=2))
-        return await self.b.open(term=2, session=session)
+        return await self.b.open(term=2, session=session, invites=invites)
 
     async def __aenter__(self) -> Stage:
         for node in self.nodes:

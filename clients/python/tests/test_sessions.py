@@ -6,7 +6,7 @@ import asyncio
 
 import pytest
 from cluster import free_ports, until
-from stage import SHARD, Stage, at, error, failure
+from stage import SHARD, TOKEN, Stage, at, error, failure
 
 import runnel
 from runnel import Code, Position, Refused, Unknown
@@ -63,6 +63,36 @@ async def test_a_forgotten_session_repeats_only_what_is_safe(stage: Stage) -> No
     assert await failure(hold.next()) == (runnel.HoldLost, Code.SESSION_FORGOTTEN)
     stage.b.answer(await stage.b.call("inspect"), channel=pb.ChannelInfo(exists=True))
     assert (await look).exists
+    await stage.b.settle(client)
+
+
+async def test_idle_holds_wait_to_be_invited_and_calls_do_not_wait_for_them(stage: Stage) -> None:
+    client, _ = await stage.holding()
+    idle = []
+    for token in (1, 2, 3, 4):
+        attaching = client.attach(f"chat-{token}")
+        stage.a.grant(await stage.a.call("attach"), token)
+        idle.append(await attaching)
+    stage.a.deliver(1)
+    await stage.a.settle(client)
+
+    async def reattached() -> int:
+        call = await stage.b.call("reattach")
+        stage.b.grant(call, call.token)
+        return call.token
+
+    assert (await stage.fail_over(invites=True)).holds == 5
+    assert await reattached() == TOKEN, "the hold with a buffered message is not deferred"
+    await stage.b.settle(client)
+    stage.b.push(invite=pb.Invite(shard=SHARD, tokens=[2, 2, TOKEN, 77]))
+    assert await reattached() == 2
+    detached = idle[0].detach()
+    stage.b.answer(await stage.b.call("detach"))
+    await detached
+    for others, left, token in [(1, 1, 4), (16, 0, 3)]:
+        stage.b.push(invite=pb.Invite(shard=SHARD, others=others, wants_report=True))
+        assert (await stage.b.expect("deferred")).deferred.holds == left
+        assert await reattached() == token
     await stage.b.settle(client)
 
 

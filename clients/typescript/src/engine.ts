@@ -236,6 +236,8 @@ export class Engine implements Owner {
         const hold = this.#openOn(connection, value.shard)?.holds.get(value.token);
         return value.lost ? hold?.lose(new HoldLost(value.lost.code, value.lost.message)) : hold?.restart();
       }
+      case "invite":
+        return this.#openOn(connection, value.shard)?.handleInvite(value);
       case "offer": {
         const session = this.#openOn(connection, value.shard);
         const member = session?.members.get(value.member);

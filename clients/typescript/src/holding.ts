@@ -176,6 +176,11 @@ export class Holding implements SessionHold {
     return cost ? { ...this.subject, shard: this.#session.shard, cost } : undefined;
   }
 
+  /** Whether its reattach can be deferred. A loan's cannot, since the leader must learn its deadline. */
+  isIdle(): boolean {
+    return !(this.#peek() || this.#comingEnd || this.#reattach || this.deadline);
+  }
+
   /** Drops what is buffered, and asks for it again behind every call made so far. */
   restart(): void {
     if (this.lost) return;
@@ -247,6 +252,7 @@ export class Holding implements SessionHold {
 
   #drop(): void {
     this.#session.withdraw(this.#reattach);
+    this.#session.deferred.delete(this);
     this.#front.length = this.#back.length = this.#uncredited = 0;
     this.#comingEnd = undefined;
   }

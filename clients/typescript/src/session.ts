@@ -43,6 +43,7 @@ export function isFollow(call: Queued): boolean {
 export interface SessionHold {
   deliver(message: wire.Message): void;
   finish(end: wire.Position | undefined): void;
+  isIdle(): boolean;
   restart(): void;
   lose(reason: HoldLost): void;
   giveUp(reason: HoldLost): void;
@@ -94,6 +95,10 @@ export class Session implements Source {
   readonly calls = new Map<number, Queued>();
   /** By token, the holds that are not lost. */
   readonly holds = new Map<bigint, SessionHold>();
+  /** The holds that wait for the leader's invitation to reattach. */
+  readonly deferred = new Set<SessionHold>();
+  /** Goes through them once. Starting afresh for each batch would walk over all that were deleted. */
+  #nextDeferred = this.deferred.values();
   readonly members = new Map<bigint, SessionMember>();
   readonly #credits = new Set<SessionHold>();
   /** Attaches that nobody awaits any more but that may yet be answered, with a token to give back. */
@@ -226,9 +231,25 @@ export class Session implements Source {
       );
     }
     this.#id = opened.session;
-    for (const hold of this.holds.values()) hold.restart();
+    for (const hold of this.holds.values()) {
+      if (opened.invites && hold.isIdle()) this.deferred.add(hold);
+      else hold.restart();
+    }
+    this.#nextDeferred = this.deferred.values();
     for (const member of this.members.values()) member.join(this);
     connection.enlist(this);
+  }
+
+  handleInvite({ tokens, others, wantsReport }: wire.Invite): void {
+    for (const token of tokens) {
+      const hold = this.holds.get(token);
+      if (hold && this.deferred.has(hold)) hold.restart();
+    }
+    for (let left = Math.min(others, this.deferred.size); left > 0; left--) {
+      this.#nextDeferred.next().value?.restart();
+    }
+    if (wantsReport)
+      this.tell({ $case: "deferred", value: { shard: this.shard, holds: this.deferred.size } });
   }
 
   handleClosed(connection: Connection, route: wire.Route): void {
@@ -255,7 +276,7 @@ export class Session implements Source {
     this.#close();
     this.connection = this.isNeeded() ? this.#likeliest() : undefined;
     if (!this.connection) return;
-    const open = { shard: this.shard, term: this.#term, attempt: ++this.#attempt };
+    const open = { shard: this.shard, term: this.#term, attempt: ++this.#attempt, holds: this.holds.size };
     this.connection.send({ $case: "open", value: open });
     this.#setTimer(OPEN_PATIENCE_MS);
   }
@@ -338,6 +359,7 @@ export class Session implements Source {
     const wasOpen = this.isOpen;
     this.connection = undefined;
     this.isOpen = this.#isBlocked = false;
+    this.deferred.clear();
     this.#credits.clear();
     this.#abandoned.clear();
     this.#setTimer(undefined);

@@ -6,7 +6,7 @@ import { test } from "node:test";
 
 import { Splitter, framed } from "../dist/frames.js";
 import { until } from "./cluster.js";
-import { answer, held, refused, route, sent, stage } from "./stage.js";
+import { TOKEN, answer, held, refused, route, sent, stage } from "./stage.js";
 
 test("a channel's hash is the documented one", async () => {
   using s = await stage({}, [0, 3777149465, 3777149466]);
@@ -44,6 +44,35 @@ test("a new leader gets the unanswered calls in order, with their old numbers an
     (await Promise.all(sends)).map(({ seq }) => seq),
     [1, 2, 3],
   );
+});
+
+test("idle holds wait to be invited, and calls do not wait for them", async () => {
+  using s = await stage();
+  await s.hold(1);
+  const idle = [];
+  for (const token of [1n, 2n, 3n, 4n]) {
+    const attaching = s.client.attach(`chat-${token}`);
+    s.one.send(held(await s.one.call("attach"), 1n, token));
+    idle.push(await attaching);
+  }
+  const invite = (tokens: bigint[], others: number) =>
+    s.two.send({ $case: "invite", value: { shard: 1, tokens, others, wantsReport: others > 0 } });
+  const reattached = async () => (await s.two.call("reattach")).token;
+  await until(() => s.two.socket);
+  s.two.send(route(2n, 2));
+  await until(() => s.two.requests.length);
+  equal(s.two.requests[0]?.$case === "open" && s.two.requests[0].value.holds, 5);
+  await s.two.open({ term: 2n, invites: true });
+  equal(await reattached(), TOKEN, "the hold with a buffered message is not deferred");
+  const detached = idle[0]!.detach();
+  s.two.send(answer(await s.two.call("detach")));
+  await detached;
+  invite([3n, 3n, TOKEN, 77n], 0);
+  equal(await reattached(), 3n);
+  invite([], 1);
+  deepEqual([(await s.two.expect("deferred")).holds, await reattached()], [1, 2n]);
+  invite([], 16);
+  deepEqual([(await s.two.expect("deferred")).holds, await reattached()], [0, 4n]);
 });
 
 test("a call that times out is refused if it never left", async () => {
@@ -96,7 +125,10 @@ test("a deposed leader's `Opened` opens nothing", async () => {
   s.client.send("chat", "a");
   await s.one.expect("open");
   s.one.send(route(3n, 1));
-  s.one.send({ $case: "opened", value: { shard: 1, term: 2n, session: 1n, attempt: 1n, lastCall: 0n } });
+  s.one.send({
+    $case: "opened",
+    value: { shard: 1, term: 2n, session: 1n, attempt: 1n, lastCall: 0n, invites: false },
+  });
   await s.one.open({ term: 3n });
   await s.one.call("send");
 });

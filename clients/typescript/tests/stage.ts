@@ -56,9 +56,9 @@ export class Node {
     return call as never;
   }
 
-  async open({ term = 1n, session = 1n, lastCall = 0n } = {}): Promise<void> {
+  async open({ term = 1n, session = 1n, lastCall = 0n, invites = false } = {}): Promise<void> {
     const { shard, attempt } = await this.expect("open");
-    this.send({ $case: "opened", value: { shard, term, session, attempt, lastCall } });
+    this.send({ $case: "opened", value: { shard, term, session, attempt, lastCall, invites } });
   }
 
   #accept(socket: Socket): void {

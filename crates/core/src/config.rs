@@ -101,6 +101,12 @@ pub struct Config {
     pub follow_bytes: usize,
     /// A holder that has lost its connection, or its leader, has this long before a pool may take its channels.
     pub absence: Duration,
+    /// How many deferred holds a session is invited to reattach at a time.
+    pub invitation_batch: u32,
+    /// A node invites one idle hold in this time, and as many holds with unread messages.
+    pub invitation_interval: Duration,
+    /// How many fencing tokens a leader keeps in each shard in order to invite their holds first.
+    pub invited_tokens: usize,
     /// Replicas are evened out only when no node has come or gone for this long.
     pub calm: Duration,
     /// A node excuses half of its disk witnesses once they have not answered for this long. Promise 11 allows 10 s.
@@ -132,6 +138,9 @@ impl Default for Config {
             recent_bytes: 32 << 10,
             follow_bytes: 1 << 20,
             absence: Duration::from_secs(3),
+            invitation_batch: 16,
+            invitation_interval: Duration::from_micros(20),
+            invited_tokens: 1 << 16,
             calm: Duration::from_secs(3),
             excuse_after: Duration::from_secs(7),
             needs_tokens: false,

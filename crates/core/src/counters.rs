@@ -45,6 +45,10 @@ counters! {
     failures,
     /// Holds ended by a newer attach.
     displacements,
+    /// Holds that a client was asked to reattach first, because their channels had news.
+    holds_named,
+    /// Idle holds that a client was asked to reattach in the background.
+    idle_holds_invited,
     /// Channels offered to members of pools.
     offers,
     /// Offers that a member had no room for, or that were taken back from one that was silent.

@@ -89,7 +89,16 @@ impl Setup {
         // Likewise, in half of the runs witnesses are excused so soon that most faults last long enough for it.
         let excuse_after =
             if config.backlog_bytes.is_multiple_of(2) { millis(600) } else { config.excuse_after };
-        let config = Config { recent_bytes, described_shards, excuse_after, ..config };
+        // Likewise, deferred holds come back one to three at a time, and in half of the runs few are remembered by name.
+        let config = Config {
+            recent_bytes,
+            described_shards,
+            excuse_after,
+            invitation_batch: 1 + (config.backlog_bytes % 3) as u32,
+            invitation_interval: micros(20 << (config.connection_bytes % 12)),
+            invited_tokens: [0, 2, 1 << 16, 1 << 16][config.retained_entries % 4],
+            ..config
+        };
         let options = Options {
             segment_bytes: 512 * chance.scaled(8..128) as u32,
             chunk_bytes: chance.scaled(256..32 << 10) as usize,

@@ -236,6 +236,9 @@ class Engine:
                 hold.finish(event.finished.end)
         elif kind == "interrupt":
             self._handle_interrupt(connection, event.interrupt)
+        elif kind == "invite":
+            if session := self._open_on(connection, event.invite.shard):
+                session.handle_invite(event.invite)
         elif kind == "offer":
             self._handle_offer(connection, event.offer)
         elif kind == "rejoin":

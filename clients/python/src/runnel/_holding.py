@@ -165,11 +165,15 @@ class Holding:
         shard, token = self.session.shard, self.held.token
         return pb.Credit(shard=shard, topic=self.topic, channel=self.channel, token=token, cost=cost)
 
+    def is_idle(self) -> bool:
+        """Whether its reattach can be deferred. A loan's cannot, since the leader must learn its deadline."""
+        return not (self._messages or self._coming_end is not None or self._reattach or self.deadline)
+
     def restart(self) -> None:
         """Drops what is buffered, and asks for it again behind every call made so far."""
         if self.lost is not None:
             return
-        self.session.withdraw(self._reattach)
+        self._withdraw_reattach()
         self._messages, self._coming_end, self._uncredited = None, None, 0
         wire = self.wire()
         reattach = wire.reattach
@@ -209,6 +213,11 @@ class Holding:
         else:
             self.lose(Error(error.code, error.message))
 
+    def _withdraw_reattach(self) -> None:
+        """Gives up its reattach, whether that has been made or deferred."""
+        self.session.withdraw(self._reattach)
+        self.session.deferred.pop(self.held.token, None)
+
     def _end_renewal(self, _: object) -> None:
         self._renewed, self._renewals = self.engine.loop.time(), self._renewals - 1
 
@@ -229,7 +238,7 @@ class Holding:
         return message
 
     def _end(self, reason: Error) -> None:
-        self.session.withdraw(self._reattach)
+        self._withdraw_reattach()
         del self.session.holds[self.held.token]
         self.lost, self._messages, self._handed_back, self._uncredited = reason, None, None, 0
         self._coming_end = None

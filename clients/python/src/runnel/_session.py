@@ -50,6 +50,7 @@ class Holding(Protocol):
 
     def deliver(self, message: pb.Message) -> None: ...
     def finish(self, end: pb.Position) -> None: ...
+    def is_idle(self) -> bool: ...
     def restart(self) -> None: ...
     def lose(self, reason: Error) -> None: ...
     def give_up(self, reason: Error) -> None: ...
@@ -96,6 +97,8 @@ class Session:
         self.follows: dict[int, Queued] = {}
         # By token, the holds that are not lost.
         self.holds: dict[int, Holding] = {}
+        # By token, the holds that wait for the leader's invitation to reattach.
+        self.deferred: dict[int, Holding] = {}
         self.members: dict[int, Borrowing] = {}
         self._nodes = nodes
         # The calls that have not been sent since the shard was opened.
@@ -218,11 +221,23 @@ class Session:
         if is_forgotten:
             reason = "the client was away for so long that the hold has ended; attach again"
             self.forget(Code.SESSION_FORGOTTEN, reason)
-        for hold in list(self.holds.values()):
-            hold.restart()
+        for token, hold in list(self.holds.items()):
+            if opened.invites and hold.is_idle():
+                self.deferred[token] = hold
+            else:
+                hold.restart()
         for member in list(self.members.values()):
             member.join(self)
         connection.enlist(self)
+
+    def handle_invite(self, invite: pb.Invite) -> None:
+        for token in invite.tokens:
+            if hold := self.deferred.get(token):
+                hold.restart()
+        for _ in range(min(invite.others, len(self.deferred))):
+            self.deferred.popitem()[1].restart()
+        if invite.wants_report:
+            self.tell(pb.Request(deferred=pb.Deferred(shard=self.shard, holds=len(self.deferred))))
 
     def handle_closed(self, connection: Connection, route: pb.Route) -> None:
         if connection is self.connection:
@@ -248,9 +263,8 @@ class Session:
         if self.is_needed() and (connection := self._likeliest()):
             self._attempt += 1
             self.connection = connection
-            connection.send(
-                pb.Request(open=pb.Open(shard=self.shard, term=self._term, attempt=self._attempt))
-            )
+            request = pb.Open(shard=self.shard, term=self._term, attempt=self._attempt, holds=len(self.holds))
+            connection.send(pb.Request(open=request))
             self._set_timer(OPEN_PATIENCE)
 
     def abort(self, code: Code) -> None:
@@ -296,6 +310,7 @@ class Session:
     def _close(self) -> None:
         was_open = self.is_open
         self.connection, self.is_open, self._is_blocked = None, False, False
+        self.deferred.clear()
         self._unsent.clear()
         self._credits.clear()
         self._abandoned.clear()

@@ -377,6 +377,7 @@ export interface Request {
     | { $case: "salvage"; value: Salvage }
     | { $case: "pass"; value: Pass }
     | { $case: "renew"; value: string }
+    | { $case: "deferred"; value: Deferred }
     | undefined;
 }
 
@@ -399,6 +400,7 @@ export interface Event {
     | { $case: "rejoin"; value: Rejoin }
     | { $case: "renewed"; value: Renewed }
     | { $case: "finished"; value: Finished }
+    | { $case: "invite"; value: Invite }
     | undefined;
 }
 
@@ -440,6 +442,7 @@ export interface Open {
   shard: number;
   term: bigint;
   attempt: bigint;
+  holds: number;
 }
 
 export interface Opened {
@@ -448,6 +451,7 @@ export interface Opened {
   session: bigint;
   attempt: bigint;
   lastCall: bigint;
+  invites: boolean;
 }
 
 export interface Call {
@@ -535,6 +539,18 @@ export interface Reattach {
   taken: Position | undefined;
   deadline: number;
   elapsed: number;
+}
+
+export interface Invite {
+  shard: number;
+  tokens: bigint[];
+  others: number;
+  wantsReport: boolean;
+}
+
+export interface Deferred {
+  shard: number;
+  holds: number;
 }
 
 export interface Held {
@@ -1137,6 +1153,9 @@ export const Request: MessageFns<Request> = {
       case "renew":
         writer.uint32(106).string(message.kind.value);
         break;
+      case "deferred":
+        Deferred.encode(message.kind.value, writer.uint32(802).fork()).join();
+        break;
     }
     return writer;
   },
@@ -1242,6 +1261,14 @@ export const Request: MessageFns<Request> = {
             message.kind = { $case: "renew", value: reader.string() };
             continue;
           }
+          case 100: {
+            if (tag !== 802) {
+              break;
+            }
+
+            message.kind = { $case: "deferred", value: Deferred.decode(reader, reader.uint32()) };
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -1315,6 +1342,9 @@ export const Event: MessageFns<Event> = {
         break;
       case "finished":
         Finished.encode(message.kind.value, writer.uint32(138).fork()).join();
+        break;
+      case "invite":
+        Invite.encode(message.kind.value, writer.uint32(802).fork()).join();
         break;
     }
     return writer;
@@ -1467,6 +1497,14 @@ export const Event: MessageFns<Event> = {
             }
 
             message.kind = { $case: "finished", value: Finished.decode(reader, reader.uint32()) };
+            continue;
+          }
+          case 100: {
+            if (tag !== 802) {
+              break;
+            }
+
+            message.kind = { $case: "invite", value: Invite.decode(reader, reader.uint32()) };
             continue;
           }
         }
@@ -1898,7 +1936,7 @@ export const Placed: MessageFns<Placed> = {
 };
 
 function createBaseOpen(): Open {
-  return { shard: 0, term: 0n, attempt: 0n };
+  return { shard: 0, term: 0n, attempt: 0n, holds: 0 };
 }
 
 export const Open: MessageFns<Open> = {
@@ -1917,6 +1955,9 @@ export const Open: MessageFns<Open> = {
         throw new globalThis.Error("value provided for field message.attempt of type uint64 too large");
       }
       writer.uint32(24).uint64(message.attempt);
+    }
+    if (message.holds !== 0) {
+      writer.uint32(800).uint32(message.holds);
     }
     return writer;
   },
@@ -1958,6 +1999,14 @@ export const Open: MessageFns<Open> = {
             message.attempt = reader.uint64() as bigint;
             continue;
           }
+          case 100: {
+            if (tag !== 800) {
+              break;
+            }
+
+            message.holds = reader.uint32();
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -1972,7 +2021,7 @@ export const Open: MessageFns<Open> = {
 };
 
 function createBaseOpened(): Opened {
-  return { shard: 0, term: 0n, session: 0n, attempt: 0n, lastCall: 0n };
+  return { shard: 0, term: 0n, session: 0n, attempt: 0n, lastCall: 0n, invites: false };
 }
 
 export const Opened: MessageFns<Opened> = {
@@ -2003,6 +2052,9 @@ export const Opened: MessageFns<Opened> = {
         throw new globalThis.Error("value provided for field message.lastCall of type uint64 too large");
       }
       writer.uint32(320).uint64(message.lastCall);
+    }
+    if (message.invites !== false) {
+      writer.uint32(800).bool(message.invites);
     }
     return writer;
   },
@@ -2058,6 +2110,14 @@ export const Opened: MessageFns<Opened> = {
             }
 
             message.lastCall = reader.uint64() as bigint;
+            continue;
+          }
+          case 100: {
+            if (tag !== 800) {
+              break;
+            }
+
+            message.invites = reader.bool();
             continue;
           }
         }
@@ -3026,6 +3086,159 @@ export const Reattach: MessageFns<Reattach> = {
             }
 
             message.elapsed = reader.uint32();
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseInvite(): Invite {
+  return { shard: 0, tokens: [], others: 0, wantsReport: false };
+}
+
+export const Invite: MessageFns<Invite> = {
+  encode(message: Invite, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.shard !== 0) {
+      writer.uint32(8).uint32(message.shard);
+    }
+    if (message.tokens.length !== 0) {
+      writer.uint32(18).fork();
+      for (const v of message.tokens) {
+        if (BigInt.asUintN(64, v) !== v) {
+          throw new globalThis.Error("a value provided in array field tokens of type uint64 is too large");
+        }
+        writer.uint64(v);
+      }
+      writer.join();
+    }
+    if (message.others !== 0) {
+      writer.uint32(24).uint32(message.others);
+    }
+    if (message.wantsReport !== false) {
+      writer.uint32(32).bool(message.wantsReport);
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): Invite {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseInvite();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 8) {
+              break;
+            }
+
+            message.shard = reader.uint32();
+            continue;
+          }
+          case 2: {
+            if (tag === 16) {
+              message.tokens.push(reader.uint64() as bigint);
+
+              continue;
+            }
+
+            if (tag === 18) {
+              const end2 = reader.uint32() + reader.pos;
+              while (reader.pos < end2) {
+                message.tokens.push(reader.uint64() as bigint);
+              }
+
+              continue;
+            }
+
+            break;
+          }
+          case 3: {
+            if (tag !== 24) {
+              break;
+            }
+
+            message.others = reader.uint32();
+            continue;
+          }
+          case 4: {
+            if (tag !== 32) {
+              break;
+            }
+
+            message.wantsReport = reader.bool();
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseDeferred(): Deferred {
+  return { shard: 0, holds: 0 };
+}
+
+export const Deferred: MessageFns<Deferred> = {
+  encode(message: Deferred, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.shard !== 0) {
+      writer.uint32(8).uint32(message.shard);
+    }
+    if (message.holds !== 0) {
+      writer.uint32(16).uint32(message.holds);
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): Deferred {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseDeferred();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 8) {
+              break;
+            }
+
+            message.shard = reader.uint32();
+            continue;
+          }
+          case 2: {
+            if (tag !== 16) {
+              break;
+            }
+
+            message.holds = reader.uint32();
             continue;
           }
         }

@@ -95,6 +95,15 @@ impl Hold {
         if let State::Lost { reason, .. } = &self.activity.as_ref()?.state { Some(reason) } else { None }
     }
 
+    /// Whether it has nothing buffered and awaits no reattach, so that a restart would change nothing for the application.
+    pub fn is_idle(&self) -> bool {
+        self.activity.as_ref().is_none_or(|activity| {
+            matches!(activity.state, State::Delivering)
+                && activity.messages.is_empty()
+                && activity.end.is_none()
+        })
+    }
+
     pub fn uncredited(&self) -> u32 {
         self.uncredited
     }

@@ -4,13 +4,13 @@
 //! opened, and never further than `MAX_AWAITED` above that one. The rest wait their turn here.
 //! The shard keeps no outcome for a follow, so one that waits holds nothing back.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Instant;
 
 use runnel_proto::limits::{MAX_AWAITED, RESERVED_OUTCOMES};
 use runnel_proto::{ShardId, Token, wire};
 
-use super::agenda::{CallNumber, ConnectionId};
+use super::agenda::{CallNumber, ConnectionId, HoldId};
 use super::call::Call;
 use super::throttle::Throttle;
 use super::tokens::Tokens;
@@ -43,6 +43,8 @@ pub(super) struct Session {
     pub throttle: Throttle,
     /// The holds that are not lost.
     pub holds: Tokens,
+    /// The holds that have not been reattached since the shard was opened, and wait for the leader's invitation.
+    pub deferred: BTreeSet<HoldId>,
     /// The holds whose credit is due.
     pub credits: VecDeque<Token>,
     /// Attaches that are past their deadline but may yet be answered, with a token to give back.
@@ -107,7 +109,7 @@ impl Session {
     pub fn start_opening(&mut self, shard: ShardId, connection: ConnectionId) -> wire::Open {
         self.attempt += 1;
         self.state = State::Opening(connection);
-        wire::Open { shard: shard.0, term: self.term, attempt: self.attempt }
+        wire::Open { shard: shard.0, term: self.term, attempt: self.attempt, holds: self.holds.len() as u32 }
     }
 
     /// Whether this answers the latest `Open`.
@@ -131,6 +133,7 @@ impl Session {
 
     pub fn close(&mut self) {
         self.state = State::Closed;
+        self.deferred.clear();
         self.credits.clear();
         self.abandoned.clear();
     }

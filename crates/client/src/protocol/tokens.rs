@@ -23,6 +23,10 @@ impl Tokens {
         self.table.is_empty()
     }
 
+    pub fn len(&self) -> usize {
+        self.table.len()
+    }
+
     pub fn find(&self, token: Token, holds: &Slab<Hold>) -> Option<HoldId> {
         self.table.find(hash(token), |&id| token_of(id, holds) == token).copied()
     }

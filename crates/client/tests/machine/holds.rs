@@ -5,7 +5,7 @@ use std::time::Duration;
 use runnel_client::Code;
 use runnel_client::limits::MAX_AWAITED;
 use runnel_client::protocol::{Config, HoldOperation, Operation, Suspension};
-use runnel_proto::wire::{self, answer};
+use runnel_proto::wire::{self, answer, event};
 
 use crate::stage::{DEADLINE_MS, NOTHING, SESSION, Stage, at, config, done, held, refused};
 
@@ -249,4 +249,48 @@ fn a_hundred_thousand_holds_are_reattached_within_the_awaited_limit() {
         }
     }
     assert!(tokens.into_iter().eq(1..=HOLDS));
+}
+
+#[test]
+fn idle_holds_wait_to_be_invited_and_calls_do_not_wait_for_them() {
+    let (mut stage, _) = Stage::holding(config());
+    for token in 6..=9 {
+        stage.call(Operation::Attach(format!("chat-{token}").into()));
+        stage.answer(1, token - 4, held(token, 0));
+    }
+    stage.deliver(1, [1]);
+    stage.calls();
+    let tokens = |stage: &mut Stage| stage.calls().iter().map(|call| call.token).collect::<Vec<_>>();
+    let invite = |tokens: &[u64], others| {
+        event::Kind::Invite(wire::Invite {
+            shard: 1,
+            tokens: tokens.into(),
+            others,
+            wants_report: others > 0,
+        })
+    };
+
+    stage.invites = true;
+    stage.elect(2, 2);
+    stage.send("a");
+    assert_eq!(tokens(&mut stage), [5, 0], "only the hold with a buffered message is ahead of the send");
+    stage.tell(2, invite(&[8, 8, 5, 77], 0));
+    assert_eq!(tokens(&mut stage), [8]);
+    stage.tell(2, invite(&[], 1));
+    assert_eq!(stage.requests(), ["node 2: 2 deferred", "node 2: #9 reattach round 0 after 0"]);
+    stage.tell(2, invite(&[], 16));
+    assert_eq!(tokens(&mut stage), [7, 9]);
+}
+
+#[test]
+fn a_deferred_hold_that_has_been_let_go_of_is_not_reattached() {
+    let (mut stage, hold) = Stage::holding(config());
+    stage.invites = true;
+    stage.elect(2, 2);
+    stage.machine.release(stage.now, hold);
+    stage.tell(
+        2,
+        event::Kind::Invite(wire::Invite { shard: 1, tokens: vec![5], others: 1, wants_report: true }),
+    );
+    assert_eq!(stage.requests(), ["node 2: open", "node 2: 0 deferred", "node 2: #2 detach 5 from chat"]);
 }

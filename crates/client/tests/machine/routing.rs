@@ -88,7 +88,13 @@ fn only_the_answer_to_the_latest_open_counts() {
     stage.wait(10);
     stage.tell(
         1,
-        event::Kind::Opened(wire::Opened { shard: 1, term: 1, session: SESSION, attempt: 1, last_call: 0 }),
+        event::Kind::Opened(wire::Opened {
+            shard: 1,
+            term: 1,
+            session: SESSION,
+            attempt: 1,
+            ..Default::default()
+        }),
     );
     assert_eq!(stage.requests(), ["node 1: open", "node 1: open"]);
     stage.opened(1, 1, SESSION);

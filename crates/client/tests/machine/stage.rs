@@ -43,6 +43,8 @@ pub struct Stage {
     pub is_closed: bool,
     /// The highest call number that nodes say they have seen, in `Opened`.
     pub last_call: u64,
+    /// Whether nodes say in `Opened` that they will invite the holds back.
+    pub invites: bool,
     /// The client's id in each `Hello`.
     pub ids: Vec<Bytes>,
     /// Whether the application looks at each ending as soon as there is one.
@@ -109,6 +111,7 @@ impl Stage {
             connections: BTreeMap::new(),
             is_closed: false,
             last_call: 0,
+            invites: false,
             ids: Vec::new(),
             is_attentive: true,
             start,
@@ -214,6 +217,7 @@ impl Stage {
                 session,
                 attempt: self.attempt,
                 last_call: self.last_call,
+                invites: self.invites,
             }),
         );
     }
@@ -342,6 +346,7 @@ fn describe(request: request::Kind) -> String {
         request::Kind::Pass(pass) if pass.leave => return "leave".into(),
         request::Kind::Pass(pass) => return format!("pass {}", String::from_utf8_lossy(&pass.channel)),
         request::Kind::Cluster(_) => return "cluster".into(),
+        request::Kind::Deferred(report) => return format!("{} deferred", report.holds),
         request::Kind::Credit(credit) => return format!("credit {}", credit.cost),
         other => panic!("unexpected {other:?}"),
     };

@@ -45,13 +45,14 @@ impl Node {
                     term: 1,
                     session: 1,
                     attempt: open.attempt,
-                    last_call: 0,
+                    ..Default::default()
                 }),
                 request::Kind::Ping(empty) => event::Kind::Pong(empty),
                 request::Kind::Status(_) | request::Kind::Vouch(_) | request::Kind::Salvage(_) => {
                     event::Kind::Status(wire::NodeStatus { node: 1, ..wire::NodeStatus::default() })
                 }
                 request::Kind::Credit(_)
+                | request::Kind::Deferred(_)
                 | request::Kind::Cluster(_)
                 | request::Kind::Pass(_)
                 | request::Kind::Renew(_) => continue,

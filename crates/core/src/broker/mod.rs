@@ -36,7 +36,7 @@ pub use recovery::Start;
 
 use crate::config::{CLIENT_SILENCE, Instant};
 use crate::counters::Counters;
-use crate::host::{Host, Load, Turn};
+use crate::host::{Host, Lane, Load, Turn};
 use crate::ids::ConnectionId;
 use crate::message::Address;
 use crate::replica::{Chore, Replica};
@@ -213,6 +213,7 @@ impl Broker {
             self.witnessing.mark.writes += log.appends();
             self.save_clock(log.appends() > 0, log);
             self.serve_ready_sets();
+            self.serve_lanes();
             self.continue_checkpoint(log);
         }
         self.follow_description(&mut tally.over(log, now));
@@ -268,6 +269,19 @@ impl Broker {
                 (Some(mut leading), Turn::Page) => leading.serve_page(connection),
                 (Some(mut leading), Turn::Follow { number, .. }) => leading.serve_follow(connection, number),
                 (None, _) => {}
+            }
+        }
+    }
+
+    /// Invites the deferred holds of each session whose turn has come.
+    fn serve_lanes(&mut self) {
+        let now = self.host.now;
+        while let Some((shard, session)) =
+            self.host.urgent_lane.next(now).or_else(|| self.host.background_lane.next(now))
+        {
+            let replica = self.replicas.all.get_mut(shard.0 as usize).and_then(Option::as_deref_mut);
+            if let Some(mut leading) = replica.and_then(|replica| replica.leading(&mut self.host)) {
+                leading.invite_batch(session);
             }
         }
     }
@@ -355,7 +369,9 @@ impl Broker {
         if self.host.health.serving && has_work {
             return self.host.now;
         }
-        self.lingering.values().copied().fold(self.ticks.next_at(), Instant::min)
+        let lanes = [&self.host.urgent_lane, &self.host.background_lane];
+        let invitations = lanes.into_iter().filter_map(Lane::due_at).filter(|_| self.host.health.serving);
+        self.lingering.values().copied().chain(invitations).fold(self.ticks.next_at(), Instant::min)
     }
 
     /// What the batch that is sealed now must carry.

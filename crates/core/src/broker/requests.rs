@@ -107,6 +107,9 @@ impl Broker {
             Some(request::Kind::Credit(credit)) if is_greeted => {
                 self.lead(credit.shard, |mut leading| leading.credit(id, &credit))
             }
+            Some(request::Kind::Deferred(report)) if is_greeted => {
+                self.lead(report.shard, |mut leading| leading.report_deferred(id, report.holds))
+            }
             Some(request::Kind::Pass(pass)) if is_greeted => {
                 self.lead(pass.shard, |mut leading| leading.pass(id, &pass))
             }

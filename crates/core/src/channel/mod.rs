@@ -237,6 +237,12 @@ impl Cursor {
         if self.parked { runnel_proto::NEVER } else { self.suspended_until.max(self.retry_at) }
     }
 
+    /// Whether a client's session has the hold, which is so for every hold but a lease.
+    #[inline]
+    pub fn is_held_by_session(&self) -> bool {
+        self.token != Token(0) && !self.is_leased()
+    }
+
     /// What clients are told of it.
     pub fn paused(&self) -> wire::Paused {
         let Cursor { suspended_until, retry_at, attempts, parked, .. } = *self;

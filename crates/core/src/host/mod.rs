@@ -3,8 +3,11 @@
 mod clients;
 mod clock;
 mod jobs;
+mod lane;
 mod peers;
 mod timing;
+
+use std::time::Duration;
 
 use runnel_proto::wire::{Cluster, Timings};
 use runnel_proto::{Error, NodeId};
@@ -12,6 +15,7 @@ use runnel_proto::{Error, NodeId};
 pub use clients::{Clients, Connection, Turn, Verifying};
 pub use clock::{Clock, Leap, Reading, drift};
 pub use jobs::{Jobs, Purpose};
+pub use lane::Lane;
 pub use peers::{Peer, Peers};
 pub use timing::{Extremes, Lateness};
 
@@ -19,6 +23,11 @@ use crate::config::{Config, Instant, TICK};
 use crate::counters::Counters;
 use crate::ids::{ConnectionId, SpaceId};
 use crate::peer::Health;
+
+/// The urgent lane's burst covers the messages that were in flight when a busy leader failed.
+const URGENT_BURST: Duration = Duration::from_millis(100);
+/// The background lane's burst only makes up for a turn that comes late.
+const BACKGROUND_BURST: Duration = Duration::from_millis(5);
 
 /// How far behind the node's disk and state machines are.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -63,6 +72,10 @@ pub struct Host {
     /// Sends come often enough for what is in no hurry to wait for one.
     pub is_busy: bool,
     pub clients: Clients,
+    /// Sessions that wait to be invited to reattach holds with unread messages.
+    pub urgent_lane: Lane,
+    /// Sessions that wait to be invited to reattach idle holds.
+    pub background_lane: Lane,
     pub peers: Peers,
     pub jobs: Jobs,
     pub counters: Counters,
@@ -97,6 +110,8 @@ impl Host {
             is_behind: false,
             leaders: 0,
             is_busy: false,
+            urgent_lane: Lane::new(URGENT_BURST),
+            background_lane: Lane::new(BACKGROUND_BURST),
             peers: Peers::default(),
             jobs: Jobs::default(),
             counters: Counters::default(),

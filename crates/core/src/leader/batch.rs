@@ -105,6 +105,11 @@ impl Batches {
         self.waiting.pop_front_if(|(index, query)| *index <= applied && ready(query)).map(|(_, query)| query)
     }
 
+    /// How many queries wait for entries that have been proposed, or for their records.
+    pub fn waiting_queries(&self) -> usize {
+        self.waiting.len()
+    }
+
     pub fn take_queries(&mut self) -> Vec<Query> {
         let unproposed = self.open.drain(..).flat_map(|batch| batch.queries);
         self.waiting.drain(..).map(|(_, query)| query).chain(unproposed).collect()

@@ -149,7 +149,7 @@ impl Leading<'_> {
         };
         let target = self.target(call, kind)?;
         let is_loan = matches!(change, Change::Borrow { .. });
-        if is_loan && self.has_holder(target) {
+        if is_loan && (self.has_holder(target) || self.expects_holder(target.key, target.group, token)) {
             return Err(Code::NotAvailable.into());
         }
         self.log(asker, call, Action::Change(target.key, target.group, token, change))?;

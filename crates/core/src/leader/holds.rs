@@ -154,6 +154,14 @@ impl Holds {
         self.all.remove(id.0 as usize - 1)
     }
 
+    /// Removes every hold. In the order of their addresses, this is many times faster than one session after another.
+    pub fn clear(&mut self, table: &mut Table) {
+        for (_, hold) in &std::mem::take(self).all {
+            table.set_first_hold(hold.slot, NONE);
+            table.unpin(hold.slot);
+        }
+    }
+
     #[inline]
     pub fn set_wait(&mut self, id: HoldId, wait: Wait) {
         if let Wait::Until(time) = std::mem::replace(&mut self[id].wait, wait) {

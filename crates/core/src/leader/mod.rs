@@ -16,6 +16,7 @@ mod calls;
 mod delivery;
 mod follows;
 mod holds;
+mod invitations;
 mod loans;
 mod pages;
 mod pools;
@@ -51,6 +52,7 @@ use crate::storage::JobId;
 use batch::Batches;
 use follows::Follows;
 use holds::Holds;
+use invitations::Invitations;
 use pools::Pools;
 use queries::Query;
 use ration::Ration;
@@ -88,6 +90,7 @@ pub struct Leader {
     has_described: bool,
     bindings: Bindings,
     holds: Holds,
+    invitations: Invitations,
     follows: Follows,
     pools: Pools,
     /// The newest messages that no holder took at once.
@@ -133,6 +136,7 @@ impl Leader {
             has_described: false,
             bindings: Bindings::new(now),
             holds: Holds::default(),
+            invitations: Invitations::default(),
             follows: Follows::default(),
             pools: Pools::default(),
             untaken: Recent::default(),
@@ -192,6 +196,7 @@ impl Leader {
             && self.put_off.is_empty()
             && self.held_back.is_empty()
             && self.recount.is_none()
+            && !self.invitations.is_sweeping()
             && self.pools.is_empty()
             && self.holds.loans.is_empty()
             && self.holds.next_due(latest).is_none()
@@ -313,6 +318,7 @@ impl Leading<'_> {
         self.wake_due();
         self.tick_follows();
         self.recall_overruns();
+        self.tick_invitations();
         self.tick_pools();
         self.tick_recount();
         if self.leader.deaths.is_none_or(|(_, at)| self.host.now >= at + SLOW_BEAT) {
@@ -407,6 +413,7 @@ impl Leading<'_> {
     pub fn resign(mut self, successor: Route) {
         self.host.counters.deposed_in_flight += u64::from(!self.leader.in_flight.is_empty());
         self.leader.pools = Pools::default();
+        self.drop_all_holds();
         let held_back = std::mem::take(&mut self.leader.held_back).into_iter().map(|(_, query)| query);
         for query in self.leader.batches.take_queries().into_iter().chain(held_back) {
             self.abandon(query, successor);

@@ -251,6 +251,7 @@ impl Leading<'_> {
         let Some(Reading::Names { asker, topic, unread_by, limit, unsaved }) = self.leader.reads.remove(&job)
         else {
             self.recount_page(job, stored);
+            self.unread_page(job, stored);
             return self.pool_page(job, stored);
         };
         let all: BTreeMap<&[u8], &[u8]> =

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use runnel_proto::wire::{ChannelInfo, Empty, GroupInfo, Held, Paused, Route, answer, event};
+use runnel_proto::wire::{ChannelInfo, Empty, GroupInfo, Held, Open, Paused, Route, answer, event};
 use runnel_proto::{Code, Error, Position, Token};
 
 use super::Leading;
@@ -50,7 +50,7 @@ pub enum Query {
     /// `proposed_for` is the subject for which a new session is ahead of it in the log, if one is.
     Open {
         connection: ConnectionId,
-        attempt: u64,
+        open: Open,
         proposed_for: Option<SubjectId>,
     },
     Outcome {
@@ -165,11 +165,11 @@ impl Leading<'_> {
         };
         match query {
             _ if query.asker().is_some_and(superseded) => {}
-            Query::Open { connection, attempt, proposed_for } => {
+            Query::Open { connection, open, proposed_for } => {
                 if let Some(subject) = proposed_for {
                     self.leader.bindings.budget.proposed.remove(subject, Usage::SESSION);
                 }
-                self.bind(connection, attempt)
+                self.bind(connection, open)
             }
             Query::Outcome { condition, .. } if !self.is_met(condition, since) => {
                 self.host.counters.fenced_answers +=
@@ -307,8 +307,14 @@ impl Leading<'_> {
             |(group, cursor)| {
                 let hold =
                     slot.and_then(|slot| self.leader.holds.find(&self.state.table, slot, cursor.group));
-                let holder =
-                    hold.and_then(|hold| self.host.clients.all.get(&self.leader.holds[hold].connection));
+                let deferred = || {
+                    self.leader
+                        .invitations
+                        .connection_of(cursor.session)
+                        .filter(|_| cursor.is_held_by_session())
+                };
+                let connection = hold.map(|hold| self.leader.holds[hold].connection).or_else(deferred);
+                let holder = connection.and_then(|connection| self.host.clients.all.get(&connection));
                 GroupInfo {
                     name: group.name.clone(),
                     committed: position(cursor.committed),

@@ -13,6 +13,7 @@ use runnel_proto::wire::{Open, Opened, Placed, Route, event};
 
 use super::Leading;
 use super::budget::Budget;
+use super::holds::Hold;
 use super::pages::PageCall;
 use super::queries::Query;
 use crate::command::Command;
@@ -44,6 +45,8 @@ pub struct Binding {
     pub pages: VecDeque<PageCall>,
     /// The numbers of its members in pools.
     pub members: Vec<u64>,
+    /// Until then, pools leave the session's channels alone, because it has lately had deferred holds.
+    pub expected_until: Instant,
     attempt: u64,
     away_since: Instant,
     forgetting: bool,
@@ -96,6 +99,10 @@ impl Bindings {
         }
     }
 
+    pub fn is_bound(&self, session: SessionId) -> bool {
+        self.by_session.get(&session).is_some_and(|binding| binding.connection.is_some())
+    }
+
     pub fn bound(&self) -> usize {
         self.by_connection.len()
     }
@@ -110,7 +117,7 @@ impl Leading<'_> {
         if open.term > self.leader.term {
             self.close(connection);
         } else {
-            self.wait(Query::Open { connection, attempt: open.attempt, proposed_for: None });
+            self.wait(Query::Open { connection, open, proposed_for: None });
         }
     }
 
@@ -120,7 +127,8 @@ impl Leading<'_> {
     }
 
     /// Binds the client's session, which may first have to go through the log.
-    pub(super) fn bind(&mut self, connection: ConnectionId, attempt: u64) {
+    pub(super) fn bind(&mut self, connection: ConnectionId, open: Open) {
+        let attempt = open.attempt;
         let Some(&Connection { client: Some(client), subject, .. }) = self.host.clients.all.get(&connection)
         else {
             return;
@@ -137,7 +145,7 @@ impl Leading<'_> {
             }
             self.leader.bindings.budget.proposed.add(subject, Usage::SESSION);
             self.leader.batches.push(Command::Open(client, subject), self.host.now);
-            return self.wait(Query::Open { connection, attempt, proposed_for: Some(subject) });
+            return self.wait(Query::Open { connection, open, proposed_for: Some(subject) });
         };
         match bindings.get(&session).and_then(|binding| binding.connection) {
             Some(other) if other != connection => self.close(other),
@@ -153,9 +161,10 @@ impl Leading<'_> {
         let last_call = binding.received.max(binding.proposed);
         self.leader.bindings.by_connection.insert(connection, session);
         let (shard, term) = (self.leader.shard.0, self.leader.term);
-        let opened = Opened { shard, term, session: session.0, attempt, last_call };
+        let opened = Opened { shard, term, session: session.0, attempt, last_call, invites: open.holds > 0 };
         self.host.clients.send(connection, event::Kind::Opened(opened));
         self.tell_placement(connection);
+        self.begin_deferral(session, connection, open.holds);
     }
 
     /// Turns away a client whose subject has no room for another session. The client tries again until its deadline.
@@ -199,7 +208,7 @@ impl Leading<'_> {
 
     /// Ends a connection's holds and follows here. Their tokens stay good.
     pub fn unbind(&mut self, connection: ConnectionId) {
-        let Some((_, binding)) = self.leader.bindings.of(connection) else { return };
+        let Some((session, binding)) = self.leader.bindings.of(connection) else { return };
         (binding.connection, binding.away_since) = (None, self.host.now);
         binding.generation += 1;
         let (holds, pages) = (std::mem::take(&mut binding.holds), std::mem::take(&mut binding.pages));
@@ -207,13 +216,29 @@ impl Leading<'_> {
         self.leader.bindings.by_connection.remove(&connection);
         self.drop_follows(connection);
         self.host.clients.count_holds(connection, -(holds.len() as isize));
+        self.interrupt_deferral(session);
         for hold in holds {
-            let slot = self.leader.holds.remove(hold, &mut self.state.table).slot;
+            let Hold { slot, token, .. } = self.leader.holds.remove(hold, &mut self.state.table);
+            if self.state.table.may_have_unread(slot) {
+                self.name_later(session, token);
+            }
             if !self.leader.pools.is_empty() {
                 self.reconsider(slot, &self.state.record(slot));
             }
         }
         pages.into_iter().filter_map(|page| page.slot()).for_each(|slot| self.state.table.unpin(slot));
+    }
+
+    /// Ends every session's holds at once, for a leader that is resigning.
+    pub(super) fn drop_all_holds(&mut self) {
+        for binding in self.leader.bindings.by_session.values_mut() {
+            if let Some(connection) = binding.connection {
+                self.host
+                    .clients
+                    .count_holds(connection, -(std::mem::take(&mut binding.holds).len() as isize));
+            }
+        }
+        self.leader.holds.clear(&mut self.state.table);
     }
 
     pub(super) fn forget_absent_sessions(&mut self) {
@@ -227,6 +252,7 @@ impl Leading<'_> {
         }
         (bindings.swept_at, bindings.has_warned) = (now, false);
         bindings.by_session.retain(|session, _| self.state.summary.has_session(*session));
+        self.leader.invitations.retain_sessions(|session| self.state.summary.has_session(session));
         for session in sessions.iter().copied().map(SessionId) {
             let away = || Binding { away_since: bindings.since, ..Binding::default() };
             let binding = bindings.by_session.entry(session).or_insert_with(away);

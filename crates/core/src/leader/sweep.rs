@@ -42,6 +42,12 @@ impl Sweep {
         (Sweep { topic, prefix, unread_by, after: Bytes::new(), asked: None, is_over: false }, unsaved)
     }
 
+    /// A sweep of a group's unread channels, for a caller that looks through the table by itself.
+    pub fn of_index(topic: TopicId, unread_by: GroupId) -> Sweep {
+        let (prefix, after) = Default::default();
+        Sweep { topic, prefix, unread_by: Some(unread_by), after, asked: None, is_over: false }
+    }
+
     /// Asks for the next page, unless one is on its way.
     pub fn ask(&mut self, most: usize, shard: ShardId, state: &State, host: &mut Host) {
         if self.asked.is_none() {

@@ -1,7 +1,7 @@
 //! What the leader does as each call is applied: answer it, and push to the channel's holders.
 
 use bytes::Bytes;
-use runnel_proto::Code;
+use runnel_proto::{Code, Token};
 
 use super::holds::Holds;
 use super::queries::to_answer;
@@ -9,7 +9,7 @@ use super::{Leader, Leading};
 use crate::command::{Action, Change};
 use crate::counters::Counters;
 use crate::host::Host;
-use crate::ids::GroupId;
+use crate::ids::{GroupId, SessionId};
 use crate::state::{Applied, Observer, SlotId, State, Subject};
 
 /// Watches a replica apply its entries. On a follower it does nothing.
@@ -68,7 +68,8 @@ impl Observer for Watch<'_> {
 }
 
 impl Leading<'_> {
-    fn call_applied(&mut self, Applied { origin, action, outcome, subject, is_birth, entry }: Applied) {
+    fn call_applied(&mut self, applied: Applied) {
+        let Applied { origin, action, outcome, subject, is_birth, displaced, entry } = applied;
         // The others wait as queries, for a fence or for the news to spread.
         let answered_here = match action {
             Action::Send(_) | Action::Append(_) | Action::Release => true,
@@ -90,9 +91,26 @@ impl Leading<'_> {
         }
         if outcome.is_effective() {
             self.host.counters.births += u64::from(is_birth);
+            self.invite_for(action, subject, displaced);
             self.took_effect(action, subject, entry);
         }
         self.reconsider(subject.slot, subject.record);
+    }
+
+    /// Invites the deferred holds for which a call is news. A displaced one learns of its end by being refused.
+    #[inline]
+    fn invite_for(&mut self, action: Action, subject: Subject, displaced: Option<(SessionId, Token)>) {
+        match action {
+            Action::Change(_, group, _, Change::Attach | Change::Borrow { .. } | Change::Lease { .. }) => {
+                if let Some((session, token)) = displaced
+                    && self.leader.holds.find(&self.state.table, subject.slot, group).is_none()
+                {
+                    self.name_now(session, token);
+                }
+            }
+            Action::Change(.., Change::Commit(_) | Change::Detach) => {}
+            _ => self.invite_holders(subject.slot, subject.record),
+        }
     }
 
     #[inline]

@@ -26,11 +26,9 @@ const HANDOVER_PAUSE: Duration = Duration::from_secs(2);
 const PROBATION: Duration = Duration::from_secs(3);
 /// Or for this long, if the shard's clients have not connected to it. Its peers may reach it while they can't.
 const LONELY_PROBATION: Duration = Duration::from_secs(300);
-/// Each handover has the shard's holders present their tokens again, and calls wait behind those. So
-/// handovers are this far apart, unless a disk is in trouble.
+/// Each handover has all of the shard's clients open it again. So handovers are this far apart, unless
+/// the node is stopping or a disk is in trouble.
 const HANDOVER_GAP: Duration = Duration::from_millis(200);
-/// A node that is stopping waits only this long for each hold, so that idle shards go all at once.
-const GAP_PER_HOLD: Duration = Duration::from_micros(8);
 /// A leader makes way for a follower if its own round trip to a majority is twice the follower's and this much more.
 const SLOW_LINK: Duration = Duration::from_millis(200);
 
@@ -268,7 +266,6 @@ impl Replica {
         if !leader.is_established() {
             return;
         }
-        let holds = leader.hold_count() as u32;
         // A leader whose disk hangs never sees its last change through, and must hand over regardless.
         let is_settled = self.consensus.members_are_settled();
         if let Some(change) = self.next_member_change(host).filter(|_| is_settled) {
@@ -282,8 +279,7 @@ impl Replica {
             host.counters.handovers += 1;
             (self.followers.handing_over_until, self.followers.handed_over_at) =
                 (Some(now + HANDOVER_PATIENCE + 2 * self.link_delay(host)), now);
-            let gap = if host.is_stopping { (GAP_PER_HOLD * holds).min(HANDOVER_GAP) } else { HANDOVER_GAP };
-            host.next_handover_at = now + gap;
+            host.next_handover_at = now + HANDOVER_GAP;
             self.track_role(host);
             self.consensus.hand_over(successor);
         }
@@ -310,8 +306,7 @@ impl Replica {
     fn successor(&self, followers: &[Follower], host: &Host) -> Option<ReplicaId> {
         let (now, must_go) = (host.now, host.health.reluctant || self.damaged);
         let pause = if must_go { HANDOVER_PATIENCE } else { HANDOVER_PAUSE };
-        let is_paced = !must_go || host.is_stopping;
-        if now < self.followers.handed_over_at + pause || is_paced && now < host.next_handover_at {
+        if now < self.followers.handed_over_at + pause || !must_go && now < host.next_handover_at {
             return None;
         }
         // A node's shards come back from several others, which would otherwise all choose the same moment.

@@ -24,6 +24,8 @@ pub struct Applied<'a> {
     pub subject: Option<Subject<'a>>,
     /// Whether it began the channel's life.
     pub is_birth: bool,
+    /// The session and the fencing token that had the channel before the call, if the call replaced them.
+    pub displaced: Option<(SessionId, Token)>,
     /// The entry that `action` borrows from.
     pub entry: &'a Bytes,
 }
@@ -200,6 +202,7 @@ impl State {
                             outcome,
                             subject: None,
                             is_birth: false,
+                            displaced: None,
                             entry: &entry.data,
                         },
                     );
@@ -238,6 +241,11 @@ impl State {
         {
             observer.counters().sends_meeting_expiry += 1;
         }
+        let holder = match action {
+            Action::Change(_, group, ..) => record.cursor(group).filter(|it| it.is_held_by_session()),
+            _ => None,
+        };
+        let holder = holder.map(|cursor| (cursor.session, cursor.token));
         let result = match action {
             _ if origin.previous != 0 && !self.sessions.has_succeeded(origin.session, origin.previous) => {
                 Err(Code::EarlierSendRefused)
@@ -262,8 +270,9 @@ impl State {
         }
         self.sessions.record(origin, outcome);
         let (subject, is_birth) = (Some(Subject { slot, record }), is_absent && record.exists());
-        observer
-            .call_applied(self, Applied { origin, action, outcome, subject, is_birth, entry: &entry.data });
+        let displaced = holder.filter(|_| matches!(outcome, Outcome::Attached(_)));
+        let entry = &entry.data;
+        observer.call_applied(self, Applied { origin, action, outcome, subject, is_birth, displaced, entry });
     }
 
     /// Applies a command that is no call. The record is written only if `change` says so.

@@ -325,6 +325,18 @@ impl Table {
         self.slots[id.0 as usize].flags & UNREAD != 0
     }
 
+    /// Whether a slot's record has an unread message, or had one at the last checkpoint.
+    pub fn may_have_unread(&self, id: SlotId) -> bool {
+        self.slots[id.0 as usize].flags & (UNREAD | LISTED) != 0
+    }
+
+    /// The slots whose records have a fencing token and [may have unread messages](Self::may_have_unread).
+    /// This reads only the slots' flags, in the order of their addresses.
+    pub fn held_and_unread(&self) -> Vec<SlotId> {
+        let ids = (0..self.slots.len() as u32).map(SlotId);
+        ids.filter(|&id| self.may_have_unread(id) && self.slots[id.0 as usize].flags & HELD != 0).collect()
+    }
+
     /// The records that the index does not have yet. A name may come twice.
     /// With `unread`, leaves out most of those that have nothing unread, without a look at their bytes.
     pub fn unsaved(&self, unread: bool) -> impl Iterator<Item = (Key<'_>, &[u8])> {

@@ -48,7 +48,8 @@ fn rule_of_request(kind: &request::Kind) -> Rule {
     use request::Kind::*;
     match kind {
         Status(_) | Vouch(_) | Salvage(_) => Some((Action::Admin, Reach::Cluster)),
-        Call(_) | Credit(_) | Open(_) | Hello(_) | Ping(_) | Cluster(_) | Pass(_) | Renew(_) => None,
+        Call(_) | Credit(_) | Deferred(_) | Open(_) | Hello(_) | Ping(_) | Cluster(_) | Pass(_)
+        | Renew(_) => None,
     }
 }
 
@@ -178,7 +179,7 @@ async fn without_a_good_token_nothing_is_heard_but_the_refusal() {
             let mut socket = guarded.socket();
             if let Some(hello) = &hello {
                 socket.request(request::Kind::Hello(hello.clone()));
-                socket.request(request::Kind::Open(wire::Open { shard: 1, term: 0, attempt: 1 }));
+                socket.request(request::Kind::Open(wire::Open { shard: 1, term: 0, attempt: 1, holds: 0 }));
             }
             socket.request(request.clone());
             let events = socket.drain_to_end();

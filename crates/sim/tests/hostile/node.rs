@@ -146,7 +146,7 @@ impl Node {
         let hello = Hello { client: vec![client; 16].into(), name: "c".repeat(255), ..Hello::default() };
         self.request(connection, request::Kind::Hello(hello));
         for shard in [0, SHARD] {
-            self.request(connection, request::Kind::Open(Open { shard, term: 0, attempt: 1 }));
+            self.request(connection, request::Kind::Open(Open { shard, term: 0, attempt: 1, holds: 0 }));
         }
         self.run(ANSWER_TURNS);
     }

@@ -171,8 +171,9 @@ pub fn request() -> impl Strategy<Value = request::Kind> {
     let credit = (label(), channel(), number(), small_number()).prop_map(|(topic, channel, token, cost)| {
         Kind::Credit(wire::Credit { shard: SHARD, topic: topic.into(), channel, token, cost })
     });
-    let open = (small_number(), prop_oneof![Just(0), number()], number())
-        .prop_map(|(shard, term, attempt)| Kind::Open(wire::Open { shard, term, attempt }));
+    let open = (small_number(), prop_oneof![Just(0), number()], number(), small_number())
+        .prop_map(|(shard, term, attempt, holds)| Kind::Open(wire::Open { shard, term, attempt, holds }));
+    let deferred = small_number().prop_map(|holds| Kind::Deferred(wire::Deferred { shard: SHARD, holds }));
     let pass = (option::weighted(0.1, small_number()), number(), channel(), number(), any::<bool>())
         .prop_map(|(shard, member, channel, offer, leave)| {
             Kind::Pass(wire::Pass { shard: shard.unwrap_or(SHARD), member, channel, offer, leave })
@@ -183,6 +184,7 @@ pub fn request() -> impl Strategy<Value = request::Kind> {
         15 => credit,
         8 => pass.boxed(),
         6 => open,
+        3 => deferred.boxed(),
         3 => select(plain.to_vec()),
         1 => Just(Kind::Hello(wire::Hello::default())),
     ]

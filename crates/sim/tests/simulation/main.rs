@@ -5,6 +5,7 @@ mod excuses;
 mod failure_timers;
 mod found_here;
 mod found_in_moves;
+mod invitations;
 mod known_elsewhere;
 mod leader_lease;
 mod leaps;

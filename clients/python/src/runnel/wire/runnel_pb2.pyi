@@ -117,7 +117,7 @@ class ServerFrame(_message.Message):
     def __init__(self, events: _Optional[_Iterable[_Union[Event, _Mapping]]] = ...) -> None: ...
 
 class Request(_message.Message):
-    __slots__ = ("call", "credit", "open", "hello", "ping", "status", "vouch", "cluster", "salvage", "renew")
+    __slots__ = ("call", "credit", "open", "hello", "ping", "status", "vouch", "cluster", "salvage", "renew", "deferred")
     CALL_FIELD_NUMBER: _ClassVar[int]
     CREDIT_FIELD_NUMBER: _ClassVar[int]
     OPEN_FIELD_NUMBER: _ClassVar[int]
@@ -129,6 +129,7 @@ class Request(_message.Message):
     SALVAGE_FIELD_NUMBER: _ClassVar[int]
     PASS_FIELD_NUMBER: _ClassVar[int]
     RENEW_FIELD_NUMBER: _ClassVar[int]
+    DEFERRED_FIELD_NUMBER: _ClassVar[int]
     call: Call
     credit: Credit
     open: Open
@@ -139,10 +140,11 @@ class Request(_message.Message):
     cluster: Empty
     salvage: _cluster_pb2.Salvage
     renew: str
-    def __init__(self, call: _Optional[_Union[Call, _Mapping]] = ..., credit: _Optional[_Union[Credit, _Mapping]] = ..., open: _Optional[_Union[Open, _Mapping]] = ..., hello: _Optional[_Union[Hello, _Mapping]] = ..., ping: _Optional[_Union[Empty, _Mapping]] = ..., status: _Optional[_Union[Empty, _Mapping]] = ..., vouch: _Optional[_Union[Empty, _Mapping]] = ..., cluster: _Optional[_Union[Empty, _Mapping]] = ..., salvage: _Optional[_Union[_cluster_pb2.Salvage, _Mapping]] = ..., renew: _Optional[str] = ..., **kwargs) -> None: ...
+    deferred: Deferred
+    def __init__(self, call: _Optional[_Union[Call, _Mapping]] = ..., credit: _Optional[_Union[Credit, _Mapping]] = ..., open: _Optional[_Union[Open, _Mapping]] = ..., hello: _Optional[_Union[Hello, _Mapping]] = ..., ping: _Optional[_Union[Empty, _Mapping]] = ..., status: _Optional[_Union[Empty, _Mapping]] = ..., vouch: _Optional[_Union[Empty, _Mapping]] = ..., cluster: _Optional[_Union[Empty, _Mapping]] = ..., salvage: _Optional[_Union[_cluster_pb2.Salvage, _Mapping]] = ..., renew: _Optional[str] = ..., deferred: _Optional[_Union[Deferred, _Mapping]] = ..., **kwargs) -> None: ...
 
 class Event(_message.Message):
-    __slots__ = ("answer", "delivery", "interrupt", "opened", "closed", "route", "welcome", "cluster", "pong", "status", "fatal", "newest", "placed", "offer", "rejoin", "renewed", "finished")
+    __slots__ = ("answer", "delivery", "interrupt", "opened", "closed", "route", "welcome", "cluster", "pong", "status", "fatal", "newest", "placed", "offer", "rejoin", "renewed", "finished", "invite")
     ANSWER_FIELD_NUMBER: _ClassVar[int]
     DELIVERY_FIELD_NUMBER: _ClassVar[int]
     INTERRUPT_FIELD_NUMBER: _ClassVar[int]
@@ -160,6 +162,7 @@ class Event(_message.Message):
     REJOIN_FIELD_NUMBER: _ClassVar[int]
     RENEWED_FIELD_NUMBER: _ClassVar[int]
     FINISHED_FIELD_NUMBER: _ClassVar[int]
+    INVITE_FIELD_NUMBER: _ClassVar[int]
     answer: Answer
     delivery: Delivery
     interrupt: Interrupt
@@ -177,7 +180,8 @@ class Event(_message.Message):
     rejoin: Rejoin
     renewed: Renewed
     finished: Finished
-    def __init__(self, answer: _Optional[_Union[Answer, _Mapping]] = ..., delivery: _Optional[_Union[Delivery, _Mapping]] = ..., interrupt: _Optional[_Union[Interrupt, _Mapping]] = ..., opened: _Optional[_Union[Opened, _Mapping]] = ..., closed: _Optional[_Union[Route, _Mapping]] = ..., route: _Optional[_Union[Route, _Mapping]] = ..., welcome: _Optional[_Union[Welcome, _Mapping]] = ..., cluster: _Optional[_Union[_cluster_pb2.Cluster, _Mapping]] = ..., pong: _Optional[_Union[Empty, _Mapping]] = ..., status: _Optional[_Union[NodeStatus, _Mapping]] = ..., fatal: _Optional[_Union[Error, _Mapping]] = ..., newest: _Optional[int] = ..., placed: _Optional[_Union[Placed, _Mapping]] = ..., offer: _Optional[_Union[Offer, _Mapping]] = ..., rejoin: _Optional[_Union[Rejoin, _Mapping]] = ..., renewed: _Optional[_Union[Renewed, _Mapping]] = ..., finished: _Optional[_Union[Finished, _Mapping]] = ...) -> None: ...
+    invite: Invite
+    def __init__(self, answer: _Optional[_Union[Answer, _Mapping]] = ..., delivery: _Optional[_Union[Delivery, _Mapping]] = ..., interrupt: _Optional[_Union[Interrupt, _Mapping]] = ..., opened: _Optional[_Union[Opened, _Mapping]] = ..., closed: _Optional[_Union[Route, _Mapping]] = ..., route: _Optional[_Union[Route, _Mapping]] = ..., welcome: _Optional[_Union[Welcome, _Mapping]] = ..., cluster: _Optional[_Union[_cluster_pb2.Cluster, _Mapping]] = ..., pong: _Optional[_Union[Empty, _Mapping]] = ..., status: _Optional[_Union[NodeStatus, _Mapping]] = ..., fatal: _Optional[_Union[Error, _Mapping]] = ..., newest: _Optional[int] = ..., placed: _Optional[_Union[Placed, _Mapping]] = ..., offer: _Optional[_Union[Offer, _Mapping]] = ..., rejoin: _Optional[_Union[Rejoin, _Mapping]] = ..., renewed: _Optional[_Union[Renewed, _Mapping]] = ..., finished: _Optional[_Union[Finished, _Mapping]] = ..., invite: _Optional[_Union[Invite, _Mapping]] = ...) -> None: ...
 
 class Empty(_message.Message):
     __slots__ = ()
@@ -236,28 +240,32 @@ class Placed(_message.Message):
     def __init__(self, shard: _Optional[int] = ..., nodes: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class Open(_message.Message):
-    __slots__ = ("shard", "term", "attempt")
+    __slots__ = ("shard", "term", "attempt", "holds")
     SHARD_FIELD_NUMBER: _ClassVar[int]
     TERM_FIELD_NUMBER: _ClassVar[int]
     ATTEMPT_FIELD_NUMBER: _ClassVar[int]
+    HOLDS_FIELD_NUMBER: _ClassVar[int]
     shard: int
     term: int
     attempt: int
-    def __init__(self, shard: _Optional[int] = ..., term: _Optional[int] = ..., attempt: _Optional[int] = ...) -> None: ...
+    holds: int
+    def __init__(self, shard: _Optional[int] = ..., term: _Optional[int] = ..., attempt: _Optional[int] = ..., holds: _Optional[int] = ...) -> None: ...
 
 class Opened(_message.Message):
-    __slots__ = ("shard", "term", "session", "attempt", "last_call")
+    __slots__ = ("shard", "term", "session", "attempt", "last_call", "invites")
     SHARD_FIELD_NUMBER: _ClassVar[int]
     TERM_FIELD_NUMBER: _ClassVar[int]
     SESSION_FIELD_NUMBER: _ClassVar[int]
     ATTEMPT_FIELD_NUMBER: _ClassVar[int]
     LAST_CALL_FIELD_NUMBER: _ClassVar[int]
+    INVITES_FIELD_NUMBER: _ClassVar[int]
     shard: int
     term: int
     session: int
     attempt: int
     last_call: int
-    def __init__(self, shard: _Optional[int] = ..., term: _Optional[int] = ..., session: _Optional[int] = ..., attempt: _Optional[int] = ..., last_call: _Optional[int] = ...) -> None: ...
+    invites: bool
+    def __init__(self, shard: _Optional[int] = ..., term: _Optional[int] = ..., session: _Optional[int] = ..., attempt: _Optional[int] = ..., last_call: _Optional[int] = ..., invites: bool = ...) -> None: ...
 
 class Call(_message.Message):
     __slots__ = ("shard", "number", "awaited", "topic", "channel", "group", "token", "salt", "previous", "send", "commit", "attach", "reattach", "detach", "suspend", "resume", "fail", "read", "inspect", "delete", "list", "join", "extend", "append", "follow", "lease", "release", "admin", "describe")
@@ -408,6 +416,26 @@ class Reattach(_message.Message):
     deadline: int
     elapsed: int
     def __init__(self, window: _Optional[int] = ..., round: _Optional[int] = ..., taken: _Optional[_Union[Position, _Mapping]] = ..., deadline: _Optional[int] = ..., elapsed: _Optional[int] = ...) -> None: ...
+
+class Invite(_message.Message):
+    __slots__ = ("shard", "tokens", "others", "wants_report")
+    SHARD_FIELD_NUMBER: _ClassVar[int]
+    TOKENS_FIELD_NUMBER: _ClassVar[int]
+    OTHERS_FIELD_NUMBER: _ClassVar[int]
+    WANTS_REPORT_FIELD_NUMBER: _ClassVar[int]
+    shard: int
+    tokens: _containers.RepeatedScalarFieldContainer[int]
+    others: int
+    wants_report: bool
+    def __init__(self, shard: _Optional[int] = ..., tokens: _Optional[_Iterable[int]] = ..., others: _Optional[int] = ..., wants_report: bool = ...) -> None: ...
+
+class Deferred(_message.Message):
+    __slots__ = ("shard", "holds")
+    SHARD_FIELD_NUMBER: _ClassVar[int]
+    HOLDS_FIELD_NUMBER: _ClassVar[int]
+    shard: int
+    holds: int
+    def __init__(self, shard: _Optional[int] = ..., holds: _Optional[int] = ...) -> None: ...
 
 class Held(_message.Message):
     __slots__ = ("token", "committed", "round", "paused")

@@ -5,7 +5,7 @@
 
 use std::time::{Duration, Instant};
 
-use runnel_proto::wire::{self, Empty, answer, call::Kind};
+use runnel_proto::wire::{self, Empty, answer, call::Kind, request};
 use runnel_proto::{Code, Error, ShardId, Token};
 use slab::Slab;
 
@@ -13,7 +13,7 @@ use super::{Machine, Phase};
 use crate::message::{Held, HoldEvent};
 use crate::outcome::{Failure, Outcome, Reply};
 use crate::pool::loan_millis;
-use crate::protocol::agenda::{CallId, Ending, HoldId, Output, Timer};
+use crate::protocol::agenda::{CallId, ConnectionId, Ending, HoldId, Output, Timer};
 use crate::protocol::call::{Call, Caller};
 use crate::protocol::connection::{Haste, LINGER};
 use crate::protocol::hold::Hold;
@@ -178,6 +178,34 @@ impl Machine {
         }
     }
 
+    /// Leaves the idle holds of a shard that has just been opened for its leader to invite, and restarts the others.
+    /// A loan is never idle, since the leader must learn its deadline.
+    pub(super) fn defer_idle_holds(&mut self, now: Instant, shard: ShardId, holds: Vec<HoldId>) {
+        let is_idle = |id: &HoldId| self.holds[id.0 as usize].is_idle() && !self.loans.contains_key(id);
+        let (idle, busy): (Vec<_>, Vec<_>) = holds.into_iter().partition(is_idle);
+        busy.into_iter().for_each(|id| self.restart(now, id));
+        self.session(shard).deferred = idle.into_iter().collect();
+    }
+
+    pub(super) fn handle_invite(&mut self, now: Instant, from: ConnectionId, invite: wire::Invite) {
+        let shard = ShardId(invite.shard);
+        for token in invite.tokens {
+            if let Some(id) = self.hold_by_token(shard, Token(token))
+                && self.session(shard).deferred.contains(&id)
+            {
+                self.restart(now, id);
+            }
+        }
+        for _ in 0..invite.others {
+            let Some(&id) = self.session(shard).deferred.first() else { break };
+            self.restart(now, id);
+        }
+        let report = wire::Deferred { shard: shard.0, holds: self.session(shard).deferred.len() as u32 };
+        if let Some(connection) = self.connections.get_mut(from).filter(|_| invite.wants_report) {
+            connection.send(request::Kind::Deferred(report), &mut self.agenda);
+        }
+    }
+
     /// Drops what is buffered, and asks for it again behind every call made so far.
     pub(super) fn restart(&mut self, now: Instant, id: HoldId) {
         let (shard, window) = (self.hold(id).shard, self.config.window);
@@ -280,9 +308,12 @@ impl Machine {
         (&mut self.sessions.get_mut(&shard).expect("a live hold has a session").holds, &self.holds)
     }
 
+    /// Gives up a hold's reattach, whether that has been made or deferred.
     fn withdraw_reattach(&mut self, id: HoldId) {
         let hold = self.hold(id);
-        if let (shard, Some(number)) = (hold.shard, hold.reattach_number()) {
+        let (shard, number) = (hold.shard, hold.reattach_number());
+        self.session(shard).deferred.remove(&id);
+        if let Some(number) = number {
             self.withdraw(shard, number);
         }
     }

@@ -171,6 +171,8 @@ impl Machine {
             self.release_sends(now, shard);
             let reason = "the client was away for so long that the hold has ended; attach again";
             holds.into_iter().for_each(|hold| self.lose(hold, Error::new(Code::SessionForgotten, reason)));
+        } else if opened.invites {
+            self.defer_idle_holds(now, shard, holds);
         } else {
             holds.into_iter().for_each(|hold| self.restart(now, hold));
         }

@@ -207,6 +207,7 @@ impl Machine {
             event::Kind::Interrupt(interrupt) if is_open(interrupt.shard) => {
                 self.handle_interrupt(now, interrupt)
             }
+            event::Kind::Invite(invite) if is_open(invite.shard) => self.handle_invite(now, id, invite),
             event::Kind::Offer(offer) if is_open(offer.shard) => self.handle_offer(now, offer),
             event::Kind::Rejoin(wire::Rejoin { shard, member }) if is_open(shard) => {
                 self.handle_rejoin(now, MemberId(member), ShardId(shard))

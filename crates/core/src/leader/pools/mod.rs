@@ -15,9 +15,9 @@ use bytes::Bytes;
 use runnel_proto::wire::{Empty, Offer, Pass, Rejoin, answer, event};
 use runnel_proto::{Code, Error, Token};
 
-use super::Leading;
 use super::asker::Asker;
 use super::sweep::Sweep;
+use super::{Leader, Leading};
 use crate::channel::{Key, Record};
 use crate::config::Instant;
 use crate::ids::{ConnectionId, GroupId, TopicId};
@@ -220,7 +220,12 @@ impl Leading<'_> {
         }
         if cursor.is_leased() {
             let open_at = cursor.open_at().max(cursor.lapses_at);
-            return Some(Candidate { token: cursor.token, absent_until: Instant::ZERO, open_at });
+            return Some(Candidate {
+                token: cursor.token,
+                session: None,
+                absent_until: Instant::ZERO,
+                open_at,
+            });
         }
         // A token without a hold is one whose attach has yet to be answered, or whose holder may be back.
         let left = self
@@ -229,18 +234,33 @@ impl Leading<'_> {
             .absence
             .saturating_sub(self.leader.bindings.away_for(cursor.session, self.host.now));
         let absent_until = if cursor.token == Token(0) { Instant::ZERO } else { self.host.now + left };
-        Some(Candidate { token: cursor.token, absent_until, open_at: cursor.open_at() })
+        let session = cursor.is_held_by_session().then_some(cursor.session);
+        Some(Candidate { token: cursor.token, session, absent_until, open_at: cursor.open_at() })
+    }
+
+    /// Whether the holder whose fencing token was offered may have opened the shard since, and deferred that hold.
+    pub(super) fn expects_holder(&mut self, key: Key, group: GroupId, offered: Token) -> bool {
+        let Leader { pools, invitations, bindings, .. } = &mut *self.leader;
+        match pools.covering(key, group).find_map(|waiting| waiting.candidate(key.name)) {
+            Some(Candidate { session, .. }) => session.is_some_and(|session| {
+                invitations.expected_until(session, bindings, self.host) > self.host.now
+            }),
+            // An earlier leader made the offer, so the fencing token may be any session's.
+            None => offered != Token(0) && invitations.has_deferrals(),
+        }
     }
 
     /// Makes every offer that can be made, and keeps the sweeps going.
     pub(super) fn lend(&mut self) {
         for at in 0..self.leader.pools.all.len() {
             self.continue_sweep(at);
-            let Pools { all, offers, .. } = &mut self.leader.pools;
+            let now = self.now();
+            let Leader { shard, pools: Pools { all, offers }, invitations, bindings, .. } = &mut *self.leader;
             let pool = &mut all[at];
-            while let Some(id) = pool.members.next()
-                && let Some((channel, Token(token))) = pool.waiting.offer(*offers + 1)
-            {
+            while let Some(id) = pool.members.next() {
+                pool.waiting
+                    .skip_expected(now, |session| invitations.expected_until(session, bindings, self.host));
+                let Some((channel, Token(token))) = pool.waiting.offer(*offers + 1) else { break };
                 *offers += 1;
                 self.host.counters.offers += 1;
                 pool.members.offered(id);
@@ -250,8 +270,7 @@ impl Leading<'_> {
                     channel: channel.clone(),
                     at: self.host.now,
                 });
-                let offer =
-                    Offer { shard: self.leader.shard.0, member: id.1, channel, token, offer: *offers };
+                let offer = Offer { shard: shard.0, member: id.1, channel, token, offer: *offers };
                 self.host.clients.send(id.0, event::Kind::Offer(offer));
             }
         }

@@ -9,13 +9,15 @@ use bytes::Bytes;
 use runnel_proto::Token;
 
 use crate::config::Instant;
-use crate::ids::{LogTime, Map};
+use crate::ids::{LogTime, Map, SessionId};
 
 /// A channel that has unread messages and no holder.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Candidate {
     /// The token of a holder that is not here, or 0.
     pub token: Token,
+    /// That holder's session, unless it has a lease.
+    pub session: Option<SessionId>,
     /// Until then that holder may come back. The log's time would not do, since it can leap ahead.
     pub absent_until: Instant,
     /// The end of its suspension, back-off or lease.
@@ -139,6 +141,23 @@ impl Waiting {
         }
     }
 
+    /// Takes channels off the head of the queue while their holders are expected back, and keeps them for later.
+    pub fn skip_expected(&mut self, now: Now, expected_until: impl Fn(SessionId) -> Instant) {
+        while let Some((_, name)) = self.ready.first_key_value()
+            && let candidate = self.all[name].0
+            && let Some(absent_until) = candidate.session.map(&expected_until)
+            && absent_until > now.instant
+        {
+            let name = name.clone();
+            self.remove(&name);
+            self.insert(name, Candidate { absent_until, ..candidate }, now, self.limit);
+        }
+    }
+
+    pub fn candidate(&self, name: &[u8]) -> Option<Candidate> {
+        self.all.get(name).map(|&(candidate, _)| candidate)
+    }
+
     /// The channel that has waited longest, and the token that a loan would replace.
     pub fn offer(&mut self, offer: u64) -> Option<(Bytes, Token)> {
         let (place, name) = self.ready.pop_first()?;
@@ -173,7 +192,8 @@ impl Waiting {
 mod tests {
     use super::*;
 
-    const FREE: Candidate = Candidate { token: Token(0), absent_until: Instant::ZERO, open_at: 0 };
+    const FREE: Candidate =
+        Candidate { token: Token(0), session: None, absent_until: Instant::ZERO, open_at: 0 };
 
     fn at(time: LogTime) -> Now {
         Now { time, instant: Instant::from_millis(time) }
