@@ -51,6 +51,8 @@ When you add an entry, add one line for it under its subject.
 - [148](148-a-merge-that-does-not-fit.md) What a node does when an index compaction does not fit on the disk.
 - [184](184-cutting-the-power-of-real-processes.md) A preloaded library lets tests of the real binary discard everything that was not synced.
 - [182](182-a-reserve-on-the-disk.md) A preallocated reserve lets a node start, commit and delete on a full disk, and calls are rationed so that they cannot use it up.
+- [183](183-a-majority-with-room.md) A follower with a full disk pauses, and its shard goes on with the other two replicas.
+- [216](216-catching-up-in-the-room-that-there-is.md) How a replica gets a new copy of a shard when its disk has no room for two.
 
 ## Latency and CPU
 
@@ -86,6 +88,7 @@ When you add an entry, add one line for it under its subject.
 - [101](101-how-fast-to-heal-and-move.md) How many replicas are rebuilt or moved at once, and how fast.
 - [102](102-ranges-of-versions.md) Nodes, clients and disks each state a range of versions, so that upgrades can be rolling.
 - [117](117-sixty-shards.md) Why a new cluster has 60 shards by default.
+- [215](215-moves-that-fit.md) Placement knows the shards' sizes and the nodes' room, and full nodes give replicas away.
 - [136](136-exchanging-voters.md) A move swaps two voters by joint consensus, so that losing a zone midway cannot stop the shard.
 - [137](137-moves-that-hung-on-a-zone.md) Three more changes of placement that the loss of one zone could have stopped.
 

@@ -34,7 +34,7 @@ groups:
         expr: runnel_disk_nearly_full == 1
         labels: { severity: critical }
         annotations:
-          summary: "{{ $labels.instance }} is out of disk, so its shards refuse sends"
+          summary: "{{ $labels.instance }} is out of disk, so its shards have lost a replica or refuse sends"
 
       - alert: RunnelDiskFilling
         expr: runnel_disk_free_bytes / runnel_disk_size_bytes < 0.2

@@ -97,6 +97,8 @@ counters! {
     replicas_deleted,
     /// Replicas given up because damage was found in them.
     damaged_replicas,
+    /// Outdated copies of shards that were discarded to make room for a transfer.
+    copies_discarded,
     /// Looks at the timers: 40 a second, or 10 while the node is quiet.
     ticks,
     /// Ticks at which too few witnesses had recorded this node's writes.

@@ -92,6 +92,18 @@ pub struct Identity {
     /// The last change of members that it has applied, and so knows to be committed.
     #[prost(uint64, tag = "8")]
     pub members_changed_at: u64,
+    /// Where its log ended, if it has discarded its copy of the shard and has not received a new one.
+    #[prost(message, optional, tag = "70")]
+    pub discarded: Option<LogEnd>,
+}
+
+/// The last entry of a log. Of two logs, the one with the greater end is the more up to date in an election.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Message)]
+pub struct LogEnd {
+    #[prost(uint64, tag = "1")]
+    pub term: u64,
+    #[prost(uint64, tag = "2")]
+    pub index: u64,
 }
 
 /// How far a disk has got, and the other node: that whose disk it is, or that which knows.

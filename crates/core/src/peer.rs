@@ -139,6 +139,9 @@ pub struct Beat {
     /// What the sender has heard from those that the receiver has asked about.
     #[prost(message, repeated, tag = "26")]
     pub hearsay: Vec<Witnessed>,
+    /// For the control group: the shards that the sender leads, and those for which it has long had no room.
+    #[prost(message, repeated, tag = "70")]
+    pub shard_rooms: Vec<ShardRoom>,
 }
 
 /// What counts against a topic's limits.
@@ -159,6 +162,23 @@ pub struct Usage {
     /// The last entry that the replica has applied.
     #[prost(uint64, tag = "5")]
     pub index: u64,
+}
+
+/// How much room a shard needs.
+#[derive(Clone, Copy, PartialEq, Eq, prost::Message)]
+pub struct ShardRoom {
+    /// The shard.
+    #[prost(uint32, tag = "1")]
+    pub shard: u32,
+    /// About how much a copy of it takes.
+    #[prost(uint64, tag = "2")]
+    pub bytes: u64,
+    /// The sender's replica has long been unable to catch up for lack of room.
+    #[prost(bool, tag = "3")]
+    pub is_stalled: bool,
+    /// That replica is a voter without which the shard can commit nothing.
+    #[prost(bool, tag = "4")]
+    pub is_blocking: bool,
 }
 
 /// A move that is over.
@@ -214,6 +234,9 @@ pub struct Health {
     /// While its disk is nearly full, how many bytes each of its shards may log in one heartbeat.
     #[prost(uint32, tag = "5")]
     pub shard_allowance: u32,
+    /// How many bytes of other shards may still move to it.
+    #[prost(uint64, tag = "70")]
+    pub room_for_moves: u64,
 }
 
 /// One replica, in a beat.
@@ -234,6 +257,15 @@ pub struct Report {
     /// The last change of members that it would know to be committed after a restart.
     #[prost(uint64, tag = "5")]
     pub members_known_at: u64,
+    /// The index of the last entry in its log.
+    #[prost(uint64, tag = "70")]
+    pub last_index: u64,
+    /// It ignores entries for now, so the leader should send none.
+    #[prost(bool, tag = "71")]
+    pub takes_no_entries: bool,
+    /// It has no room to catch up, either from the log or by a transfer.
+    #[prost(bool, tag = "72")]
+    pub waits_for_room: bool,
     /// The latest [`Lead::lease_until_micros`] that it has granted in this term, or 0.
     #[prost(uint64, tag = "90")]
     pub granted_until_micros: u64,
@@ -266,6 +298,33 @@ pub struct Lead {
     /// How far away that end was when the beat was sent.
     #[prost(uint64, tag = "91")]
     pub lease_micros: u64,
+    /// What it takes to catch up.
+    #[prost(message, required, tag = "70")]
+    pub catch_up: CatchUp,
+}
+
+/// What a follower must know in order to catch up in the room that it has.
+#[derive(Clone, Copy, PartialEq, Eq, prost::Message)]
+pub struct CatchUp {
+    /// The size of the entries that the leader has and the follower lacks, once the follower has said where its log ends.
+    #[prost(uint64, optional, tag = "1")]
+    pub log_bytes: Option<u64>,
+    /// About how much room a transfer of the shard would take.
+    #[prost(uint64, tag = "2")]
+    pub shard_bytes: u64,
+    /// The shard has no majority with room, so it needs every voter. The leader rations what it logs for a full one.
+    #[prost(bool, tag = "3")]
+    pub is_needed: bool,
+    /// Every other voter has the committed entry with this index, so a follower whose log ends before it holds
+    /// nothing that two others lack.
+    #[prost(uint64, tag = "4")]
+    pub redundant_below: u64,
+    /// The shard accepts sends, and would not if the follower's disk were nearly full.
+    #[prost(bool, tag = "5")]
+    pub is_relied_on: bool,
+    /// The shard can commit nothing, not even a move, until another voter returns or catches up.
+    #[prost(bool, tag = "6")]
+    pub is_stopped: bool,
 }
 
 /// A piece of a shard transfer.

@@ -131,8 +131,37 @@ pub enum Done {
     Damaged(SpaceId, String),
     /// Unasked: the disk has become nearly full, or has room again.
     NearlyFull(bool),
-    /// Unasked, again and again while the disk is nearly full: how many more bytes calls can safely write.
-    Headroom(u64),
+    /// Unasked: the room has changed. It is repeated while the disk is nearly full.
+    Room(Room),
+}
+
+/// How much room a disk has, and what takes it.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Room {
+    /// What is free, the reserve included.
+    pub free_bytes: u64,
+    /// With less than this free, the disk is nearly full.
+    pub threshold_bytes: u64,
+    /// The part of the threshold that the index may need for a merge.
+    pub merge_bytes: u64,
+    /// The part of the threshold that is allocated ahead of time.
+    pub reserve_bytes: u64,
+    /// What all segments take, with their garbage.
+    pub segment_bytes: u64,
+    /// About how much a copy of each space's last checkpoint would take, in the order of the spaces.
+    pub spaces: Vec<(SpaceId, u64)>,
+}
+
+/// Whether a replica is waiting for room.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum RoomWanted {
+    /// None is.
+    #[default]
+    No,
+    /// A follower on another node is. It goes by this node's sizes, so they should not count what has been deleted.
+    ByAFollower,
+    /// A replica on this node is, so the store should reclaim all that it can.
+    Here,
 }
 
 /// Why something could not be read.
@@ -211,6 +240,8 @@ pub struct Checkpoint {
     pub changes: Vec<Changes>,
     /// The spaces from whose log no other replica is catching up, so that none is kept for their transfers.
     pub unfollowed: Vec<SpaceId>,
+    /// Holds until the next checkpoint.
+    pub room_wanted: RoomWanted,
 }
 
 /// What has changed in one space.

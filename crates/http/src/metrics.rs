@@ -45,6 +45,7 @@ const COUNTERS: &[(&str, &str)] = &[
     ("handovers", "Leaderships offered to another replica."),
     ("transfers", "Shards received whole."),
     ("damaged_replicas", "Replicas given up because damage was found in them."),
+    ("copies_discarded", "Outdated copies of shards discarded to make room for a transfer."),
     ("clock_leaps", "Times that this node's wall clock has leapt away from the cluster's time."),
     ("loads", "Channels looked up in the index, for not being in memory."),
     ("checkpoints", "Checkpoints made durable."),
@@ -56,7 +57,8 @@ const SIZES: &[(&str, &str, &str)] = &[
     ("connections", "connections", "Clients' connections."),
     ("holds", "holds", "Channels that have a holder, for each group."),
     ("follows", "follows", "Reads that are waiting for a message, or for their turn."),
-    ("disk_nearly_full", "disk_nearly_full", "1 while sends are refused for want of disk."),
+    ("disk_nearly_full", "disk_nearly_full", "1 while the disk is nearly full."),
+    ("replicas_without_room", "replicas_without_room", "Replicas that have no room on the disk to catch up."),
     ("clock_error_seconds", "clock_error_seconds", "How far the wall clock has leapt, rounded up, or 0."),
     (
         "lacking_witnesses",

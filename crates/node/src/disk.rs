@@ -93,7 +93,10 @@ impl Disk {
                 worker.step(Store::scrub);
                 (scrubbed_at, logged) = (Instant::now(), worker.store.log_bytes());
             }
-            worker.step(Store::reclaim)
+            worker.step(|store, done| {
+                let has_work = store.reclaim(done)?;
+                store.room(done).map(|()| has_work)
+            })
         };
         spawn("tidy", Box::new(move || repeat(&stopped, &tidy_bell, tidy)))?;
         Ok(disk)

@@ -14,6 +14,7 @@ mod agenda;
 mod audit;
 mod chance;
 mod coverage;
+mod crowding;
 mod ending;
 mod endurance;
 mod haunting;
@@ -26,16 +27,19 @@ mod pools;
 mod record;
 mod rest;
 mod run;
+mod service;
 mod setup;
 mod streams;
 mod workload;
 mod world;
 
 pub use coverage::Coverage;
+pub use crowding::Crowd;
 pub use record::{EPOCH, Subject};
 pub use run::{
-    CHANGING, Campaign, Failure, LEAPING, POOLED, RESTORING, SLOW_LINKS, STREAMING, Transcript, simulate,
-    simulate_all,
+    CHANGING, CROWDED, Campaign, Failure, LEAPING, POOLED, RESTORING, SLOW_LINKS, STREAMING, Transcript,
+    simulate, simulate_all,
 };
+pub use service::ServiceWatch;
 pub use setup::Setup;
 pub use world::{Backup, ClientId, Damage, HoldId, Terms, Ticket, WorkerId, World};

@@ -12,6 +12,7 @@ use runnel_proto::name::STREAMS;
 use crate::agenda::{Moment, millis};
 use crate::chance::Chance;
 use crate::coverage::Coverage;
+use crate::crowding;
 use crate::nemesis::Nemesis;
 use crate::operator::Operator;
 use crate::setup::Setup;
@@ -27,6 +28,8 @@ pub const POOLED: u64 = 2_000_000;
 pub const RESTORING: u64 = 3_000_000;
 /// The seeds from this one on append, follow and lease. Two in three have pools, and members change in every fourth.
 pub const STREAMING: u64 = 4_000_000;
+/// The million seeds from this one on have disks of a fixed size, which they fill.
+pub const CROWDED: u64 = 7_000_000;
 /// The million seeds from this one on have streams too, and slow links between nodes.
 pub const SLOW_LINKS: u64 = 8_000_000;
 /// The million seeds from this one on have streams too, and most of their wall clocks leap at once. Members don't change.
@@ -64,6 +67,12 @@ pub struct Campaign {
 /// Runs a seed, and panics if anything is wrong.
 pub fn simulate(seed: u64) -> Transcript {
     let mut chance = Chance::new(seed);
+    if (CROWDED..CROWDED + 1_000_000).contains(&seed) {
+        let (mut world, subjects) = crowding::simulate(&mut chance);
+        world.read_back(&subjects);
+        world.judge();
+        return Transcript { history: world.history, digest: world.digest, coverage: world.coverage };
+    }
     let restores = (RESTORING..RESTORING + 1_000_000).contains(&seed);
     let has_streams = seed >= STREAMING;
     let has_pools = if has_streams { !seed.is_multiple_of(3) } else { seed >= POOLED && !restores };

@@ -32,6 +32,8 @@ pub struct Setup {
     pub config: Config,
     /// Every store's sizes.
     pub options: Options,
+    /// The size of each node's disk, or `u64::MAX`. The index takes none of it.
+    pub disk_bytes: u64,
     /// One way, on a healthy network.
     pub latency: Range<Duration>,
     /// Of a sync or a job, on a healthy disk.
@@ -47,6 +49,9 @@ pub struct Setup {
 }
 
 impl Setup {
+    /// The size of the disks in [`Setup::small_disks`].
+    pub const SMALL_DISK_BYTES: u64 = 5 << 20;
+
     /// One shard, the production limits and exact clocks, for a script. Every backlog is read from disk.
     pub fn plain(nodes: u32, seed: u64) -> Setup {
         Setup {
@@ -58,12 +63,35 @@ impl Setup {
             shards: 1,
             config: Config { recent_bytes: 0, ..Config::default() },
             options: Options { segment_bytes: 64 << 10, min_free_bytes: 64 << 10, ..Options::default() },
+            disk_bytes: u64::MAX,
             latency: micros(100)..millis(1),
             disk_latency: micros(200)..millis(2),
             pace: PROMPT,
             socket_bytes: 64 << 10,
             skew: Duration::ZERO,
             rate: EXACT,
+        }
+    }
+
+    /// Like [`Setup::plain`], but with disks of a fixed size, and a store whose sizes are a 512th of the real ones.
+    pub fn small_disks(nodes: u32, seed: u64) -> Setup {
+        let (plain, scale) = (Setup::plain(nodes, seed), 512);
+        let (config, options) = (plain.config.clone(), Options::default());
+        Setup {
+            config: Config {
+                checkpoint_bytes: config.checkpoint_bytes / scale,
+                backlog_bytes: config.backlog_bytes / scale,
+                ..config
+            },
+            options: Options {
+                segment_bytes: options.segment_bytes / scale as u32,
+                chunk_bytes: options.chunk_bytes / scale as usize,
+                min_free_bytes: options.min_free_bytes / scale,
+                ..options
+            },
+            disk_bytes: Setup::SMALL_DISK_BYTES,
+            has_balancer: true,
+            ..plain
         }
     }
 
@@ -115,6 +143,7 @@ impl Setup {
             shards: nodes.saturating_sub(2).max(chance.within(1..4) as u32),
             config,
             options,
+            disk_bytes: u64::MAX,
             latency: micros(50)..chance.span(micros(200)..millis(30)),
             disk_latency: micros(100)..chance.span(micros(500)..millis(30)),
             pace: if chance.one_in(4) { millis(5)..millis(50) } else { PROMPT },

@@ -71,7 +71,7 @@ impl Spares {
         Ok(())
     }
 
-    /// While the disk is nearly full, or the node has been drained, there are no spares.
+    /// While the disk is short of room, or the node has been drained, there are no spares.
     pub fn pause(&self, paused: bool) -> io::Result<()> {
         self.paused.store(paused, Relaxed);
         let names = if paused { std::mem::take(&mut *self.ready.lock()) } else { Vec::new() };

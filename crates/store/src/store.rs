@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
-use runnel_core::storage::{Done, Job, Missing, Recovered};
+use runnel_core::storage::{Done, Job, Missing, Recovered, RoomWanted};
 
 use crate::catalog::{self, Catalog};
 use crate::counters::Counters;
@@ -47,6 +47,8 @@ pub struct Store {
     scrubber: Mutex<Scrubber>,
     survey: Mutex<Survey>,
     sweep_wanted: AtomicBool,
+    /// What the last checkpoint said.
+    room_wanted: Mutex<RoomWanted>,
 }
 
 impl Store {
@@ -94,6 +96,7 @@ impl Store {
                 scrubber: Mutex::default(),
                 survey: Mutex::default(),
                 sweep_wanted: AtomicBool::new(false),
+                room_wanted: Mutex::default(),
             }),
         })
     }
@@ -118,6 +121,7 @@ impl Store {
             }
             Job::Checkpoint(checkpoint) => {
                 self.exports.set_unfollowed(checkpoint.unfollowed.clone());
+                *self.room_wanted.lock() = checkpoint.room_wanted;
                 checkpoint::store(parts, checkpoint)?;
                 let catalog = parts.ledger.view().catalog;
                 self.imports.expire(&catalog);
@@ -148,7 +152,15 @@ impl Store {
     /// Watches the free room, and empties a few segments that hold little. Says whether more work
     /// is waiting. What is held is judged by the last checkpoint, so only checkpoints make room.
     pub fn reclaim(&self, done: &mut Vec<Done>) -> Result<bool, Error> {
-        self.reclaimer.lock().step(&self.parts, &self.kept, &self.exports, done)
+        let room_wanted = *self.room_wanted.lock();
+        self.reclaimer.lock().step(&self.parts, &self.kept, &self.exports, room_wanted, done)
+    }
+
+    /// Reports the free room and the sizes of the spaces, if they have changed or the disk is nearly full.
+    /// Call it after each step of reclaiming, which is what measures the spaces.
+    pub fn room(&self, done: &mut Vec<Done>) -> Result<(), Error> {
+        done.extend(self.reclaimer.lock().report_room(&self.parts)?.map(Done::Room));
+        Ok(())
     }
 
     /// Checks about 1 MiB more of the disk, and looks for garbage in the index. It is never done,

@@ -139,6 +139,7 @@ impl Broker {
         (peer.needs_beats, peer.witnessed_version, peer.moved) =
             (beat.needed, beat.witnessed_version, take(&mut beat.moved));
         (peer.sums, peer.asks_about) = (take(&mut beat.sums), take(&mut beat.asks_about));
+        peer.shard_rooms.clone_from(&beat.shard_rooms);
         peer.run = if beat.health.serving { beat.mark.run } else { peer.run };
         if is_back || beat.is_probe {
             self.host.peers.beat_soon(from);
@@ -286,8 +287,12 @@ impl Broker {
     /// Whether a node has a seat in the control group, and the next move may be waiting for word from this one.
     fn awaits_move(&self, node: NodeId) -> bool {
         let placed = |shard| self.host.cluster.shard(shard);
-        let is_moving =
-            |it: &Replica| it.leader().is_some() && placed(it.shard).is_some_and(|it| it.is_moving());
+        // A leader says when a move is over, and the receiver how much room it has left.
+        let is_moving = |replica: &Replica| {
+            placed(replica.shard).is_some_and(|shard| {
+                shard.is_moving() && replica.leader().is_some() || shard.joining.contains(&self.host.node.0)
+            })
+        };
         placed(ShardId::CONTROL).is_some_and(|control| control.is_on(node))
             && self.replicas.iter().any(is_moving)
     }
@@ -307,6 +312,7 @@ impl Broker {
             needed: peer.needed,
             witnessed_version: self.witnessing.witnessed_version(),
             durable_version: self.witnessing.durable_version,
+            shard_rooms: if has_seat { self.shard_rooms() } else { Vec::new() },
             moved: if has_seat { self.finished_moves() } else { Vec::new() },
             sent: Moment { process: self.process, micros: host.now.as_micros() as u64 },
             echo: peer.sent,

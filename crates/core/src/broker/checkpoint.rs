@@ -11,7 +11,7 @@ use crate::counters::Counters;
 use crate::message::Address;
 use crate::notes::{Note, Witnessed};
 use crate::replica::Replica;
-use crate::storage::{Checkpoint, Job, Log};
+use crate::storage::{Checkpoint, Job, Log, RoomWanted};
 
 #[derive(Default)]
 enum Phase {
@@ -65,7 +65,8 @@ impl Broker {
         let (config, (began_at, began, _)) = (&self.host.config, self.checkpoints.began);
         // Only a checkpoint lets the store make room.
         let percent = 100 - self.checkpoints.early;
-        let age = config.checkpoint_age * percent / 100 / if self.host.health.nearly_full { 10 } else { 1 };
+        let wants_room = self.host.health.nearly_full || self.room_keeper.wanted == RoomWanted::Here;
+        let age = config.checkpoint_age * percent / 100 / if wants_room { 10 } else { 1 };
         // The first comes at once: a shard can't be given to another node before it has had one.
         let is_old = self.host.now >= began_at + age || began == Address(0);
         self.checkpoints.work_since(tally, &self.host.counters)
@@ -118,6 +119,7 @@ impl Broker {
         checkpoint.changes.retain(|changes| checkpoint.spaces.contains(&changes.space));
         let unfollowed = self.replicas.iter().filter(|replica| !replica.is_feeding(self.host.now));
         checkpoint.unfollowed = unfollowed.map(|replica| replica.state.space).collect();
+        checkpoint.room_wanted = self.room_keeper.wanted;
         checkpoint.next_space = self.host.next_space;
         // Once this is durable, so is every entry that the changes reflect and every note on a space.
         checkpoint.log_reaches = Note::default().append(self.host.next_space, log);

@@ -3,10 +3,8 @@
 use runnel_proto::ShardId;
 
 use super::Broker;
-use super::checkpoint::work;
 use crate::host::Purpose;
 use crate::ids::SpaceId;
-use crate::leader::shard_allowance;
 use crate::message::Address;
 use crate::peer::{Chunk, Kind};
 use crate::storage::{Done, JobId, Mark};
@@ -18,11 +16,7 @@ impl Broker {
             Done::Synced(end, mark) => self.log_synced(end, mark),
             Done::Checkpointed => self.checkpointed(),
             Done::NearlyFull(is_full) => self.host.health.nearly_full = is_full,
-            Done::Headroom(bytes) => {
-                let work = work(&self.tally, &self.host.counters);
-                self.work_limit = work + bytes;
-                self.update_allowance(work);
-            }
+            Done::Room(room) => self.room_reported(room),
             Done::Loaded(space, records) => {
                 let replica = self.shard_of(space).and_then(|shard| self.replicas.touch(shard));
                 if replica.is_some_and(|replica| replica.state.loaded(&records).is_err()) {
@@ -85,13 +79,6 @@ impl Broker {
                 }
             }
         }
-    }
-
-    /// Works out what each shard may log while this disk is nearly full. All `work` since the store last reported
-    /// its headroom counts against that, so calls slow down by themselves if the store falls behind.
-    pub(super) fn update_allowance(&mut self, work: u64) {
-        let headroom = self.work_limit.saturating_sub(work);
-        self.host.health.shard_allowance = shard_allowance(headroom, self.replicas.iter().count());
     }
 
     fn finish(&mut self, job: JobId) -> (ShardId, Purpose) {

@@ -14,6 +14,7 @@ mod hearsay;
 mod quiet;
 mod recovery;
 mod requests;
+mod room;
 mod salvage;
 mod slowness;
 mod steward;
@@ -45,6 +46,7 @@ use crate::storage::{Job, Log, Mark};
 use crate::witness::Witnessing;
 use checkpoint::Checkpoints;
 use hearsay::Hearsay;
+use room::RoomKeeper;
 use slowness::Slowness;
 use steward::Steward;
 use stopping::Stopping;
@@ -159,8 +161,7 @@ pub struct Broker {
     noted_version: u64,
     disk: u64,
     sends_at_tick: u64,
-    /// The total of work at which the headroom that a nearly full disk last reported is used up.
-    work_limit: u64,
+    room_keeper: RoomKeeper,
     slowness: Slowness,
     stopping: Option<Stopping>,
     clients_checked_at: Instant,
@@ -289,9 +290,7 @@ impl Broker {
     fn tick(&mut self, tally: &Tally, is_beat: bool) {
         let now = self.host.now;
         self.host.counters.ticks += 1;
-        if self.host.health.nearly_full {
-            self.update_allowance(checkpoint::work(tally, &self.host.counters));
-        }
+        self.tick_room(tally);
         self.tick_peers();
         if now >= self.clients_checked_at + CLIENT_CHECK && now >= self.host.dazed_until {
             self.clients_checked_at = now;

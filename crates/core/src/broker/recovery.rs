@@ -124,7 +124,7 @@ impl Broker {
             noted_version,
             disk: start.disk,
             sends_at_tick: 0,
-            work_limit: 0,
+            room_keeper: Default::default(),
             slowness: Default::default(),
             stopping: None,
             credentials: Default::default(),

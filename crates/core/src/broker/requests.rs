@@ -182,7 +182,7 @@ impl Broker {
 
     /// How the node is, and why.
     pub fn status(&self) -> NodeStatus {
-        let behind = self.unbuilt_replicas();
+        let (behind, without_room) = (self.unbuilt_replicas(), self.replicas_without_room());
         let unknown = self.unknown_nodes().next().map_or(0, |node| node.0);
         let lacking = self.witnessing.lacking(self.host.now);
         let (state, detail) = match behind {
@@ -193,9 +193,15 @@ impl Broker {
                     "as a witness for node {unknown}, it must hear from that node or from all of its other witnesses"
                 ),
             ),
+            _ if without_room > 0 => (
+                node_status::State::CatchingUp,
+                format!(
+                    "{without_room} replicas have no room on the disk to catch up; grow the disk or add a node"
+                ),
+            ),
             0 if self.host.health.nearly_full => (
                 node_status::State::Serving,
-                "the disk is nearly full, so sends and new channels are refused".into(),
+                "the disk is nearly full, so a shard that cannot do without it refuses sends".into(),
             ),
             0 if self.host.cluster.members.len() == 1 => {
                 (node_status::State::Serving, "a single node keeps one copy of the data".into())
@@ -222,6 +228,7 @@ impl Broker {
             ("clock_error_seconds", self.host.clock.leap_millis().unsigned_abs().div_ceil(1_000)),
             ("lacking_witnesses", lacking.len() as u64),
             ("excused_witnesses", self.excused_witnesses() as u64),
+            ("replicas_without_room", without_room as u64),
             ("refused_tokens", self.host.clients.refused_tokens),
             ("forbidden", self.host.clients.forbidden),
             ("connections", self.host.clients.all.len() as u64),

@@ -184,6 +184,6 @@ impl Broker {
         applicants.extend(
             zones.filter_map(|(node, zone)| Some((host.cluster.member(node)?.address.clone(), zone))),
         );
-        News { nodes, moved, applicants, is_calm }
+        News { disks: self.disk_news(AWAY), nodes, moved, applicants, is_calm }
     }
 }

@@ -18,6 +18,8 @@ struct Remembered {
     address: Address,
     length: u32,
     membership: bool,
+    /// The log's `total_bytes` before this entry was added.
+    bytes_before: u64,
 }
 
 #[derive(Default)]
@@ -28,6 +30,8 @@ pub struct EntryLog {
     /// The data of as many of the last entries.
     data: VecDeque<Bytes>,
     data_bytes: usize,
+    /// The size of all entries so far, with their overhead, including those that have been forgotten.
+    total_bytes: u64,
     /// Older data, from this index on, for the moment in which it is sent.
     pub(super) fetched: (u64, Vec<Bytes>),
     pub(super) initial: RaftState,
@@ -57,15 +61,23 @@ impl EntryLog {
         &self.entries[(index - self.base.0 - 1) as usize]
     }
 
+    /// The size of the remembered entries after `index`.
+    pub fn bytes_after(&self, index: u64) -> u64 {
+        let next = self.entries.get(index.saturating_sub(self.base.0) as usize);
+        next.map_or(0, |entry| self.total_bytes - entry.bytes_before)
+    }
+
     /// Adds an entry in place of any at or after its index.
     pub fn push(&mut self, header: EntryHeader, address: Address, data: Bytes) {
         assert!((self.base.0 + 1..=self.last() + 1).contains(&header.index), "the log has no holes");
         while self.last() >= header.index {
-            self.entries.pop_back();
+            self.total_bytes = self.entries.pop_back().expect("the entry is in the log").bytes_before;
             self.data_bytes -= self.data.pop_back().map_or(0, |data| data.len());
         }
         let EntryHeader { term, membership, .. } = header;
-        self.entries.push_back(Remembered { term, address, length: data.len() as u32, membership });
+        let (length, bytes_before) = (data.len() as u32, self.total_bytes);
+        self.entries.push_back(Remembered { term, address, length, membership, bytes_before });
+        self.total_bytes += u64::from(length) + ENTRY_OVERHEAD;
         self.data_bytes += data.len();
         self.data.push_back(data);
     }
@@ -101,7 +113,7 @@ impl EntryLog {
     pub fn locate(&self, space: SpaceId, first: u64, bytes: u64) -> Vec<(EntryHeader, Location)> {
         let (mut found, mut total) = (Vec::new(), 0);
         for index in first..self.first_in_memory() {
-            let Remembered { term, address, length, membership } = *self.at(index);
+            let Remembered { term, address, length, membership, .. } = *self.at(index);
             total += u64::from(length) + ENTRY_OVERHEAD;
             if total > bytes && !found.is_empty() {
                 break;

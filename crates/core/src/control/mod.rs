@@ -4,6 +4,7 @@
 //! leader's `review` of what it hears from the nodes, and by a [`salvage`], which needs no majority. All
 //! of it is a function of its arguments.
 
+mod disks;
 mod members;
 mod review;
 pub mod salvage;
@@ -15,6 +16,7 @@ mod witnesses;
 use runnel_proto::wire::{Admin, Cluster, Member, Shard, admin};
 use runnel_proto::{Code, Error, NodeId};
 
+pub use disks::Disks;
 pub use members::{MAX_MEMBERS, check_applicant};
 pub(crate) use review::{News, Sighting, review};
 

@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use runnel_proto::NodeId;
 use runnel_proto::wire::{Cluster, Member, Shard};
 
-use super::{members, witnesses};
-use crate::placement::{self, Limits, Move, Placed, REPLICAS};
+use super::{Disks, members, witnesses};
+use crate::placement::{self, Limits, Move, Placed, REPLICAS, Role};
 
 const LIMITS: Limits = Limits { per_node: 2, cluster: 32 };
 
@@ -23,6 +23,7 @@ pub struct News {
     pub applicants: BTreeMap<String, String>,
     /// No node has come or gone just now, so more may be done than what is urgent.
     pub is_calm: bool,
+    pub disks: Disks,
 }
 
 /// How one node seems.
@@ -65,7 +66,13 @@ pub fn review(before: &Cluster, news: &News) -> Option<Cluster> {
 }
 
 fn start_moves(cluster: &mut Cluster, news: &News) {
-    let sites = members::sites(cluster, |member| news.of(member).is_serving && news.of(member).has_room);
+    let mut sites = members::sites(cluster, |member| news.of(member).is_serving && news.of(member).has_room);
+    for site in &mut sites {
+        site.room = news.disks.room_of(site.node);
+        if site.role != Role::Leaving && news.disks.full.contains(&site.node) {
+            site.role = Role::Full;
+        }
+    }
     let ids = |pick: &dyn Fn(&Member) -> bool| -> BTreeSet<u32> {
         cluster.members.iter().filter(|member| pick(member)).map(|member| member.id).collect()
     };
@@ -90,7 +97,13 @@ fn start_moves(cluster: &mut Cluster, news: &News) {
     {
         aim(control, &nodes, version);
     }
-    if may_balance || data.iter().any(is_urgent) {
+    let lacks_room = !news.disks.full.is_empty() || !news.disks.stalled.is_empty();
+    if may_balance || news.is_calm && lacks_room || data.iter().any(is_urgent) {
+        // Nor does a move end while one of its nodes has no room to catch up.
+        let stalled = |shard: &Shard| {
+            news.disks.stalled.get(&shard.id).copied().filter(|node| shard.nodes.contains(&node.0))
+        };
+        let is_under_way = |shard: &Shard| is_under_way(shard) && stalled(shard).is_none();
         let placed = |shard: &Shard| {
             // A dead node sends nothing, so only the receivers limit how many of its replicas are rebuilt at once.
             let from =
@@ -100,6 +113,8 @@ fn start_moves(cluster: &mut Cluster, news: &News) {
             Placed {
                 nodes: shard.node_ids().collect(),
                 moving: is_under_way(shard).then_some(Move { from, to }),
+                bytes: news.disks.size_of(shard.id),
+                stalled: stalled(shard),
             }
         };
         // A shard without its majority can't move, and must not take the turns of those that can.
@@ -107,7 +122,8 @@ fn start_moves(cluster: &mut Cluster, news: &News) {
             let had = || shard.all_node_ids().filter(|node| !shard.joining.contains(&node.0));
             let has_majority = 2 * had().filter(|node| silent.contains(&node.0)).count() < had().count();
             // One that is half moved may have a majority by its new node.
-            has_majority || shard.is_moving() && !is_under_way(shard)
+            !news.disks.blocked.contains(&shard.id)
+                && (has_majority || shard.is_moving() && !is_under_way(shard))
         };
         let mut movable: Vec<&mut Shard> = data.iter_mut().filter(can_move).collect();
         let placements: Vec<Placed> = movable.iter().map(|shard| placed(shard)).collect();

@@ -5,6 +5,7 @@ mod clock;
 mod jobs;
 mod lane;
 mod peers;
+mod room;
 mod timing;
 
 use std::time::Duration;
@@ -17,6 +18,7 @@ pub use clock::{Clock, Leap, Reading, drift};
 pub use jobs::{Jobs, Purpose};
 pub use lane::Lane;
 pub use peers::{Peer, Peers};
+pub use room::DiskRoom;
 pub use timing::{Extremes, Lateness};
 
 use crate::config::{Config, Instant, TICK};
@@ -61,6 +63,7 @@ pub struct Host {
     pub lateness: Lateness,
     pub clock: Clock,
     pub health: Health,
+    pub room: DiskRoom,
     pub load: Load,
     /// The part of that which passes without any other node's help. Only this may hold up a follower:
     /// two nodes that each waited for the other to take its entries would wait for ever.
@@ -104,7 +107,8 @@ impl Host {
             dazed_until: Instant::ZERO,
             lateness: Lateness::default(),
             clock: Clock::default(),
-            health: Health::default(),
+            health: Health { room_for_moves: u64::MAX, ..Health::default() },
+            room: DiskRoom::default(),
             load: Load::Normal,
             disk_load: Load::Normal,
             is_behind: false,

@@ -21,8 +21,10 @@ const STRANGERS: usize = 3;
 /// The shards that are on the same nodes, and so are alike to the search.
 pub struct Set {
     pub nodes: Row,
-    /// Those that are not in motion.
+    /// Those that are not in motion, the smallest first.
     pub idle: Vec<usize>,
+    /// The node that has no room for these shards to catch up, if there is one.
+    pub stalled: Option<Node>,
 }
 
 /// One shard of a set changes one node.
@@ -57,6 +59,9 @@ pub struct Board<'a> {
     pub room_in: Vec<usize>,
     pub room_out: Vec<usize>,
     pub room: usize,
+    /// Each shard's size, and how many more bytes each node can take.
+    pub shard_bytes: Vec<u64>,
+    pub free_bytes: Vec<u64>,
     /// How many hops have been priced.
     pub work: usize,
 }
@@ -120,6 +125,11 @@ impl Board<'_> {
         search.best
     }
 
+    /// Whether a node has room for one of a set's idle shards, after a chain has `taken` some of them.
+    pub fn has_room(&self, node: Node, set: usize, taken: usize) -> bool {
+        self.sets[set].idle.get(taken).is_some_and(|&shard| self.shard_bytes[shard] <= self.free_bytes[node])
+    }
+
     /// Tells `peers` that the place which `seat` has in a set passes from one node to another.
     pub fn shift(&mut self, set: usize, seat: Option<Node>, from: Option<Node>, to: Option<Node>) {
         let staying = without(&self.sets[set].nodes, seat);
@@ -137,6 +147,7 @@ impl Board<'_> {
         let fits = |&to: &Node| {
             Some(to) != from
                 && self.room_in[to] > 0
+                && self.has_room(to, set, taken)
                 && self.nodes.fits(&staying, to)
                 && chain.hops.iter().all(|hop| hop.to != to)
         };

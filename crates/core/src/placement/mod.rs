@@ -3,7 +3,8 @@
 //! Everything here is a function of its arguments, so any node can carry on where another stopped. The
 //! goals, in order:
 //!
-//! 1. A leaving node is emptied. A replica with nowhere to go stays.
+//! 1. A leaving node is emptied, and a full one gives replicas away. A replica with nowhere to go stays, and none
+//!    goes to a node that has no room for it.
 //! 2. A shard's replicas lie in three zones, or in as many as there are.
 //! 3. Nodes have equally many replicas and preferred leaders, to within one where the zones allow.
 //! 4. Few replicas move.
@@ -44,6 +45,8 @@ pub struct Site {
     /// Empty if none was given.
     pub zone: String,
     pub role: Role,
+    /// How many more bytes it can take, before the moves that are under way.
+    pub room: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,16 +55,22 @@ pub enum Role {
     Open,
     /// Silent for the moment: it keeps what it has and takes nothing.
     Closed,
+    /// Its disk is nearly full: it takes nothing, and gives replicas to nodes that have room until it no longer is.
+    Full,
     /// Draining, or dead for too long: it must be emptied.
     Leaving,
 }
 
 /// Where a shard is, or will be when its move is over.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Placed {
     /// The first is the preferred leader, and the second takes over from it.
     pub nodes: Vec<NodeId>,
     pub moving: Option<Move>,
+    /// How much room one replica takes.
+    pub bytes: u64,
+    /// One of its nodes that has no room to catch up, and should be replaced.
+    pub stalled: Option<NodeId>,
 }
 
 /// A replica on its way. One that is added comes from nowhere.

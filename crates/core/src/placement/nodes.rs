@@ -15,6 +15,8 @@ pub type Row = SmallVec<[Node; REPLICAS]>;
 pub struct Nodes {
     ids: Vec<NodeId>,
     pub role: Vec<Role>,
+    /// How many more bytes each can take.
+    pub room: Vec<u64>,
     /// The number of some node of the same zone.
     pub zone: Vec<usize>,
     /// How many nodes are not leaving, and in how many zones they are.
@@ -34,11 +36,11 @@ impl Nodes {
             }
         }
         let (role, zone) = (vec![Role::Leaving; ids.len()], (0..ids.len()).collect());
-        let mut nodes = Nodes { ids, role, zone, staying: 0, zones: 0 };
+        let mut nodes = Nodes { room: vec![0; ids.len()], ids, role, zone, staying: 0, zones: 0 };
         let mut named = BTreeMap::new();
         for site in sites {
             let node = nodes.number(site.node);
-            nodes.role[node] = site.role;
+            (nodes.role[node], nodes.room[node]) = (site.role, site.room);
             if !site.zone.is_empty() {
                 nodes.zone[node] = *named.entry(&site.zone).or_insert(node);
             }

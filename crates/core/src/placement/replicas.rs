@@ -36,7 +36,7 @@ pub fn plan(
     // What must move goes to the emptiest nodes, which may be all the evening out that is needed.
     if !plan.mend() {
         while plan.may_go_on() && plan.even_out() {}
-        if plan.is_quiet && !nodes.role.contains(&Role::Closed) {
+        if plan.is_quiet && !nodes.role.iter().any(|role| matches!(role, Role::Closed | Role::Full)) {
             plan.thin_out();
         }
     }
@@ -44,31 +44,42 @@ pub fn plan(
 }
 
 fn board<'a>(nodes: &'a Nodes, shards: &[Placed], rows: &[Row], limits: Limits) -> Board<'a> {
-    let mut sorted: Vec<(Row, usize)> = rows.iter().cloned().zip(0..).collect();
-    sorted.iter_mut().for_each(|(row, _)| row.sort_unstable());
+    let describe = |(shard, row): (usize, &Row)| {
+        let mut row = row.clone();
+        row.sort_unstable();
+        ((row, shards[shard].stalled.and_then(|id| nodes.find(id))), shard)
+    };
+    let mut sorted: Vec<((Row, Option<Node>), usize)> = rows.iter().enumerate().map(describe).collect();
     sorted.sort_unstable();
     let alike = || sorted.chunk_by(|a, b| a.0 == b.0);
     let mut board = Board {
         nodes,
         sets: Vec::new(),
         sets_of: vec![Vec::new(); nodes.count()],
-        peers: Peers::new(nodes.count(), alike().map(|alike| (&alike[0].0[..], alike.len()))),
+        peers: Peers::new(nodes.count(), alike().map(|alike| (&alike[0].0.0[..], alike.len()))),
         load: vec![0; nodes.count()],
         room_in: vec![limits.per_node; nodes.count()],
         room_out: vec![limits.per_node; nodes.count()],
         room: limits.cluster,
+        shard_bytes: shards.iter().map(|shard| shard.bytes).collect(),
+        free_bytes: nodes.room.clone(),
         work: 0,
     };
     for alike in alike() {
-        let row = alike[0].0.clone();
+        let (row, stalled) = alike[0].0.clone();
         row.iter().for_each(|&node| board.load[node] += alike.len());
-        if row.len() >= nodes.replicas() && row.iter().all(|&node| nodes.is_open(node)) {
+        if row.len() >= nodes.replicas() && row.iter().all(|&node| nodes.is_open(node)) && stalled.is_none() {
             row.iter().for_each(|&node| board.sets_of[node].push(board.sets.len()));
         }
         let idle = alike.iter().map(|&(_, shard)| shard).filter(|&shard| shards[shard].moving.is_none());
-        board.sets.push(Set { nodes: row, idle: idle.collect() });
+        let mut idle: Vec<usize> = idle.collect();
+        idle.sort_by_key(|&shard| shards[shard].bytes);
+        board.sets.push(Set { nodes: row, idle, stalled });
     }
-    for moving in shards.iter().filter_map(|shard| shard.moving) {
+    for (moving, bytes) in shards.iter().filter_map(|shard| Some((shard.moving?, shard.bytes))) {
+        if let Some(to) = nodes.find(moving.to) {
+            board.free_bytes[to] = board.free_bytes[to].saturating_sub(bytes);
+        }
         board.room = board.room.saturating_sub(1);
         for (room, id) in [(&mut board.room_out, moving.from), (&mut board.room_in, Some(moving.to))] {
             if let Some(node) = id.and_then(|id| nodes.find(id)) {
@@ -84,14 +95,17 @@ impl Plan<'_> {
         self.board.room > 0 && (self.board.work < ANSWER_EFFORT || self.is_quiet)
     }
 
-    /// Replaces leaving nodes, adds missing replicas and parts those that share a zone, the shards with
-    /// the fewest replicas to rely on first. Says whether any of that is being done or waits its turn.
+    /// Replaces leaving, stalled and full nodes, adds missing replicas and parts those that share a zone, the shards
+    /// with the fewest replicas to rely on first. Says whether any of that is being done or waits its turn.
     fn mend(&mut self) -> bool {
         let nodes = self.board.nodes;
         let mut needs = Vec::new();
-        for (set, Set { nodes: row, .. }) in self.board.sets.iter().enumerate() {
+        for (set, Set { nodes: row, stalled, .. }) in self.board.sets.iter().enumerate() {
             let mut goers: Vec<Option<Node>> =
                 row.iter().copied().filter(|&node| nodes.is_leaving(node)).map(Some).collect();
+            if goers.is_empty() {
+                goers.extend(stalled.filter(|node| row.contains(node)).map(Some));
+            }
             let sound = row.len() - goers.len();
             // A shard that is short of replicas gains one before it loses any.
             if (1..REPLICAS).contains(&row.len()) && sound < nodes.staying {
@@ -101,6 +115,9 @@ impl Plan<'_> {
                 goers.extend(
                     row.iter().copied().filter(|&node| nodes.is_open(node)).filter(clashes).map(Some),
                 );
+            }
+            if goers.is_empty() {
+                goers.extend(row.iter().copied().filter(|&node| nodes.role[node] == Role::Full).map(Some));
             }
             if !goers.is_empty() {
                 needs.push((sound, set, goers));
@@ -114,6 +131,7 @@ impl Plan<'_> {
                 let Some(&from) = free.max_by_key(|from| from.map(|from| load[from])) else { break };
                 let staying = without(&sets[*set].nodes, from);
                 let takers = nodes.open().filter(|&to| Some(to) != from && nodes.fits(&staying, to));
+                let takers = takers.filter(|&to| self.board.has_room(to, *set, 0));
                 let Some(least) = takers.map(|to| load[to]).min() else { break };
                 let ends: Vec<Node> =
                     nodes.open().filter(|&to| load[to] <= least && Some(to) != from).collect();
@@ -132,8 +150,9 @@ impl Plan<'_> {
         let mut by_load: Vec<Node> = nodes.open().collect();
         by_load.sort_by_key(|&node| load[node]);
         let can_give = |from: Node, to: Node| {
-            let mut sets = sets_of[from].iter().map(|&set| &sets[set]);
-            sets.any(|set| !set.idle.is_empty() && nodes.fits(&without(&set.nodes, Some(from)), to))
+            sets_of[from].iter().any(|&set| {
+                self.board.has_room(to, set, 0) && nodes.fits(&without(&sets[set].nodes, Some(from)), to)
+            })
         };
         let gap = by_load.iter().find_map(|&to| {
             let mut fuller = by_load.iter().rev().take_while(|&&from| load[from] > load[to] + 1);
@@ -184,10 +203,16 @@ impl Plan<'_> {
             board.room_in[hop.to] -= 1;
             board.load[hop.to] += 1;
             // The new node takes the old one's place in the order, so choose a shard that evens out leaders.
+            // A full node gives the largest that fits instead.
             let hands_over = hop.from.is_some_and(|from| self.leads[from] > self.leads[hop.to]);
             let idle = &mut board.sets[hop.set].idle;
             let suits = |&shard: &usize| (Some(self.rows[shard][0]) == hop.from) == hands_over;
-            let shard = idle.swap_remove(idle.iter().position(suits).unwrap_or(0));
+            let fitting = idle.partition_point(|&shard| board.shard_bytes[shard] <= board.free_bytes[hop.to]);
+            let is_full = hop.from.is_some_and(|from| board.nodes.role[from] == Role::Full);
+            let place =
+                if is_full { fitting - 1 } else { idle[..fitting].iter().position(suits).unwrap_or(0) };
+            let shard = idle.remove(place);
+            board.free_bytes[hop.to] -= board.shard_bytes[shard];
             self.changed.push(shard);
             let row = &mut self.rows[shard];
             let Some(from) = hop.from else {

@@ -51,6 +51,10 @@ struct Heard {
     keeps_up: bool,
     members_known_at: u64,
     fetching: bool,
+    /// As in its last [`Report`].
+    last_index: u64,
+    takes_no_entries: bool,
+    waits_for_room: bool,
 }
 
 #[derive(Default)]
@@ -61,6 +65,12 @@ pub struct Followers {
     majority_at: Instant,
     handing_over_until: Option<Instant>,
     handed_over_at: Instant,
+    /// The shard has no majority with room, or its leader has none.
+    pub(super) needs_all_voters: bool,
+    /// It has no majority that could confirm new entries promptly, even counting nearly full disks.
+    pub(super) is_stopped: bool,
+    /// The voters that have room on their disks, and could confirm new entries promptly.
+    pub(super) with_room: SmallVec<[ReplicaId; 4]>,
 }
 
 impl Followers {
@@ -84,6 +94,12 @@ impl Followers {
     /// The replica that a node has just said it has.
     pub fn replica_on(&self, node: NodeId, now: Instant) -> Option<ReplicaId> {
         self.heard.get(&node).filter(|heard| now < heard.at + 3 * BEAT).map(|heard| heard.replica)
+    }
+
+    /// The replica that a node last reported in this term, and the last index of its log.
+    pub fn last_report(&self, node: NodeId) -> Option<(ReplicaId, u64)> {
+        let heard = self.heard.get(&node).filter(|heard| heard.replica.0 != 0);
+        heard.map(|heard| (heard.replica, heard.last_index))
     }
 
     pub fn keeps_up(&self, replica: ReplicaId, now: Instant) -> bool {
@@ -116,6 +132,15 @@ impl Replica {
                 (lead.to, lead.matched, lead.commit) =
                     (id.0, matched, matched.min(self.consensus.committed()));
                 lead.starts_after = if next <= base { base } else { 0 };
+                let heard = self.followers.heard.get(&node).filter(|heard| heard.replica == id);
+                let last_index = heard.map(|heard| heard.last_index.max(matched));
+                lead.catch_up = self.catch_up_for(id, last_index, host);
+                // Raft learns nothing about a follower that takes no entries.
+                if let Some(&Heard { last_index, .. }) = heard.filter(|heard| heard.takes_no_entries)
+                    && (last_index < base || self.is_transfer_smaller(last_index, host))
+                {
+                    lead.starts_after = self.state.saved_index().max(base);
+                }
             }
             lead
         });
@@ -129,6 +154,9 @@ impl Replica {
             quorum_round_trip_millis: self
                 .quorum_round_trip(host, |it| it.shortest)
                 .map(|it| it.as_millis() as u32),
+            last_index: self.consensus.last_index(),
+            takes_no_entries: self.takes_no_entries(),
+            waits_for_room: self.demand.waiting_since.is_some(),
         }
     }
 
@@ -173,6 +201,8 @@ impl Replica {
             *heard = Heard { replica, owed: last_index, ..Heard::default() };
         }
         (heard.at, heard.members_known_at) = (host.now, report.members_known_at);
+        (heard.last_index, heard.takes_no_entries, heard.waits_for_room) =
+            (report.last_index, report.takes_no_entries, report.waits_for_room);
         if let Some(moment) = moment.filter(|_| report.term == self.consensus.term()) {
             heard.confirmed = heard.confirmed.max(moment);
         }
@@ -185,13 +215,16 @@ impl Replica {
                     heard.granted_until.max(Instant::from_micros(report.granted_until_micros));
             }
             let is_stuck = matched == heard.matched && matched < heard.owed;
+            if report.takes_no_entries {
+                self.consensus.unreachable(replica);
+            }
             // A follower is not behind before it has had time to answer, however slow its link or frequent its beats.
             let round_trips = host.peers.all.get(&from).and_then(|peer| peer.round_trips.extremes());
             let allowance = BEAT / 2 + round_trips.map_or(Duration::ZERO, |it| it.shortest).min(SILENCE);
             if matched >= heard.owed || host.now >= heard.owed_since + allowance {
                 (heard.keeps_up, heard.matched) = (matched >= heard.owed, matched);
                 (heard.owed, heard.owed_since) = (last_index, host.now);
-                if is_stuck {
+                if is_stuck && !report.takes_no_entries {
                     self.consensus.probe(replica);
                 }
             }
@@ -224,18 +257,6 @@ impl Replica {
             self.reached_by_majority(self.leases.wanted_until(host.now), |heard| heard.granted_until);
         if let Some(mut leading) = self.leading(host) {
             leading.extend_lease(granted);
-        }
-    }
-
-    /// Tells the leader whether a replica's disk is nearly full, and how much the shard may then log.
-    pub(super) fn watch_disks(&mut self, host: &Host) {
-        // A disk that hangs never says that it has room again, and the shard can do without it.
-        let peers = self.member_nodes().filter_map(|node| host.peers.all.get(&node));
-        let counted = peers.filter(|peer| !peer.health.reluctant && peer.heard_within(host.now, SILENCE));
-        let full = counted.map(|peer| peer.health).chain([host.health]).filter(|health| health.nearly_full);
-        let allowance = full.map(|health| health.shard_allowance).min();
-        if let Some(leader) = &mut self.leader {
-            leader.set_allowance(allowance, host.now);
         }
     }
 
@@ -296,15 +317,44 @@ impl Replica {
 
     /// Whether a member that is there needs entries from before the last checkpoint.
     pub fn is_feeding(&self, now: Instant) -> bool {
-        let is_fed =
-            |it: Follower| it.matched < self.state.saved_index() && self.followers.of(it.id, now).is_some();
+        let is_fed = |it: Follower| {
+            it.matched < self.state.saved_index()
+                && self.followers.of(it.id, now).is_some_and(|heard| !heard.waits_for_room)
+        };
         self.consensus.leads() && self.consensus.followers().any(is_fed)
     }
 
-    /// The voter that should lead instead: the first fit one in the shard's list of nodes, unless slow links
-    /// set it far behind another.
+    /// Whether this replica leads, and another member last said that it has no room to catch up.
+    pub fn has_follower_without_room(&self) -> bool {
+        let waits = |node| self.followers.heard.get(&node).is_some_and(|heard| heard.waits_for_room);
+        self.consensus.leads() && self.member_nodes().any(waits)
+    }
+
+    /// The voter that should lead instead, if any.
     fn successor(&self, followers: &[Follower], host: &Host) -> Option<ReplicaId> {
-        let (now, must_go) = (host.now, host.health.reluctant || self.damaged);
+        let has_room = |node: NodeId| host.peers.all.get(&node).is_some_and(|peer| !peer.health.nearly_full);
+        let placed = host.cluster.shard(self.shard)?;
+        let is_placed = |node: NodeId| placed.nodes.contains(&node.0);
+        let (is_unwell, is_full) = (host.health.reluctant || self.damaged, host.health.nearly_full);
+        let first = |must_go, is_eligible: &dyn Fn(NodeId) -> bool| {
+            self.first_fit(followers, must_go, is_eligible, host)
+        };
+        // A leader writes every entry, so a nearly full one stops the shard's sends even if the others have room.
+        let with_room = first(is_unwell || is_full, &|node| has_room(node) && (!is_full || is_placed(node)));
+        let may_be_full = is_unwell || !is_placed(host.node) || self.is_going();
+        with_room.or_else(|| may_be_full.then(|| first(is_unwell, &|_| true))?)
+    }
+
+    /// The first fit and eligible voter in the shard's list. It must come before this one, unless this one `must_go`
+    /// or slow links set it far behind another.
+    fn first_fit(
+        &self,
+        followers: &[Follower],
+        must_go: bool,
+        is_eligible: &dyn Fn(NodeId) -> bool,
+        host: &Host,
+    ) -> Option<ReplicaId> {
+        let now = host.now;
         let pause = if must_go { HANDOVER_PATIENCE } else { HANDOVER_PAUSE };
         if now < self.followers.handed_over_at + pause || !must_go && now < host.next_handover_at {
             return None;
@@ -329,6 +379,7 @@ impl Replica {
             let peer =
                 host.peers.all.get(&follower.id.node()).filter(|peer| peer.heard_within(now, 3 * BEAT));
             self.state.summary.voters.contains(&follower.id.0)
+                && is_eligible(follower.id.node())
                 && self.followers.keeps_up(follower.id, now)
                 && peer
                     .and_then(|peer| peer.fit_since)
@@ -373,7 +424,11 @@ impl Replica {
             let Some(heard) = self.followers.heard.get_mut(&follower.id.node()).filter(is_there) else {
                 continue;
             };
-            if follower.waiting && !heard.fetching && host.jobs.for_followers < MAX_FETCHES {
+            if follower.waiting
+                && !heard.fetching
+                && !heard.takes_no_entries
+                && host.jobs.for_followers < MAX_FETCHES
+            {
                 heard.fetching = true;
                 let id = host.jobs.expect(
                     self.shard,

@@ -9,6 +9,7 @@ mod followers;
 mod lease;
 mod members;
 mod recovery;
+mod room;
 mod transfer;
 
 use std::time::Duration;
@@ -26,7 +27,7 @@ use crate::host::{Host, Load};
 use crate::ids::{ReplicaId, SpaceId};
 use crate::leader::{Lap, Leader, Leading, Watch};
 use crate::message::Address;
-use crate::notes::{Identity, Note};
+use crate::notes::{Identity, LogEnd, Note};
 use crate::peer::{Kind, RaftMessage};
 use crate::state::State;
 use crate::storage::{Job, Log};
@@ -34,6 +35,7 @@ use crate::summary::Summary;
 use election::{PreVoteRequest, Vigil};
 use followers::Followers;
 use lease::Leases;
+use room::Demand;
 use transfer::Transfer;
 
 /// How many times as many entries are kept for a member that is catching up as for one that is away.
@@ -60,6 +62,9 @@ pub struct Replica {
     leases: Leases,
     followers: Followers,
     transfer: Transfer,
+    pub demand: Demand,
+    /// Where the log ended when the replica discarded its copy of the shard, until a transfer has replaced that.
+    discarded: Option<LogEnd>,
     /// Every member has the entries up to here.
     everywhere: u64,
     /// The last change of members that has been applied.
@@ -108,6 +113,8 @@ impl Replica {
             leases: Leases::new(host.now),
             followers: Followers::default(),
             transfer: Transfer::default(),
+            demand: Demand::default(),
+            discarded: None,
             everywhere: 0,
             members_changed_at: 0,
             members_known_at: 0,
@@ -135,7 +142,7 @@ impl Replica {
 
     /// Whether it has never had an entry or a transfer.
     pub fn is_empty(&self) -> bool {
-        self.consensus.last_index() == 0
+        self.consensus.last_index() == 0 && self.discarded.is_none()
     }
 
     pub fn was_rebuilt(&self) -> bool {
@@ -177,7 +184,11 @@ impl Replica {
         let (kind, term) = (message.msg_type, message.term);
         let is_stalled = self.state.pending_bytes() > host.config.backlog_bytes
             && self.state.summary.index < self.consensus.committed();
+        let candidate_end = LogEnd { term: message.log_term, index: message.index };
         match kind {
+            MsgAppend if self.takes_no_entries() => return,
+            // The candidate may lack an entry that this replica confirmed before it discarded its log.
+            MsgRequestVote | MsgRequestPreVote if Some(candidate_end) < self.discarded => return,
             // The leader sends them again when this replica makes no progress.
             MsgAppend if is_stalled || host.disk_load == Load::Extreme => return,
             MsgRequestPreVote => return self.pre_vote_requested(message, host),

@@ -81,7 +81,9 @@ impl Replica {
         let mut state = match saved {
             Some(saved) => State::restore(saved, host.random()).map_err(unreadable)?,
             None if identity.is_saved => return Err(format!("shard {shard} has lost its checkpoint")),
-            None if id == ReplicaId::founder(host.node) => founding_state(shard, space, host),
+            None if id == ReplicaId::founder(host.node) && identity.discarded.is_none() => {
+                founding_state(shard, space, host)
+            }
             None => State::new(space, Summary::default(), host.random()),
         };
         let (applied, applied_term) = (state.summary.index, state.summary.term);
@@ -118,6 +120,7 @@ impl Replica {
             members_changed_at: identity.members_changed_at.max(state.summary.members_changed_at),
             retired: SpaceId(identity.retired),
             leases: Leases::after_restart(host.now),
+            discarded: identity.discarded,
             ..Replica::new(shard, consensus, state, host)
         })
     }
@@ -134,6 +137,7 @@ impl Replica {
             retired: self.retired.0,
             is_saved: self.state.saved_index() != 0,
             members_changed_at: self.members_changed_at,
+            discarded: self.discarded,
         }
     }
 }

@@ -34,7 +34,7 @@ pub struct Transfer {
     /// The leader's node, and when it last said that a transfer is needed.
     needed: Option<(NodeId, Instant)>,
     pull: Option<Pull>,
-    /// No pull begins before then, because the last one did not fit on the disk.
+    /// No pull begins before then, because the last one did not fit on the disk or was too old.
     retry_at: Instant,
 }
 
@@ -49,6 +49,11 @@ struct Pull {
     /// When to ask for the chunk, or to ask again.
     ask_at: Instant,
     progress_at: Instant,
+    /// The leader's estimate of the transfer's size, and how much has come.
+    estimated_bytes: u64,
+    received_bytes: u64,
+    /// The rest does not fit on the disk at present, so no chunk is asked for.
+    is_paused: bool,
 }
 
 impl Transfer {
@@ -84,8 +89,24 @@ impl Replica {
         self.transfer.pull.is_some()
     }
 
+    /// About how much a transfer that is under way has yet to receive.
+    pub fn expected_bytes(&self) -> u64 {
+        self.transfer.pull.as_ref().map_or(0, |pull| pull.estimated_bytes.saturating_sub(pull.received_bytes))
+    }
+
+    /// Begins a transfer that is needed if it fits, pauses one that has stopped fitting, and drops one that is stuck.
     pub(super) fn tend_transfer(&mut self, host: &mut Host) {
-        let (now, transfer) = (host.now, &mut self.transfer);
+        let (room, size) = (self.room_for_transfer(host), self.current_bytes(host));
+        let (now, expected_bytes) = (host.now, self.expected_bytes());
+        let transfer = &mut self.transfer;
+        if let Some(pull) = &mut transfer.pull {
+            pull.is_paused = expected_bytes >= room;
+            if pull.is_paused && expected_bytes == 0 {
+                // The next attempt must wait for more room than this one had.
+                let least = pull.received_bytes + pull.received_bytes / 4;
+                self.demand.underestimate = least.saturating_sub(self.demand.catch_up.shard_bytes);
+            }
+        }
         transfer.needed.take_if(|(_, at)| now >= *at + SILENCE);
         let source = transfer.needed.map(|(node, _)| node);
         // A transfer outlives a change of leader, for as long as its source goes on answering.
@@ -93,8 +114,10 @@ impl Replica {
             |pull: &Pull| if source.is_some_and(|node| node != pull.from) { 2 * REPEAT } else { PATIENCE };
         transfer.pull.take_if(|pull| pull.importing.is_none() && now >= pull.progress_at + patience(pull));
         let may_begin = transfer.pull.is_none() && host.pulls < MAX_PULLS && now >= transfer.retry_at;
-        if let Some(from) = source.filter(|_| may_begin) {
+        let fits = size.saturating_add(host.room.expected_bytes) < room;
+        if let Some(from) = source.filter(|_| may_begin && fits) {
             host.pulls += 1;
+            host.room.expected_bytes += size;
             let (id, space) = (host.random(), host.new_space());
             transfer.pull = Some(Pull {
                 from,
@@ -105,15 +128,24 @@ impl Replica {
                 importing: None,
                 ask_at: now,
                 progress_at: now,
+                estimated_bytes: size,
+                received_bytes: 0,
+                is_paused: false,
             });
         }
+        let waits = match &transfer.pull {
+            Some(pull) => pull.is_paused,
+            None if source.is_some() => size >= room,
+            None => self.demand.is_paused,
+        };
+        self.demand.waiting_since = waits.then(|| self.demand.waiting_since.unwrap_or(now));
     }
 
     /// Asks for the next chunk, if it is time to.
     pub(super) fn pull(&mut self, host: &mut Host, log: &mut impl Log) {
         let Some(pull) = &mut self.transfer.pull else { return };
         pull.noted.get_or_insert_with(|| Note::default().append(host.next_space, log));
-        if pull.importing.is_none() && host.now >= pull.ask_at {
+        if pull.importing.is_none() && !pull.is_paused && host.now >= pull.ask_at {
             pull.ask_at = host.now + REPEAT;
             let ask =
                 Chunk { shard: self.shard.0, transfer: pull.id, number: pull.chunk, data: Bytes::new() };
@@ -133,6 +165,8 @@ impl Replica {
         let Some(pull) = self.transfer.pull.as_mut().filter(is_next) else { return };
         match pull.noted.filter(|_| !chunk.data.is_empty()) {
             Some(noted) => {
+                pull.received_bytes += chunk.data.len() as u64;
+                host.room.count_bytes(chunk.data.len() as u64);
                 pull.ask_at =
                     if is_planned(self.shard, host) { host.pace_move(chunk.data.len()) } else { host.now };
                 let job = *pull.importing.insert(host.jobs.expect(self.shard, Purpose::Import));
@@ -175,6 +209,9 @@ impl Replica {
         let (index, term) = (state.summary.index, state.summary.term);
         if index <= self.consensus.committed() || self.consensus.leads() {
             // The log has caught up meanwhile.
+        } else if self.discarded.is_some_and(|end| index < end.index) {
+            // The checkpoint lacks entries that this replica may have confirmed. A later one will have them.
+            self.transfer.retry_at = host.now + PATIENCE;
         } else if self.consensus.has_entry(index, term) {
             // The entries after it may have been confirmed to a leader, and must not be dropped.
             self.consensus.commit_to(index);
@@ -184,7 +221,7 @@ impl Replica {
             let same_term = vote.term == self.consensus.term();
             self.consensus =
                 Consensus::new(self.id(), EntryLog::after(index, term), vote, index, &state.summary);
-            self.state = state;
+            (self.state, self.discarded, self.demand.underestimate) = (state, None, 0);
             if let Some(leader) = leader.filter(|_| same_term) {
                 self.consensus.follow(leader, vote.term, 0);
             }

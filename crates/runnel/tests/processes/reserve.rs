@@ -170,16 +170,54 @@ async fn a_running_node_outlasts_a_program_that_takes_all_of_its_disk_and_then_i
     .await;
 }
 
-/// Only a follower is short of room, so the leader must learn from it how much it may log.
+#[tokio::test(flavor = "multi_thread")]
+async fn every_shard_accepts_sends_while_another_program_has_filled_one_of_three_disks() {
+    isolated(async |namespaces| {
+        let (cluster, full) = (start(&namespaces, 3).await, NodeId(1));
+        let client = cluster.client().await;
+        let mut ledger = Ledger::new(&client, "chat").await;
+        // The others have room for more than the full node could take, even with its reserve.
+        cluster
+            .others(full)
+            .into_iter()
+            .for_each(|node| namespaces.resize_disk(&cluster.folder(node), 4 * DISK_BYTES));
+        take_all_room(&cluster, full);
+        let is_nearly_full = async || cluster.status(full).await.counters["disk_nearly_full"] == 1;
+        until("the node has noticed", is_nearly_full).await;
+        until("it leads nothing", async || {
+            cluster.status(full).await.replicas.iter().all(|replica| replica.leader != full.0)
+        })
+        .await;
+
+        for number in 0..400 {
+            client.send(format!("bulk-{}", number % 50).as_str(), random_body(512 << 10)).await.unwrap();
+        }
+        ledger.write(&client).await;
+        assert!(cluster.status(full).await.detail.contains("no room"));
+
+        namespaces.resize_disk(&cluster.folder(full), 4 * DISK_BYTES);
+        until("it has caught up", async || {
+            disk::bytes_held(&cluster.folder(full).join("log")) >= 200 << 20
+                && cluster.status(full).await.detail.is_empty()
+        })
+        .await;
+        ledger.verify(&client).await;
+    })
+    .await;
+}
+
+/// Only a follower is short of room, so the leader must learn from it how much it may log. The other follower is
+/// down, or else the shard would go on without the full one.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_flood_of_calls_that_change_nothing_never_fills_what_is_left_of_a_disk() {
     isolated(async |namespaces| {
         const LEFT_BYTES: u64 = 64 << 20;
-        let cluster = start(&namespaces, 3).await;
+        let mut cluster = start(&namespaces, 3).await;
         let client = cluster.client().await;
         let sent = send_numbers(&client, "unread", 1).await;
         let shard = client.locate("unread").unwrap().shard;
-        let [node, _] = cluster.others(cluster.leader(shard).await);
+        let [node, other] = cluster.others(cluster.leader(shard).await);
+        cluster.kill(other).unwrap();
         until("the reserve is released", async || {
             take_all_room(&cluster, node);
             client.inspect("unread").await.unwrap();

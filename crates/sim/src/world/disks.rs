@@ -31,6 +31,22 @@ impl World {
         names.filter(|name| !name.ends_with(".spare")).collect()
     }
 
+    /// What the files on a node's disk take.
+    pub fn used_bytes(&self, id: NodeId) -> u64 {
+        self.nodes[id.0 as usize - 1].drive.files().iter().map(|(_, length)| length).sum()
+    }
+
+    /// What is left of the size of a node's disk.
+    pub fn free_bytes(&self, id: NodeId) -> u64 {
+        self.nodes[id.0 as usize - 1].disk_bytes.saturating_sub(self.used_bytes(id))
+    }
+
+    /// The size of a running node's index.
+    pub(crate) fn index_bytes(&self, id: NodeId) -> Option<u64> {
+        let counters = self.process(id)?.storage.store.counters();
+        counters.into_iter().find(|(name, _)| *name == "held_index_bytes").map(|(_, bytes)| bytes)
+    }
+
     pub(super) fn begin_chores(&mut self, id: NodeId) {
         for work in [Work::Reclaim, Work::Compact, Work::Scrub] {
             self.rest_from(id, work);
@@ -38,7 +54,12 @@ impl World {
     }
 
     fn rest_from(&mut self, id: NodeId, work: Work) {
-        let longest = if work == Work::Scrub { millis(8_000) } else { millis(1_000) };
+        let longest = match work {
+            Work::Scrub => millis(8_000),
+            // A real node that writes looks at its free room this often. That matters only if its disk can fill.
+            Work::Reclaim if self.setup.disk_bytes != u64::MAX => millis(100),
+            _ => millis(1_000),
+        };
         let rest = self.chance.span(longest / 16..longest);
         self.disk_later(id, rest, DiskEvent::Chore(work));
     }
@@ -148,7 +169,9 @@ impl World {
     fn do_chore(&mut self, id: NodeId, work: Work, store: &Store) {
         let mut done = Vec::new();
         let result = self.with_trap(id, work, |_| match work {
-            Work::Reclaim => store.reclaim(&mut done),
+            Work::Reclaim => {
+                store.reclaim(&mut done).and_then(|has_work| store.room(&mut done).map(|()| has_work))
+            }
             Work::Compact => store.compact(),
             _ => store.scrub(&mut done),
         });

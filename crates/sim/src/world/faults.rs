@@ -187,10 +187,26 @@ impl World {
     }
 
     fn set_free(&mut self, id: NodeId, free: Option<u64>) {
-        let node = self.node(id);
-        let used: u64 = node.drive.files().iter().map(|(_, length)| length).sum();
-        node.drive.set_capacity(free.map_or(u64::MAX, |free| used + free));
+        let (used, node) = (self.used_bytes(id), self.node(id));
+        node.drive.set_capacity(free.map_or(node.disk_bytes, |free| used + free));
         node.is_filled = free.is_some();
+    }
+
+    /// Gives a node's disk another size. Unlike after [`World::fill_disk`], its store must never run out of room.
+    pub fn resize_disk(&mut self, id: NodeId, bytes: u64) {
+        self.node(id).disk_bytes = bytes;
+        self.set_free(id, None);
+    }
+
+    /// Sets the size of the disks of the machines that join from now on.
+    pub(crate) fn size_new_disks(&mut self, bytes: u64) {
+        self.setup.disk_bytes = bytes;
+    }
+
+    /// [Resizes](World::resize_disk) a node's disk so that `free` bytes are left, as another program's files would.
+    pub fn leave_free(&mut self, id: NodeId, free: u64) {
+        self.fault(FaultKind::DiskFull, format!("node {id} has {free} free"));
+        self.resize_disk(id, self.used_bytes(id) + free);
     }
 
     pub(crate) fn set_trap(&mut self, id: NodeId, trap: Trap) {

@@ -84,7 +84,10 @@ pub struct Node {
     pub trap: Option<Trap>,
     /// Its disk does nothing at all.
     pub is_hung: bool,
+    /// Something else has taken its disk's room, so its store may run out.
     pub is_filled: bool,
+    /// The size of its disk otherwise.
+    pub disk_bytes: u64,
     pub past: Past,
     /// An older disk, with its id and the description that it was given.
     pub copy: Option<(Drive, u64, Cluster)>,
@@ -140,6 +143,7 @@ impl Node {
             trap: None,
             is_hung: false,
             is_filled: false,
+            disk_bytes: setup.disk_bytes,
             past: Past::default(),
             copy: None,
         }
@@ -197,7 +201,10 @@ impl World {
         if !std::mem::replace(&mut self.node(id).has_power, true) {
             self.node(id).reboots += 1;
         }
-        let options = self.setup.options;
+        let (options, node) = (self.setup.options, self.node(id));
+        if !node.is_filled {
+            node.drive.set_capacity(node.disk_bytes);
+        }
         let Opened { store, buffer, writer, recovered } =
             match self.with_trap(id, Work::Recovery, |node| node.drive.open(options)) {
                 Ok(opened) => opened,

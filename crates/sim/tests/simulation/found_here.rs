@@ -226,7 +226,7 @@ fn monotonic_clocks_are_fast() {
 #[test]
 fn a_followers_disk_hangs_while_it_is_nearly_full() {
     play(3, |world, client| {
-        world.fill_disk(C, Some(32 << 10));
+        [B, C].into_iter().for_each(|node| world.fill_disk(node, Some(32 << 10)));
         let is_refused = |world: &mut World| {
             world.run_for(Duration::from_millis(100));
             let send = world.send(client, &chat(), 10);
@@ -234,7 +234,7 @@ fn a_followers_disk_hangs_while_it_is_nearly_full() {
         };
         assert!((0..50).any(|_| is_refused(world)));
         world.hang_disk(C);
-        world.fill_disk(C, None);
+        [B, C].into_iter().for_each(|node| world.fill_disk(node, None));
         assert!((0..100).any(|_| !is_refused(world)), "sends are refused for good");
     });
 }

@@ -131,8 +131,13 @@ fn a_single_node_commits_nothing_alone_behind_its_second_voter_s_promotion() {
         world.sent(client);
         world.joined("");
         world.run_until("B learns", seconds(20), |world| !replica(world).lags.is_empty());
-        let before = replica(world).last_index;
-        world.run_until("its promotion is written", seconds(20), |world| replica(world).last_index > before);
+        // A quiet shard also appends the time now and then, which changes no members.
+        let progress = |world: &World| (replica(world).last_index, world.counter(A, "member_changes"));
+        let mut last = progress(world);
+        world.run_until("its promotion is written", seconds(20), |world| {
+            let (index, changes) = std::mem::replace(&mut last, progress(world));
+            last.0 > index && last.1 > changes
+        });
 
         world.cut(A, B);
         let send = world.send(client, &chat(), 100);

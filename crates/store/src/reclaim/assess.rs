@@ -33,13 +33,28 @@ pub enum Assessment {
     Later(LogTime),
 }
 
-fn cost(item: &Item) -> u64 {
+/// How much room a message takes where it is copied to.
+pub fn cost(item: &Item) -> u64 {
     u64::from(item.location.length) + MOVE_OVERHEAD_BYTES
 }
 
-/// A segment is emptied when at most half of it is held, so each byte copied frees at least one.
-/// Unless room is `urgent`, it waits for messages that are about to leave their history anyway.
-pub fn assess(parts: &Parts, view: &View, segment: SegmentId, urgent: bool) -> Result<Assessment, Fault> {
+/// How much effort reclaiming is worth at present.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct Pressure {
+    /// Messages are looked up even if they are probably held, and none is waited for to leave its history.
+    pub is_urgent: bool,
+    /// The disk is short of room, so a segment is emptied even if up to seven eighths of it must be copied.
+    pub is_short: bool,
+}
+
+/// A segment is usually emptied when at most half of it is held, so each byte copied frees at least one.
+pub fn assess(
+    parts: &Parts,
+    view: &View,
+    segment: SegmentId,
+    pressure: Pressure,
+) -> Result<Assessment, Fault> {
+    let urgent = pressure.is_urgent;
     let now = view.catalog.now();
     let (mut presumed, mut doubtful, mut is_dying) = (0, Vec::new(), false);
     let (mut newest, mut next_change, mut last_leaving) = (0, LogTime::MAX, None);
@@ -73,8 +88,13 @@ pub fn assess(parts: &Parts, view: &View, segment: SegmentId, urgent: bool) -> R
         return Ok(Assessment::Later(now.saturating_add(until.abs_diff(now) + 1)));
     }
 
-    // Channels that began together die together. To copy at half would be to copy those that are next.
-    let limit = parts.segments.file_bytes(segment)? / if is_dying { 8 } else { 2 };
+    let file_bytes = parts.segments.file_bytes(segment)?;
+    let limit = match (pressure.is_short, is_dying) {
+        (true, _) => file_bytes - file_bytes / 8,
+        // Channels that began together die together. To copy at half would be to copy those that are next.
+        (false, true) => file_bytes / 8,
+        (false, false) => file_bytes / 2,
+    };
     let in_doubt: u64 = doubtful.iter().flat_map(|piece| &piece.items).map(cost).sum();
     let mut held = presumed + in_doubt;
     if presumed <= limit && held > limit {

@@ -5,14 +5,16 @@
 //! the segment is not needed; only after that does its file go. Damage keeps the segment.
 
 mod assess;
+mod sizes;
 
 use std::collections::{BTreeMap, VecDeque};
 
 use runnel_core::ids::{LogTime, SpaceId};
-use runnel_core::storage::Done;
+use runnel_core::storage::{Done, Room, RoomWanted};
 use runnel_core::summary::Fate;
 
-use self::assess::{Assessment, MAX_WAIT_MS, assess, survivor};
+use self::assess::{Assessment, MAX_WAIT_MS, Pressure, assess, survivor};
+use self::sizes::Sizes;
 use crate::catalog::Catalog;
 use crate::contents::{self, Piece};
 use crate::error::{Error, Fault};
@@ -31,11 +33,21 @@ const USUAL_COMPACTION_BYTES: u64 = 512 << 20;
 /// The log is kept for transfers only while so many times the threshold for a nearly full disk is free, so that
 /// no send is refused for it.
 const THRESHOLDS_FOR_TRANSFERS: u64 = 4;
+/// The disk is short of room while less than so many times that threshold is free.
+const THRESHOLDS_WHEN_SHORT: u64 = 2;
+/// The room is reported again when it may have changed by the threshold divided by this.
+const REPORT_DIVISOR: u64 = 64;
 
 /// What reclaiming remembers. None of it need outlast the run.
 #[derive(Default)]
 pub struct Reclaimer {
     nearly_full: bool,
+    pressure: Pressure,
+    /// Room is wanted at once, so every segment is looked at after each checkpoint.
+    is_impatient: bool,
+    sizes: Sizes,
+    /// The last report of the room, and how much the log had written by then.
+    reported: Option<(Room, u64)>,
     has_room_for_transfers: bool,
     has_had_spaces: bool,
     /// Of the segments that had to stay.
@@ -62,9 +74,11 @@ impl Reclaimer {
         parts: &Parts,
         kept: &Kept,
         exports: &Exports,
+        room_wanted: RoomWanted,
         done: &mut Vec<Done>,
     ) -> Result<bool, Error> {
-        self.watch_room(parts, done)?;
+        self.watch_room(parts, room_wanted, done)?;
+        let is_measuring = self.sizes.step(&parts.ledger.view())?;
         if self.due.is_empty() {
             self.plan(&parts.ledger.view().catalog);
         }
@@ -75,6 +89,7 @@ impl Reclaimer {
         let (mut emptied, mut haul) = (Vec::new(), Haul::default());
         for _ in 0..SEGMENTS_PER_STEP {
             let Some(segment) = self.due.pop_front() else { break };
+            self.sizes.invalidate(segment);
             if !segment.is_kept() && wanted.is_some_and(|first| segment >= first) {
                 self.reviews.insert(segment, Review { version: catalog.version, next_at: catalog.now() });
             } else if let Some(survivors) = self.consider(parts, kept, segment, haul.bytes(), done)? {
@@ -86,7 +101,7 @@ impl Reclaimer {
             }
         }
         if emptied.is_empty() {
-            return Ok(!self.due.is_empty());
+            return Ok(!self.due.is_empty() || is_measuring);
         }
 
         let (messages, bytes) = (haul.count(), haul.bytes());
@@ -103,30 +118,50 @@ impl Reclaimer {
         Ok(true)
     }
 
-    /// It takes a quarter more room to stop being nearly full, so that the news does not flap.
-    fn watch_room(&mut self, parts: &Parts, done: &mut Vec<Done>) -> Result<(), Error> {
-        let index = parts.ledger.view().index;
-        let for_compaction = index.bytes().min(USUAL_COMPACTION_BYTES).max(index.merge_bytes());
-        let threshold = parts.options.min_free_bytes.saturating_add(for_compaction);
-        let needed = if self.nearly_full { threshold.saturating_add(threshold / 4) } else { threshold };
-        let free = parts.disk.free_bytes()?;
-        self.has_room_for_transfers = free >= threshold.saturating_mul(THRESHOLDS_FOR_TRANSFERS);
-        // Calls must leave room for a merge, and for the log to finish its segment, or nothing could be reclaimed.
-        let reserve = parts.options.reserve_bytes();
-        let headroom = free.saturating_sub(for_compaction + reserve / 2);
-        if free < needed {
-            done.push(Done::Headroom(headroom));
+    /// See [`crate::Store::room`].
+    pub fn report_room(&mut self, parts: &Parts) -> Result<Option<Room>, Error> {
+        let (view, logged) = (parts.ledger.view(), parts.counters.log_bytes.get());
+        let mut room = measure_room(parts)?;
+        room.spaces = self.sizes.of_spaces(&view.catalog, view.index.bytes());
+        let is_news = self.reported.as_ref().is_none_or(|(before, logged_before)| {
+            let change = before.free_bytes.abs_diff(room.free_bytes).saturating_add(logged - logged_before);
+            change > room.threshold_bytes / REPORT_DIVISOR || before.spaces != room.spaces
+        });
+        if !is_news && !self.nearly_full {
+            return Ok(None);
         }
+        room.segment_bytes = parts.segments.lengths(..).iter().map(|&(_, length)| u64::from(length)).sum();
+        self.reported = Some((room.clone(), logged));
+        Ok(Some(room))
+    }
+
+    /// It takes a quarter more room to stop being nearly full, so that the news does not flap.
+    fn watch_room(&mut self, parts: &Parts, wanted: RoomWanted, done: &mut Vec<Done>) -> Result<(), Error> {
+        let Room {
+            free_bytes: free, threshold_bytes: threshold, merge_bytes, reserve_bytes: reserve, ..
+        } = measure_room(parts)?;
+        let needed = if self.nearly_full { threshold.saturating_add(threshold / 4) } else { threshold };
         if self.nearly_full != (free < needed) {
             self.nearly_full = !self.nearly_full;
-            (self.reviews, self.planned) = Default::default();
             done.push(Done::NearlyFull(self.nearly_full));
+        }
+        let headroom = free.saturating_sub(merge_bytes + reserve / 2);
+        // A nearly full node leads only shards that refuse sends anyway, and moving those is what makes room.
+        self.has_room_for_transfers =
+            free >= threshold.saturating_mul(THRESHOLDS_FOR_TRANSFERS) || self.nearly_full && headroom > 0;
+        self.is_impatient = self.nearly_full || wanted == RoomWanted::Here;
+        let pressure = Pressure {
+            is_urgent: self.nearly_full || wanted != RoomWanted::No,
+            is_short: self.is_impatient || free < threshold.saturating_mul(THRESHOLDS_WHEN_SHORT),
+        };
+        if std::mem::replace(&mut self.pressure, pressure) != pressure {
+            (self.reviews, self.planned) = Default::default();
         }
         // A node that has been drained writes too little to need a spare or a reserve.
         let has_spaces = !parts.ledger.view().catalog.summaries.is_empty();
         self.has_had_spaces |= has_spaces;
         let is_drained = self.has_had_spaces && !has_spaces;
-        parts.spares.pause(self.nearly_full || is_drained)?;
+        parts.spares.pause(pressure.is_short || is_drained)?;
         if is_drained {
             parts.disk.set_reserve(0);
         } else if headroom >= reserve {
@@ -143,7 +178,7 @@ impl Reclaimer {
                 self.reviews.clear();
             }
             let (now, replayed) = (catalog.now(), SegmentId::of(catalog.replay_from()));
-            let is_due = |review: &Review| self.nearly_full || review.next_at <= now;
+            let is_due = |review: &Review| self.is_impatient || review.next_at <= now;
             let candidates =
                 catalog.segments.keys().filter(|&&segment| segment < replayed || segment.is_kept());
             self.due.extend(candidates.filter(|segment| self.reviews.get(segment).is_none_or(is_due)));
@@ -168,7 +203,7 @@ impl Reclaimer {
         let view = parts.ledger.view();
         let mut next_at = view.catalog.now();
         let survivors =
-            assess(parts, &view, segment, self.nearly_full).and_then(|assessment| match assessment {
+            assess(parts, &view, segment, self.pressure).and_then(|assessment| match assessment {
                 Assessment::Empty => {
                     kept.close(segment);
                     gather(parts, segment)
@@ -194,6 +229,19 @@ impl Reclaimer {
         self.reviews.insert(segment, Review { version: view.catalog.version, next_at });
         Ok(None)
     }
+}
+
+/// The free room and the thresholds, without the sizes of the segments and the spaces.
+fn measure_room(parts: &Parts) -> Result<Room, Error> {
+    let index = parts.ledger.view().index;
+    let merge_bytes = index.bytes().min(USUAL_COMPACTION_BYTES).max(index.merge_bytes());
+    Ok(Room {
+        free_bytes: parts.disk.free_bytes()?,
+        threshold_bytes: parts.options.min_free_bytes.saturating_add(merge_bytes),
+        merge_bytes,
+        reserve_bytes: parts.options.reserve_bytes(),
+        ..Room::default()
+    })
 }
 
 /// Reads all that is still held in a segment. `None` if some of it cannot be judged yet.

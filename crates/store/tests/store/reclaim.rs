@@ -176,16 +176,11 @@ fn a_nearly_full_disk_says_so_and_recovers_by_itself() {
             break;
         }
     }
-    let is_headroom = |done: &Done| matches!(done, Done::Headroom(bytes) if *bytes < 15 << 10);
-    assert!(is_headroom(&news[0]) && matches!(news[1], Done::NearlyFull(true)));
-    assert!(news[2..].iter().all(is_headroom));
-    news = age(&mut rig, 1);
-    assert!(!news.is_empty() && news.iter().all(is_headroom));
+    assert!(matches!(news[..], [Done::NearlyFull(true)]));
+    assert!(age(&mut rig, 1).is_empty());
 
     rig.commit("backlog");
-    news = age(&mut rig, 0);
-    assert!(matches!(news.pop(), Some(Done::NearlyFull(false))));
-    assert!(news.iter().all(|done| matches!(done, Done::Headroom(_))));
+    assert!(matches!(age(&mut rig, 0)[..], [Done::NearlyFull(false)]));
     assert!(rig.check() > 10 && rig.counter("relocated_messages") > 0);
 }
 

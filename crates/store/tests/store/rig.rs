@@ -255,7 +255,7 @@ impl Rig {
             spaces,
             next_space: SpaceId(10),
             changes: vec![changes],
-            unfollowed: vec![],
+            ..Checkpoint::default()
         };
         run(&self.store, Job::Checkpoint(checkpoint))?;
         self.answered += 1;

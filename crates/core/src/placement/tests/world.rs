@@ -43,7 +43,7 @@ impl Effort {
 /// Zone 0 is none.
 pub fn site(id: u32, zone: usize) -> Site {
     let zone = if zone == 0 { String::new() } else { format!("zone-{zone}") };
-    Site { node: NodeId(id), zone, role: Role::Open }
+    Site { node: NodeId(id), zone, role: Role::Open, room: u64::MAX }
 }
 
 /// The zone of a cluster's nth node, if they take turns.
@@ -58,7 +58,8 @@ pub fn spread(counts: impl Iterator<Item = usize> + Clone) -> usize {
 impl World {
     pub fn new(zones: impl IntoIterator<Item = usize>, shards: u32, seed: u64) -> World {
         let sites: Vec<Site> = (1..).zip(zones).map(|(id, zone)| site(id, zone)).collect();
-        let shards = found(&sites, shards).into_iter().map(|nodes| Placed { nodes, moving: None }).collect();
+        let shards =
+            found(&sites, shards).into_iter().map(|nodes| Placed { nodes, ..Placed::default() }).collect();
         World { last_id: sites.len() as u32, sites, shards, limits: LIMITS, random: seed }
     }
 
@@ -115,7 +116,8 @@ impl World {
             let moving = new.first().map(|&to| Move { from: gone.first().copied(), to });
             effort.moves.extend(moving.map(|moving| (*shard, moving)));
             effort.reorders += usize::from(moving.is_none());
-            self.shards[*shard] = Placed { nodes: nodes.clone(), moving };
+            self.shards[*shard] =
+                Placed { nodes: nodes.clone(), moving, bytes: self.shards[*shard].bytes, stalled: None };
         }
         let moving: Vec<Move> = self.shards.iter().filter_map(|shard| shard.moving).collect();
         assert!(moving.len() <= self.limits.cluster);

@@ -52,6 +52,11 @@ impl Namespaces {
         let folder = shlex::try_quote(folder.to_str().unwrap()).unwrap();
         system(&format!("mount --mkdir -t tmpfs -o size={bytes} disk {folder}"));
     }
+
+    pub fn resize_disk(&self, folder: &Path, bytes: usize) {
+        let folder = shlex::try_quote(folder.to_str().unwrap()).unwrap();
+        system(&format!("mount --options-mode ignore -o remount,size={bytes} {folder}"));
+    }
 }
 
 fn system(line: &str) {

@@ -1,0 +1,169 @@
+//! Shares the room on the node's disk among its replicas, and tells the control group how much is left.
+//!
+//! [`crate::replica`]'s `room` module explains how a shard goes on without a follower that has no room.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use runnel_proto::NodeId;
+
+use super::Broker;
+use super::checkpoint::work;
+use super::tally::Tally;
+use crate::config::Instant;
+use crate::control::Disks;
+use crate::ids::SpaceId;
+use crate::leader::shard_allowance;
+use crate::peer::ShardRoom;
+use crate::replica::Replica;
+use crate::storage::{Room, RoomWanted};
+
+/// A replica waits this long for reclaiming to make room. Then it asks to be moved, or discards its outdated copy.
+const ROOM_PATIENCE: Duration = Duration::from_secs(10);
+/// After a copy is discarded, reclaiming gets this long to make room before the next one is.
+const DISCARD_GAP: Duration = Duration::from_secs(2);
+
+/// What the broker remembers between two ticks about making room.
+#[derive(Default)]
+pub struct RoomKeeper {
+    /// What the next checkpoint tells the store.
+    pub wanted: RoomWanted,
+    /// The spaces that were in use at the last tick.
+    spaces: Vec<SpaceId>,
+    /// No copy is discarded before then.
+    next_discard_at: Instant,
+}
+
+impl Broker {
+    pub(super) fn room_reported(&mut self, room: Room) {
+        let work = work(&self.tally, &self.host.counters);
+        self.host.room.reported(room, work - self.tally.unsynced_bytes());
+        self.update_health(work);
+    }
+
+    /// Updates what beats say about the disk.
+    fn update_health(&mut self, work: u64) {
+        let host = &mut self.host;
+        host.room.count_work(work);
+        host.health.room_for_moves = host.room.for_moves();
+        host.health.shard_allowance = match host.health.nearly_full {
+            true => shard_allowance(host.room.headroom(), self.replicas.iter().count()),
+            false => 0,
+        };
+    }
+
+    pub(super) fn tick_room(&mut self, tally: &Tally) {
+        self.update_health(work(tally, &self.host.counters));
+        self.host.room.expected_bytes = self.replicas.iter().map(Replica::expected_bytes).sum();
+        self.host.room.is_relied_on = self.replicas.iter().any(Replica::is_relied_on);
+        self.pause_followers();
+        self.discard_a_copy();
+
+        let wanted = if self.replicas_without_room() > 0 {
+            RoomWanted::Here
+        } else if self.replicas.iter().any(Replica::has_follower_without_room) {
+            RoomWanted::ByAFollower
+        } else {
+            RoomWanted::No
+        };
+        // Only a checkpoint tells the store that room is wanted, or that a space has been given up.
+        let spaces = || self.replicas.iter().flat_map(Replica::spaces);
+        if wanted != self.room_keeper.wanted || !spaces().eq(self.room_keeper.spaces.iter().copied()) {
+            self.checkpoints.has_garbage = true;
+            (self.room_keeper.wanted, self.room_keeper.spaces) = (wanted, spaces().collect());
+        }
+    }
+
+    /// On a nearly full disk, lets only those followers take entries whose whole backlog fits. The shards that cannot
+    /// do without this node come first, and then the smallest backlogs.
+    fn pause_followers(&mut self) {
+        let mut followers = Vec::new();
+        for replica in self.replicas.all.iter_mut().flatten() {
+            replica.demand.is_paused = false;
+            if replica.leads() {
+                // It lacks nothing when it next follows.
+                replica.demand.catch_up.log_bytes = Some(0);
+            }
+            if self.host.health.nearly_full && !replica.leads() {
+                followers.push(&mut replica.demand);
+            }
+        }
+        followers.sort_by_key(|demand| (!demand.catch_up.is_needed, demand.catch_up.log_bytes));
+        let (room, mut granted) = (&self.host.room, 0);
+        for demand in followers {
+            let limit =
+                if demand.catch_up.is_needed { room.for_needed_entries() } else { room.above_reserve() };
+            let backlog = demand.catch_up.log_bytes.filter(|&bytes| bytes.saturating_add(granted) < limit);
+            demand.is_paused = backlog.is_none();
+            granted += backlog.unwrap_or(0);
+        }
+    }
+
+    /// Discards one outdated copy if no transfer has fitted for a while, and all shards would fit without such copies.
+    fn discard_a_copy(&mut self) {
+        let (host, keeper) = (&mut self.host, &mut self.room_keeper);
+        if self.replicas.iter().any(Replica::is_pulling) {
+            keeper.next_discard_at = host.now + ROOM_PATIENCE;
+        }
+        let is_stuck = |replica: &&Replica| replica.waited_for_room(host.now) >= Some(ROOM_PATIENCE);
+        let candidates = self.replicas.iter().filter(is_stuck).filter(|replica| replica.can_discard());
+        let Some(largest) = candidates.max_by_key(|replica| host.room.size_of(replica.state.space)) else {
+            return;
+        };
+        // A replica that is only moving here can wait, so it does not count.
+        let resident = self.replicas.iter().filter(|replica| !replica.is_empty());
+        let needed = resident.map(|replica| replica.current_bytes(host)).sum();
+        if host.now >= keeper.next_discard_at && host.room.could_hold(needed) {
+            keeper.next_discard_at = host.now + DISCARD_GAP;
+            let shard = largest.shard;
+            self.replicas.touch(shard).expect("it was just found").discard(host);
+        }
+    }
+
+    /// How many of the node's replicas cannot catch up for lack of room.
+    pub(super) fn replicas_without_room(&self) -> usize {
+        self.replicas.iter().filter(|replica| replica.waited_for_room(self.host.now).is_some()).count()
+    }
+
+    /// For the control group: the sizes of the shards that this node leads, and its replicas that have long had no room.
+    pub(super) fn shard_rooms(&self) -> Vec<ShardRoom> {
+        let describe = |replica: &Replica| {
+            let is_stalled = replica.waited_for_room(self.host.now) >= Some(ROOM_PATIENCE);
+            let is_blocking = is_stalled && replica.has_vote() && replica.demand.catch_up.is_stopped;
+            let bytes = replica.current_bytes(&self.host);
+            (is_stalled || replica.leads()).then_some(ShardRoom {
+                shard: replica.shard.0,
+                bytes,
+                is_stalled,
+                is_blocking,
+            })
+        };
+        self.replicas.iter().filter_map(describe).collect()
+    }
+
+    /// What this node and those that it has heard from `within` some time say about their disks.
+    pub(super) fn disk_news(&self, within: Duration) -> Disks {
+        let (host, own) = (&self.host, self.shard_rooms());
+        let peers = host.peers.all.iter().filter(|(_, peer)| peer.heard_within(host.now, within));
+        let peers = peers.map(|(&node, peer)| (node, peer.health, &peer.shard_rooms));
+        let (mut disks, mut sizes) = (Disks::default(), BTreeMap::<u32, u64>::new());
+        let mut room = BTreeMap::<NodeId, u64>::new();
+        for (node, health, shards) in peers.chain([(host.node, host.health, &own)]) {
+            room.insert(node, health.room_for_moves);
+            // A shard can't move away from a voter that it needs, so that voter's node must give up others.
+            let is_full = health.nearly_full || shards.iter().any(|shard| shard.is_blocking);
+            if is_full && health.serving && !health.reluctant {
+                disks.full.insert(node);
+            }
+            for &ShardRoom { shard, bytes, is_stalled, is_blocking } in shards {
+                sizes.entry(shard).and_modify(|size| *size = bytes.max(*size)).or_insert(bytes);
+                if is_blocking {
+                    disks.blocked.insert(shard);
+                } else if is_stalled {
+                    disks.stalled.insert(shard, node);
+                }
+            }
+        }
+        disks.with_sizes(room, sizes)
+    }
+}

@@ -1,0 +1,295 @@
+//! What a shard does about replicas whose disks are short of room.
+//!
+//! A shard accepts sends while a majority of its voters have room. A follower without room then pauses: it takes no
+//! entries, as if it were away, but it still votes. When no such majority exists, the leader refuses sends and
+//! rations all other calls, and the followers may use more of their remaining room to take those.
+//!
+//! A follower that cannot catch up beside its old copy may discard that copy. It keeps its id and its vote, and
+//! it remembers where its log ended, so that it never helps to elect a leader that lacks an entry it has confirmed.
+
+use std::time::Duration;
+
+use runnel_proto::NodeId;
+use smallvec::SmallVec;
+
+use super::Replica;
+use crate::config::{Instant, SILENCE};
+use crate::consensus::{Consensus, EntryLog};
+use crate::control::REPLICAS;
+use crate::host::Host;
+use crate::ids::ReplicaId;
+use crate::notes::LogEnd;
+use crate::peer::{CatchUp, Health};
+use crate::state::State;
+use crate::summary::Summary;
+
+/// A follower's need for room on its disk.
+#[derive(Default)]
+pub struct Demand {
+    /// What the leader said last about catching up.
+    pub catch_up: CatchUp,
+    /// The disk has no room for the entries that this replica lacks, so it takes none.
+    pub is_paused: bool,
+    /// Since when the replica has been unable to catch up for lack of room.
+    pub(super) waiting_since: Option<Instant>,
+    /// By how much an earlier transfer outgrew the leader's estimate of it.
+    pub(super) underestimate: u64,
+}
+
+impl Replica {
+    /// Tells the leader whether the shard has a majority with room, and otherwise how much it may log.
+    pub(super) fn watch_disks(&mut self, host: &Host) {
+        let health = |node: NodeId| -> Option<Health> {
+            let peer = host.peers.all.get(&node).filter(|peer| peer.heard_within(host.now, SILENCE));
+            if node == host.node { Some(host.health) } else { peer.map(|peer| peer.health) }
+        };
+        // A disk that hangs, or a replica that is far behind, cannot stand in for one that is full.
+        let can_confirm = |id: ReplicaId| {
+            let is_prompt = health(id.node()).is_some_and(|health| health.serving && !health.reluctant);
+            id == self.id() || is_prompt && !self.is_far_behind(id, host)
+        };
+        let mut voters: SmallVec<[ReplicaId; 4]> = self.voters().filter(|&id| can_confirm(id)).collect();
+        self.followers.is_stopped = !self.is_majority(&voters, None);
+        voters.retain(|id| health(id.node()).is_some_and(|health| !health.nearly_full));
+        let has_majority = self.is_majority(&voters, None);
+        self.followers.with_room = voters;
+        // A nearly full leader writes every entry too, so it accepts sends only briefly, while it hands over.
+        let can_lead = !host.health.nearly_full || host.room.above_reserve() > 0;
+        self.followers.needs_all_voters = !(has_majority && can_lead);
+
+        let full = self.voters().filter_map(|id| health(id.node())).filter(|health| health.nearly_full);
+        let allowance = full.map(|health| health.shard_allowance).min();
+        if let Some(leader) = &mut self.leader {
+            leader.set_allowance(allowance.filter(|_| self.followers.needs_all_voters), host.now);
+        }
+    }
+
+    fn is_majority(&self, replicas: &[ReplicaId], without: Option<ReplicaId>) -> bool {
+        let counts = |id: ReplicaId| Some(id) != without && replicas.contains(&id);
+        let margin = |id: u64| if counts(ReplicaId(id)) { 1 } else { -1 };
+        self.state.summary.majorities().into_iter().all(|voters| voters.map(margin).sum::<i32>() > 0)
+    }
+
+    /// Whether the shard that this replica leads accepts sends, and would not if a voter's disk were nearly full.
+    fn relies_on(&self, voter: ReplicaId) -> bool {
+        !self.followers.needs_all_voters && !self.is_majority(&self.followers.with_room, Some(voter))
+    }
+
+    fn is_far_behind(&self, id: ReplicaId, host: &Host) -> bool {
+        let log = self.consensus.log();
+        match self.followers.last_report(id.node()) {
+            Some((replica, _)) if replica != id => true,
+            // A discarded log ends at 0, whatever the follower had confirmed before.
+            Some((_, 0)) => true,
+            Some((_, reported)) => {
+                let matched =
+                    self.consensus.followers().find(|follower| follower.id == id).map(|it| it.matched);
+                let end = reported.max(matched.unwrap_or(0));
+                end < log.base() || log.bytes_after(end) > host.config.backlog_bytes
+            }
+            None => false,
+        }
+    }
+
+    /// What a leader tells the follower `to`, whose log ends at `last_index`, about catching up.
+    pub(super) fn catch_up_for(&self, to: ReplicaId, last_index: Option<u64>, host: &Host) -> CatchUp {
+        let summary = &self.state.summary;
+        let others = self.consensus.followers().filter(|it| it.id != to && summary.voters.contains(&it.id.0));
+        let on_all_others = others.map(|follower| follower.matched).fold(self.state.saved_index(), u64::min);
+        let is_redundant = summary.voters.len() >= REPLICAS && !summary.is_exchanging();
+        CatchUp {
+            log_bytes: last_index.map(|index| self.consensus.log().bytes_after(index)),
+            shard_bytes: host.room.size_of(self.state.space),
+            is_needed: self.followers.needs_all_voters,
+            is_stopped: self.followers.is_stopped,
+            is_relied_on: self.relies_on(to),
+            redundant_below: if is_redundant || !summary.voters.contains(&to.0) { on_all_others } else { 0 },
+        }
+    }
+
+    /// Whether a transfer would take less room than the entries from `last_index` up to its checkpoint.
+    pub(super) fn is_transfer_smaller(&self, last_index: u64, host: &Host) -> bool {
+        let log = self.consensus.log();
+        let replaced = log.bytes_after(last_index).saturating_sub(log.bytes_after(self.state.saved_index()));
+        host.room.size_of(self.state.space) < replaced
+    }
+
+    /// Whether Raft has this replica as the leader, even if it is handing over.
+    pub fn leads(&self) -> bool {
+        self.consensus.leads()
+    }
+
+    /// Whether the replica is a voter as far as it knows, or has a discarded copy and so may be one.
+    pub fn has_vote(&self) -> bool {
+        self.is_voter() || self.discarded.is_some()
+    }
+
+    /// Whether the replica ignores entries, because it has no room for them or no log to add them to.
+    pub(super) fn takes_no_entries(&self) -> bool {
+        self.demand.is_paused || self.discarded.is_some()
+    }
+
+    /// Whether the shard would stop accepting sends if this node's disk became nearly full.
+    pub fn is_relied_on(&self) -> bool {
+        if self.leads() { self.relies_on(self.id()) } else { self.demand.catch_up.is_relied_on }
+    }
+
+    /// For how long the replica has been unable to catch up for lack of room, or `None` if it is able to.
+    pub fn waited_for_room(&self, now: Instant) -> Option<Duration> {
+        self.demand.waiting_since.map(|since| now - since)
+    }
+
+    /// About how much room the shard takes, as the leader has it.
+    pub fn current_bytes(&self, host: &Host) -> u64 {
+        match self.leads() {
+            true => host.room.size_of(self.state.space),
+            false => self.demand.catch_up.shard_bytes + self.demand.underestimate,
+        }
+    }
+
+    /// How much room a transfer of this shard may take now.
+    pub(super) fn room_for_transfer(&self, host: &Host) -> u64 {
+        let is_joining = host.cluster.shard(self.shard).is_some_and(|it| it.joining.contains(&host.node.0));
+        let stops_no_shard =
+            host.health.nearly_full || self.demand.catch_up.is_needed && !host.room.is_relied_on;
+        if is_joining && !self.has_vote() {
+            host.room.for_moves()
+        } else if stops_no_shard {
+            host.room.above_reserve()
+        } else {
+            host.room.above_threshold()
+        }
+    }
+
+    /// Whether the replica's copy of the shard can go: both other voters have had all of it, and more.
+    pub fn can_discard(&self) -> bool {
+        let last_index = self.consensus.last_index();
+        (1..self.demand.catch_up.redundant_below).contains(&last_index)
+            && self.vigil.has_leader()
+            && !self.leads()
+            && !self.damaged
+    }
+
+    /// Gives up the replica's copy of the shard, to make room for a transfer.
+    pub fn discard(&mut self, host: &mut Host) {
+        tracing::warn!(
+            shard = self.shard.0,
+            "discarding an outdated copy of the shard to make room for a new one"
+        );
+        host.counters.copies_discarded += 1;
+        let (leader, vote) = (self.consensus.leader(), self.consensus.vote());
+        self.discarded =
+            Some(LogEnd { term: self.consensus.last_term(), index: self.consensus.last_index() });
+        self.state = State::new(host.new_space(), Summary::default(), host.random());
+        self.consensus = Consensus::new(self.id(), EntryLog::default(), vote, 0, &self.state.summary);
+        (self.transfer, self.members_changed_at) = Default::default();
+        if let Some(leader) = leader {
+            self.consensus.follow(leader, vote.term, 0);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use raft::eraftpb::{Message, MessageType};
+    use runnel_proto::ShardId;
+    use runnel_proto::wire::Member;
+
+    use super::*;
+    use crate::config::Config;
+    use crate::message::Address;
+    use crate::peer::{Entry, RaftMessage};
+    use crate::replica::Replay;
+    use crate::storage::{EntryHeader, Log};
+
+    const SHARD: ShardId = ShardId(1);
+    const TERM: u64 = 2;
+
+    /// A log that forgets everything.
+    struct NoLog;
+
+    impl Log for NoLog {
+        fn append_entry(&mut self, _: EntryHeader, _: &[u8]) -> Address {
+            Address(1)
+        }
+
+        fn append_note(&mut self, _: &[u8]) -> Address {
+            Address(1)
+        }
+    }
+
+    fn founder(node: u32) -> ReplicaId {
+        ReplicaId::founder(NodeId(node))
+    }
+
+    fn receive(replica: &mut Replica, host: &mut Host, from: u32, message: Message) {
+        let message = Message { from: founder(from).0, to: replica.id().0, ..message };
+        replica.receive(RaftMessage::from_raft(SHARD.0, message, Duration::ZERO).unwrap(), host);
+        replica.advance(host, &mut NoLog);
+        replica.synced(Address(u64::MAX));
+    }
+
+    /// Node 3's replica, which has confirmed the entries up to 5 to the leader on node 1.
+    fn follower() -> (Replica, Host) {
+        let cluster = crate::control::found(1, vec![Member::default(); 3], 1);
+        let mut host = Host::new(NodeId(3), Config::default(), cluster, 0, Instant::ZERO);
+        let mut replica = Replica::founder(SHARD, &mut host);
+        let entries =
+            (2..=5).map(|index| Entry { term: TERM, membership: false, data: Bytes::new() }.into_raft(index));
+        let append = Message {
+            msg_type: MessageType::MsgAppend,
+            term: TERM,
+            index: 1,
+            log_term: 1,
+            ..Message::default()
+        };
+        receive(&mut replica, &mut host, 1, Message { entries: entries.collect(), ..append });
+        assert_eq!(replica.consensus.last_index(), 5);
+        (replica, host)
+    }
+
+    #[test]
+    fn a_replica_that_has_discarded_its_log_votes_as_if_it_still_had_it_also_after_a_restart() {
+        let (mut replica, mut host) = follower();
+        replica.discard(&mut host);
+        let restarted = Replica::recover(replica.identity(), None, Replay::default(), &mut host).unwrap();
+        for mut replica in [replica, restarted] {
+            assert_eq!((replica.consensus.last_index(), replica.is_voter()), (0, false));
+            let mut grants = |term, (log_term, index)| {
+                let request = Message {
+                    msg_type: MessageType::MsgRequestVote,
+                    term,
+                    log_term,
+                    index,
+                    ..Message::default()
+                };
+                receive(&mut replica, &mut host, 2, request);
+                replica.consensus.vote().for_replica == founder(2).0
+            };
+            assert!(
+                !grants(3, (TERM, 4)),
+                "it voted for a candidate that lacks an entry which it has confirmed"
+            );
+            assert!(!grants(4, (1, 9)));
+            assert!(grants(5, (TERM, 5)));
+        }
+    }
+
+    #[test]
+    fn a_leader_lets_a_follower_discard_only_what_the_other_follower_has() {
+        let (mut replica, mut host) = follower();
+        let from_leader = |msg_type, term, index| Message { msg_type, term, index, ..Message::default() };
+        receive(&mut replica, &mut host, 1, from_leader(MessageType::MsgTimeoutNow, TERM, 0));
+        receive(&mut replica, &mut host, 1, from_leader(MessageType::MsgRequestVoteResponse, TERM + 1, 0));
+        receive(&mut replica, &mut host, 1, from_leader(MessageType::MsgAppendResponse, TERM + 1, 6));
+        receive(&mut replica, &mut host, 2, from_leader(MessageType::MsgAppendResponse, TERM + 1, 3));
+        replica.chore().run();
+        replica.advance(&mut host, &mut NoLog);
+        replica.state.take_changes();
+        replica.state.saved();
+
+        let limits = [1, 2].map(|node| replica.catch_up_for(founder(node), None, &host).redundant_below);
+        assert_eq!(limits, [3, 6]);
+    }
+}

@@ -1,0 +1,222 @@
+//! The seeds whose disks have a fixed size: the cluster fills up, and loses nodes and room while it is crowded.
+//!
+//! A [`ServiceWatch`] asserts promise 11 throughout. No store may ever run out of room, repair must not make a shard
+//! refuse sends, and at the end the cluster must recover unaided from a delete, more nodes or larger disks.
+
+use std::time::Duration;
+
+use runnel_client::protocol::Operation;
+use runnel_client::{Code, NodeId, ShardId, TopicChange};
+use runnel_proto::name::DEFAULT;
+
+use crate::agenda::millis;
+use crate::chance::Chance;
+use crate::record::Subject;
+use crate::service::ServiceWatch;
+use crate::setup::Setup;
+use crate::world::{ClientId, World};
+
+/// How long a crowded cluster may take to recover once it has been given room.
+const RECOVERY: Duration = Duration::from_secs(120);
+/// How many messages are sent at once to fill the disks.
+const BURST: usize = 12;
+
+/// A cluster whose disks are being filled.
+pub struct Crowd {
+    /// Asserts that the shards serve. Let time pass through it.
+    pub watch: ServiceWatch,
+    client: ClientId,
+    chance: Chance,
+    /// The channels that nobody reads. Those that come first get the most.
+    backlogs: Vec<Subject>,
+    /// A disk was lost while a replica on another had no room to catch up. Only room for that one ends the wait.
+    needs_larger_disks: bool,
+}
+
+impl Crowd {
+    /// The world should have [`Setup::small_disks`].
+    pub fn new(world: &mut World) -> Crowd {
+        let backlogs =
+            ["a", "b", "c", "d"].into_iter().flat_map(|prefix| world.one_in_each_shard(prefix)).collect();
+        let chance = Chance::new(world.setup().seed);
+        Crowd {
+            watch: ServiceWatch::new(world),
+            client: world.add_client(),
+            chance,
+            backlogs,
+            needs_larger_disks: false,
+        }
+    }
+
+    /// Sends up to about `bytes` of messages that stay unread. It stops early if all of a burst is refused.
+    pub fn send(&mut self, world: &mut World, bytes: u64) {
+        let mut sent = 0;
+        while sent < bytes {
+            let size = self.chance.within(1 << 10..6 << 10);
+            let sends = [(); BURST].map(|()| {
+                let [one, other] = [(); 2].map(|()| self.chance.within(0..self.backlogs.len() as u64));
+                world.send(self.client, &self.backlogs[one.min(other) as usize], size as usize)
+            });
+            self.watch.run_for(world, millis(1));
+            let have_ended =
+                |world: &mut World, _: &ServiceWatch| sends.iter().all(|&send| world.has_ended(send));
+            self.watch.run_until(world, ("the sends end", RECOVERY), have_ended);
+            match sends.into_iter().filter(|&send| world.outcome(send).is_ok()).count() {
+                0 => break,
+                taken => sent += taken as u64 * size,
+            }
+        }
+    }
+
+    /// Deletes so many in a hundred of the unread channels.
+    pub fn delete(&mut self, world: &mut World, percent: usize) {
+        for subject in &self.backlogs[..self.backlogs.len() * percent / 100] {
+            let mut delete = None;
+            self.watch.run_until(world, ("a channel is deleted", RECOVERY), |world, _| {
+                let call = *delete.get_or_insert_with(|| {
+                    world.call(self.client, subject, None, |channel| Operation::Delete {
+                        channel,
+                        force: true,
+                    })
+                });
+                let outcome = delete.take_if(|_| world.has_ended(call)).map(|call| world.outcome(call));
+                outcome.is_some_and(|outcome| outcome.err().is_none_or(|it| it.code() == Code::NoSuchChannel))
+            });
+        }
+    }
+
+    /// Lets `span` pass, in which the cluster repairs itself. A shard with two replicas on running nodes that have
+    /// room to spare must refuse no send meanwhile.
+    pub fn assert_repair_is_harmless(&mut self, world: &mut World, span: Duration) {
+        let has_plenty = |&node: &NodeId| {
+            world.threshold(node).is_some_and(|threshold| world.free_bytes(node) >= threshold + threshold / 2)
+                && world.status(node).is_some_and(|status| status.detail.is_empty())
+        };
+        let is_safe = |shard| {
+            let placed = world.cluster().shard(ShardId(shard)).expect("it was founded");
+            !placed.is_moving() && placed.node_ids().filter(has_plenty).count() >= 2
+        };
+        let safe: Vec<bool> = (1..=world.setup().shards).map(is_safe).collect();
+        // A leader without room may still have to hand over.
+        self.watch.run_for(world, millis(2_000));
+        let before = self.watch.refusals();
+        self.watch.run_for(world, span);
+        for (at, after) in self.watch.refusals().into_iter().enumerate().filter(|&(at, _)| safe[at]) {
+            assert_eq!(after, before[at], "repair has stopped shard {}\n{}", at + 1, world.describe_nodes());
+            world.coverage.reach("repairs_checked");
+        }
+    }
+
+    /// Requires that every shard accepts sends again.
+    pub fn assert_all_serve(&mut self, world: &mut World) {
+        let began = world.now() + millis(500);
+        self.watch.run_until(world, ("every shard serves", RECOVERY), |_, watch| {
+            watch.have_all_served_since(began)
+        });
+    }
+
+    /// Requires that every replica of every running node catches up.
+    pub fn assert_all_catch_up(&mut self, world: &mut World) {
+        self.watch.run_until(world, ("every replica has caught up", RECOVERY), |world, _| {
+            let statuses = world.node_ids().into_iter().filter_map(|node| world.status(node));
+            let is_close =
+                |lag: &runnel_proto::wire::Lag| lag.entries < 10 || world.status(NodeId(lag.node)).is_none();
+            statuses.into_iter().all(|status| {
+                status.detail.is_empty() && status.replicas.iter().flat_map(|it| &it.lags).all(is_close)
+            })
+        });
+    }
+
+    /// Every channel that has been used.
+    pub fn subjects(&self) -> Vec<Subject> {
+        self.watch.subjects().chain(self.backlogs.iter().cloned()).collect()
+    }
+
+    /// One node fails or runs out of room, traffic goes on, and the fault ends.
+    fn endure_a_fault(&mut self, world: &mut World) {
+        let (node, disk_bytes) = (self.chance.pick(&world.member_ids()), world.setup().disk_bytes);
+        let threshold = world.setup().options.min_free_bytes;
+        let kind = self.chance.within(0..5);
+        match kind {
+            // The real node's reserve keeps half of the threshold from any other program.
+            0 | 1 => world.leave_free(node, self.chance.within(threshold / 2..threshold * 3 / 2)),
+            2 => world.kill(node),
+            3 => world.cut_power(node),
+            _ => {
+                let waits =
+                    |other| world.status(other).is_some_and(|it| it.counters["replicas_without_room"] > 0);
+                self.needs_larger_disks |= world.node_ids().into_iter().any(|it| it != node && waits(it));
+                world.wipe(node);
+            }
+        }
+        let span = self.chance.span(millis(500)..millis(30_000));
+        self.assert_repair_is_harmless(world, span);
+        let bytes = self.chance.scaled(disk_bytes / 64..disk_bytes);
+        self.send(world, bytes);
+        if kind == 0 {
+            world.resize_disk(node, disk_bytes.max(world.used_bytes(node) + threshold / 2));
+        }
+        if kind == 3 && world.member_ids().len() == 3 {
+            // The leaders' logs then begin at their last checkpoints, so the node needs transfers.
+            world.member_ids().into_iter().for_each(|node| world.kill(node));
+        }
+        world.member_ids().into_iter().for_each(|node| world.start(node));
+        let span = self.chance.span(millis(5_000)..millis(40_000));
+        self.assert_repair_is_harmless(world, span);
+    }
+}
+
+/// Draws a crowded cluster and its faults, and leaves it healed. Gives the channels that must be read back.
+pub(crate) fn simulate(chance: &mut Chance) -> (World, Vec<Subject>) {
+    let mut setup = Setup::small_disks(chance.pick(&[3, 3, 3, 4, 4, 5, 6]), chance.number());
+    setup.shards = (setup.nodes - 2).max(chance.scaled(1..10) as u32);
+    setup.zones = if setup.nodes == 6 { 3 } else { 0 };
+    setup.config.retained_entries = chance.scaled(16..64 << 10) as usize;
+    let (nodes, disk_bytes) = (u64::from(setup.nodes), setup.disk_bytes);
+    let mut world = World::ready(setup);
+    world.set_least_heal_after();
+    let mut crowd = Crowd::new(&mut world);
+    // With a short history, the leaders' logs soon stop reaching a follower that is behind.
+    let history = Some(chance.pick(&[1_000, 3_600_000]));
+    let change = TopicChange { name: DEFAULT.into(), history, ..TopicChange::default() };
+    world
+        .insist(|world| world.administer(crowd.client, Operation::SetTopic(change.clone())))
+        .expect("it exists");
+
+    crowd.send(&mut world, disk_bytes * nodes / 3 * chance.within(30..90) / 100);
+    for _ in 0..chance.within(1..4) {
+        crowd.endure_a_fault(&mut world);
+        // Another fault would be the second, or would leave the node without its witnesses.
+        if world.has_bad_disk() || !world.is_whole() {
+            break;
+        }
+    }
+
+    let members = world.member_ids();
+    let lacks_room = |&node: &NodeId| world.free_bytes(node) + world.used_bytes(node) < disk_bytes;
+    let is_shrunk = members.iter().any(lacks_room);
+    match chance.within(0..3) {
+        0 if !is_shrunk && !crowd.needs_larger_disks => {
+            crowd.delete(&mut world, 50);
+            crowd.assert_all_catch_up(&mut world);
+            world.coverage.reach("recoveries_by_deleting");
+        }
+        1 if !crowd.needs_larger_disks => {
+            // One of only a few shards may fill a whole disk, and would not fit on another of the same size.
+            world.size_new_disks(if world.setup().shards < 3 { 2 * disk_bytes } else { disk_bytes });
+            for number in 0..nodes {
+                let (address, zone) = (world.new_address(), world.setup().zone(number));
+                world.join(&address, &zone);
+            }
+            world.coverage.reach("recoveries_by_growing");
+        }
+        _ => members.into_iter().for_each(|node| world.resize_disk(node, 4 * disk_bytes)),
+    }
+    crowd.assert_all_serve(&mut world);
+
+    crowd.watch.run_until(&mut world, ("all have joined", RECOVERY), |world, _| world.joiners() == 0);
+    world.node_ids().into_iter().for_each(|node| world.resize_disk(node, u64::MAX));
+    world.heal();
+    world.await_rest();
+    (world, crowd.subjects())
+}

@@ -1,0 +1,238 @@
+//! Clusters whose disks have a fixed size. A `Crowd` asserts all the while that a majority with room serves, and the
+//! world that no store runs out of room.
+
+use runnel_client::protocol::Operation;
+use runnel_client::{NodeId, ShardId};
+use runnel_sim::{Crowd, Setup, World};
+
+use crate::cast::*;
+
+const DISK: u64 = Setup::SMALL_DISK_BYTES;
+/// What a disk that another program has filled is left with: the node's reserve.
+const RESERVE: u64 = 256 << 10;
+
+fn play_crowded(
+    (nodes, shards): (u32, u32),
+    adjust: fn(Setup) -> Setup,
+    script: impl Fn(&mut World, &mut Crowd),
+) {
+    for seed in 0..3 {
+        println!("seed {seed}");
+        let mut world = World::ready(adjust(Setup { shards, ..Setup::small_disks(nodes, seed) }));
+        let mut crowd = Crowd::new(&mut world);
+        script(&mut world, &mut crowd);
+        world.node_ids().into_iter().for_each(|node| world.resize_disk(node, u64::MAX));
+        world.finish(&crowd.subjects());
+    }
+}
+
+fn refusals(crowd: &Crowd) -> u64 {
+    crowd.watch.refusals().iter().sum()
+}
+
+/// Restarts a node that has missed entries which no other node's log reaches any longer, so that it needs transfers.
+fn leave_behind(world: &mut World, crowd: &mut Crowd, node: NodeId) {
+    world.kill(node);
+    crowd.watch.run_for(world, seconds(30));
+    world.node_ids().into_iter().for_each(|node| world.kill(node));
+    world.node_ids().into_iter().for_each(|node| world.start(node));
+}
+
+fn give_up_on_nodes_soon(world: &mut World) {
+    let client = world.add_client();
+    assert_eq!(world.ask(client, Operation::SetHealAfter(seconds(5))), Ok(()));
+}
+
+#[test]
+fn two_replicas_with_room_go_on_without_a_full_one_which_catches_up_from_the_log_later() {
+    for full in [A, C] {
+        play_crowded(
+            (3, 3),
+            |it| it,
+            |world, crowd| {
+                crowd.send(world, DISK / 4);
+                world.leave_free(full, RESERVE);
+                crowd.watch.run_for(world, seconds(3));
+                let before = refusals(crowd);
+                crowd.send(world, DISK / 4);
+                assert!(world.used_bytes(B) > DISK / 2);
+                crowd.watch.run_for(world, seconds(20));
+                assert_eq!(refusals(crowd), before);
+                assert_eq!(world.counter(full, "replicas_without_room"), 4);
+
+                world.resize_disk(full, DISK);
+                crowd.assert_all_catch_up(world);
+                assert!(
+                    world.counter(full, "transfers") <= 1,
+                    "only the control group is smaller than its log"
+                );
+            },
+        );
+    }
+}
+
+#[test]
+fn a_full_follower_takes_deletes_when_its_shard_cannot_do_without_it() {
+    play_crowded(
+        (3, 3),
+        |it| it,
+        |world, crowd| {
+            crowd.send(world, DISK / 2);
+            world.kill(B);
+            world.leave_free(C, RESERVE);
+            crowd.watch.run_for(world, seconds(20));
+            assert!(refusals(crowd) > 0);
+            crowd.delete(world, 100);
+            crowd.assert_all_serve(world);
+        },
+    );
+}
+
+#[test]
+fn a_full_follower_that_is_far_behind_does_not_fill_its_disk_when_it_is_needed() {
+    play_crowded(
+        (3, 3),
+        |it| it,
+        |world, crowd| {
+            world.leave_free(C, RESERVE);
+            crowd.send(world, DISK / 2);
+            world.kill(B);
+            crowd.watch.run_for(world, seconds(20));
+            assert!(world.free_bytes(C) > 0);
+            world.resize_disk(C, DISK);
+            crowd.assert_all_serve(world);
+        },
+    );
+}
+
+#[test]
+fn healing_starts_only_the_moves_that_fit_and_goes_on_when_a_node_joins() {
+    play_crowded(
+        (5, 10),
+        |it| it,
+        |world, crowd| {
+            let dead = NodeId(5);
+            give_up_on_nodes_soon(world);
+            while world.node_ids().into_iter().all(|node| world.used_bytes(node) < DISK * 7 / 10) {
+                crowd.send(world, 1);
+            }
+            world.take_away(dead);
+            crowd.watch.run_for(world, seconds(60));
+            assert_eq!(refusals(crowd), 0);
+            assert!(!world.cluster().is_emptied(dead));
+            let is_moving = |shard| world.cluster().shard(ShardId(shard)).unwrap().is_moving();
+            assert!(!(1..=10).any(is_moving), "a move has begun that does not fit");
+
+            (0..2).for_each(|_| _ = world.joined(""));
+            crowd.watch.run_until(world, ("the node is emptied", seconds(60)), |it, _| {
+                it.cluster().is_emptied(dead)
+            });
+            assert_eq!(refusals(crowd), 0);
+        },
+    );
+}
+
+#[test]
+fn a_move_that_stops_fitting_is_paused_and_then_goes_to_another_node() {
+    let slow = |mut setup: Setup| {
+        setup.config.move_bytes_per_second = 128 << 10;
+        setup
+    };
+    play_crowded((3, 1), slow, |world, crowd| {
+        let client = world.add_client();
+        crowd.send(world, DISK / 2);
+        assert_eq!(world.joined(""), D);
+        assert_eq!(world.ask(client, Operation::DrainNode(C)), Ok(()));
+        crowd
+            .watch
+            .run_until(world, ("the move has begun", seconds(30)), |it, _| it.used_bytes(D) > DISK / 16);
+        world.leave_free(D, DISK / 4);
+        crowd.watch.run_for(world, seconds(40));
+        assert!(world.has_room(D) && !world.cluster().is_emptied(C));
+        assert_eq!(world.counter(D, "replicas_without_room"), 1);
+
+        world.joined("");
+        crowd
+            .watch
+            .run_until(world, ("the node is emptied", seconds(60)), |it, _| it.cluster().is_emptied(C));
+        assert_eq!(refusals(crowd), 0);
+    });
+}
+
+#[test]
+fn a_full_cluster_accepts_sends_again_after_one_node_has_joined() {
+    play_crowded(
+        (3, 12),
+        |it| it,
+        |world, crowd| {
+            crowd.send(world, 2 * DISK);
+            assert!(refusals(crowd) > 0 || !world.has_room(A));
+            world.joined("");
+            crowd.watch.run_until(world, ("every node has room", seconds(60)), |world, _| {
+                world.node_ids().into_iter().all(|node| world.has_room(node))
+            });
+            crowd.assert_all_serve(world);
+        },
+    );
+}
+
+#[test]
+fn a_node_that_returns_replaces_its_copies_in_the_room_that_it_has() {
+    play_crowded(
+        (3, 12),
+        |it| it,
+        |world, crowd| {
+            crowd.send(world, DISK * 6 / 10);
+            leave_behind(world, crowd, C);
+            crowd.watch.run_until(world, ("it has every shard", seconds(60)), |world, _| {
+                assert!(world.free_bytes(C) > 2 * RESERVE, "the transfers have filled the disk");
+                world.counter(C, "transfers") >= 12
+            });
+            assert_eq!((refusals(crowd), world.counter(C, "copies_discarded")), (0, 0));
+        },
+    );
+}
+
+/// Has C miss some entries of the one shard, whose copy takes more than half of its disk, and then discard that copy.
+fn until_discarded(world: &mut World, crowd: &mut Crowd) {
+    crowd.send(world, DISK * 6 / 10);
+    leave_behind(world, crowd, C);
+    crowd.watch.run_for(world, seconds(5));
+    world.run_until("C discards its copy", seconds(20), |world| world.counter(C, "copies_discarded") == 1);
+}
+
+#[test]
+fn a_copy_that_leaves_no_room_for_its_successor_is_discarded_first() {
+    for restarts in [false, true] {
+        play_crowded(
+            (3, 1),
+            |it| it,
+            |world, crowd| {
+                until_discarded(world, crowd);
+                if restarts {
+                    world.run_for(seconds(1) / 10);
+                    world.cut_power(C);
+                    world.start(C);
+                }
+                crowd.assert_all_catch_up(world);
+                assert_eq!(refusals(crowd), 0);
+            },
+        );
+    }
+}
+
+#[test]
+fn a_shard_outlives_a_lost_disk_while_another_replica_has_discarded_its_copy() {
+    for lost in [A, B] {
+        play_crowded(
+            (3, 1),
+            |it| it,
+            |world, crowd| {
+                until_discarded(world, crowd);
+                assert!(world.wipe(lost));
+                world.start(lost);
+                crowd.assert_all_serve(world);
+            },
+        );
+    }
+}

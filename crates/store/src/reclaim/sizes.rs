@@ -1,0 +1,99 @@
+//! Estimates how many bytes each space holds, from the segments' tables of contents.
+//!
+//! A message counts until its whole piece is known to be gone or its segment is reclaimed. So an estimate can be
+//! too high by the garbage that reclaiming tolerates, and is too low only until every segment has been measured.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use runnel_core::ids::SpaceId;
+use runnel_core::summary::Fate;
+
+use super::assess::cost;
+use crate::catalog::Catalog;
+use crate::contents::{self, Piece};
+use crate::error::Error;
+use crate::ledger::View;
+use crate::segments::SegmentId;
+
+/// The most segments that one step measures.
+const SEGMENTS_PER_STEP: usize = 8;
+
+/// The bytes of messages in each space, by segment and in total.
+#[derive(Default)]
+pub struct Sizes {
+    segments: BTreeMap<SegmentId, Measured>,
+    totals: BTreeMap<SpaceId, u64>,
+    /// The segments that must be measured again.
+    stale: BTreeSet<SegmentId>,
+    /// The version of the catalog that was last compared with `segments`.
+    version: Option<u64>,
+}
+
+struct Measured {
+    /// The segment's length when it was measured, or `None` if a checkpoint could still add to its contents.
+    length: Option<u32>,
+    spaces: Box<[(SpaceId, u32)]>,
+}
+
+impl Sizes {
+    /// Asks for a segment to be measured again, because some of its messages may have gone.
+    pub fn invalidate(&mut self, segment: SegmentId) {
+        self.stale.insert(segment);
+    }
+
+    /// Measures a few stale segments, and says whether more are waiting.
+    pub fn step(&mut self, view: &View) -> Result<bool, Error> {
+        let catalog = &view.catalog;
+        if self.version.replace(catalog.version) != Some(catalog.version) {
+            let is_current = |(segment, length): &(&SegmentId, &u32)| {
+                self.segments.get(segment).is_some_and(|measured| measured.length == Some(**length))
+            };
+            self.stale
+                .extend(catalog.segments.iter().filter(|it| !is_current(it)).map(|(segment, _)| segment));
+        }
+        for _ in 0..SEGMENTS_PER_STEP {
+            let Some(segment) = self.stale.pop_first() else { break };
+            for (space, bytes) in
+                self.segments.remove(&segment).into_iter().flat_map(|earlier| earlier.spaces)
+            {
+                self.totals.entry(space).and_modify(|total| *total -= u64::from(bytes));
+            }
+            if let Some(&length) = catalog.segments.get(&segment) {
+                self.measure(view, segment, length)?;
+            }
+        }
+        self.totals.retain(|_, total| *total != 0);
+        Ok(!self.stale.is_empty())
+    }
+
+    fn measure(
+        &mut self,
+        View { catalog, index }: &View,
+        segment: SegmentId,
+        length: u32,
+    ) -> Result<(), Error> {
+        let mut spaces = BTreeMap::<SpaceId, u32>::new();
+        for piece in contents::pieces(&**index, segment.at(0)) {
+            let Piece { label, items } = piece?;
+            if catalog.fate(&label) != Some(Fate::Gone) {
+                let bytes = spaces.entry(label.space).or_default();
+                *bytes = bytes.saturating_add(items.iter().map(cost).sum::<u64>() as u32);
+            }
+        }
+        for (&space, &bytes) in &spaces {
+            *self.totals.entry(space).or_default() += u64::from(bytes);
+        }
+        let is_complete = segment.is_kept() || segment < SegmentId::of(catalog.replay_from());
+        let measured =
+            Measured { length: is_complete.then_some(length), spaces: spaces.into_iter().collect() };
+        self.segments.insert(segment, measured);
+        Ok(())
+    }
+
+    /// The size of each space that has a checkpoint: its messages, and an equal share of the index.
+    pub fn of_spaces(&self, catalog: &Catalog, index_bytes: u64) -> Vec<(SpaceId, u64)> {
+        let index_share = index_bytes / catalog.summaries.len().max(1) as u64;
+        let size = |&space: &SpaceId| (space, self.totals.get(&space).copied().unwrap_or(0) + index_share);
+        catalog.summaries.keys().map(size).collect()
+    }
+}
