@@ -27,6 +27,9 @@ that fill together would stop the very deletes that empty them.
 The first version let a new leader assume that a follower lacked nothing until it had heard from it. A script then killed the leader while the full follower was
 far behind. The follower believed the new leader for one heartbeat, took the whole backlog and ran out of room. A backlog is now unknown until the follower has said where its log ends.
 
+It also judged backlogs only on disks that were nearly full already. In two of about 400 simulated seeds, a node returned with a little more room than that, and its backlog
+filled the disk before the store had looked again. Every follower's backlog must now fit.
+
 ## The price
 
 A paused replica falls behind, which a full one never did before. If a second replica then fails, the shard needs the paused one to catch up. If that does not fit, the shard

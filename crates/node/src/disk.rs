@@ -87,6 +87,8 @@ impl Disk {
         let compact = move || compactor.step(|store, _| store.compact());
         spawn("compact", Box::new(move || repeat(&stop, &compact_bell, compact)))?;
         let (mut scrubbed_at, mut logged) = (Instant::now(), 0);
+        // A step of reclaiming can be long, and the broker must know its room before it takes a backlog.
+        worker.step(|store, done| store.room(done).map(|()| false));
         let tidy = move || {
             let is_writing = worker.store.log_bytes() >= logged + WRITING_BYTES;
             if scrubbed_at.elapsed() >= if is_writing { SCRUB_PAUSES.0 } else { SCRUB_PAUSES.1 } {

@@ -74,7 +74,7 @@ impl Broker {
         }
     }
 
-    /// On a nearly full disk, lets only those followers take entries whose whole backlog fits. The shards that cannot
+    /// Lets only those followers take entries whose whole backlog fits. The shards that cannot
     /// do without this node come first, and then the smallest backlogs.
     fn pause_followers(&mut self) {
         let mut followers = Vec::new();
@@ -84,7 +84,9 @@ impl Broker {
                 // It lacks nothing when it next follows.
                 replica.demand.catch_up.log_bytes = Some(0);
             }
-            if self.host.health.nearly_full && !replica.leads() {
+            // A backlog can arrive faster than the store notices that the disk has become nearly full.
+            let is_judged = self.host.health.nearly_full || replica.demand.catch_up.log_bytes.is_some();
+            if is_judged && !replica.leads() {
                 followers.push(&mut replica.demand);
             }
         }

@@ -48,6 +48,9 @@ impl World {
     }
 
     pub(super) fn begin_chores(&mut self, id: NodeId) {
+        let mut done = Vec::new();
+        storage(self.node(id)).store.room(&mut done).expect("a drive always knows its room");
+        done.into_iter().for_each(|done| self.report(id, done));
         for work in [Work::Reclaim, Work::Compact, Work::Scrub] {
             self.rest_from(id, work);
         }

@@ -236,3 +236,19 @@ fn a_shard_outlives_a_lost_disk_while_another_replica_has_discarded_its_copy() {
         );
     }
 }
+
+#[test]
+fn a_node_that_returns_with_little_room_does_not_take_a_backlog_that_would_fill_its_disk() {
+    play_crowded(
+        (3, 3),
+        |it| it,
+        |world, crowd| {
+            world.kill(C);
+            crowd.send(world, DISK / 2);
+            world.leave_free(C, 3 * RESERVE);
+            world.start(C);
+            crowd.watch.run_for(world, seconds(20));
+            assert!(world.free_bytes(C) > RESERVE / 2 && world.counter(C, "replicas_without_room") > 0);
+        },
+    );
+}
