@@ -53,6 +53,7 @@ When you add an entry, add one line for it under its subject.
 - [182](182-a-reserve-on-the-disk.md) A preallocated reserve lets a node start, commit and delete on a full disk, and calls are rationed so that they cannot use it up.
 - [183](183-a-majority-with-room.md) A follower with a full disk pauses, and its shard goes on with the other two replicas.
 - [216](216-catching-up-in-the-room-that-there-is.md) How a replica gets a new copy of a shard when its disk has no room for two.
+- [217](217-the-places-of-old-entries.md) The places of old entries are archived in the log, so that a node which was long away needs no transfer.
 
 ## Latency and CPU
 

@@ -75,7 +75,7 @@ pub struct Config {
     pub checkpoint_bytes: u64,
     /// Or after this long, if anything has changed.
     pub checkpoint_age: Duration,
-    /// How many entries a node remembers for replicas that lag. Beyond that they get a shard transfer.
+    /// How many entries' places a node keeps in memory for replicas that lag. Older ones are archived in its log.
     pub retained_entries: usize,
     /// Sends are refused while a node has this much that is not applied, or not synced.
     pub backlog_bytes: u64,
@@ -125,7 +125,7 @@ impl Default for Config {
             cache_age: Duration::from_secs(120),
             checkpoint_bytes: 128 << 20,
             checkpoint_age: Duration::from_secs(10),
-            retained_entries: 2 << 20,
+            retained_entries: 1 << 20,
             backlog_bytes: 64 << 20,
             connection_bytes: 1 << 20,
             described_shards: 32 << 10,

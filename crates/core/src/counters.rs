@@ -83,6 +83,8 @@ counters! {
     entries_carried,
     /// Entries read back from disk for a replica that lags.
     entries_fetched,
+    /// Blocks of old entries' places that were read back for such a follower.
+    archive_blocks_read,
     /// Terms in which a replica of this node became the leader, other than by a handover.
     elections,
     /// Leaderships offered to another replica.

@@ -53,10 +53,10 @@ impl Broker {
                 }
             }
             Done::Entries(job, result) => {
-                if let (shard, Purpose::Follower { replica: follower, term, first }) = self.finish(job)
+                if let (shard, Purpose::Follower(fetch)) = self.finish(job)
                     && let Some(replica) = self.replicas.touch(shard)
                 {
-                    replica.fetched((follower, term, first), result, &mut self.host);
+                    replica.fetched(fetch, result, &mut self.host);
                 }
             }
             Done::Exported(job, data) => {

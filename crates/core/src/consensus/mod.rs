@@ -4,6 +4,7 @@
 //! the replica has written before them is durable. The crate's clock is never ticked: a thousand quiet
 //! shards must cost nothing, so elections and retransmission are driven by beats between nodes.
 
+mod archive;
 mod log;
 mod members;
 #[cfg(test)]

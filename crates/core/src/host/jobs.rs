@@ -12,12 +12,7 @@ use crate::storage::{Job, JobId};
 pub enum Purpose {
     /// A read for a client, which the shard's leader keeps track of.
     Client(ConnectionId),
-    /// Entries from an index on, for a follower.
-    Follower {
-        replica: ReplicaId,
-        term: u64,
-        first: u64,
-    },
+    Follower(Fetch),
     /// A chunk for a node that pulls the shard.
     Export {
         to: NodeId,
@@ -27,6 +22,17 @@ pub enum Purpose {
     Import,
     /// A page of channels for the shard's leader itself.
     Sweep,
+}
+
+/// A read for a follower that lags, which a leader began in `term`.
+#[derive(Clone, Copy, Debug)]
+pub struct Fetch {
+    pub replica: ReplicaId,
+    pub term: u64,
+    /// The index of the first entry.
+    pub first: u64,
+    /// It reads a block of the archive, which has the entries' places and not their data.
+    pub is_block: bool,
 }
 
 #[derive(Default)]
@@ -45,14 +51,14 @@ impl Jobs {
     /// An id for a job whose result a shard expects.
     pub fn expect(&mut self, shard: ShardId, purpose: Purpose) -> JobId {
         self.last_id += 1;
-        self.for_followers += usize::from(matches!(purpose, Purpose::Follower { .. }));
+        self.for_followers += usize::from(matches!(purpose, Purpose::Follower(_)));
         self.purposes.insert(JobId(self.last_id), (shard, purpose));
         JobId(self.last_id)
     }
 
     pub fn finish(&mut self, id: JobId) -> (ShardId, Purpose) {
         let (shard, purpose) = self.purposes.remove(&id).expect("a job has one result");
-        self.for_followers -= usize::from(matches!(purpose, Purpose::Follower { .. }));
+        self.for_followers -= usize::from(matches!(purpose, Purpose::Follower(_)));
         (shard, purpose)
     }
 

@@ -15,7 +15,7 @@ use runnel_proto::{Error, NodeId};
 
 pub use clients::{Clients, Connection, Turn, Verifying};
 pub use clock::{Clock, Leap, Reading, drift};
-pub use jobs::{Jobs, Purpose};
+pub use jobs::{Fetch, Jobs, Purpose};
 pub use lane::Lane;
 pub use peers::{Peer, Peers};
 pub use room::DiskRoom;

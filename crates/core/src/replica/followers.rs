@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 use super::Replica;
 use crate::config::{BEAT, Instant, QUORUM_LOST, SILENCE};
 use crate::consensus::{APPEND_BYTES, Follower};
-use crate::host::{Extremes, Host, Purpose};
+use crate::host::{Extremes, Fetch, Host, Purpose};
 use crate::ids::ReplicaId;
 use crate::peer::{Lead, Report};
 use crate::storage::{Job, Missing};
@@ -430,26 +430,29 @@ impl Replica {
                 && host.jobs.for_followers < MAX_FETCHES
             {
                 heard.fetching = true;
-                let id = host.jobs.expect(
-                    self.shard,
-                    Purpose::Follower {
-                        replica: follower.id,
-                        term: self.consensus.term(),
-                        first: follower.next,
-                    },
-                );
+                let block = log.block_to_read(follower.next);
+                let fetch = Fetch {
+                    replica: follower.id,
+                    term: self.consensus.term(),
+                    first: block.map_or(follower.next, |(header, _)| header.index),
+                    is_block: block.is_some(),
+                };
+                let id = host.jobs.expect(self.shard, Purpose::Follower(fetch));
+                let wanted = match block {
+                    Some(block) => vec![block],
+                    None => log.locate(self.state.space, follower.next, APPEND_BYTES),
+                };
                 // An entry may not be durable yet where it now lies, as when it has been carried forward.
-                let wanted = log.locate(self.state.space, follower.next, APPEND_BYTES);
                 let newest = wanted.iter().map(|(_, location)| location.address).max();
                 host.jobs.push_after(newest.unwrap_or_default(), Job::Entries(id, wanted));
             }
         }
     }
 
-    /// Takes entries that were read back in `term`, from `first` on.
+    /// Takes what was read back for a follower.
     pub fn fetched(
         &mut self,
-        (replica, term, first): (ReplicaId, u64, u64),
+        Fetch { replica, term, first, is_block }: Fetch,
         result: Result<Vec<Bytes>, Missing>,
         host: &mut Host,
     ) {
@@ -458,6 +461,10 @@ impl Replica {
         }
         self.followers.heard.entry(replica.node()).or_default().fetching = false;
         match result {
+            Ok(data) if is_block => {
+                host.counters.archive_blocks_read += 1;
+                self.consensus.log_mut().load_block(first, &data[0]).expect("this process wrote the block");
+            }
             Ok(data) => {
                 host.counters.entries_fetched += data.len() as u64;
                 self.consensus.send_fetched(replica, first, data);

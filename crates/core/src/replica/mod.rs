@@ -38,9 +38,11 @@ use lease::Leases;
 use room::Demand;
 use transfer::Transfer;
 
-/// How many times as many entries are kept for a member that is catching up as for one that is away.
-/// Its transfer is in vain if the log has moved on by the time that it ends.
-const FEEDING: u64 = 8;
+/// How many entries' places are archived together. It is the number that stay in memory, within these bounds.
+const BLOCK_ENTRIES: (u64, u64) = (8, 4_096);
+/// The archive keeps one block for so many of the entries that stay in memory. While a member is catching up it
+/// keeps one for each, because a transfer is in vain if the log has moved on by the time that it ends.
+const ENTRIES_PER_KEPT_BLOCK: u64 = 4;
 
 /// How often a lone voter that is gaining a second looks whether it may propose again.
 const GROWING_PAUSE: Duration = Duration::from_millis(1);
@@ -67,6 +69,8 @@ pub struct Replica {
     discarded: Option<LogEnd>,
     /// Every member has the entries up to here.
     everywhere: u64,
+    /// How many entries' places it may keep in memory, for members that lag.
+    retained: u64,
     /// The last change of members that has been applied.
     members_changed_at: u64,
     /// The last that it would still know of after a restart.
@@ -116,6 +120,7 @@ impl Replica {
             demand: Demand::default(),
             discarded: None,
             everywhere: 0,
+            retained: u64::MAX,
             members_changed_at: 0,
             members_known_at: 0,
             is_rebuilt: false,
@@ -266,6 +271,7 @@ impl Replica {
                 break;
             }
         }
+        self.archive_entries(log);
         self.fetch_for_followers(host);
         self.pull(host, log);
         for message in self.consensus.take_messages() {
@@ -288,6 +294,13 @@ impl Replica {
         let Some(leader) = &self.leader else { return self.vigil.campaign_due().filter(|&at| at > now) };
         let fence = leader.fenced_until().filter(|&at| at > now);
         leader.batch_due().into_iter().chain(fence).min()
+    }
+
+    /// Moves the places of the entries beyond those that it may keep in memory to the node's log.
+    fn archive_entries(&mut self, log: &mut impl Log) {
+        let excess = self.consensus.last_index().saturating_sub(self.retained).min(self.state.saved_index());
+        let block_entries = self.retained.clamp(BLOCK_ENTRIES.0, BLOCK_ENTRIES.1);
+        self.consensus.log_mut().archive_through(excess, block_entries, log);
     }
 
     /// The part of its turn that no message waits for.
@@ -363,7 +376,7 @@ impl Replica {
         self.consensus.is_syncing()
     }
 
-    /// `retained` is how many entries it may remember for members that lag.
+    /// `retained` is how many entries' places it may keep in memory for members that lag.
     pub fn tick(&mut self, host: &mut Host, retained: u64) {
         if self.consensus.leads() {
             self.tend_followers(host);
@@ -384,9 +397,11 @@ impl Replica {
             leading.tick();
         }
         // A transfer starts from the last checkpoint, so the log must reach back to that.
-        let retained = if self.is_feeding(host.now) { retained * FEEDING } else { retained };
-        let unneeded = self.everywhere.max(self.consensus.last_index().saturating_sub(retained));
-        self.consensus.log_mut().compact(unneeded.min(self.state.saved_index()));
+        self.consensus.log_mut().compact(self.everywhere.min(self.state.saved_index()));
+        let kept_blocks =
+            if self.is_feeding(host.now) { retained } else { retained / ENTRIES_PER_KEPT_BLOCK };
+        self.consensus.log_mut().limit_archive(kept_blocks as usize);
+        self.retained = retained;
     }
 
     /// Whether [`Replica::tick`] has nothing to do before `until`, unless something happens.

@@ -252,3 +252,32 @@ fn a_node_that_returns_with_little_room_does_not_take_a_backlog_that_would_fill_
         },
     );
 }
+
+/// A leader keeps the data of its last 2 MiB of entries in memory, and here the places of only 64 entries.
+#[test]
+fn a_node_that_was_long_away_catches_up_from_the_log_that_is_still_on_disk() {
+    let setup = |seed| {
+        let mut setup = Setup::plain(3, seed);
+        (setup.config.retained_entries, setup.config.checkpoint_bytes) = (128, 256 << 10);
+        setup
+    };
+    for changes_leader in [false, true] {
+        play_so_often(3, setup, |world, client| {
+            world.kill(C);
+            for _ in 0..600 {
+                let send = world.send(client, &chat(), 8 << 10);
+                world.outcome(send).unwrap();
+            }
+            if changes_leader {
+                world.pause(A);
+                world.start(C);
+                world.run_for(seconds(3));
+                world.unpause(A);
+            }
+            world.start(C);
+            world.run_until("C has caught up", seconds(30), |world| world.used_bytes(C) > 600 * (8 << 10));
+            assert_eq!(world.counter(C, "transfers"), 0);
+            assert!(world.counter(A, "archive_blocks_read") + world.counter(B, "archive_blocks_read") > 0);
+        });
+    }
+}
