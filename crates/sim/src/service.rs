@@ -101,6 +101,7 @@ impl ServiceWatch {
                 replicas[replica.shard as usize].insert(node, replica);
             }
         }
+        tracing::debug!(at = ?world.now(), "KiB free: {:?}", world.free_kib());
         let with_room: Vec<NodeId> =
             world.node_ids().into_iter().filter(|&node| world.has_room(node)).collect();
         for (shard, (probe, replicas)) in (1..).zip(self.probes.iter_mut().zip(&replicas[1..])) {
@@ -172,8 +173,11 @@ impl World {
         Some(self.setup().options.min_free_bytes + self.index_bytes(node)?)
     }
 
+    fn free_kib(&self) -> BTreeMap<u32, u64> {
+        self.node_ids().into_iter().map(|node| (node.0, self.free_bytes(node) >> 10)).collect()
+    }
+
     fn describe_disks(&self) -> String {
-        let free = self.node_ids().into_iter().map(|node| (node.0, self.free_bytes(node) >> 10));
-        format!("KiB free: {:?}, {}", BTreeMap::from_iter(free), self.describe_nodes())
+        format!("KiB free: {:?}, {}", self.free_kib(), self.describe_nodes())
     }
 }

@@ -39,6 +39,7 @@ impl Broker {
         let work = work(&self.tally, &self.host.counters);
         self.host.room.reported(room, work - self.tally.unsynced_bytes());
         self.update_health(work);
+        self.pause_followers();
     }
 
     /// Updates what beats say about the disk.
@@ -84,8 +85,10 @@ impl Broker {
                 // It lacks nothing when it next follows.
                 replica.demand.catch_up.log_bytes = Some(0);
             }
-            // A backlog can arrive faster than the store notices that the disk has become nearly full.
-            let is_judged = self.host.health.nearly_full || replica.demand.catch_up.log_bytes.is_some();
+            // A backlog can arrive faster than the store notices that the disk has become nearly full. One of unknown
+            // size, as after a start, is begun only with room to spare.
+            let is_judged =
+                self.host.room.above_threshold() == 0 || replica.demand.catch_up.log_bytes.is_some();
             if is_judged && !replica.leads() {
                 followers.push(&mut replica.demand);
             }

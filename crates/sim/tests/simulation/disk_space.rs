@@ -281,3 +281,19 @@ fn a_node_that_was_long_away_catches_up_from_the_log_that_is_still_on_disk() {
         });
     }
 }
+
+#[test]
+fn a_node_that_starts_on_a_full_disk_takes_no_entries_before_it_knows_how_many_it_lacks() {
+    play_crowded(
+        (3, 3),
+        |it| it,
+        |world, crowd| {
+            world.kill(C);
+            crowd.send(world, DISK / 2);
+            world.leave_free(C, RESERVE / 2);
+            world.start(C);
+            crowd.watch.run_for(world, seconds(5));
+            assert!(world.counter(C, "replicas_without_room") > 0);
+        },
+    );
+}
