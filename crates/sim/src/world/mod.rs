@@ -68,12 +68,20 @@ const LOOK: Duration = millis(20);
 const MAX_EVENTS_AT_ONCE: u32 = 200_000;
 
 enum Event {
-    Start(NodeId),
+    /// Starts a node again, unless it has been started since it had been so many times.
+    Start(NodeId, u64),
     Turn(NodeId),
     Ask(String),
     Disk(NodeId, ProcessId, DiskEvent),
-    Packet { from: NodeId, to: NodeId, items: Vec<Item> },
-    PeerLost { node: NodeId, peer: NodeId },
+    Packet {
+        from: NodeId,
+        to: NodeId,
+        items: Vec<Item>,
+    },
+    PeerLost {
+        node: NodeId,
+        peer: NodeId,
+    },
     Carry(ConnectionId, Direction),
     Wake(ClientId),
     Take(HoldId),
@@ -203,7 +211,8 @@ impl World {
         self.crowd = (at.as_millis(), if self.crowd.0 == at.as_millis() { self.crowd.1 + 1 } else { 0 });
         assert!(self.crowd.1 < MAX_EVENTS_AT_ONCE, "time stands still at {at:?}");
         match event {
-            Event::Start(node) => self.start(node),
+            Event::Start(node, starts) if self.node(node).starts == starts => self.start(node),
+            Event::Start(..) => {}
             Event::Turn(node) => self.turn(node),
             Event::Ask(address) => self.ask_to_join(address),
             Event::Disk(node, process, event) => self.disk_event(node, process, event),

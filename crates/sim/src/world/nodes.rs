@@ -74,6 +74,8 @@ pub struct Node {
     pub has_power: bool,
     /// How often its machine has come back from a loss of power.
     reboots: u64,
+    /// How often its process has been started.
+    pub starts: u64,
     /// How far its wall clock is out when it is healthy, and how far it has been stepped, in milliseconds.
     skew: i64,
     pub step: i64,
@@ -136,6 +138,7 @@ impl Node {
             process: None,
             has_power: true,
             reboots: 0,
+            starts: 0,
             skew: chance.within(0..2 * skew + 1) as i64 - skew as i64,
             step: 0,
             rate: chance.within(setup.rate.clone()),
@@ -202,6 +205,7 @@ impl World {
             self.node(id).reboots += 1;
         }
         let (options, node) = (self.setup.options, self.node(id));
+        node.starts += 1;
         if !node.is_filled {
             node.drive.set_capacity(node.disk_bytes);
         }
@@ -269,7 +273,8 @@ impl World {
     /// Has a node started again in a moment, as its supervisor would.
     pub(super) fn restart_soon(&mut self, id: NodeId) {
         let pause = self.chance.span(millis(20)..millis(2_000));
-        self.later(pause, Event::Start(id));
+        let starts = self.node(id).starts;
+        self.later(pause, Event::Start(id, starts));
     }
 
     /// Whether a running node's monotonic clock has yet to show `reading`.
