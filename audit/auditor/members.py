@@ -211,18 +211,24 @@ class Members(Cluster):
         With `witnessed`, a shard whose majority lacks disk witnesses may wait, but then the status must name it.
         """
         start, up = now(), {node.id for node in self.nodes if node not in down}
-        majorities = [shard["id"] for shard in self.view["shards"][1:] if len(up.intersection(shard["nodes"])) >= 2]
-        if witnessed:
-            lists = {id: self.members[id].get("witnesses", []) for id in up}
-            up = {id for id, witnesses in lists.items() if 2 * len(up.intersection(witnesses)) >= len(witnesses)}
-        shards = [shard["id"] for shard in self.view["shards"][1:] if len(up.intersection(shard["nodes"])) >= 2]
+        waiting = self.short_of_witnesses(up) if witnessed else []
+        shards = [shard for shard in self.with_majority(up) if shard not in waiting]
         witnesses = {id: member.get("witnesses") for id, member in self.members.items()}
         await asyncio.sleep(OUTAGE)
         self.record.write("window", rule=rule, start=start, shards=shards, up=sorted(up), witnesses=witnesses)
         if witnessed:
-            waiting = [shard for shard in majorities if shard not in shards]
             what = "status names just the shards that wait for witnesses"
             self.record.expect("members", what, waiting, await self.named_as_waiting())
+            print(f"    {len(waiting)} shards wait for witnesses, and {len(shards)} go on", flush=True)
+
+    def with_majority(self, up):
+        return [shard["id"] for shard in self.view["shards"][1:] if len(up.intersection(shard["nodes"])) >= 2]
+
+    def short_of_witnesses(self, up):
+        """The shards that have a majority among these nodes, but none among those that have half of their witnesses."""
+        lists = {id: self.members[id].get("witnesses", []) for id in up}
+        witnessed = {id for id, witnesses in lists.items() if 2 * len(up.intersection(witnesses)) >= len(witnesses)}
+        return sorted(set(self.with_majority(up)) - set(self.with_majority(witnessed)))
 
     async def named_as_waiting(self):
         status, output = await self.command("`cluster status` answers", 0, "cluster", "status", "--json")
@@ -393,10 +399,18 @@ class Members(Cluster):
         await self.command(what, REFUSED, "topic", "create", "refused", deadline="1s")
         lost = {node.id for node in down}
         intact = [shard for shard in self.view["shards"][1:] if not lost.intersection(shard["nodes"])]
-        if intact:
-            (leader,) = self.by_ids(self.random.choice(intact)["nodes"][:1])
+        # In a small cluster every shard has lost a replica, and one more death leaves some nodes short of witnesses.
+        led = intact or [shard for shard in self.view["shards"][1:] if shard["nodes"][0] not in lost]
+        if led:
+            (leader,) = self.by_ids(self.random.choice(led)["nodes"][:1])
             leader.stop()
             down.append(leader)
+            await self.outage_window("without the control group, shards fail over", down, witnessed=True)
+        up = {node.id for node in self.nodes if node not in down}
+        worst = max(self.by_ids(up), key=lambda node: len(self.short_of_witnesses(up - {node.id})))
+        if not self.short_of_witnesses(up) and self.short_of_witnesses(up - {worst.id}):
+            worst.stop()
+            down.append(worst)
             await self.outage_window("without the control group, shards fail over", down, witnessed=True)
         for node in down:
             node.start()
