@@ -69,7 +69,7 @@ export class Engine implements Owner {
     readonly settings: Settings,
     token: TokenSource,
   ) {
-    this.#pipelines = new Pipelines(settings.timeout, (call) => this.#unrouted.delete(call as Call));
+    this.#pipelines = new Pipelines((call) => this.#unrouted.delete(call as Call));
     this.#bearer = new Bearer(token, () => this.#showToken());
     this.#bearer.askIfDue();
     this.nodes = new Nodes(this, settings.dialer, settings.servers);

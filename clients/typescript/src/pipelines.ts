@@ -29,23 +29,16 @@ export interface SendCall extends Queued {
 
 /** A refusal that the application has not seen yet, and because of which new sends are refused. */
 class Block {
-  isReported = false;
+  /** Set once the application has seen the refusal, or can never see it. */
+  isOver = false;
   readonly #code: wire.Code;
   readonly #message: string;
 
-  /** Nothing tells a library that a promise will never be awaited, so a block also ends at a set time. */
-  constructor(
-    cause: unknown,
-    private readonly endsAt: number,
-  ) {
+  constructor(cause: unknown) {
     const isShared = cause instanceof RunnelError && SHARED_CAUSES.has(cause.code);
     const text = cause instanceof Error ? cause.message : String(cause);
     this.#code = isShared ? cause.code : "EARLIER_SEND_REFUSED";
     this.#message = isShared ? text : `an earlier send to the channel was refused: ${text}`;
-  }
-
-  isActive(): boolean {
-    return !this.isReported && performance.now() < this.endsAt;
   }
 
   /** The error for a send behind the refused one. */
@@ -53,6 +46,12 @@ class Block {
     return new Refused(this.#code, this.#message);
   }
 }
+
+/**
+ * Ends a block when the refused send's promise has been garbage collected, since nobody can await it then. No timer
+ * may do this: an application can keep its promises for any time, and would find a hole when it looked at them.
+ */
+const dropped = new FinalizationRegistry<Block>((block) => (block.isOver = true));
 
 /** The promise of a send. It notes when the application is given its refusal. */
 export class SendPromise<T> extends Promise<T> {
@@ -75,7 +74,7 @@ export class SendPromise<T> extends Promise<T> {
     onFailure?: ((reason: unknown) => B | PromiseLike<B>) | null,
   ): Promise<A | B> {
     return super.then(onOk, (reason: unknown) => {
-      if (this.block) this.block.isReported = true;
+      if (this.block) this.block.isOver = true;
       if (onFailure) return onFailure(reason);
       throw reason;
     });
@@ -208,11 +207,7 @@ export class Pipelines {
   readonly #throttles = new Map<Session, Throttle>();
   #lastSerial = 0;
 
-  constructor(
-    /** For how many milliseconds at most a refusal that nobody looks at blocks its channel. */
-    private readonly blockMs: number,
-    private readonly forgetUnrouted: (call: SendCall) => void,
-  ) {}
+  constructor(private readonly forgetUnrouted: (call: SendCall) => void) {}
 
   /** The promise of a send that the library refuses on the spot. */
   refuse(key: string, error: unknown): Promise<never> {
@@ -223,7 +218,7 @@ export class Pipelines {
 
   /** The promise of a new send, if an earlier send's refusal has not been reported yet. */
   refuseIfBlocked(key: string): Promise<never> | undefined {
-    const block = this.#blocks.get(key)?.find((block) => block.isActive());
+    const block = this.#blocks.get(key)?.find((block) => !block.isOver);
     if (!block) return undefined;
     const promise = new SendPromise<never>((_, reject) => reject(block.error()));
     promise.block = block;
@@ -318,13 +313,14 @@ export class Pipelines {
   /** Forgets the blocks that are over. */
   sweep(): void {
     for (const [key, blocks] of this.#blocks) {
-      if (!blocks.some((block) => block.isActive())) this.#blocks.delete(key);
+      if (blocks.every((block) => block.isOver)) this.#blocks.delete(key);
     }
   }
 
   #block(key: string, promise: SendPromise<unknown>, cause: unknown): Block {
-    promise.block = new Block(cause, performance.now() + this.blockMs);
-    const others = this.#blocks.get(key)?.filter((block) => block.isActive()) ?? [];
+    promise.block = new Block(cause);
+    dropped.register(promise, promise.block);
+    const others = this.#blocks.get(key)?.filter((block) => !block.isOver) ?? [];
     this.#blocks.set(key, [...others, promise.block]);
     return promise.block;
   }

@@ -3,6 +3,8 @@
 import { deepEqual, equal, rejects } from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { setFlagsFromString } from "node:v8";
+import { runInNewContext } from "node:vm";
 
 import { until } from "./cluster.js";
 import { answer, refused, route, sent, stage } from "./stage.js";
@@ -10,6 +12,14 @@ import { answer, refused, route, sent, stage } from "./stage.js";
 const BEHIND = { name: "Refused", code: "EARLIER_SEND_REFUSED" };
 const OVERLOADED = { name: "Refused", code: "OVERLOADED" };
 const TOO_LARGE = Buffer.alloc((1 << 20) + 1);
+
+/** Runs a full garbage collection, and then the finalizers. */
+async function collectGarbage(): Promise<void> {
+  setFlagsFromString("--expose-gc");
+  await sleep(10);
+  (runInNewContext("gc") as () => void)();
+  await sleep(10);
+}
 
 test("a refusal ends the later sends of its channel and no others", async () => {
   using s = await stage();
@@ -48,13 +58,30 @@ test("a refusal by the library blocks the channel until it is seen", async () =>
   await rejects(third, BEHIND);
 });
 
-test("a refusal that nobody looks at blocks the channel for no longer than the client's timeout", async () => {
-  using s = await stage({ timeout: 1000 });
-  void s.client.send("chat", TOO_LARGE);
-  await sleep(1050);
-  void s.client.send("chat", "b", { timeout: 60_000 });
+test("a refusal blocks the channel for as long as the application can still look at it", async () => {
+  using s = await stage({ timeout: 200 });
+  const first = s.client.send("chat", TOO_LARGE);
+  await sleep(400);
+  await collectGarbage();
+  await rejects(s.client.send("chat", "b"), BEHIND);
+  await rejects(first, { code: "MESSAGE_TOO_LARGE" });
+});
+
+test("a refusal whose promise was dropped blocks the channel only until that is collected", async () => {
+  using s = await stage();
+  await s.client.ready();
+  void s.client.send("early", TOO_LARGE);
+  void s.client.send("late", "a");
+  const other = s.client.send("other", "x");
   await s.one.open();
-  await s.one.call("send");
+  s.one.send(refused(await s.one.call("send"), "LIMIT_REACHED"), sent(await s.one.call("send"), 1));
+  await other;
+  await collectGarbage();
+  for (const channel of ["early", "late"]) {
+    const send = s.client.send(channel, "b");
+    s.one.send(sent(await s.one.call("send"), 1));
+    await send;
+  }
 });
 
 test("a send whose deadline passes unwritten takes the later ones with it", async () => {
