@@ -36,7 +36,8 @@ since a loop that is still making sends has not looked at any answer yet.
 
 - Commits, attaches and reads overtake a send that is waiting out an overload. Commits are what relieves a backlog, so they must not
   wait behind it. The history checker therefore no longer assumes that such a call takes effect after its client's earlier send.
-- TypeScript cannot tell that a promise was dropped, so a refusal that nobody looks at blocks the channel for the client's `timeout`.
+- TypeScript learns only from the garbage collector that a promise was dropped, so a refusal that nobody looks at blocks the channel until then.
+  At first a timer ended the block, [which could leave a hole](230-fourth-review-of-changed-tests.md).
 - The HTTP layer serves all its users through one client, and one user's refusal must not fail another's request. That client uses
   `independent_sends`. Over HTTP, a producer's headers give the same guarantee.
 

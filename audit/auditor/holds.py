@@ -76,11 +76,12 @@ def latest_resume_time(channel, suspend, look):
 
     A holder's suspension lasts at least as long as an operator's that is in force, and can lengthen it.
     """
-    calls = [suspend]
+    calls, resumes = [suspend], ok(channel.all("resume", group=suspend["group"]))
     for other in possible(channel.all("suspend", group=suspend["group"])):
         if bool(other["token"]) != bool(suspend["token"]) and other["start"] < look["end"]:
             operators, holders = (other, suspend) if suspend["token"] else (suspend, other)
-            if over_by(holders) > operators["start"]:
+            is_lifted = any(over_by(other) < r["start"] and r["end"] < suspend["start"] for r in resumes)
+            if over_by(holders) > operators["start"] and not is_lifted:
                 calls.append(other)
     return max(min(over_by(call), look["end"]) + call["duration"] for call in calls) + CLOCK_ERROR
 

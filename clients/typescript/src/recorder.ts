@@ -42,7 +42,7 @@ export class Recorder {
     const [about, start, first] = [this.#about(call.wire), now(), this.#lastCall + 1];
     this.#lastCall += operations.length;
     const write = (ending?: Ending) => {
-      const end = now();
+      const end = ending ? now() : start;
       operations.forEach(([key, fields], index) => {
         const operation = { [key]: { ...fields, outcome: outcomeOf(key, ending) } };
         this.history.write("call", { ...about, number: first + index, start, end, operation });

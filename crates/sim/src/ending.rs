@@ -40,15 +40,20 @@ impl World {
         }
         for subject in subjects {
             self.read_all(reader, subject);
-            let is_listed = self.is_listed(reader, subject);
+            let listed_before = self.listed_as_existing(reader, subject);
             let info = self.look_at(reader, subject);
             let is_suspended = info
                 .groups
                 .iter()
                 .any(|group| group.paused.is_some_and(|paused| paused.suspended_until != 0));
-            let is_in_use = info.exists || is_suspended;
-            assert!(is_listed || !is_in_use, "a channel is not listed: {info:?}");
-            assert!(is_in_use || !self.is_listed(reader, subject), "a listed channel is not there: {info:?}");
+            // Between these calls a channel can expire and a suspension can end, but neither can begin.
+            if info.exists {
+                assert_eq!(listed_before, Some(true), "a channel is not listed: {info:?}");
+            } else {
+                assert!(listed_before.is_some() || !is_suspended, "a suspended name is not listed: {info:?}");
+                let is_right = self.listed_as_existing(reader, subject).is_none_or(|it| !it && is_suspended);
+                assert!(is_right, "a listed channel is not there: {info:?}");
+            }
             if info.groups.iter().any(|group| group.unread > 0) {
                 self.insist(|world| world.call(reader, subject, None, Operation::Resume))
                     .expect("a resume is taken");
@@ -65,6 +70,7 @@ impl World {
         if self.setup().has_model {
             std::mem::take(self.model()).judge(&mut self.coverage);
         }
+        assert_sends_are_refused_only_behind_failures(&self.history);
         let report = runnel_check::check(&self.history);
         let mut broken = report.verdicts.iter().flat_map(|verdict| &verdict.violations).chain(&report.flaws);
         if let Some(first) = broken.next() {
@@ -125,12 +131,15 @@ impl World {
         }
     }
 
-    fn is_listed(&mut self, reader: ClientId, Subject { topic, channel }: &Subject) -> bool {
+    /// The `exists` of a name's entry in its topic's listing, or `None` if the name is not listed.
+    fn listed_as_existing(&mut self, reader: ClientId, Subject { topic, channel }: &Subject) -> Option<bool> {
         let shard = self.cluster().shard_of(topic.as_bytes(), channel.as_bytes()).expect("there are shards");
         let (topic, prefix) = (topic.to_string().into(), channel.to_string().into());
         let list = Operation::List { shard, topic, prefix, after: Default::default(), unread_by: None };
         match self.insist(|world| world.administer(reader, list.clone())) {
-            Ok(Reply::Listing { channels, .. }) => channels.iter().any(|info| info.name == **channel),
+            Ok(Reply::Listing { channels, .. }) => {
+                channels.iter().find(|info| info.name == **channel).map(|info| info.exists)
+            }
             other => panic!("a topic can't be listed: {other:?}"),
         }
     }
@@ -242,5 +251,34 @@ impl World {
             (holds > 0 || cached > status.replicas.len() as u64 || !stale.is_empty())
                 .then(|| format!("node {node} has {holds} holds, {cached} cached channels and {stale:?}"))
         })
+    }
+}
+
+/// Requires a cause for each `EARLIER_SEND_REFUSED` that an application got: an earlier send of the same client to
+/// the same channel, which was unanswered at the time and did not succeed.
+///
+/// The model accepts that refusal whenever the shard has dropped the earlier send's outcome, so it cannot tell when a
+/// library brings one about needlessly. The checker cannot either, because most recorders leave out the sends that a
+/// library refuses on the spot.
+fn assert_sends_are_refused_only_behind_failures(events: &[history::Event]) {
+    use history::Outcome::{Refused, Unknown};
+    let mut failed = Vec::new();
+    for event in events {
+        if let history::Event::Call(call) = event
+            && let history::Operation::Send { outcome: outcome @ (Refused(_) | Unknown), .. } =
+                &call.operation
+        {
+            failed.push((call, outcome));
+        }
+    }
+    for (send, _) in failed.iter().filter(|(_, outcome)| matches!(outcome, Refused(Code::EarlierSendRefused)))
+    {
+        let has_cause = failed.iter().any(|(earlier, outcome)| {
+            let has_never_ended = matches!(outcome, Unknown) && earlier.end == earlier.start;
+            (&earlier.client, &earlier.topic, &earlier.channel) == (&send.client, &send.topic, &send.channel)
+                && earlier.number < send.number
+                && (earlier.end >= send.start || has_never_ended)
+        });
+        assert!(has_cause, "a send was refused although every send ahead of it succeeded: {send:?}");
     }
 }

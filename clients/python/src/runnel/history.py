@@ -139,7 +139,7 @@ class Recorder:
         self._last_call += len(operations)
 
         def write(ending: pb.Answer | Error | None) -> None:
-            end = now()
+            end = call["start"] if ending is None else now()
             for number, (key, values) in enumerate(operations.items(), first):
                 operation = {key: {**values, "outcome": _outcome(key, ending)}}
                 self._history.write("call", **call, number=number, end=end, operation=operation)

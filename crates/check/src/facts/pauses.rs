@@ -143,15 +143,20 @@ impl<'a> Sources<'_, 'a> {
             if other.span.start > must_last_until.max(may_last_until) {
                 break;
             }
-            // A holder can neither lift nor shorten an operator's suspension.
-            let is_outranked = step.hold().is_none() && other.hold().is_some();
-            if other.is(step) || other.precedes(step) || is_outranked {
+            if other.is(step) || other.precedes(step) {
                 continue;
             }
-            // Another suspend replaces this one, but keeps the group suspended until its own time.
-            let own_time = Pause::resume_times(self.run, other).map_or(0, |resume| resume.start - tolerance);
-            must_last_until = must_last_until.min(other.span.start.max(own_time));
-            if other.is_ok() && step.precedes(other) {
+            // A holder can neither lift nor shorten an operator's suspension.
+            let is_outranked = step.hold().is_none() && other.hold().is_some();
+            if !is_outranked {
+                // Another suspend replaces this one, but keeps the group suspended until its own time.
+                let own_time =
+                    Pause::resume_times(self.run, other).map_or(0, |resume| resume.start - tolerance);
+                must_last_until = must_last_until.min(other.span.start.max(own_time));
+            }
+            // A holder's resume is ok only if no operator's suspension is in force, so it too shows that this is over.
+            let ends_it = !is_outranked || matches!(other.operation(), Operation::Resume { .. });
+            if ends_it && other.is_ok() && step.precedes(other) {
                 may_last_until = may_last_until.min(other.span.end);
             }
         }

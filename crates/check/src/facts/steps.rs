@@ -95,12 +95,16 @@ impl<'a> Step<'a> {
     /// Whether this certainly did not take effect after `other` did. Both must be calls that change
     /// something: a client's take effect in the order in which it made them, even the unknown ones.
     /// The exception is a send that waits out an overload, which only later sends and deletes stay behind.
+    /// A send that has ended waits no longer, even if it ended as unknown.
     pub fn precedes(&self, other: &Step<'_>) -> bool {
         let made_first = || match (self.call.number, other.call.number) {
             (Some(own), Some(others)) => own < others,
             _ => self.call.end < other.call.start,
         };
-        let may_be_overtaken = matches!(self.operation(), Operation::Send { .. })
+        // A line that was written ahead of its call ends when it starts, and says nothing of when the call ended.
+        let had_ended = self.call.start < self.call.end && self.call.end < other.call.start;
+        let may_be_overtaken = !had_ended
+            && matches!(self.operation(), Operation::Send { .. })
             && !matches!(other.operation(), Operation::Send { .. } | Operation::Delete { .. });
         self.span.end < other.span.start
             || (self.call.client == other.call.client && made_first() && !may_be_overtaken)

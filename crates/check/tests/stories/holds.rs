@@ -144,6 +144,12 @@ fn a_suspension_is_misremembered() {
         let last = story.suspend("operator", 30_000);
         story.inspect(ABSENT, ABSENT).groups[0].paused = if bug { first } else { last };
     });
+    plant(Suspension, "outlasted", |story, bug| {
+        story.attach("a", ABSENT);
+        let paused = story.suspend("operator", 60_000);
+        story.resume("a", if bug { Ok(()) } else { Refused(Code::SuspendedByOperator) });
+        story.inspect(ABSENT, ABSENT).groups[0].paused = paused;
+    });
     plant(Suspension, "nobody asked for", |story, bug| {
         story.inspect(ABSENT, ABSENT).groups[0].paused.suspended_until_ms = if bug { 999_999 } else { 0 };
     });

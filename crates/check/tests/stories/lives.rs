@@ -124,3 +124,23 @@ fn a_delete_goes_wrong() {
         story.delete(false, if bug { Refused(Code::Unread) } else { Ok(()) });
     });
 }
+
+#[test]
+fn an_unknown_send_that_had_ended_is_not_stored_after_its_clients_next_call() {
+    // The attach can overtake only a send that may still be waiting out an overload.
+    for was_written_ahead in [false, true] {
+        plant(Delete, "nothing was unread", |story, bug| {
+            let after_the_attach = Time((story.now_ms + 10) * 1_000);
+            let send = story.send_body(Body(7), Unknown);
+            (send.client, send.number) = ("a".into(), Some(1));
+            if !bug {
+                send.end = if was_written_ahead { send.start } else { after_the_attach };
+            }
+            story.attach("a", ABSENT).number = Some(2);
+            story.send(at(1));
+            story.take("a", at(1));
+            story.commit("a", at(1), Ok(()));
+            story.delete(false, Refused(Code::Unread));
+        });
+    }
+}
