@@ -22,9 +22,7 @@ const fn millis(millis: u64) -> Duration {
 /// How often timers are looked at, unless the node is quiet. Each look costs in proportion to shards and peers, never channels.
 pub const TICK: Duration = millis(25);
 /// How often nodes that depend on each other say that they are there.
-pub const BEAT: Duration = millis(if FIXED_TIMERS { 50 } else { 100 });
-/// Whether the election timeout and the lease stay at their shortest. Heartbeats must then keep the lease alive unaided.
-pub const FIXED_TIMERS: bool = cfg!(feature = "fixed-timers");
+pub const BEAT: Duration = millis(100);
 /// How often the other nodes and the control group do.
 pub const SLOW_BEAT: Duration = millis(1_000);
 /// The leader lease while round trips are short. After a crash, attaches wait for what is left of it.

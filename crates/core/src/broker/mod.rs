@@ -56,7 +56,7 @@ use timekeeping::Timekeeping;
 use usage::Usages;
 
 /// A gap between turns as long as this means that the process was paused or starved.
-const PAUSE: Duration = crate::config::BEAT.saturating_mul(4);
+const PAUSE: Duration = Duration::from_millis(400);
 /// How long it then listens before it judges its peers.
 const DAZE: Duration = Duration::from_millis(300);
 

@@ -7,7 +7,7 @@ use runnel_proto::{NodeId, frame};
 
 use super::Reading;
 use super::timing::{Lateness, RoundTrips};
-use crate::config::{BEAT, FIXED_TIMERS, Instant, TICK};
+use crate::config::{BEAT, Instant, TICK};
 use crate::peer::{Beat, Health, Item, Kind, Moment, Moved, ShardRoom, Usage};
 use crate::storage::Mark;
 
@@ -97,7 +97,7 @@ impl Peers {
 
     /// Has a beat sent to a peer at the end of this turn, and answered at once. A peer is probed at most once a tick.
     pub fn probe(&mut self, to: NodeId, now: Instant) {
-        if let Some(peer) = self.all.get_mut(&to).filter(|peer| !FIXED_TIMERS && now >= peer.next_probe_at) {
+        if let Some(peer) = self.all.get_mut(&to).filter(|peer| now >= peer.next_probe_at) {
             (peer.must_probe, peer.next_probe_at) = (true, now + TICK);
             self.beat_soon(to);
         }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::config::{BEAT, FIXED_TIMERS, Instant, SHORTEST_SILENCE, SILENCE};
+use crate::config::{BEAT, Instant, SHORTEST_SILENCE, SILENCE};
 
 /// A late heartbeat lengthens the election timeout for between one and two of these periods.
 const LATENESS_PERIOD: Duration = Duration::from_secs(10);
@@ -61,9 +61,6 @@ impl Lateness {
 
     /// How long a silence must last to mean a failure: twice the longest recent gap between two heartbeats.
     pub fn timeout(&self) -> Duration {
-        if FIXED_TIMERS {
-            return SHORTEST_SILENCE;
-        }
         let lateness = self.0.extremes().map_or(Duration::ZERO, |extremes| extremes.longest);
         (2 * (BEAT + lateness)).clamp(SHORTEST_SILENCE, SILENCE)
     }

@@ -15,7 +15,7 @@
 
 use std::time::Duration;
 
-use crate::config::{FIXED_TIMERS, Instant, LONGEST_LEASE, SHORTEST_LEASE};
+use crate::config::{Instant, LONGEST_LEASE, SHORTEST_LEASE};
 use crate::host::drift;
 
 /// A lease lasts for this many round trips. One passes before it is granted, and another before it is renewed.
@@ -47,9 +47,6 @@ impl Leases {
 
     /// Fits the length of the leases that this replica asks for to the time that a majority takes to answer.
     pub fn fit_to(&mut self, round_trip: Duration, now: Instant) {
-        if FIXED_TIMERS {
-            return;
-        }
         self.asked_until = self.wanted_until(now);
         self.length = (ROUND_TRIPS * round_trip).clamp(SHORTEST_LEASE, LONGEST_LEASE);
     }
