@@ -43,7 +43,7 @@ impl Broker {
     /// Takes the time of day from a peer's beat, which was sent after the moment `since` on this node's clock.
     pub(super) fn hear_time(&mut self, from: NodeId, beat: &Beat, since: Instant) {
         let (now, is_quarantined) = (self.host.now, beat.trust() == Trust::Quarantined);
-        let round_trips = self.host.peers.all.get(&from).and_then(|peer| peer.round_trips.extremes());
+        let round_trips = self.host.peers.all.get(&from).and_then(|peer| peer.round_trips.extremes(now));
         let link_delay =
             round_trips.map(|extremes| extremes.shortest).filter(|delay| SLOW_LINK.contains(delay));
         let is_timely = now < since + TIMELY + link_delay.unwrap_or_default();

@@ -95,11 +95,19 @@ impl Peers {
         }
     }
 
-    /// Has a beat sent to a peer at the end of this turn, and answered at once. A peer is probed at most once a tick.
-    pub fn probe(&mut self, to: NodeId, now: Instant) {
-        if let Some(peer) = self.all.get_mut(&to).filter(|peer| now >= peer.next_probe_at) {
-            (peer.must_probe, peer.next_probe_at) = (true, now + TICK);
+    /// Has a beat sent to a peer at the end of this turn, and answered at once.
+    pub fn probe(&mut self, to: NodeId) {
+        if let Some(peer) = self.all.get_mut(&to) {
+            peer.must_probe = true;
             self.beat_soon(to);
+        }
+    }
+
+    /// Like [`Peers::probe`], but at most once a tick, however many deliveries ask for it.
+    pub fn probe_sparingly(&mut self, to: NodeId, now: Instant) {
+        if let Some(peer) = self.all.get_mut(&to).filter(|peer| now >= peer.next_probe_at) {
+            peer.next_probe_at = now + TICK;
+            self.probe(to);
         }
     }
 

@@ -68,16 +68,21 @@ impl Lateness {
 
 /// The recent round trips to one peer. They include the time that a heartbeat waits for a busy engine at either end.
 #[derive(Default)]
-pub struct RoundTrips(Window);
+pub struct RoundTrips {
+    window: Window,
+    measured_at: Instant,
+}
 
 impl RoundTrips {
     pub fn record(&mut self, round_trip: Duration, now: Instant) {
-        self.0.record(round_trip, now, ROUND_TRIP_PERIOD);
+        self.window.record(round_trip, now, ROUND_TRIP_PERIOD);
+        self.measured_at = now;
     }
 
     /// The shortest round trip shows what the link itself takes, and the longest shows what load adds.
-    pub fn extremes(&self) -> Option<Extremes> {
-        self.0.extremes()
+    /// There are none if the peer has stopped echoing this node's heartbeats, even if its own still arrive.
+    pub fn extremes(&self, now: Instant) -> Option<Extremes> {
+        self.window.extremes().filter(|_| now < self.measured_at + SILENCE)
     }
 }
 

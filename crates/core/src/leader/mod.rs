@@ -253,7 +253,7 @@ impl Leading<'_> {
         for &voter in &self.state.summary.voters {
             let node = ReplicaId(voter).node();
             if node != self.host.node {
-                self.host.peers.probe(node, self.host.now);
+                self.host.peers.probe_sparingly(node, self.host.now);
             }
         }
     }

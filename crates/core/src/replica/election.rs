@@ -136,6 +136,8 @@ impl Replica {
     pub(super) fn watch_leader(&mut self, host: &mut Host) {
         let is_dazed = host.now < host.dazed_until;
         if !is_dazed && self.gives_up_at(host).is_some_and(|at| host.now >= at) {
+            let silence = self.vigil.leader_heard_at.map(|at| host.now - at).unwrap_or_default();
+            tracing::info!(shard = self.shard.0, ?silence, "the leader has fallen silent");
             self.lose_leader(host);
         }
         if self.vigil.has_leader() {

@@ -169,7 +169,7 @@ impl Replica {
                 return Duration::ZERO;
             }
             let peer = host.peers.all.get(&node).filter(|peer| peer.heard_within(host.now, SILENCE));
-            peer.and_then(|peer| peer.round_trips.extremes()).map_or(Duration::MAX, extreme)
+            peer.and_then(|peer| peer.round_trips.extremes(host.now)).map_or(Duration::MAX, extreme)
         };
         let [old, new] = self.state.summary.majorities().map(|voters| {
             let mut round_trips: SmallVec<[Duration; 5]> = voters.map(round_trip).collect();
@@ -219,7 +219,7 @@ impl Replica {
                 self.consensus.unreachable(replica);
             }
             // A follower is not behind before it has had time to answer, however slow its link or frequent its beats.
-            let round_trips = host.peers.all.get(&from).and_then(|peer| peer.round_trips.extremes());
+            let round_trips = host.peers.all.get(&from).and_then(|peer| peer.round_trips.extremes(host.now));
             let allowance = BEAT / 2 + round_trips.map_or(Duration::ZERO, |it| it.shortest).min(SILENCE);
             if matched >= heard.owed || host.now >= heard.owed_since + allowance {
                 (heard.keeps_up, heard.matched) = (matched >= heard.owed, matched);

@@ -230,8 +230,8 @@ impl Replica {
             if self.followers.begin(term, host.now) {
                 host.counters.elections += u64::from(!self.vigil.won());
                 tracing::debug!(shard = self.shard.0, term, "leading");
-                // A beat brings the lease, and tells the others that the shard has a leader.
-                self.member_nodes().for_each(|node| host.peers.beat_soon(node));
+                // The answers bring the lease. Entries are also read back only for a follower that has been heard from.
+                self.member_nodes().for_each(|node| host.peers.probe(node));
             }
         }
     }

@@ -4,8 +4,8 @@
 
 use std::time::Duration;
 
-use runnel_client::NodeId;
 use runnel_client::protocol::{Operation, Suspension};
+use runnel_client::{NodeId, ReplicaRole};
 use runnel_core::config::{SHORTEST_LEASE, SHORTEST_SILENCE};
 use runnel_sim::{ClientId, Setup, World};
 
@@ -49,7 +49,8 @@ fn deliver_for(world: &mut World, client: ClientId, span: Duration) {
 
 #[test]
 fn a_killed_leader_is_replaced_at_once_whichever_follower_has_the_longer_log() {
-    for behind in [None, Some(B), Some(C)] {
+    // After the longer wait, the follower that is ahead has applied the entry that the other lacks.
+    for (behind, wait) in [(None, 0), (Some(B), 0), (Some(C), 0), (Some(B), 120), (Some(C), 120)] {
         play(3, |world, client| {
             world.sent(client);
             world.run_for(seconds(1));
@@ -57,6 +58,7 @@ fn a_killed_leader_is_replaced_at_once_whichever_follower_has_the_longer_log() {
                 world.cut(A, behind);
             }
             world.sent(client);
+            world.run_for(millis(wait));
             world.rejoin(A);
             world.kill(A);
             let stall = time_taken(world, |world| world.sent(client));
@@ -68,6 +70,8 @@ fn a_killed_leader_is_replaced_at_once_whichever_follower_has_the_longer_log() {
 #[test]
 fn an_attach_waits_only_for_what_is_left_of_a_killed_leaders_lease() {
     play(3, |world, client| {
+        // Halfway between two heartbeats, the lease comes from the send alone.
+        world.run_for(millis(1_050 - world.now().as_millis() as u64 % 100));
         world.sent(client);
         world.kill(A);
         let wait = time_taken(world, |world| world.attached(client));
@@ -181,40 +185,58 @@ fn a_cluster_whose_links_are_all_slow_survives_a_reboot_of_each_node() {
 }
 
 /// Plays a script in which A holds a long lease that only C has granted, since B has not heard from A for a while.
-/// The world itself fails the script if a new leader lifts its fence within that lease.
+/// The script must get another leader elected within that lease. The world fails it if that leader lifts its fence early.
+///
+/// Nothing is sent, so the followers' logs stay equal and either can win.
 fn play_with_a_long_lease(script: impl Fn(&mut World)) {
     play_on(
         |seed| Setup { rate: 910_000..1_000_000, ..Setup::plain(3, seed) },
-        |world, client| {
-            world.sent(client);
+        |world, _| {
             world.run_for(seconds(1));
             world.cut(A, B);
+            world.run_for(seconds(1));
             world.slow_link(C, A, millis(400));
-            world.run_for(seconds(3));
-            assert_eq!(world.leader(SHARD), Some(A));
-            world.lose_peer(C, A);
-            world.isolate(A);
+            world.run_for(seconds(1));
+            // A goes on asking for long leases for a second or two after the link has recovered.
+            world.slow_link(C, A, Duration::ZERO);
+            world.run_for(millis(500));
             script(world);
-            world.run_for(seconds(3));
-            assert_ne!(world.leader(SHARD), Some(A));
+            assert_eq!(world.status(A).unwrap().replicas[SHARD.0 as usize].role(), ReplicaRole::Leader);
+            world.run_for(seconds(2));
         },
     );
 }
 
 #[test]
 fn a_new_leader_waits_for_a_long_lease_that_only_its_voter_knew_of() {
-    // C cannot campaign while it is paused, so B does.
     play_with_a_long_lease(|world| {
+        // C's last grant reaches A.
+        world.cut(A, C);
+        world.run_for(millis(120));
+        world.isolate(A);
+        // C does not campaign just after a pause, so B wins.
         world.pause(C);
-        world.run_for(millis(150));
+        world.run_for(millis(450));
+        world.rejoin(A);
+        world.lose_peer(C, A);
+        world.isolate(A);
+        world.run_for(millis(5));
         world.unpause(C);
+        world.run_until("B leads", millis(200), |world| world.leader(SHARD) == Some(B));
     });
 }
 
 #[test]
 fn a_new_leader_waits_for_a_long_lease_that_a_voter_has_forgotten_in_a_restart() {
     play_with_a_long_lease(|world| {
+        // C needs A's word for its disk, but must not hear A's next request for a lease once it serves.
         world.kill(C);
         world.start(C);
+        world.hang_disk(C);
+        world.run_for(millis(150));
+        world.isolate(A);
+        world.run_for(millis(5));
+        world.release_disk(C);
+        world.run_until("another leads", millis(500), |world| world.leader(SHARD) != Some(A));
     });
 }
