@@ -13,12 +13,27 @@ import sys
 import tempfile
 from pathlib import Path
 
-from . import cases, judge, operations, planted_more, planted_rights, planted_web, rights, web_cases, web_judge, workers
+from . import (
+    cases,
+    judge,
+    operations,
+    planted_more,
+    planted_rights,
+    planted_trials,
+    planted_web,
+    rights,
+    trial_rules,
+    web_cases,
+    web_judge,
+    workers,
+)
 from .channel import Tally
 from .cluster import Cluster, become_whole
 from .command_line import CommandLine
 from .disaster import Disaster
+from .failovers import Failovers, Overload
 from .intruders import Intruded
+from .libraries import Libraries
 from .members import Members
 from .pool import Pools
 from .record import Record, load
@@ -29,9 +44,12 @@ from .workload import Workload
 
 # Each act has a cluster of its own.
 ACTS = {"faults": Cluster, "members": Upheavals, "salvage": Disaster, "secured": Secured, "http": WithHttp}
+ACTS |= {"failovers": Failovers, "overload": Overload}
 RECORDERS = {"r0": [], "r1": [], "p0": ["--pools"]}
 SECURED_RECORDERS = {"r0": [], "x0": ["--intruders"], "p0": ["--pools"]}
 OWN_RECORDERS = {"secured": SECURED_RECORDERS, "http": {f"h{number}": ["--http"] for number in range(4)}}
+OWN_RECORDERS["failovers"] = {"r0": [], "p0": ["--pools"], "t0": ["--trials", "all"]}
+OWN_RECORDERS["overload"] = {f"o{number}": ["--trials", "pipelines"] for number in range(2)}
 # How long recorders may take to start, and to settle and read back.
 RECORDER_TIMEOUT = 300
 
@@ -48,6 +66,25 @@ async def record_http(options):
     print("ready", flush=True)
     await loading
     await workload.settle()
+    out.file.close()
+    os._exit(0)
+
+
+async def record_trials(options):
+    """As `record`, with trials for a load."""
+    gc.disable()
+    addresses, out = options.servers.split(","), Record(options.out)
+    await become_whole(addresses)
+    trials = Libraries(addresses, options.name, out, random.Random(f"{options.seed}{options.name}"))
+    await trials.prepare()
+    await trials.start_drivers(options.runnel)
+    rates = [(trials.pipeline, 12), (trials.send_lines, 0.5)]
+    if options.trials == "all":
+        rates += [(trials.copy_a_client, 4), (trials.fork, 1), (trials.outrank, 4)]
+        rates += [(trials.race_appends, 3), (trials.append_across_lives, 2)]
+    print("ready", flush=True)
+    await trials.run(asyncio.get_running_loop().run_in_executor(None, sys.stdin.read), rates)
+    await trials.settle()
     out.file.close()
     os._exit(0)
 
@@ -126,6 +163,13 @@ def examine(path, harms):
     if any(event["kind"] == "http" for event in events):
         web_judge.judge(events, tally)
         return tally, web_judge.counts(events), {} if tally.broken else planted_web.caught(events)
+    if events and events[0]["kind"] == "trials":
+        trials = [event for event in events if event["kind"] == "trial"]
+        tally.require("nodes", "the recorder gets to the end", events[-1]["kind"] == "end")
+        judge.expectations(events, tally.require)
+        for trial in trials:
+            trial_rules.judge_trial(trial, tally)
+        return tally, trial_rules.counts(trials), {} if tally.broken else planted_trials.caught(trials)
     judge.judge(events, harms, tally)
     for event in events:
         if event.get("operation") == "send":
@@ -161,6 +205,12 @@ def verdict(paths, verbose):
     secured = any(path.name == "record-x0.jsonl" for path in paths)
     unaimed = ["members", "salvage"] + ["pools"] * (not harms) + judge.SECURED * (not secured)
     unaimed += ["pools", "read"] if counts["requests"] else ["streams", "leases"]
+    if any(path.name == "record-o0.jsonl" for path in paths):
+        unaimed = [promise for promise in judge.PROMISES if promise != "pipelines"]
+        overloaded = any("OVERLOADED" in name for name in counts)
+        tally.require("pipelines", "the act `overload` overloads the nodes", overloaded)
+    elif not any(path.name == "record-t0.jsonl" for path in paths):
+        unaimed += judge.TRIALS
     passed = judge.report(tally, verbose, unaimed)
     if passed:
         # None says that a record had no place for the plant, which another record then must have.
@@ -194,7 +244,7 @@ def main():
         command.add_argument("--verbose", action="store_true", help="count the checks of each rule")
     running.add_argument("--nodes", type=int, default=5, choices=range(3, 10))
     running.add_argument("--shards", help="fewer than the default make moves, and so a run, shorter")
-    running.add_argument("--act", choices=ACTS, action="append", help="only this act, and not all five")
+    running.add_argument("--act", choices=ACTS, action="append", help="only this act, and not all seven")
     running.add_argument("--short", action="store_true", help="only the act `faults`, with six of its faults")
     running.add_argument("--step", action="append", help="in `members`, only `grow` and this step")
     running.add_argument("--no-zones", dest="zones", action="store_false", help="change members without zones")
@@ -203,13 +253,14 @@ def main():
     recording.add_argument("--name", default="r0", help="different for each recorder that a cluster ever has")
     recording.add_argument("--pools", action="store_true", help="the load of pools, and not of conversations")
     recording.add_argument("--http", action="store_true", help="the load over HTTP, on port 7480 of each server")
+    recording.add_argument("--trials", choices=("all", "pipelines"), help="these trials, and no other load")
     recording.add_argument("--intruders", action="store_true", help="only in the act `secured`")
     recording.add_argument("--no-command-line", action="store_true", help="leave out the Rust client")
     recording.add_argument("--out", required=True)
     judging.add_argument("records", nargs="+", type=Path)
     options = parser.parse_args()
     if options.command == "record":
-        return asyncio.run((record_http if options.http else record)(options))
+        return asyncio.run((record_http if options.http else record_trials if options.trials else record)(options))
     if options.command == "judge":
         sys.exit(not verdict(options.records, options.verbose))
     if options.short and options.act:

@@ -163,11 +163,17 @@ class Client:
             for number in list(session.calls):
                 self.finish(session, number, "unknown")
 
+    def shard_of(self, topic, channel):
+        return self.ranges[bisect.bisect(self.ranges, (wire.channel_hash(topic, channel), wire.NEVER)) - 1][1]
+
     def call(self, operation, place, argument=None, hold=None, deadline=DEADLINE, shard=None, **notes):
-        """Returns a future of the call's entry in the record, and never raises."""
+        """Returns a future of the call's entry in the record, and never raises.
+
+        A `salt`, or a lease's `token`, among the notes is also put in the call.
+        """
         topic, channel, group = place
         if shard is None:
-            shard = self.ranges[bisect.bisect(self.ranges, (wire.channel_hash(topic, channel), wire.NEVER)) - 1][1]
+            shard = self.shard_of(topic, channel)
         session = self.sessions[shard]
         session.number += 1
         token = hold.token if hold and hold.token else 0
@@ -175,6 +181,7 @@ class Client:
         entry = {"id": next(_call_ids), "client": self.name, "operation": operation, **names, **notes}
         entry.update(start=now(), tries=0, shard=shard)
         request = {"shard": shard, "number": session.number, **names, operation: argument or {}}
+        request |= {field: notes[field] for field in ("salt", "token") if field in notes}
         call = Call(entry, request, now() + deadline, asyncio.get_running_loop().create_future(), hold)
         session.calls[session.number] = call
         if session.is_open:
@@ -345,7 +352,7 @@ class Client:
                 asyncio.get_running_loop().call_later(0.1, hold.restart)
             return
         self.finish(session, number, "ok", **summary(kind, value))
-        if kind == "held" and not hold.ended:
+        if kind == "held" and hold and not hold.ended:
             if hold.round != value.get("round", 0):
                 hold.taken = (0, 0)
             hold.session, hold.token, hold.round = session, value["token"], value.get("round", 0)

@@ -193,12 +193,13 @@ class Cluster:
         self.drop((host, node.host) for host in self.others(node))
         await self.linger()
 
-    async def copy_disk(self, node):
+    async def copy_disk(self, node, wait=True):
         node.process.send_signal(signal.SIGSTOP)
         await asyncio.sleep(0.1)
         shutil.copytree(node.data, self.folder / "copy")
         node.process.send_signal(signal.SIGCONT)
-        await self.whole()
+        if wait:
+            await self.whole()
 
     def swap_disk(self, node):
         """Restarts the node from the copy, or with nothing if none was made."""

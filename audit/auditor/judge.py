@@ -17,6 +17,12 @@ PROMISES = {
     "8": "Unread is never reclaimed",
     "9": "Slow channels pause themselves",
     "10": "Bad disks catch up; no damage delivered",
+    "11": "A majority serves",
+    "pipelines": "Pipelined sends leave no holes",
+    "copies": "A copy's call is not taken for a retry",
+    "conditions": "An append can require the last position",
+    "outrank": "An operator outranks the holder",
+    "fences": "An old leader falls silent in time",
     "calls": "Refusals, limits and settings",
     "inspect": "inspect is current",
     "read": "read replays what is held",
@@ -33,9 +39,10 @@ PROMISES = {
     "logs": "Logs keep no secret",
 }
 SECURED = ["access", "limits", "metrics", "logs"]
+TRIALS = ["11", "pipelines", "copies", "conditions", "outrank", "fences"]
 DISK_FAULTS = ("wipe", "roll_back", "ambush_empty", "ambush_old", "truncate", "flip_bits")
 DISK_FAULTS += ("heal_rolled_back", "heal_empty", "heal_or_wipe", "move_and_wipe", "move_and_roll_back")
-DISK_FAULTS += ("wipe_and_roll_back",)
+DISK_FAULTS += ("wipe_and_roll_back", "roll_back_while_down")
 EXAMPLES = 2
 
 

@@ -9,7 +9,7 @@ import json
 import time
 from sys import intern
 
-from .wire import position
+from .wire import VERDICTS, position
 
 _EPOCH = time.time() - time.monotonic()
 
@@ -35,7 +35,9 @@ def summary(kind, answer):
         return {"token": answer["token"], "committed": committed, "round": answer.get("round", 0)}
     if kind == "paused":
         return {"paused": answer}
-    if kind == "page":
+    if kind == "appended":
+        return {"verdict": VERDICTS[answer.get("verdict", 0)], "last": position(answer.get("end"))}
+    if kind in ("page", "followed"):
         messages = [(position(m["position"]), digest(m)) for m in answer.get("messages", ())]
         return {"messages": messages, "last": position(answer.get("end"))}
     if kind == "channel":

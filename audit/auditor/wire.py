@@ -28,7 +28,14 @@ def _messages():
 _MESSAGES = _messages()
 _BY_NUMBER = {name: {field[0]: field for field in fields} for name, fields in _MESSAGES.items()}
 _BY_NAME = {name: {field[1]: field for field in fields} for name, fields in _MESSAGES.items()}
-CODES = {int(n): name for name, n in re.findall(r"(\w+) = (\d+);", _SOURCE.split("enum Code")[1].split("}")[0])}
+
+
+def _enum(name):
+    body = _SOURCE.split(f"enum {name}")[1].split("}")[0]
+    return {int(number): value for value, number in re.findall(r"(\w+) = (\d+);", body)}
+
+
+CODES, VERDICTS = _enum("Code"), _enum("Verdict")
 
 
 def _put(out, value):
