@@ -81,7 +81,7 @@ async def record_trials(options):
     rates = [(trials.pipeline, 12), (trials.send_lines, 0.5)]
     if options.trials == "all":
         rates += [(trials.copy_a_client, 4), (trials.fork, 1), (trials.outrank, 4)]
-        rates += [(trials.race_appends, 3), (trials.append_across_lives, 2)]
+        rates += [(trials.race_appends, 3), (trials.append_across_lives, 2), (trials.idle_hold, 40)]
     print("ready", flush=True)
     await trials.run(asyncio.get_running_loop().run_in_executor(None, sys.stdin.read), rates)
     await trials.settle()

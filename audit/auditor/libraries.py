@@ -1,4 +1,4 @@
-"""Trials of the client libraries, which make promise 2 for pipelined sends, and notice a fork.
+"""Trials of the client libraries, which make promise 2 for pipelined sends, notice a fork, and defer reattaches.
 
 The Python and TypeScript libraries each run in a driver, a process that makes the calls that it is told to and prints
 their outcomes. The Rust library is reached through `runnel send --lines`.
@@ -87,6 +87,23 @@ class Libraries(Trials):
         _, errors = await process.communicate(b"\n".join(lines) + b"\n")
         before = [digest({"body": line}) for line in lines[:flawed]]
         self.finish("lines", place, before=before, status=process.returncode, errors=errors.decode()[-300:])
+
+    async def idle_hold(self):
+        """A hold has no news for a while, so that its library defers it in a failover. Then it gets some."""
+        library, place, message = self.random.choice(list(self.drivers)), self.place("idle"), self.message()
+        await self.drivers[library].ask("attach", place)
+        receiving = self.drivers[library].ask("receive", place)
+        await asyncio.sleep(self.random.uniform(0, 8))
+        news = self.random.choice(("message", "message after a suspension", "newer hold"))
+        if news == "message after a suspension":
+            await self.operator.call("suspend", place, {"duration": 1000})
+        call = await (
+            self.operator.call("lease", place, 1000)
+            if news == "newer hold"
+            else self.send(self.operator, place, message)
+        )
+        wanted = message["body"].decode()
+        self.finish("idle", place, library=library, news=news, call=call, wanted=wanted, received=await receiving)
 
     async def fork(self):
         place, names = self.place("fork"), ("before", "child", "after")

@@ -72,6 +72,14 @@ def serve_the_child(trial):
     return change(trial, in_child=[{"outcome": "ok"}, *trial["in_child"][1:]])
 
 
+def forget_the_displaced(trial):
+    return trial["news"] == "newer hold" and change(trial, received=None)
+
+
+def forget_the_holder(trial):
+    return trial["news"] != "newer hold" and change(trial, received=None)
+
+
 def turned_away(trial):
     return first(append for append in trial["appends"] if append.get("verdict") == "WRONG_POSITION")
 
@@ -141,6 +149,8 @@ PLANTS = [
     ("copy", tell_neither, "one of two copies is told"),
     ("fork", serve_the_child, "a forked child's calls and holds end with CLIENT_COPIED"),
     ("fork", store_one_more, "the parent's calls and holds go on, and only its sends are stored"),
+    ("idle", forget_the_displaced, "a library's idle hold is told of a newer one"),
+    ("idle", forget_the_holder, "a library's idle hold gets its next message unprompted"),
     ("race", let_the_loser_win, "an append is stored if it is answered so, and not otherwise"),
     ("race", ignore_the_condition, "an append is stored whole, right after the expected position"),
     ("race", refuse_the_right_position, "an append is turned away only for another, current position"),

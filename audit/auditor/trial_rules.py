@@ -86,6 +86,16 @@ def fork(trial, require):
     require("copies", "the parent's calls and holds go on, and only its sends are stored", goes_on, trial)
 
 
+def idle(trial, require):
+    if trial["news"] == "newer hold":
+        told = trial["received"] in ("DISPLACED", "HOLD_LOST")
+        require("5", "a library's idle hold is told of a newer one", told, trial)
+    else:
+        require(
+            "7", "a library's idle hold gets its next message unprompted", trial["received"] == trial["wanted"], trial
+        )
+
+
 def race(trial, require):
     positions = {digest: tuple(position) for position, digest in trial["stored"]}
     known = Highest((append["end"], append["last"], append) for append in ok(trial["appends"]))
@@ -151,7 +161,7 @@ def serve(trial, require):
         require("11", "what it then acknowledges is kept", digests(trial) == [trial["send"]["digest"]], trial)
 
 
-RULES = {rule.__name__: rule for rule in (pipeline, lines, copy, fork, race, lives, outrank, fence, serve)}
+RULES = {rule.__name__: rule for rule in (pipeline, lines, copy, fork, idle, race, lives, outrank, fence, serve)}
 
 
 def judge_trial(trial, tally):

@@ -3,8 +3,10 @@
 
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
-import { Position, Refused, Unknown, connect } from "../../clients/typescript/dist/index.js";
+import { HoldLost, Position, Refused, Unknown, connect } from "../../clients/typescript/dist/index.js";
 
+const PATIENCE_MS = 90_000;
+const holds = new Map();
 const seconds = () => performance.now() / 1000;
 
 async function ending(promise) {
@@ -36,10 +38,31 @@ async function pipeline(client, { topic, channel, sends, timeout }) {
   return results;
 }
 
+async function attach(client, { topic, channel }) {
+  holds.set(channel, await client.attach(channel, { topic }));
+  return null;
+}
+
+// The text of the hold's next message, or why there is none.
+async function receive(client, { channel }) {
+  const hold = holds.get(channel);
+  holds.delete(channel);
+  try {
+    return (await hold.next({ signal: AbortSignal.timeout(PATIENCE_MS) })).text;
+  } catch (error) {
+    if (error instanceof HoldLost) return error.code;
+    if (error.name === "TimeoutError") return null;
+    throw error;
+  } finally {
+    hold.release();
+  }
+}
+
 // A refusal that nobody has looked at stops its channel for the client's timeout, so that must outlast a round.
-const client = await connect(process.argv[2], { timeout: 90_000 });
+const client = await connect(process.argv[2], { timeout: PATIENCE_MS });
 for await (const line of createInterface({ input: process.stdin })) {
   const order = JSON.parse(line);
-  pipeline(client, order).then((result) => console.log(JSON.stringify({ channel: order.channel, result })));
+  const command = { pipeline, attach, receive }[order.command];
+  command(client, order).then((result) => console.log(JSON.stringify({ channel: order.channel, result })));
 }
 process.exit(0);

@@ -14,6 +14,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "clients/python/src
 import runnel
 
 PATIENCE = 90
+holds = {}
 
 
 async def ending(call):
@@ -72,8 +73,23 @@ async def fork(client, topic, channel, before, child, after):
     return {"in_child": in_child, "in_parent": parent, "received": received, "sent": [before, after]}
 
 
+async def attach(client, topic, channel):
+    holds[channel] = await client.attach(channel, topic=topic, timeout=PATIENCE)
+
+
+async def receive(client, topic, channel):
+    """The text of the hold's next message, or why there is none."""
+    async with holds.pop(channel) as hold:
+        try:
+            return (await asyncio.wait_for(hold.next(), PATIENCE)).text
+        except runnel.HoldLost as error:
+            return error.code.name
+        except TimeoutError:
+            return None
+
+
 async def obey(client, command, **order):
-    result = await {"pipeline": pipeline, "fork": fork}[command](client, **order)
+    result = await {"pipeline": pipeline, "fork": fork, "attach": attach, "receive": receive}[command](client, **order)
     print(json.dumps({"channel": order["channel"], "result": result}), flush=True)
 
 
