@@ -32,6 +32,7 @@ from .cluster import Cluster, become_whole
 from .command_line import CommandLine
 from .disaster import Disaster
 from .failovers import Failovers, Overload
+from .full_disks import FullDisks
 from .intruders import Intruded
 from .libraries import Libraries
 from .members import Members
@@ -44,7 +45,7 @@ from .workload import Workload
 
 # Each act has a cluster of its own.
 ACTS = {"faults": Cluster, "members": Upheavals, "salvage": Disaster, "secured": Secured, "http": WithHttp}
-ACTS |= {"failovers": Failovers, "overload": Overload}
+ACTS |= {"failovers": Failovers, "overload": Overload, "full": FullDisks}
 RECORDERS = {"r0": [], "r1": [], "p0": ["--pools"]}
 SECURED_RECORDERS = {"r0": [], "x0": ["--intruders"], "p0": ["--pools"]}
 OWN_RECORDERS = {"secured": SECURED_RECORDERS, "http": {f"h{number}": ["--http"] for number in range(4)}}
@@ -244,7 +245,7 @@ def main():
         command.add_argument("--verbose", action="store_true", help="count the checks of each rule")
     running.add_argument("--nodes", type=int, default=5, choices=range(3, 10))
     running.add_argument("--shards", help="fewer than the default make moves, and so a run, shorter")
-    running.add_argument("--act", choices=ACTS, action="append", help="only this act, and not all seven")
+    running.add_argument("--act", choices=ACTS, action="append", help="only this act, and not all eight")
     running.add_argument("--short", action="store_true", help="only the act `faults`, with six of its faults")
     running.add_argument("--step", action="append", help="in `members`, only `grow` and this step")
     running.add_argument("--no-zones", dest="zones", action="store_false", help="change members without zones")

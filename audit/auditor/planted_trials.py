@@ -165,7 +165,7 @@ PLANTS = [
         deliver_when_deposed,
         "a holder gets nothing that it asked for after a suspend or a newer hold was answered",
     ),
-    ("serve", serve_late, "every shard serves within 10 s of a restart while a node is down"),
+    ("serve", serve_late, "every shard serves within 10 s, with one node down or full"),
     ("serve", lose_all, "what it then acknowledges is kept"),
 ]
 

@@ -156,7 +156,7 @@ def fence(trial, require):
 def serve(trial, require):
     delivered = trial["deliveries"] and trial["deliveries"][0]["at"] - trial["start"] <= SERVES_WITHIN
     served = delivered and trial["send"]["outcome"] == "ok" and trial["send"]["end"] - trial["start"] <= SERVES_WITHIN
-    require("11", "every shard serves within 10 s of a restart while a node is down", served, trial)
+    require("11", "every shard serves within 10 s, with one node down or full", served, trial)
     if trial["send"]["outcome"] == "ok":
         require("11", "what it then acknowledges is kept", digests(trial) == [trial["send"]["digest"]], trial)
 
