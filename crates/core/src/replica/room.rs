@@ -199,7 +199,7 @@ mod tests {
     use super::*;
     use crate::config::Config;
     use crate::message::Address;
-    use crate::peer::{Entry, RaftMessage};
+    use crate::peer::{Entry, Lead, RaftMessage, Report};
     use crate::replica::Replay;
     use crate::storage::{EntryHeader, Log};
 
@@ -291,5 +291,18 @@ mod tests {
 
         let limits = [1, 2].map(|node| replica.catch_up_for(founder(node), None, &host).redundant_below);
         assert_eq!(limits, [3, 6]);
+    }
+
+    #[test]
+    fn a_follower_remembers_its_backlog_until_a_new_leader_has_measured_it() {
+        let (mut replica, mut host) = follower();
+        for (node, log_bytes, expected) in [(1, Some(9_000), 9_000), (2, None, 9_000), (2, Some(7), 7)] {
+            let catch_up = CatchUp { log_bytes, ..CatchUp::default() };
+            let lead = Some(Lead { to: replica.id().0, catch_up, ..Lead::default() });
+            let (term, leader) = (TERM + u64::from(node), founder(node));
+            let report = Report { shard: SHARD.0, replica: leader.0, term, lead, ..Report::default() };
+            replica.reported(leader.node(), report, None, &mut host);
+            assert_eq!(replica.demand.catch_up.log_bytes, Some(expected));
+        }
     }
 }

@@ -147,8 +147,11 @@ fn a_move_that_stops_fitting_is_paused_and_then_goes_to_another_node() {
             .watch
             .run_until(world, ("the move has begun", seconds(30)), |it, _| it.used_bytes(D) > DISK / 16);
         world.leave_free(D, DISK / 4);
-        crowd.watch.run_for(world, seconds(40));
-        assert!(world.has_room(D) && !world.cluster().is_emptied(C));
+        for _ in 0..160 {
+            crowd.watch.run_for(world, seconds(1) / 4);
+            assert!(world.has_room(D), "the move has filled the disk");
+        }
+        assert!(!world.cluster().is_emptied(C));
         assert_eq!(world.counter(D, "replicas_without_room"), 1);
 
         world.joined("");
@@ -240,15 +243,15 @@ fn a_shard_outlives_a_lost_disk_while_another_replica_has_discarded_its_copy() {
 #[test]
 fn a_node_that_returns_with_little_room_does_not_take_a_backlog_that_would_fill_its_disk() {
     play_crowded(
-        (3, 3),
+        (3, 1),
         |it| it,
         |world, crowd| {
             world.kill(C);
             crowd.send(world, DISK / 2);
-            world.leave_free(C, 3 * RESERVE);
+            world.leave_free(C, DISK * 3 / 10);
             world.start(C);
             crowd.watch.run_for(world, seconds(20));
-            assert!(world.free_bytes(C) > RESERVE / 2 && world.counter(C, "replicas_without_room") > 0);
+            assert!(world.has_room(C) && world.counter(C, "replicas_without_room") > 0);
         },
     );
 }
