@@ -24,6 +24,7 @@ When you add an entry, add one line for it under its subject.
 - [098](098-stopping-without-a-stall.md) How a node transfers leadership when it is stopped, without stalling its channels.
 - [161](161-a-pause-within-a-turn.md) The event loop reads the clock after the sockets, so that a paused process cannot backdate calls.
 - [180](180-quarantine-for-clocks-that-leap.md) A wall clock that the monotonic clock contradicts has no vote on the time for ten minutes, also across restarts.
+- [225](225-inviting-holds-back.md) After a failover the leader invites holds back, those with news first, so that the stall does not grow with their number.
 
 ## Lost, old and damaged disks
 
@@ -66,6 +67,7 @@ When you add an entry, add one line for it under its subject.
 - [088](088-fewer-packets.md) Delayed TCP acknowledgments and spaced writes were tried and rejected.
 - [140](140-waking-cores-that-the-host-has-taken.md) Why the p99 rises when the host takes cores away, and seven remedies that did not help.
 - [151](151-what-a-null-pointer-cost.md) What an unused optional field cost on the path of every send.
+- [226](226-a-crowd-that-resumes-at-once.md) Suspensions that end together resume at a pace that the cluster shares, because the consumers are the bottleneck.
 
 ## Memory and idle clusters
 

@@ -107,6 +107,8 @@ pub struct Config {
     pub invitation_interval: Duration,
     /// How many fencing tokens a leader keeps in each shard in order to invite their holds first.
     pub invited_tokens: usize,
+    /// When many suspensions or back-offs end together, the cluster as a whole resumes one hold in this time.
+    pub resume_interval: Duration,
     /// Replicas are evened out only when no node has come or gone for this long.
     pub calm: Duration,
     /// A node excuses half of its disk witnesses once they have not answered for this long. Promise 11 allows 10 s.
@@ -141,6 +143,7 @@ impl Default for Config {
             invitation_batch: 16,
             invitation_interval: Duration::from_micros(20),
             invited_tokens: 1 << 16,
+            resume_interval: Duration::from_micros(25),
             calm: Duration::from_secs(3),
             excuse_after: Duration::from_secs(7),
             needs_tokens: false,

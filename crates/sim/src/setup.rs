@@ -124,6 +124,7 @@ impl Setup {
             excuse_after,
             invitation_batch: 1 + (config.backlog_bytes % 3) as u32,
             invitation_interval: micros(20 << (config.connection_bytes % 12)),
+            resume_interval: micros(25 << (config.connection_bytes % 11)),
             invited_tokens: [0, 2, 1 << 16, 1 << 16][config.retained_entries % 4],
             ..config
         };

@@ -43,7 +43,8 @@ pub enum Event {
 ///
 /// Calls and holds are sent here by [`Pending::tag`](crate::Pending::tag). A message counts as taken only
 /// when it comes out, so a suspension holds back the rest, and an application that falls behind leaves
-/// its backlog on the broker's disks. Holds take turns, one message each. Outcomes wait until taken.
+/// its backlog on the broker's disks. Holds take turns, one message each, and a hold that was caught up goes
+/// ahead of those that are working off a backlog. Outcomes wait until taken.
 ///
 /// ```no_run
 /// # use std::collections::HashMap;
@@ -124,6 +125,7 @@ impl Inbox {
                         if let Some(tag) = state.waiters.tag_of(hold)
                             && let Some(event) = state.machine.take(now(), hold)
                         {
+                            state.waiters.just_served = Some(hold);
                             return Poll::Ready(Some(Taken::Hold(tag, event)));
                         }
                     }

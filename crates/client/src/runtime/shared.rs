@@ -96,6 +96,7 @@ impl State {
         while let Some(output) = self.machine.poll_output() {
             wake_driver |= self.act_on(output, woken);
         }
+        self.waiters.just_served = None;
         // An alarm that has become too early is left to ring: that is cheaper than moving it each time.
         if self.machine.poll_timeout().is_some_and(|due| due < self.alarm.deadline().into_std()) {
             wake_driver |= self.set_alarm();

@@ -13,6 +13,9 @@ use crate::protocol::{CallId, Ending, HoldId, MemberId};
 /// Room in the inbox beyond this is given back once a burst has passed.
 const SPARE_ENTRIES: usize = 256;
 
+/// A hold with a backlog gets a turn after this many other entries at the latest, so that it cannot starve.
+const MAX_OVERTAKES: u32 = 8;
+
 /// A call whose ending, or a member whose loans, go to the inbox.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Tagged {
@@ -60,6 +63,12 @@ pub(super) struct Waiters {
     members: BTreeMap<MemberId, Waker>,
     tagged_members: BTreeMap<MemberId, Tagged>,
     inbox: VecDeque<Entry>,
+    /// Holds that still had events after their last turn. The entries in `inbox` go first.
+    backlogs: VecDeque<HoldId>,
+    /// The hold from which the inbox has taken an event under the present lock.
+    pub just_served: Option<HoldId>,
+    /// How many entries have gone ahead of the first of `backlogs`.
+    overtakes: u32,
     inbox_wakers: Vec<Waker>,
 }
 
@@ -106,8 +115,10 @@ impl Waiters {
     }
 
     pub fn readable(&mut self, hold: HoldId, woken: &mut impl Extend<Waker>) {
+        let has_backlog = self.just_served == Some(hold);
         match self.reader(hold) {
             Reader::Future(waker) => woken.extend([std::mem::replace(waker, Waker::noop().clone())]),
+            Reader::Inbox(_) if has_backlog => self.backlogs.push_back(hold),
             Reader::Inbox(_) => self.inbox.push_back(Entry::Readable(hold)),
         }
     }
@@ -162,9 +173,16 @@ impl Waiters {
     }
 
     pub fn next_entry(&mut self) -> Option<Entry> {
+        let is_backlog_s_turn = self.inbox.is_empty() || self.overtakes >= MAX_OVERTAKES;
+        if let Some(hold) = self.backlogs.pop_front_if(|_| is_backlog_s_turn) {
+            self.overtakes = 0;
+            return Some(Entry::Readable(hold));
+        }
+        self.overtakes += u32::from(!self.backlogs.is_empty());
         let entry = self.inbox.pop_front();
         if entry.is_none() {
             self.inbox.shrink_to(SPARE_ENTRIES);
+            self.backlogs.shrink_to(SPARE_ENTRIES);
         }
         entry
     }
@@ -177,7 +195,7 @@ impl Waiters {
 
     /// Wakes those who wait for the inbox, if they have anything to find.
     pub fn wake_inbox(&mut self, is_closed: bool, woken: &mut impl Extend<Waker>) {
-        if is_closed || !self.inbox.is_empty() {
+        if is_closed || !self.inbox.is_empty() || !self.backlogs.is_empty() {
             woken.extend(self.inbox_wakers.drain(..));
         }
     }

@@ -116,6 +116,35 @@ async fn holds_take_turns_in_the_inbox_and_a_suspension_holds_back_what_is_queue
 }
 
 #[tokio::test]
+async fn a_live_message_goes_ahead_of_the_backlogs_in_the_inbox() {
+    let mut node = Node::start().await;
+    let client = node.client();
+    let (inbox, mut holders) = (client.inbox(), Vec::new());
+    let mut shard = 0;
+    for (token, backlog) in [(1, 0), (2, 3), (3, 3)] {
+        client.attach(format!("chat-{token}")).tag(token);
+        let barrier = client.resume("barrier");
+        shard = node.hold_next(token, backlog).await.shard;
+        node.answer_next(DONE).await;
+        barrier.await.unwrap();
+        let Some((_, Event::Attached(Ok((holder, _))))) = inbox.next().await else { panic!() };
+        holders.push(holder);
+        if backlog > 0 {
+            assert_eq!(next_message(&inbox).await, (token, 1));
+        }
+    }
+
+    let barrier = client.resume("barrier");
+    let message = Some(wire::Message { position: Some(at(1)), ..wire::Message::default() });
+    node.tell([event::Kind::Delivery(wire::Delivery { shard, token: 1, message })]).await;
+    node.answer_next(DONE).await;
+    barrier.await.unwrap();
+    for expected in [(1, 1), (2, 2), (3, 2), (2, 3), (3, 3)] {
+        assert_eq!(next_message(&inbox).await, expected);
+    }
+}
+
+#[tokio::test]
 async fn closing_ends_the_inbox_after_its_last_events() {
     let mut node = Node::start().await;
     let client = node.client();

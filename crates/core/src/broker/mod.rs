@@ -37,7 +37,7 @@ pub use recovery::Start;
 
 use crate::config::{CLIENT_SILENCE, Instant};
 use crate::counters::Counters;
-use crate::host::{Host, Lane, Load, Turn};
+use crate::host::{Host, Load, Turn};
 use crate::ids::ConnectionId;
 use crate::message::Address;
 use crate::replica::{Chore, Replica};
@@ -65,6 +65,10 @@ const CLIENT_CHECK: Duration = Duration::from_secs(1);
 
 /// With this many sends in a tick, a commit that waits a little is likely to find one to ride with.
 const BUSY_SENDS: u64 = 16;
+
+/// Resumed holds cost the consumers more than the nodes, so the shards share one pace. A cluster with more shards than
+/// this is taken to have more consumers too, and resumes holds faster in proportion.
+const SHARDS_SHARING_RESUMES: usize = 160;
 
 /// The replicas by shard, and which of them have work to do.
 #[derive(Default)]
@@ -259,6 +263,9 @@ impl Broker {
     }
 
     fn serve_ready_sets(&mut self) {
+        let shards = self.host.cluster.shards.len().min(SHARDS_SHARING_RESUMES) as u32;
+        let interval = self.host.config.resume_interval * shards / self.host.leaders.max(1) as u32;
+        self.host.clients.admit_resumed(interval, self.host.now);
         while let Some((connection, shard, turn)) = self.host.clients.next_turn() {
             let replica = match turn {
                 // It may find that it needs an entry.
@@ -368,9 +375,10 @@ impl Broker {
         if self.host.health.serving && has_work {
             return self.host.now;
         }
-        let lanes = [&self.host.urgent_lane, &self.host.background_lane];
-        let invitations = lanes.into_iter().filter_map(Lane::due_at).filter(|_| self.host.health.serving);
-        self.lingering.values().copied().chain(invitations).fold(self.ticks.next_at(), Instant::min)
+        let Host { urgent_lane, background_lane, clients, .. } = &self.host;
+        let lanes = [urgent_lane.due_at(), background_lane.due_at(), clients.resumed_due_at()];
+        let paced = lanes.into_iter().flatten().filter(|_| self.host.health.serving);
+        self.lingering.values().copied().chain(paced).fold(self.ticks.next_at(), Instant::min)
     }
 
     /// What the batch that is sealed now must carry.

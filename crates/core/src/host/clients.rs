@@ -3,6 +3,9 @@
 //! A connection's ready set holds what has something to send from disk and waits for its turn. It is
 //! served first come, first served, a bounded piece at a time, and only while the connection has
 //! room. So a frozen client costs its own queue and nothing else, and no channel is ever polled.
+//!
+//! Holds whose suspension or back-off has ended enter the ready sets at a limited pace, because thousands can be due at
+//! one instant. They enter one connection at a time, so that their messages and commits share packets.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -11,8 +14,9 @@ use runnel_proto::grants::Grants;
 use runnel_proto::wire::{Event, Hello, Request, event};
 use runnel_proto::{Code, Error, ShardId, frame};
 
+use super::Lane;
 use crate::command::ClientId;
-use crate::config::Instant;
+use crate::config::{Instant, TICK};
 use crate::ids::{ConnectionId, Map, SubjectId};
 use crate::state::HoldId;
 
@@ -23,6 +27,8 @@ const MAX_READS_FOR_PAGES: u32 = 4;
 /// A connection is closed when one turn has this much for it. Deliveries and pages stop long before, but one
 /// frame can ask a million small questions, and their answers would take gigabytes.
 const MAX_TURN_BYTES: usize = 64 << 20;
+/// How many of a connection's resumed holds enter its ready set together.
+const RESUMED_AT_ONCE: usize = 16;
 /// An idle client pings every five seconds.
 const LATELY: Duration = Duration::from_secs(6);
 
@@ -78,6 +84,8 @@ pub struct Connection {
     backlog: usize,
     ready: VecDeque<(ShardId, Turn)>,
     pages: VecDeque<(ShardId, Turn)>,
+    /// Holds whose pause has ended, and that wait to enter `ready`.
+    resumed: VecDeque<(ShardId, HoldId)>,
     reads: u32,
     listed: bool,
 }
@@ -92,6 +100,8 @@ pub struct Clients {
     with_output: Vec<ConnectionId>,
     /// Those whose ready sets may be worth serving.
     to_serve: VecDeque<ConnectionId>,
+    /// Those that have resumed holds.
+    resuming: Lane<ConnectionId>,
 }
 
 impl Clients {
@@ -103,6 +113,7 @@ impl Clients {
             room,
             with_output: Vec::new(),
             to_serve: VecDeque::new(),
+            resuming: Lane::new(TICK),
         }
     }
 
@@ -172,6 +183,37 @@ impl Clients {
             Turn::Hold(_) | Turn::Follow { goes_on: true, .. } => connection.ready.push_back((shard, turn)),
             Turn::Page | Turn::Follow { .. } => connection.pages.push_back((shard, turn)),
         });
+    }
+
+    /// Queues a hold whose suspension or back-off has ended.
+    pub fn enqueue_resumed(&mut self, id: ConnectionId, shard: ShardId, hold: HoldId) {
+        // A hold that is restarted leaves its entry behind. The limit keeps a client from piling those up.
+        match self.all.get_mut(&id).filter(|connection| connection.resumed.len() < connection.holds) {
+            Some(connection) => {
+                connection.resumed.push_back((shard, hold));
+                self.resuming.join(id);
+            }
+            None => self.enqueue(id, shard, Turn::Hold(hold)),
+        }
+    }
+
+    /// Lets resumed holds into their ready sets, one in each `interval` on average.
+    pub fn admit_resumed(&mut self, interval: Duration, now: Instant) {
+        while let Some(id) = self.resuming.next(now) {
+            let Some(Connection { resumed, ready, .. }) = self.all.get_mut(&id) else { continue };
+            let count = resumed.len().min(RESUMED_AT_ONCE);
+            ready.extend(resumed.drain(..count).map(|(shard, hold)| (shard, Turn::Hold(hold))));
+            if !resumed.is_empty() {
+                self.resuming.join(id);
+            }
+            self.resuming.charge(interval * count as u32, now);
+            self.update(id, |_| {});
+        }
+    }
+
+    /// When more resumed holds may enter the ready sets, if any are waiting.
+    pub fn resumed_due_at(&self) -> Option<Instant> {
+        self.resuming.due_at()
     }
 
     pub fn set_backlog(&mut self, id: ConnectionId, bytes: usize) {

@@ -1,19 +1,13 @@
-//! A queue of sessions, from all of a node's shards, that take turns at a limited pace.
+//! A queue whose members take turns at a limited pace, so that a crowd of them does not hold up live traffic.
 
 use std::collections::BTreeSet;
 use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
-use runnel_proto::ShardId;
-
 use crate::config::Instant;
-use crate::ids::SessionId;
-
-/// A session in one shard.
-type Member = (ShardId, SessionId);
 
 /// Members are served in rotation, and each turn delays the next by what it has cost.
-pub struct Lane {
+pub struct Lane<Member> {
     members: BTreeSet<Member>,
     last_served: Member,
     /// When the next turn may begin.
@@ -22,8 +16,8 @@ pub struct Lane {
     burst: Duration,
 }
 
-impl Lane {
-    pub fn new(burst: Duration) -> Lane {
+impl<Member: Copy + Default + Ord> Lane<Member> {
+    pub fn new(burst: Duration) -> Self {
         Lane { members: BTreeSet::new(), last_served: Member::default(), busy_until: Instant::ZERO, burst }
     }
 
@@ -63,11 +57,11 @@ mod tests {
     fn members_take_turns_at_the_pace_after_one_burst() {
         let millis = Duration::from_millis;
         let mut lane = Lane::new(millis(20));
-        (1..=2).for_each(|session| lane.join((ShardId(1), SessionId(session))));
+        (1..=2).for_each(|member| lane.join(member));
         let mut turns = Vec::new();
         for now in 1_000..=1_020 {
             while let Some(member) = lane.next(millis(now)) {
-                turns.push((now, member.1.0));
+                turns.push((now, member));
                 lane.charge(millis(10), millis(now));
                 lane.join(member);
             }

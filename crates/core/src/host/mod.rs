@@ -11,7 +11,7 @@ mod timing;
 use std::time::Duration;
 
 use runnel_proto::wire::{Cluster, Timings};
-use runnel_proto::{Error, NodeId};
+use runnel_proto::{Error, NodeId, ShardId};
 
 pub use clients::{Clients, Connection, Turn, Verifying};
 pub use clock::{Clock, Leap, Reading, drift};
@@ -23,7 +23,7 @@ pub use timing::{Extremes, Lateness};
 
 use crate::config::{Config, Instant, TICK};
 use crate::counters::Counters;
-use crate::ids::{ConnectionId, SpaceId};
+use crate::ids::{ConnectionId, SessionId, SpaceId};
 use crate::peer::Health;
 
 /// The urgent lane's burst covers the messages that were in flight when a busy leader failed.
@@ -76,9 +76,9 @@ pub struct Host {
     pub is_busy: bool,
     pub clients: Clients,
     /// Sessions that wait to be invited to reattach holds with unread messages.
-    pub urgent_lane: Lane,
+    pub urgent_lane: Lane<(ShardId, SessionId)>,
     /// Sessions that wait to be invited to reattach idle holds.
-    pub background_lane: Lane,
+    pub background_lane: Lane<(ShardId, SessionId)>,
     pub peers: Peers,
     pub jobs: Jobs,
     pub counters: Counters,

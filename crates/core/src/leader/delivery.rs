@@ -28,8 +28,8 @@ use crate::storage::{JobId, Missing};
 const TURN_BYTES: i32 = 128 << 10;
 const TURN_MESSAGES: u32 = 512;
 
-/// A node wakes at most 20,000 holds a second, so that a crowd that is due at one instant holds up nobody else.
-const DUE_PER_TICK: usize = 500;
+/// How many holds whose pause has ended a node queues in one tick. This bounds only the tick's own work.
+const DUE_PER_TICK: usize = 5_000;
 
 impl Leading<'_> {
     /// Starts or restarts the hold whose token the record has, after `taken`. `elapsed` is of a loan's deadline.
@@ -234,7 +234,8 @@ impl Leading<'_> {
         let time = self.time();
         for _ in 0..(DUE_PER_TICK / self.host.leaders.max(1)).max(1) {
             let Some(id) = self.leader.holds.next_due(time) else { break };
-            self.rewake(id);
+            self.leader.holds.set_wait(id, Wait::Turn);
+            self.host.clients.enqueue_resumed(self.leader.holds[id].connection, self.leader.shard, id);
         }
     }
 

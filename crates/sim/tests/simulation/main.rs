@@ -18,6 +18,7 @@ mod quiet;
 mod restored;
 mod seeds;
 mod streams;
+mod surges;
 mod syncs;
 mod unread;
 mod witnesses;
