@@ -100,12 +100,13 @@ pub struct Clients {
     with_output: Vec<ConnectionId>,
     /// Those whose ready sets may be worth serving.
     to_serve: VecDeque<ConnectionId>,
-    /// Those that have resumed holds.
-    resuming: Lane<ConnectionId>,
+    /// Those that have resumed holds, each behind its [rank](Self::ranked).
+    resuming: Lane<(u64, ConnectionId)>,
+    seed: u64,
 }
 
 impl Clients {
-    pub fn new(room: usize) -> Clients {
+    pub fn new(room: usize, seed: u64) -> Clients {
         Clients {
             all: Map::default(),
             refused_tokens: 0,
@@ -114,6 +115,7 @@ impl Clients {
             with_output: Vec::new(),
             to_serve: VecDeque::new(),
             resuming: Lane::new(TICK),
+            seed,
         }
     }
 
@@ -191,20 +193,26 @@ impl Clients {
         match self.all.get_mut(&id).filter(|connection| connection.resumed.len() < connection.holds) {
             Some(connection) => {
                 connection.resumed.push_back((shard, hold));
-                self.resuming.join(id);
+                self.resuming.join(self.ranked(id));
             }
             None => self.enqueue(id, shard, Turn::Hold(hold)),
         }
     }
 
+    /// Gives connections an order that differs on every node. Clients connect to all nodes in about the same order, so
+    /// in the order of their ids each client would get its share of a crowd from every node at the same moment.
+    fn ranked(&self, id: ConnectionId) -> (u64, ConnectionId) {
+        (id.0.wrapping_mul(self.seed | 1), id)
+    }
+
     /// Lets resumed holds into their ready sets, one in each `interval` on average.
     pub fn admit_resumed(&mut self, interval: Duration, now: Instant) {
-        while let Some(id) = self.resuming.next(now) {
+        while let Some((_, id)) = self.resuming.next(now) {
             let Some(Connection { resumed, ready, .. }) = self.all.get_mut(&id) else { continue };
             let count = resumed.len().min(RESUMED_AT_ONCE);
             ready.extend(resumed.drain(..count).map(|(shard, hold)| (shard, Turn::Hold(hold))));
             if !resumed.is_empty() {
-                self.resuming.join(id);
+                self.resuming.join(self.ranked(id));
             }
             self.resuming.charge(interval * count as u32, now);
             self.update(id, |_| {});

@@ -100,7 +100,7 @@ impl Host {
     pub fn new(node: NodeId, config: Config, cluster: Cluster, seed: u64, now: Instant) -> Host {
         Host {
             node,
-            clients: Clients::new(config.connection_bytes),
+            clients: Clients::new(config.connection_bytes, seed),
             config,
             cluster,
             now,
