@@ -25,6 +25,8 @@ When you add an entry, add one line for it under its subject.
 - [161](161-a-pause-within-a-turn.md) The event loop reads the clock after the sockets, so that a paused process cannot backdate calls.
 - [180](180-quarantine-for-clocks-that-leap.md) A wall clock that the monotonic clock contradicts has no vote on the time for ten minutes, also across restarts.
 - [225](225-inviting-holds-back.md) After a failover the leader invites holds back, those with news first, so that the stall does not grow with their number.
+- [220](220-timeouts-that-follow-the-heartbeats.md) The election timeout follows the measured gaps between heartbeats, which beat short fixed timers.
+- [221](221-leases-that-followers-grant.md) Followers grant each lease and report it with their votes, so the fence is short and slow links deliver.
 
 ## Lost, old and damaged disks
 
