@@ -11,8 +11,9 @@ use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, bounded, unbounded};
 use runnel_core::storage::{Done, Job};
-use runnel_store::{Batch, Error, LogWriter, Store, WRITING_BYTES};
+use runnel_store::{Error, LogBuffer, LogWriter, Store, WRITING_BYTES};
 
+use crate::log_queue::LogQueue;
 use crate::queue::Queue;
 
 /// Reads that miss the page cache wait for the device, so there are more of these than it takes in CPU.
@@ -29,7 +30,7 @@ const SCRUB_PAUSES: (Duration, Duration) = (Duration::from_millis(500), Duration
 const BACKGROUND_NICENESS: i32 = 10;
 
 pub struct Disk {
-    batches: Sender<Batch>,
+    log: Arc<LogQueue>,
     loads: Arc<Queue<Job>>,
     reads: Arc<Queue<Job>>,
     writes: Sender<Job>,
@@ -42,15 +43,16 @@ impl Disk {
     pub fn start<'scope>(
         scope: &'scope Scope<'scope, '_>,
         store: &Arc<Store>,
+        buffer: LogBuffer,
         mut writer: LogWriter,
         report: impl Fn(Result<Done, Error>) + Clone + Send + 'scope,
         synced: impl Fn(Result<Done, Error>, Duration) + Send + 'scope,
     ) -> io::Result<Disk> {
-        let (batches, to_sync) = unbounded::<Batch>();
+        let log = Arc::new(LogQueue::new(buffer));
         let ((writes, to_write), (running, stopped)) = (unbounded::<Job>(), unbounded::<()>());
         let (loads, reads) = (Arc::new(Queue::new()), Arc::new(Queue::new()));
         // If a thread can't be started, dropping this ends those before it.
-        let disk = Disk { batches, loads, reads, writes, _running: running };
+        let disk = Disk { log: Arc::clone(&log), loads, reads, writes, _running: running };
         let worker = Worker { store: Arc::clone(store), report };
         let spawn = |name: &str, work: Box<dyn FnOnce() + Send + 'scope>| {
             // A node that had lost a thread would still look alive to its peers. This is not a panic
@@ -63,12 +65,22 @@ impl Disk {
         let ring = move || [&for_compact, &for_tidy].into_iter().for_each(|bell| _ = bell.try_send(()));
 
         let has_synced = ring.clone();
-        let sync = move |batch| {
-            let began = Instant::now();
-            synced(writer.write(batch), began.elapsed());
-            has_synced();
+        let sync = move || {
+            let mut written = None;
+            while let Some(mut batch) = log.next_batch(written) {
+                let began = Instant::now();
+                let result = writer.write(&mut batch);
+                let has_failed = result.is_err();
+                synced(result, began.elapsed());
+                // After a failed sync nobody knows what the file holds, so nothing may be written behind it.
+                if has_failed {
+                    return;
+                }
+                has_synced();
+                written = Some(batch);
+            }
         };
-        spawn("log", Box::new(move || to_sync.into_iter().for_each(sync)))?;
+        spawn("log", Box::new(sync))?;
         let readers = std::iter::repeat_n([("load", &disk.loads), ("read", &disk.reads)], READERS).flatten();
         for (name, jobs) in readers {
             let (worker, jobs) = (worker.clone(), Arc::clone(jobs));
@@ -104,8 +116,8 @@ impl Disk {
         Ok(disk)
     }
 
-    pub fn sync(&self, batch: Batch) {
-        self.batches.send(batch).expect("the log's thread outlives this");
+    pub fn log(&self) -> &LogQueue {
+        &self.log
     }
 
     pub fn run(&self, job: Job) {
@@ -128,6 +140,7 @@ impl Disk {
 
 impl Drop for Disk {
     fn drop(&mut self) {
+        self.log.close();
         self.loads.close();
         self.reads.close();
     }

@@ -1,8 +1,10 @@
-//! The engine's loop. Each turn takes all that has arrived, lets the broker work, and then starts the
-//! sync, the writes to other nodes, the writes to clients and the disk's jobs, in that order.
+//! The engine's event loop. Each iteration reads all input that has arrived and lets the broker work. It then
+//! passes the new log appends to the log thread, writes to other nodes, writes to clients, and starts the
+//! disk's jobs, in that order.
 //!
-//! One batch is synced at a time, and the next gathers meanwhile. So the busier the node, the more
-//! each sync and each packet carries, and a lone message waits for nothing.
+//! Input that arrives during one iteration is handled together in the next, and appends that are made during
+//! one sync share the next. So the busier the node is, the more each sync and each packet carries, and a
+//! lone message waits for nothing.
 
 use std::io::ErrorKind;
 use std::net::TcpListener;
@@ -15,7 +17,7 @@ use mio::{Events, Poll, Token, Waker};
 use runnel_core::storage::Done;
 use runnel_core::{Broker, Start, notes};
 use runnel_proto::wire::Cluster;
-use runnel_store::{Folder, LogBuffer, Opened, Options, Store};
+use runnel_store::{Folder, Opened, Options, Store};
 
 use crate::crew::Crew;
 use crate::disk::Disk;
@@ -60,8 +62,6 @@ struct Engine<'a> {
     sentry: Option<Sentry>,
     store: Arc<Store>,
     folder: &'a Folder,
-    buffer: LogBuffer,
-    is_syncing: bool,
     poll: Poll,
     mailbox: Mailbox,
     news: Receiver<News>,
@@ -117,11 +117,12 @@ pub fn run(
         let disk = Disk::start(
             scope,
             &store,
+            buffer,
             writer,
             move |result| reporter.post(News::Disk(result)),
             move |result, took| syncer.post(News::Synced(result, took)),
         )?;
-        let (is_syncing, was_whole) = (false, false);
+        let was_whole = false;
         let engine = Engine {
             broker,
             network,
@@ -129,8 +130,6 @@ pub fn run(
             sentry,
             store,
             folder,
-            buffer,
-            is_syncing,
             poll,
             mailbox,
             news,
@@ -171,22 +170,18 @@ impl Engine<'_> {
                 self.keep_house()?;
                 vitals.beat(now, stop.load(Ordering::Relaxed), || self.broker.status());
             }
-            self.broker.flush(&mut self.buffer);
-            if let Some(why) = self.broker.distrust() {
-                return Err(runnel_store::Error::Damaged(why.to_owned()).into());
-            }
-            if !self.is_syncing
-                && let Some(batch) = self.buffer.seal(self.broker.mark())
-            {
-                self.is_syncing = true;
-                pace.sync_begins(self.broker.counters().entries);
-                self.disk.sync(batch);
-            }
+            self.disk.log().append(|buffer| {
+                self.broker.flush(buffer);
+                match self.broker.distrust() {
+                    Some(why) => Err(runnel_store::Error::Damaged(why.to_owned())),
+                    None => Ok(self.broker.mark()),
+                }
+            })?;
             self.network.write_to_nodes(&mut self.broker, &report_dial);
-            self.network.write_to_clients(&mut self.broker);
+            self.network.write_to_clients(&mut self.broker, pace.has_spare_cores());
             self.broker.do_chores(|chores| crew.run(chores));
             std::iter::from_fn(|| self.broker.poll_job()).for_each(|job| self.disk.run(job));
-            self.disk.wake(pace.is_gathering());
+            self.disk.wake(self.broker.is_busy());
 
             if stop.load(Ordering::Relaxed) {
                 self.broker.prepare_to_stop();
@@ -214,9 +209,7 @@ impl Engine<'_> {
                 News::Disk(result) => self.broker.handle_done(result?),
                 News::Synced(result, took) => {
                     // After a failed sync nobody knows what the disk holds, so that ends the node.
-                    let done = result?;
-                    self.is_syncing &= !matches!(done, Done::Synced(..));
-                    self.broker.handle_done(done);
+                    self.broker.handle_done(result?);
                     self.broker.record_sync(took);
                 }
             }

@@ -16,6 +16,7 @@ mod init;
 mod limits;
 mod link;
 mod lobby;
+mod log_queue;
 mod membership;
 mod network;
 mod overload;

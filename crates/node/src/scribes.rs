@@ -6,9 +6,8 @@
 use std::io;
 use std::sync::Arc;
 
-use crossbeam_channel::Sender;
-
 use crate::link::Outlet;
+use crate::queue::Queue;
 
 const THREADS: usize = 3;
 /// A turn with fewer writes than this does them itself.
@@ -17,29 +16,39 @@ const WORTH_A_THREAD: usize = 12;
 const SHARE: usize = 48;
 
 /// The threads end when this is dropped.
-pub struct Scribes(Sender<Vec<Arc<Outlet>>>);
+pub struct Scribes(Arc<Queue<Vec<Arc<Outlet>>>>);
 
 impl Scribes {
     pub fn start() -> io::Result<Scribes> {
-        let (sender, shares) = crossbeam_channel::unbounded::<Vec<Arc<Outlet>>>();
-        for shares in std::iter::repeat_n(shares, THREADS) {
-            std::thread::Builder::new()
-                .name("write".into())
-                .spawn(move || shares.into_iter().for_each(flush))?;
+        let scribes = Scribes(Arc::new(Queue::new()));
+        for _ in 0..THREADS {
+            let shares = Arc::clone(&scribes.0);
+            std::thread::Builder::new().name("write".into()).spawn(move || {
+                while let Some(share) = shares.take() {
+                    flush(share);
+                }
+            })?;
         }
-        Ok(Scribes(sender))
+        Ok(scribes)
     }
 
-    /// Has the outlets flushed, now or in a moment.
-    pub fn flush(&self, mut outlets: Vec<Arc<Outlet>>) {
-        // Threads that are behind are short of cores, and the engine must not run ahead of them.
-        if outlets.len() < WORTH_A_THREAD || self.0.len() > 4 * THREADS {
+    /// Has the outlets flushed, now or in a moment. Without a spare core, another thread would only add its
+    /// own wait for one, so the calling thread writes.
+    pub fn flush(&self, mut outlets: Vec<Arc<Outlet>>, has_spare_cores: bool) {
+        // Threads that are behind are short of cores too, and the engine must not run ahead of them.
+        if !has_spare_cores || outlets.len() < WORTH_A_THREAD || self.0.waiting() > 4 * THREADS {
             return flush(outlets);
         }
         for shares in (1..=outlets.len().div_ceil(SHARE)).rev() {
-            let share = outlets.split_off(outlets.len() - outlets.len() / shares);
-            self.0.send(share).expect("the threads outlive this");
+            self.0.push(outlets.split_off(outlets.len() - outlets.len() / shares));
         }
+        self.0.wake(false);
+    }
+}
+
+impl Drop for Scribes {
+    fn drop(&mut self) {
+        self.0.close();
     }
 }
 

@@ -381,6 +381,11 @@ impl Broker {
         self.lingering.values().copied().chain(paced).fold(self.ticks.next_at(), Instant::min)
     }
 
+    /// Whether so many sends are arriving that the next iteration will follow within about a millisecond.
+    pub fn is_busy(&self) -> bool {
+        self.host.is_busy
+    }
+
     /// What the batch that is sealed now must carry.
     pub fn mark(&self) -> Mark {
         self.witnessing.mark

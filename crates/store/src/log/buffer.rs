@@ -19,6 +19,8 @@ pub struct LogBuffer {
     number: u64,
     /// Room for the header, then the appends.
     bytes: Vec<u8>,
+    /// The memory of a batch that has been written, which the next batch reuses.
+    spare: Vec<u8>,
 }
 
 /// Appends on their way to the disk. Batches must be written in the order in which they were sealed.
@@ -32,7 +34,7 @@ pub struct Batch {
 
 impl LogBuffer {
     pub(crate) fn new(segment: SegmentId, number: u64, segment_bytes: u32) -> LogBuffer {
-        LogBuffer { segment_bytes, address: segment.at(0), number, bytes: vec![0; HEADER_BYTES] }
+        LogBuffer { segment_bytes, address: segment.at(0), number, bytes: vec![0; HEADER_BYTES], spare: Vec::new() }
     }
 
     /// How many bytes wait to be sealed.
@@ -51,7 +53,9 @@ impl LogBuffer {
             return None;
         }
         let length = frame::batch_bytes(self.len());
-        let mut bytes = Vec::with_capacity((2 * length).min(MAX_RESERVED_BYTES));
+        let mut bytes = std::mem::take(&mut self.spare);
+        bytes.clear();
+        bytes.reserve((2 * length).min(MAX_RESERVED_BYTES));
         bytes.resize(HEADER_BYTES, 0);
         std::mem::swap(&mut bytes, &mut self.bytes);
         let batch = Batch { address: self.address, number: self.number, mark, bytes };
@@ -62,6 +66,13 @@ impl LogBuffer {
         self.address = if fits { segment.at(end) } else { segment.next().at(0) };
         self.number += 1;
         Some(batch)
+    }
+
+    /// Takes back the memory of a batch that has been written.
+    pub fn recycle(&mut self, batch: Batch) {
+        if batch.bytes.capacity() <= MAX_RESERVED_BYTES {
+            self.spare = batch.bytes;
+        }
     }
 
     fn placed(&self, start: usize, length: usize) -> Address {

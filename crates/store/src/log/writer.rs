@@ -1,5 +1,6 @@
 //! Makes batches durable, one at a time. So only the log's very last batch can ever be torn.
 
+use std::borrow::BorrowMut;
 use std::sync::Arc;
 
 use runnel_core::storage::Done;
@@ -25,9 +26,9 @@ impl LogWriter {
         LogWriter { parts, number, open: None }
     }
 
-    /// Writes and syncs a batch, and gives [`Done::Synced`].
-    pub fn write(&mut self, batch: Batch) -> Result<Done, Error> {
-        let Batch { address, number, mark, mut bytes } = batch;
+    /// Writes and syncs a batch, and gives [`Done::Synced`]. A caller that only lends the batch can reuse its memory.
+    pub fn write(&mut self, mut batch: impl BorrowMut<Batch>) -> Result<Done, Error> {
+        let Batch { address, number, mark, ref mut bytes } = *batch.borrow_mut();
         assert_eq!(number, self.number, "a batch was skipped, or the log was used after an error");
         let (segment, offset) = (SegmentId::of(address), offset_of(address) as usize);
         let file = match &mut self.open {
@@ -42,7 +43,7 @@ impl LogWriter {
         // To change part of a page of a recycled file, the system would first have to read it.
         let page_end = end.next_multiple_of(PAGE_BYTES).min(self.parts.options.segment_bytes as usize);
         bytes.resize(end.max(page_end) - offset, 0);
-        file.write_at(&bytes, offset as u64)?;
+        file.write_at(bytes, offset as u64)?;
         file.sync()?;
 
         self.number += 1;
