@@ -47,8 +47,14 @@ pub trait File: Send + Sync {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
     /// Writes all the bytes, or fails.
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
+    /// Like [`File::write_at`], but fails at once on a full disk, and does not release the reserve.
+    fn try_write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.write_at(bytes, offset)
+    }
     /// Makes the contents and the length durable.
     fn sync(&self) -> io::Result<()>;
+    /// Lets the system drop the file from its page cache, from `offset` to the end.
+    fn uncache_from(&self, _offset: u64) {}
 
     /// In bytes.
     fn length(&self) -> io::Result<u64>;
@@ -136,8 +142,17 @@ impl File for PatientFile {
         self.1.retry(|| self.0.write_all_at(bytes, offset))
     }
 
+    fn try_write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.0.write_all_at(bytes, offset)
+    }
+
     fn sync(&self) -> io::Result<()> {
         self.0.sync_data()
+    }
+
+    #[cfg(target_os = "linux")]
+    fn uncache_from(&self, offset: u64) {
+        let _ = rustix::fs::fadvise(&self.0, offset, None, rustix::fs::Advice::DontNeed);
     }
 
     fn length(&self) -> io::Result<u64> {

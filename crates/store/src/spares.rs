@@ -1,7 +1,7 @@
 //! Reclaimed files that wait to become the log's next segment.
 //!
-//! A sync is cheaper in a file whose blocks exist already, since no metadata changes. None is made
-//! for the purpose: to fill one with zeros doubles the writing, and that costs more than it saves.
+//! A sync is cheaper in a file whose blocks exist already, since no metadata changes. In a new file
+//! the log writer gets that by writing zeros ahead, and a reclaimed file saves it the zeros.
 //! A spare holds nothing of value, the log never waits for one, and a start removes them all.
 
 use std::io;
@@ -69,6 +69,11 @@ impl Spares {
         self.disk.disregard(&name);
         self.ready.lock().push(name);
         Ok(())
+    }
+
+    /// Whether no room may be spent on making syncs cheaper. See [`Spares::pause`].
+    pub fn is_paused(&self) -> bool {
+        self.paused.load(Relaxed)
     }
 
     /// While the disk is short of room, or the node has been drained, there are no spares.
