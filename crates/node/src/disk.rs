@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, bounded, unbounded};
 use runnel_core::storage::{Done, Job};
-use runnel_store::{Error, LogBuffer, LogWriter, Store, WRITING_BYTES};
+use runnel_store::{Error, LogBuffer, LogWriter, Store};
 
 use crate::log_queue::LogQueue;
 use crate::queue::Queue;
@@ -24,6 +24,9 @@ const RESTS: (Duration, Duration) = (Duration::from_millis(100), Duration::from_
 /// The scrub checks about 1 MiB at a time. It also looks for garbage, so it must keep up with a node
 /// that writes; on one that does not, it would be most of what the node costs.
 const SCRUB_PAUSES: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(4));
+/// The scrub takes its shorter pause only once the log has grown by this much. A step looks at over 4,000 entries of
+/// the index, which is about as many as this much log can have changed.
+const SCRUB_AFTER_BYTES: u64 = 512 << 10;
 
 /// Background work gives way at once to a thread that a message is waiting for, yet never starves.
 #[cfg(target_os = "linux")]
@@ -102,7 +105,7 @@ impl Disk {
         // A step of reclaiming can be long, and the broker must know its room before it takes a backlog.
         worker.step(|store, done| store.room(done).map(|()| false));
         let tidy = move || {
-            let is_writing = worker.store.log_bytes() >= logged + WRITING_BYTES;
+            let is_writing = worker.store.log_bytes() >= logged + SCRUB_AFTER_BYTES;
             if scrubbed_at.elapsed() >= if is_writing { SCRUB_PAUSES.0 } else { SCRUB_PAUSES.1 } {
                 worker.step(Store::scrub);
                 (scrubbed_at, logged) = (Instant::now(), worker.store.log_bytes());

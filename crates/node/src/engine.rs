@@ -123,18 +123,7 @@ pub fn run(
             move |result, took| syncer.post(News::Synced(result, took)),
         )?;
         let was_whole = false;
-        let engine = Engine {
-            broker,
-            network,
-            disk,
-            sentry,
-            store,
-            folder,
-            poll,
-            mailbox,
-            news,
-            was_whole,
-        };
+        let engine = Engine { broker, network, disk, sentry, store, folder, poll, mailbox, news, was_whole };
         folder.waiting_for_room(|| engine.run(membership, &config.vitals, stop))
     })
 }

@@ -35,5 +35,4 @@ pub use folder::{Folder, Identity};
 pub use index::{Entries, Filter, Index, Lsm, Reach, Snapshot, Value, Verdict, Write};
 pub use log::{Batch, LogBuffer, LogWriter};
 pub use options::Options;
-pub use scrub::WRITING_BYTES;
 pub use store::{Opened, Store};

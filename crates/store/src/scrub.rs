@@ -27,7 +27,7 @@ const MAX_SURVEYED: u64 = 64 << 10;
 /// Or only so many, if the last step met little garbage and the node has not been writing since.
 const IDLY_SURVEYED: u64 = 512;
 /// A node is taken to be writing if its log has grown by this much between two steps.
-pub const WRITING_BYTES: u64 = 64 << 10;
+const WRITING_BYTES: u64 = 64 << 10;
 /// The whole index is rewritten when one part in so many is garbage.
 const SWEEP_AT_ONE_IN: u64 = 4;
 

@@ -352,6 +352,7 @@ impl Broker {
             replica.state.table.eviction = eviction;
             if is_beat {
                 self.host.counters.evictions += replica.state.table.age();
+                replica.send_deferred();
             }
             replica.replace_if_damaged(&mut self.host);
             replica.tick(&mut self.host, retained);

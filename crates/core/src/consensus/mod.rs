@@ -3,6 +3,10 @@
 //! A leader's messages go out at once, beside its own write. Anyone else's wait until everything that
 //! the replica has written before them is durable. The crate's clock is never ticked: a thousand quiet
 //! shards must cost nothing, so elections and retransmission are driven by beats between nodes.
+//!
+//! A commit needs only one of two followers. So a lightly loaded leader is *thrifty*, as in Paxos: it sends a new
+//! entry at once only to the follower that last completed a quorum. The other gets the entries of a whole heartbeat
+//! period in one packet and one sync, or sooner if the first is slow. This changes only when messages are sent.
 
 mod archive;
 mod log;
@@ -15,6 +19,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use raft::eraftpb::{EntryType, HardState, Message, MessageType};
 use raft::{ProgressState, Raft, StateRole};
+use smallvec::SmallVec;
 
 pub use log::EntryLog;
 
@@ -31,6 +36,9 @@ pub const APPEND_BYTES: u64 = 512 << 10;
 const APPENDS_IN_FLIGHT: usize = 512;
 /// How much applied data a leader keeps in memory for a follower that is a little behind.
 const SPARE_BYTES: usize = 2 << 20;
+/// How much a thrifty leader keeps from a follower. This much fits in one append, and is far below [`SPARE_BYTES`],
+/// so the follower never depends on a read from the leader's disk.
+const MAX_DEFERRED_BYTES: usize = 64 << 10;
 
 /// What must be durable before a replica acts on it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -68,6 +76,11 @@ pub struct Consensus {
     /// Messages that have waited long enough.
     released: Vec<Message>,
     written_vote: Vote,
+    /// The follower whose acknowledgment last advanced the commit index.
+    fastest_follower: Option<ReplicaId>,
+    /// The first entry that a thrifty leader has not yet offered to every follower.
+    deferred: Option<u64>,
+    deferred_bytes: usize,
 }
 
 impl Consensus {
@@ -87,7 +100,15 @@ impl Consensus {
         };
         let raft = Raft::new(&config, log, &slog::Logger::root(slog::Discard, slog::o!()))
             .expect("the settings are valid");
-        Consensus { raft, unsynced: VecDeque::new(), released: Vec::new(), written_vote: vote }
+        Consensus {
+            raft,
+            unsynced: VecDeque::new(),
+            released: Vec::new(),
+            written_vote: vote,
+            fastest_follower: None,
+            deferred: None,
+            deferred_bytes: 0,
+        }
     }
 
     pub fn id(&self) -> ReplicaId {
@@ -151,8 +172,12 @@ impl Consensus {
 
     pub fn step(&mut self, message: Message) {
         let from = message.from;
+        let committed = self.committed();
         // The only errors are for proposals, which don't come this way.
         let _ = self.raft.step(message);
+        if self.leads() && self.committed() > committed {
+            self.fastest_follower = Some(ReplicaId(from));
+        }
         // A rejection that was overtaken can push `next_idx` down to what is matched already.
         if let Some(progress) = self.raft.mut_prs().get_mut(from) {
             progress.next_idx = progress.next_idx.max(progress.matched + 1);
@@ -217,16 +242,63 @@ impl Consensus {
         self.raft.abort_leader_transfer();
     }
 
-    /// Appends an entry as the leader, and gives its index.
+    /// Appends an entry as the leader, sends it to every follower, and gives its index.
     pub fn propose(&mut self, data: Bytes, membership: bool) -> u64 {
+        self.send_deferred();
+        self.append(data, membership);
+        self.raft.bcast_append();
+        self.last_index()
+    }
+
+    /// Appends an entry as the leader, and gives its index. If one follower is enough for a quorum, only the fastest
+    /// is sent the entry, and the caller must call [`Consensus::send_deferred`] later.
+    pub fn propose_thriftily(&mut self, data: Bytes) -> u64 {
+        let progress = self.raft.prs();
+        let is_streaming = |progress: &raft::Progress| progress.state == ProgressState::Replicate;
+        let is_healthy_trio = progress.iter().len() == 3
+            && progress.conf().learners().is_empty()
+            && progress.iter().all(|(_, follower)| is_streaming(follower));
+        let may_defer = is_healthy_trio && self.deferred_bytes + data.len() <= MAX_DEFERRED_BYTES;
+        let fastest = self.fastest_follower.filter(|id| may_defer && progress.get(id.0).is_some());
+        let Some(fastest) = fastest else { return self.propose(data, false) };
+        self.deferred_bytes += data.len();
+        self.append(data, false);
+        self.deferred.get_or_insert(self.last_index());
+        self.raft.send_append(fastest.0);
+        self.last_index()
+    }
+
+    /// Sends each follower the entries that [`Consensus::propose_thriftily`] has kept from it.
+    pub fn send_deferred(&mut self) {
+        self.deferred_bytes = 0;
+        if self.deferred.take().is_none() || !self.leads() {
+            return;
+        }
+        let behind = self.followers().filter(|follower| follower.next <= self.last_index());
+        for follower in behind.collect::<SmallVec<[Follower; 2]>>() {
+            self.raft.send_append(follower.id.0);
+        }
+    }
+
+    /// Stops relying on `follower` alone for commits, if a thrifty leader does.
+    pub fn stop_relying_on(&mut self, follower: ReplicaId) {
+        if self.fastest_follower.take_if(|fastest| *fastest == follower).is_some() {
+            self.send_deferred();
+        }
+    }
+
+    /// The last entry that has been offered to every follower.
+    pub fn last_offered(&self) -> u64 {
+        self.deferred.map_or(self.last_index(), |first| self.last_index().min(first - 1))
+    }
+
+    fn append(&mut self, data: Bytes, membership: bool) {
         assert!(self.leads(), "only a leader proposes");
         let appended = self.raft.append_entry(&mut [peer::Entry { term: 0, membership, data }.into_raft(0)]);
         assert!(appended, "no limit is set on uncommitted entries");
         if membership {
             self.raft.pending_conf_index = self.last_index();
         }
-        self.raft.bcast_append();
-        self.last_index()
     }
 
     /// Commits all that this replica has, and then an entry that makes it the only member, as though a leader

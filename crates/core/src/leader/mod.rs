@@ -271,7 +271,11 @@ impl Leading<'_> {
         let now = self.host.now;
         while self.leader.batches.due().is_some_and(|due| due <= now) {
             let time = self.time();
-            let index = self.leader.batches.seal(time, |data| consensus.propose(data, false));
+            // On a busy node every packet and sync is shared anyway, and the faster of two answers is worth more.
+            let is_thrifty = !self.host.is_busy && self.leader.shard != ShardId::CONTROL;
+            let index = self.leader.batches.seal(time, |data| {
+                if is_thrifty { consensus.propose_thriftily(data) } else { consensus.propose(data, false) }
+            });
             self.leader.in_flight.push_back((index, lease_until));
             self.leader.stopwatch.proposed(index, now);
             self.leader.proposed_at = now;

@@ -28,6 +28,12 @@ impl Stopwatch {
         self.0.push_back((index, now));
     }
 
+    /// When the first entry after `index` was proposed, unless it has been applied.
+    pub fn first_proposed_after(&self, index: u64) -> Option<Instant> {
+        let first = self.0.partition_point(|&(entry, _)| entry <= index);
+        self.0.get(first).map(|&(_, proposed_at)| proposed_at)
+    }
+
     /// One entry has been applied since `before`. Nobody knows when those of an earlier leader came.
     pub fn applied(&mut self, index: u64, before: Lap, host: &mut Host) {
         let Some((_, moment)) = self.0.pop_front_if(|(entry, _)| *entry <= index) else { return };

@@ -87,6 +87,13 @@ impl Followers {
         self.term == term && self.handing_over_until.is_some()
     }
 
+    /// Notes that a follower has answered an append. A new leader may have to read entries back for it before its
+    /// first heartbeat comes, and does that only for a follower that it has heard from.
+    pub fn answered(&mut self, replica: ReplicaId, last_index: u64, now: Instant) {
+        let first_heard = Heard { replica, at: now, owed: last_index, owed_since: now, ..Heard::default() };
+        self.heard.entry(replica.node()).or_insert(first_heard);
+    }
+
     fn of(&self, replica: ReplicaId, now: Instant) -> Option<&Heard> {
         self.heard.get(&replica.node()).filter(|heard| heard.replica == replica && now < heard.at + SILENCE)
     }
@@ -100,6 +107,13 @@ impl Followers {
     pub fn last_report(&self, node: NodeId) -> Option<(ReplicaId, u64)> {
         let heard = self.heard.get(&node).filter(|heard| heard.replica.0 != 0);
         heard.map(|heard| (heard.replica, heard.last_index))
+    }
+
+    /// Whether a follower's last report said that it ignores entries.
+    pub fn takes_no_entries(&self, replica: ReplicaId) -> bool {
+        self.heard
+            .get(&replica.node())
+            .is_some_and(|heard| heard.replica == replica && heard.takes_no_entries)
     }
 
     pub fn keeps_up(&self, replica: ReplicaId, now: Instant) -> bool {
@@ -195,7 +209,7 @@ impl Replica {
         moment: Option<Instant>,
         host: &mut Host,
     ) {
-        let (replica, last_index) = (ReplicaId(report.replica), self.consensus.last_index());
+        let (replica, last_index) = (ReplicaId(report.replica), self.consensus.last_offered());
         let heard = self.followers.heard.entry(from).or_default();
         if heard.replica != replica {
             *heard = Heard { replica, owed: last_index, ..Heard::default() };
@@ -217,6 +231,7 @@ impl Replica {
             let is_stuck = matched == heard.matched && matched < heard.owed;
             if report.takes_no_entries {
                 self.consensus.unreachable(replica);
+                self.consensus.stop_relying_on(replica);
             }
             // A follower is not behind before it has had time to answer, however slow its link or frequent its beats.
             let round_trips = host.peers.all.get(&from).and_then(|peer| peer.round_trips.extremes(host.now));

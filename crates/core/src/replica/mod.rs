@@ -47,6 +47,10 @@ const ENTRIES_PER_KEPT_BLOCK: u64 = 4;
 /// How often a lone voter that is gaining a second looks whether it may propose again.
 const GROWING_PAUSE: Duration = Duration::from_millis(1);
 
+/// How long a thrifty leader waits for one follower before it sends an entry to the other too. It is the most that
+/// a slow or dead follower adds to a message's wait, and about twice a usual commit on one network.
+const HEDGE_DELAY: Duration = Duration::from_millis(3);
+
 pub struct Replica {
     pub shard: ShardId,
     consensus: Consensus,
@@ -186,7 +190,7 @@ impl Replica {
         let lease = Duration::from_micros(message.lease_micros);
         // A message for a replica that this node has lost must never reach its successor.
         let Some(message) = message.into_raft().filter(|message| message.to == self.id().0) else { return };
-        let (kind, term) = (message.msg_type, message.term);
+        let (kind, term, from) = (message.msg_type, message.term, ReplicaId(message.from));
         let is_stalled = self.state.pending_bytes() > host.config.backlog_bytes
             && self.state.summary.index < self.consensus.committed();
         let candidate_end = LogEnd { term: message.log_term, index: message.index };
@@ -207,6 +211,13 @@ impl Replica {
         self.note_candidacy(role, host);
         match kind {
             MsgAppend if term == self.consensus.term() => self.vigil.heard_leader(host.now),
+            MessageType::MsgAppendResponse if term == self.consensus.term() && self.consensus.leads() => {
+                self.followers.answered(from, self.consensus.last_index(), host.now);
+                // A follower that has paused still confirms the entries that it was syncing.
+                if self.followers.takes_no_entries(from) {
+                    self.consensus.stop_relying_on(from);
+                }
+            }
             MsgTimeoutNow | MsgRequestVote if vote != self.consensus.vote() => {
                 self.vigil.await_election(kind == MsgTimeoutNow, self.link_delay(host), host)
             }
@@ -272,6 +283,9 @@ impl Replica {
             }
         }
         self.archive_entries(log);
+        if self.hedge_due().is_some_and(|due| due <= host.now) {
+            self.send_deferred();
+        }
         self.fetch_for_followers(host);
         self.pull(host, log);
         for message in self.consensus.take_messages() {
@@ -293,7 +307,18 @@ impl Replica {
     pub fn advance_due(&self, now: Instant) -> Option<Instant> {
         let Some(leader) = &self.leader else { return self.vigil.campaign_due().filter(|&at| at > now) };
         let fence = leader.fenced_until().filter(|&at| at > now);
-        leader.batch_due().into_iter().chain(fence).min()
+        leader.batch_due().into_iter().chain(fence).chain(self.hedge_due()).min()
+    }
+
+    /// When a thrifty leader stops waiting for its fastest follower alone, and sends to the other as well.
+    fn hedge_due(&self) -> Option<Instant> {
+        let settled = self.consensus.last_offered().max(self.consensus.committed());
+        Some(self.leader.as_ref()?.stopwatch.first_proposed_after(settled)? + HEDGE_DELAY)
+    }
+
+    /// Sends every follower the entries that a thrifty leader has kept from it.
+    pub fn send_deferred(&mut self) {
+        self.consensus.send_deferred();
     }
 
     /// Moves the places of the entries beyond those that it may keep in memory to the node's log.

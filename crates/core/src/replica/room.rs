@@ -277,6 +277,34 @@ mod tests {
     }
 
     #[test]
+    fn a_thrifty_leader_never_sends_only_to_a_follower_that_takes_no_entries() {
+        use MessageType::{MsgAppendResponse, MsgRequestVoteResponse, MsgTimeoutNow};
+        let message = |msg_type, term, index| Message { msg_type, term, index, ..Message::default() };
+        let recipients_of_a_proposal = |replica: &mut Replica| {
+            let index = replica.consensus.propose_thriftily(Bytes::new());
+            let has_entry = |message: &Message| message.entries.iter().any(|entry| entry.index == index);
+            let messages = replica.consensus.take_messages().filter(has_entry);
+            messages.map(|message| ReplicaId(message.to).node().0).collect::<Vec<_>>()
+        };
+        let (mut replica, mut host) = follower();
+        receive(&mut replica, &mut host, 1, message(MsgTimeoutNow, TERM, 0));
+        receive(&mut replica, &mut host, 1, message(MsgRequestVoteResponse, TERM + 1, 0));
+        for node in [1, 2] {
+            receive(&mut replica, &mut host, node, message(MsgAppendResponse, TERM + 1, 6));
+        }
+        assert_eq!(recipients_of_a_proposal(&mut replica), [1]);
+        replica.advance(&mut host, &mut NoLog);
+        replica.synced(Address(u64::MAX));
+
+        // The follower pauses, and only then confirms the entry that it was syncing.
+        let report =
+            Report { replica: founder(1).0, term: TERM + 1, takes_no_entries: true, ..Report::default() };
+        replica.follower_reported(NodeId(1), report, None, &mut host);
+        receive(&mut replica, &mut host, 1, message(MsgAppendResponse, TERM + 1, 7));
+        assert!(recipients_of_a_proposal(&mut replica).contains(&2));
+    }
+
+    #[test]
     fn a_leader_lets_a_follower_discard_only_what_the_other_follower_has() {
         let (mut replica, mut host) = follower();
         let from_leader = |msg_type, term, index| Message { msg_type, term, index, ..Message::default() };

@@ -34,7 +34,13 @@ pub struct Batch {
 
 impl LogBuffer {
     pub(crate) fn new(segment: SegmentId, number: u64, segment_bytes: u32) -> LogBuffer {
-        LogBuffer { segment_bytes, address: segment.at(0), number, bytes: vec![0; HEADER_BYTES], spare: Vec::new() }
+        LogBuffer {
+            segment_bytes,
+            address: segment.at(0),
+            number,
+            bytes: vec![0; HEADER_BYTES],
+            spare: Vec::new(),
+        }
     }
 
     /// How many bytes wait to be sealed.
