@@ -238,7 +238,7 @@ impl Broker {
             let Some(replica) = &mut self.replicas.all[shard.0 as usize] else { continue };
             let was_syncing = replica.is_syncing();
             replica.advance(&mut self.host, log);
-            self.has_chore[shard.0 as usize] = true;
+            self.has_chore[shard.0 as usize] = replica.begin_chore(&self.host);
             if replica.is_syncing() && !was_syncing {
                 self.syncing.push(shard);
             }

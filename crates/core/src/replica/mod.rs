@@ -20,7 +20,7 @@ use runnel_proto::{NodeId, ShardId};
 
 pub use recovery::Replay;
 
-use crate::config::Instant;
+use crate::config::{Instant, TICK};
 use crate::consensus::Consensus;
 use crate::counters::Counters;
 use crate::host::{Host, Load};
@@ -50,6 +50,10 @@ const GROWING_PAUSE: Duration = Duration::from_millis(1);
 /// How long a thrifty leader waits for one follower before it sends an entry to the other too. It is the most that
 /// a slow or dead follower adds to a message's wait, and about twice a usual commit on one network.
 const HEDGE_DELAY: Duration = Duration::from_millis(3);
+
+/// A follower on a busy node applies its entries when it has this many, or this many bytes, or after a tick.
+const APPLY_BATCH_ENTRIES: usize = 16;
+const APPLY_BATCH_BYTES: u64 = 32 << 10;
 
 pub struct Replica {
     pub shard: ShardId,
@@ -83,6 +87,8 @@ pub struct Replica {
     is_rebuilt: bool,
     /// That has been so at some time since the start.
     was_rebuilt: bool,
+    /// When the replica last had a [`Chore`].
+    chore_at: Instant,
 }
 
 /// Work on one shard's state that touches nothing else, so that any thread may do it: looking up the
@@ -129,6 +135,7 @@ impl Replica {
             members_known_at: 0,
             is_rebuilt: false,
             was_rebuilt: false,
+            chore_at: Instant::ZERO,
         };
         replica.is_rebuilt = replica.is_voter();
         replica.lose_leader(host);
@@ -326,6 +333,22 @@ impl Replica {
         let excess = self.consensus.last_index().saturating_sub(self.retained).min(self.state.saved_index());
         let block_entries = self.retained.clamp(BLOCK_ENTRIES.0, BLOCK_ENTRIES.1);
         self.consensus.log_mut().archive_through(excess, block_entries, log);
+    }
+
+    /// Whether the replica should have a [`Chore`] in this turn. No client waits for a follower to apply entries, so
+    /// on a busy node it lets a few gather: their records can then be fetched from memory side by side.
+    pub fn begin_chore(&mut self, host: &Host) -> bool {
+        let may_wait = host.is_busy
+            && self.vigil.has_leader()
+            && !self.consensus.leads()
+            && self.shard != ShardId::CONTROL
+            && host.now < self.chore_at + TICK
+            && self.state.pending_entries() < APPLY_BATCH_ENTRIES
+            && self.state.pending_bytes() < APPLY_BATCH_BYTES;
+        if !may_wait {
+            self.chore_at = host.now;
+        }
+        !may_wait
     }
 
     /// The part of its turn that no message waits for.

@@ -103,23 +103,35 @@ impl State {
         replaced
     }
 
-    /// Pins the records that the newest entries need.
+    /// Pins the records that the newest entries need. The lookups of all these entries are made together,
+    /// because the processor can then wait for many cache misses at once.
     pub fn prepare(&mut self) {
         let first = self.pending.len() - std::mem::take(&mut self.unprepared);
-        for Pending { header, data, slots, .. } in self.pending.range_mut(first..) {
-            let keys: Result<SmallVec<[Key; 16]>, _> = match header.membership {
-                true => Membership::decode(data).map(|_| SmallVec::new()),
-                false => {
-                    let commands = command::decode_entry(data).1;
-                    commands
-                        .filter_map(|command| command.and_then(|command| command.key()).transpose())
-                        .collect()
-                }
-            };
-            let Ok(keys) = keys else { return self.unreadable = Some(header.index) };
-            slots.reserve_exact(keys.len());
-            self.table.pin_all(&keys, slots);
+        let mut keys: SmallVec<[Key; 64]> = SmallVec::new();
+        let mut key_counts: SmallVec<[usize; 32]> = SmallVec::new();
+        for Pending { header, data, .. } in self.pending.range(first..) {
+            let before = keys.len();
+            if add_keys(header, data, &mut keys).is_err() {
+                self.unreadable = Some(header.index);
+                keys.truncate(before);
+                break;
+            }
+            key_counts.push(keys.len() - before);
         }
+        let mut slots: SmallVec<[SlotId; 64]> = SmallVec::with_capacity(keys.len());
+        self.table.pin_all(&keys, &mut slots);
+        drop(keys);
+        let mut rest = &slots[..];
+        for (entry, count) in self.pending.range_mut(first..).zip(key_counts) {
+            let (own, later) = rest.split_at(count);
+            entry.slots = SmallVec::from_slice(own);
+            rest = later;
+        }
+    }
+
+    /// How many entries have been appended and not applied.
+    pub fn pending_entries(&self) -> usize {
+        self.pending.len()
     }
 
     fn release(&mut self, entry: &Pending) {
@@ -197,4 +209,19 @@ impl State {
     pub fn saved_index(&self) -> u64 {
         self.saved_index
     }
+}
+
+/// Adds the name of each channel that an entry's commands change, and checks that the entry can be decoded.
+fn add_keys<'a>(
+    header: &EntryHeader,
+    data: &'a [u8],
+    keys: &mut impl Extend<Key<'a>>,
+) -> Result<(), Malformed> {
+    if header.membership {
+        return Membership::decode(data).map(drop);
+    }
+    for command in command::decode_entry(data).1 {
+        keys.extend(command?.key()?);
+    }
+    Ok(())
 }
