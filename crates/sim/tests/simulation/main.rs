@@ -20,6 +20,7 @@ mod seeds;
 mod streams;
 mod surges;
 mod syncs;
+mod thrifty;
 mod unread;
 mod witnesses;
 mod zones;

@@ -4,7 +4,7 @@ use proptest::prelude::*;
 use runnel_core::message::Address;
 use runnel_core::storage::{Checkpoint, Done, EntryHeader, Job, Log, Logged, Mark};
 use runnel_store::memory::Drive;
-use runnel_store::{Error, Opened};
+use runnel_store::{Error, Opened, Options};
 
 use crate::rig::{TINY, counter, random, run, tidy};
 
@@ -187,5 +187,45 @@ proptest! {
         }
         // An end that is cut off cleanly looks like an older disk, which only other nodes can tell.
         prop_assert!(recovered_batches(&drive, &written).is_none_or(|count| count >= written.checkpointed));
+    }
+}
+
+/// A segment of this size has room for all the zeros that follow a batch.
+const ROOMY: Options = Options { segment_bytes: 1 << 20, ..TINY };
+const ZEROS_BYTES: u64 = 512 << 10;
+
+#[test]
+fn the_log_recovers_from_a_torn_batch_that_zeros_follow() {
+    let mut torn = 0;
+    for seed in 0..100 {
+        let (drive, mut written, random) = (Drive::new(seed), Written::default(), &mut random(seed));
+        let mut opened = drive.open(ROOMY).unwrap();
+        written.write(&mut opened, random, 3).unwrap();
+        assert!(segments(&drive)[0].1 > ZEROS_BYTES, "no zeros lie ahead of the log");
+        // The next batch is written over the zeros, and the power fails before it is synced.
+        drive.fail_after(Some(1));
+        written.write(&mut opened, random, 1).unwrap_err();
+        drive.crash(&mut *random);
+
+        let mut opened = drive.open(ROOMY).unwrap();
+        torn += counter(&opened.store, "torn_tails");
+        let count = written.check(&opened);
+        assert!(count >= 3);
+        written.batches.truncate(count);
+        written.write(&mut opened, random, 3).unwrap();
+        drive.crash(&mut *random);
+        assert_eq!(written.check(&drive.open(ROOMY).unwrap()), count + 3);
+    }
+    assert!(torn > 0);
+}
+
+#[test]
+fn zeros_never_take_the_room_that_a_disk_must_keep_free() {
+    let options = Options { min_free_bytes: 256 << 10, ..ROOMY };
+    for capacity in [64 << 10, ZEROS_BYTES + (64 << 10)] {
+        let drive = Drive::new(0);
+        drive.set_capacity(capacity);
+        Written::default().write(&mut drive.open(options).unwrap(), &mut random(0), 3).unwrap();
+        assert!(segments(&drive)[0].1 < 64 << 10);
     }
 }
