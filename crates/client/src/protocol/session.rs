@@ -5,6 +5,7 @@
 //! The shard keeps no outcome for a follow, so one that waits holds nothing back.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Instant;
 
 use runnel_proto::limits::{MAX_AWAITED, RESERVED_OUTCOMES};
@@ -45,6 +46,8 @@ pub(super) struct Session {
     pub holds: Tokens,
     /// The holds that have not been reattached since the shard was opened, and wait for the leader's invitation.
     pub deferred: BTreeSet<HoldId>,
+    /// The hold that was last reattached in the background. The next leader's invitations go on behind it.
+    last_invited: Option<HoldId>,
     /// The holds whose credit is due.
     pub credits: VecDeque<Token>,
     /// Attaches that are past their deadline but may yet be answered, with a token to give back.
@@ -129,6 +132,16 @@ impl Session {
         self.unsent = CallNumber(0);
         self.follows.values_mut().for_each(|follow| follow.shorten_wait(now));
         self.id.replace(opened.session).is_some_and(|earlier| earlier != opened.session)
+    }
+
+    /// Picks the deferred hold to reattach for an invitation that names none. The holds take turns across changes of
+    /// leader. If each leader began with the first hold, a series of handovers would keep the last ones waiting.
+    pub fn next_deferred(&mut self) -> Option<HoldId> {
+        let later =
+            self.last_invited.and_then(|last| self.deferred.range((Excluded(last), Unbounded)).next());
+        let next = *later.or(self.deferred.first())?;
+        self.last_invited = Some(next);
+        Some(next)
     }
 
     pub fn close(&mut self) {

@@ -148,6 +148,22 @@ fn one_whose_news_the_old_leader_lost_is_told_in_the_background() {
 }
 
 #[test]
+fn the_background_reaches_every_hold_although_it_is_interrupted_again_and_again() {
+    play_crowded(Config { invited_tokens: 0, ..Config::default() }, |world, client, hold| {
+        world.stall_answers(client, A);
+        let rival = world.add_client();
+        world.attached(rival);
+        // Each connection lasts for a third of the idle holds at least, and never for all of them.
+        for _ in 0..4 {
+            world.break_connection(client, A);
+            world.unstall(client);
+            world.run_for(seconds(IDLE_HOLDS / 3 + 1));
+        }
+        assert_eq!(world.hold(hold).lost, Some(Code::Displaced));
+    });
+}
+
+#[test]
 fn a_pool_leaves_a_channel_alone_until_its_holder_has_been_invited() {
     // The leader has no room to remember the hold's name, so the hold comes last, long after `absence`.
     play_crowded(Config { invited_tokens: 0, ..Config::default() }, |world, client, hold| {

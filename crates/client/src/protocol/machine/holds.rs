@@ -197,7 +197,7 @@ impl Machine {
             }
         }
         for _ in 0..invite.others {
-            let Some(&id) = self.session(shard).deferred.first() else { break };
+            let Some(id) = self.session(shard).next_deferred() else { break };
             self.restart(now, id);
         }
         let report = wire::Deferred { shard: shard.0, holds: self.session(shard).deferred.len() as u32 };
