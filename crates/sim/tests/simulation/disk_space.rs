@@ -80,8 +80,13 @@ fn a_full_follower_takes_deletes_when_its_shard_cannot_do_without_it() {
             crowd.send(world, DISK / 2);
             world.kill(B);
             world.leave_free(C, RESERVE);
+            // C may reclaim so much that it is no longer nearly full, so the other program takes that room too.
+            crowd.watch.run_for(world, seconds(2));
+            world.leave_free(C, world.free_bytes(C).min(RESERVE));
+            let before = refusals(crowd);
             crowd.watch.run_for(world, seconds(20));
-            assert!(refusals(crowd) > 0);
+            assert!(!world.has_room(C));
+            assert!(refusals(crowd) > before);
             crowd.delete(world, 100);
             crowd.assert_all_serve(world);
         },
