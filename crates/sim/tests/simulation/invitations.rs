@@ -197,6 +197,33 @@ fn and_does_not_take_an_offer_from_before_the_holder_came_back() {
 }
 
 #[test]
+fn nor_an_offer_that_an_earlier_leader_made() {
+    play_crowded(Config { invited_tokens: 0, ..Config::default() }, |world, client, hold| {
+        let position = world.sent(client);
+        world.freeze(client);
+        world.kill(A);
+        world.run_until("B leads", seconds(10), |world| world.leader(SHARD) == Some(B));
+        let member = world.add_client();
+        let worker = world.join_pool(member, Terms::new("default", GROUP));
+        world.run_for(seconds(1));
+        for node in [A, B, C] {
+            world.stall_requests(member, node);
+        }
+        world.run_until("the channel is offered", seconds(5), |world| world.counter(B, "offers") > 0);
+        world.start(A);
+        world.await_whole();
+        world.kill(B);
+        world.run_until("another node leads", seconds(5), |world| world.leader(SHARD).is_some());
+        world.thaw(client);
+        world.run_for(seconds(1));
+        world.unstall(member);
+        world.run_for(seconds(IDLE_HOLDS + 5));
+        assert_eq!(world.worker(worker).loans, []);
+        world.committed(hold, position);
+    });
+}
+
+#[test]
 fn but_takes_it_from_a_holder_that_ignores_its_invitation() {
     play_crowded(Config { invited_tokens: 0, ..Config::default() }, |world, client, _| {
         world.sent(client);
