@@ -5,7 +5,7 @@ use std::io::Write;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use runnel_bench::cluster::disk;
@@ -231,11 +231,14 @@ async fn a_flood_of_calls_that_change_nothing_never_fills_what_is_left_of_a_disk
         until("sends are refused", async || client.send("unread", "more").await.is_err()).await;
 
         let name = names_in(&client, shard, "default", &"x".repeat(240)).next().unwrap();
-        let least_free = AtomicU64::new(u64::MAX);
+        let (least_free, logged_calls, began) = (AtomicU64::new(u64::MAX), AtomicU64::new(0), Instant::now());
         let flood = async |_| {
             let attacker = cluster.client().await.with_deadline(Duration::from_secs(1));
             throughout(Duration::from_secs(10), async || {
-                join_all((0..5_000).map(|_| attacker.delete(name.as_str(), true))).await;
+                let outcomes = join_all((0..5_000).map(|_| attacker.delete(name.as_str(), true))).await;
+                let failures = outcomes.iter().filter_map(|outcome| outcome.as_ref().err());
+                let logged = failures.filter(|failure| failure.code() == Code::NoSuchChannel).count();
+                logged_calls.fetch_add(logged as u64, Relaxed);
                 least_free.fetch_min(free_bytes(&cluster, node), Relaxed);
             })
             .await;
@@ -246,6 +249,16 @@ async fn a_flood_of_calls_that_change_nothing_never_fills_what_is_left_of_a_disk
             hold.commit(sent[0]).await.is_ok()
         });
         tokio::join!(join_all((0..4).map(flood)), operator);
+
+        // A busy machine may be too slow to fill the disk even with no limit, so check the limit itself too. A
+        // node's shards may together log about 4% of its room in a second, and each has an equal share.
+        let shard_count = cluster.status(node).await.replicas.len() as u64;
+        let allowed = LEFT_BYTES / 20 / shard_count * (began.elapsed().as_secs() + 1);
+        let logged = logged_calls.into_inner() * name.len() as u64;
+        assert!(
+            (1..=allowed).contains(&logged),
+            "the flood logged {logged} bytes of names, and may log {allowed}"
+        );
         let least_free = least_free.into_inner();
         assert!(least_free > LEFT_BYTES / 3, "only {least_free} bytes were left");
     })
