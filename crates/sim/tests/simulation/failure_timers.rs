@@ -69,14 +69,18 @@ fn a_killed_leader_is_replaced_at_once_whichever_follower_has_the_longer_log() {
 
 #[test]
 fn an_attach_waits_only_for_what_is_left_of_a_killed_leaders_lease() {
-    play(3, |world, client| {
-        // Halfway between two heartbeats, the lease comes from the send alone.
-        world.run_for(millis(1_050 - world.now().as_millis() as u64 % 100));
-        world.sent(client);
-        world.kill(A);
-        let wait = time_taken(world, |world| world.attached(client));
-        assert!(wait > SHORTEST_LEASE && wait < SHORTEST_LEASE + 2 * ELECTION, "{wait:?}");
-    });
+    // The leader dies at once, or some milliseconds after a heartbeat. Between two, the lease comes from the send alone.
+    for phase in [None, Some(0), Some(25), Some(50), Some(75), Some(95)] {
+        play(3, |world, client| {
+            if let Some(phase) = phase {
+                world.run_for(millis(1_000 + phase - world.now().as_millis() as u64 % 100));
+            }
+            world.sent(client);
+            world.kill(A);
+            let wait = time_taken(world, |world| world.attached(client));
+            assert!(wait > SHORTEST_LEASE && wait < SHORTEST_LEASE + 2 * ELECTION, "{wait:?} at {phase:?}");
+        });
+    }
 }
 
 #[test]
