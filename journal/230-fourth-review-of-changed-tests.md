@@ -13,8 +13,11 @@ guarantee. The question for each was whether it is as strict as before, or tests
 | The listing rule in `ending.rs` (`d70d80b`) | Suspended names had to be listed, but the rule ignored an entry's `exists`. An expired channel could be listed as existing. | The entry's `exists` must agree with `inspect`. |
 | The checker's suspensions (`d70d80b`) | A holder's resume was ignored beside an operator's suspension, even if it was answered ok and the suspension went on. | An ok resume shows that the suspension is over. |
 | The audit's "inspect shows the resume time" (`d70d80b`) | An operator's suspension raised the upper bound even after it had been resumed. | It no longer counts then. |
+| `reserve::a_flood_of_calls…` | With its fix removed it passed three times of three on a busy machine. It only asked whether the disk filled in 10 s, which depends on the flood's speed. | It also bounds what the shard logs, at about 7 MB of names. The shard logged 0.4 MB with the fix, and 263 MB without. It rightly kills the other follower, since one full follower no longer stops a shard. |
+| `failure_timers::an_attach_waits_only…` (`45d25b6`) | The leader's death was moved to one phase of the heartbeat. | It dies at the original moment and at five phases, under the same limits. |
+| `disk_space::a_node_that_returns_with_little_room…` (`2f748ec`) | It was sharpened for one shard, and lost the case of three. | Both cases run. |
 
-The checker's two new stories fail with its old rules. All the stricter rules pass on the drawn seeds and the scripts.
+The checker's two new stories fail with its old rules. All the stricter rules pass on the drawn seeds and the scripts. The review covers the commits up to `fc8d705`.
 
 ## As strict as before, or stricter
 
@@ -22,7 +25,7 @@ The checker's two new stories fail with its old rules. All the stricter rules pa
 |---|---|
 | `sim/src/rest.rs`, `chaos`, `chaos-short`, `neighbours` | Restored exactly: each is the inverse of the commit that eased it. `neighbours` has not been run at full size since. |
 | The generator's timing of a frozen agent's attach | It leaves out only the time for which that agent itself was frozen. |
-| `witness_model::a_dead_node_that_returns…` | Stricter. The three added rounds come after all the old steps, and the invariant is checked at each step. |
+| `witness_model::a_dead_node_that_returns…` | Stricter. The three added rounds come after all the old steps, and its mutant now fails it. |
 | `witness_model::no_disk_that_lacks…` | The same seeds, sizes, phrases and thresholds. Excuses have a second test. |
 | `live_reads::readers_that_stop…` | The test was wrong. It still requires all 2,000 messages in order and once each. |
 | `all_replicas_lose_power…`, `five_nodes_that_all_lost_power…` | Stricter, since unsynced writes are now discarded. They run only on Linux. |
@@ -38,7 +41,12 @@ The checker's two new stories fail with its old rules. All the stricter rules pa
 | The checker's random broker and world | They follow the new rules, and plant one more bug. |
 | The audit's `members` act | Stricter: status must name the shards that it used to skip. |
 | The simulator's `Setup::draw`, `nemesis.rs` and seed ranges | No seed or fault was removed. Half of the seeds excuse witnesses sooner. |
-| `found_in_moves::a_single_node_commits_nothing_alone…` | The test was wrong: it took any new entry for the promotion. Its assertions are unchanged. |
+| `found_in_moves::a_single_node_commits_nothing_alone…` | The test was wrong: it took any new entry for the promotion. Its assertions are unchanged, and its mutant still fails it. |
+| The simulator's restart timer (`ba338c1`) | The simulator was wrong: a stale timer started a node that an outage had taken down. No rule changed. |
+| `a_killed_leader_is_replaced_at_once…`, `a_move_that_stops_fitting…` | Stricter: more cases, and a check four times a second. |
+| The two scripts for long leases | Rewritten so that another leader must be elected within the lease. The world still asserts that leases and fences do not overlap. |
+| The audit's `lose_control`, and its new acts | More kills and more rules. No old act excuses a promise that it had to exercise. |
+| The unit tests of `lane.rs`, `room.rs` and `waiting.rs` | Only types changed, or cases were added. |
 
 ## Tests of behaviour that was replaced
 
@@ -51,7 +59,7 @@ The checker's two new stories fail with its old rules. All the stricter rules pa
 | `one_wrong_clock_moves_nothing…` | It requires the move after ten minutes, and none before. |
 | `pods.rs`, and benchmark scenarios that add nodes | They use `cluster init`. So `chaos` no longer has a founder with `--peers`, which `refounding` and the audit still cover. |
 | The simulator's `is_whole` and `can_be_found_out` | They follow the documented limits of an excuse. After a `vouch` that ends one, the simulator spares that node every copy with an excuse, which is a little more than the documents do. |
-| `found_here::a_followers_disk_hangs_while_it_is_nearly_full` | One full follower no longer refuses sends, so it fills two. |
+| `found_here::a_followers_disk_hangs_while_it_is_nearly_full` | One full follower no longer refuses sends, so it fills two. Its mutant still fails it. |
 
 ## Guarantees that are narrower than at `04d0cee`
 
@@ -64,3 +72,4 @@ The checker's two new stories fail with its old rules. All the stricter rules pa
 | A node stops confirming writes if its remaining witnesses fail before an excuse has ended. | The same. |
 | A displaced holder whose notice was lost in a failover is told only when its turn to reattach comes. | Idle holds come back gradually. Its late calls still change nothing. |
 | With one replica down and another full and far behind, a shard takes no calls at all. Commits and deletes used to go on. | A full follower now pauses, so that it cannot stop a majority that has room. Promise 11 requires two replicas with room. |
+| Resume times were kept to within 400 ms and the clocks' error. A crowd that resumes at once now takes turns, at 40,000 holds a second. | Live messages go first. Nothing resumes early. |

@@ -182,4 +182,4 @@ When you add an entry, add one line for it under its subject.
 - [139](139-third-review-of-changed-tests.md) The third review of changed tests, and an attack on the rule that a cluster bootstraps only once.
 - [185](185-three-fault-tests-restored.md) Three fault tests that had been made easier are restored, and an overloaded node now serves its operator.
 - [186](186-an-event-that-ran-on.md) A test of live readers failed because it assumed where an event ends.
-- [230](230-fourth-review-of-changed-tests.md) The fourth review of changed tests, which made six checks strict again and closed a hole in TypeScript's pipelined sends.
+- [230](230-fourth-review-of-changed-tests.md) The fourth review of changed tests, which made eight checks strict again and closed a hole in TypeScript's pipelined sends.

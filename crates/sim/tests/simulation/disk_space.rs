@@ -261,6 +261,22 @@ fn a_node_that_returns_with_little_room_does_not_take_a_backlog_that_would_fill_
     );
 }
 
+#[test]
+fn a_node_that_returns_with_little_room_does_not_fill_its_disk_with_the_backlogs_of_several_shards() {
+    play_crowded(
+        (3, 3),
+        |it| it,
+        |world, crowd| {
+            world.kill(C);
+            crowd.send(world, DISK / 2);
+            world.leave_free(C, 3 * RESERVE);
+            world.start(C);
+            crowd.watch.run_for(world, seconds(20));
+            assert!(world.free_bytes(C) > RESERVE / 2 && world.counter(C, "replicas_without_room") > 0);
+        },
+    );
+}
+
 /// A leader keeps the data of its last 2 MiB of entries in memory, and here the places of only 64 entries.
 #[test]
 fn a_node_that_was_long_away_catches_up_from_the_log_that_is_still_on_disk() {
