@@ -87,6 +87,8 @@ fn a_full_follower_takes_deletes_when_its_shard_cannot_do_without_it() {
             crowd.watch.run_for(world, seconds(20));
             assert!(!world.has_room(C));
             assert!(refusals(crowd) > before);
+            // The deletes must need the reserve, so nothing that C has reclaimed since is left to it.
+            world.leave_free(C, world.free_bytes(C).min(RESERVE));
             crowd.delete(world, 100);
             crowd.assert_all_serve(world);
         },
