@@ -17,7 +17,7 @@ guarantee. The question for each was whether it is as strict as before, or tests
 | `failure_timers::an_attach_waits_only…` (`45d25b6`) | The leader's death was moved to one phase of the heartbeat. | It dies at the original moment and at five phases, under the same limits. |
 | `disk_space::a_node_that_returns_with_little_room…` (`2f748ec`) | It was sharpened for one shard, and lost the case of three. | Both cases run. |
 
-The checker's two new stories fail with its old rules. All the stricter rules pass on the drawn seeds and the scripts. The review covers the commits up to `fc8d705`.
+The checker's two new stories fail with its old rules. All the stricter rules pass on the drawn seeds and the scripts. The review covers the commits up to `fd7dbb7`.
 
 ## As strict as before, or stricter
 
@@ -46,6 +46,8 @@ The checker's two new stories fail with its old rules. All the stricter rules pa
 | `a_killed_leader_is_replaced_at_once…`, `a_move_that_stops_fitting…` | Stricter: more cases, and a check four times a second. |
 | The two scripts for long leases | Rewritten so that another leader must be elected within the lease. The world still asserts that leases and fences do not overlap. |
 | The audit's `lose_control`, and its new acts | More kills and more rules. No old act excuses a promise that it had to exercise. |
+| `disk_space::a_full_follower_takes_deletes…` | The test was wrong: the follower could reclaim its way out of being full. The disk now stays full, and the script asserts that. |
+| The mutants of the ration and of an earlier leader's offer | They now name deterministic tests. The tests that they named before remain. |
 | The unit tests of `lane.rs`, `room.rs` and `waiting.rs` | Only types changed, or cases were added. |
 
 ## Tests of behaviour that was replaced
@@ -73,3 +75,4 @@ The checker's two new stories fail with its old rules. All the stricter rules pa
 | A displaced holder whose notice was lost in a failover is told only when its turn to reattach comes. | Idle holds come back gradually. Its late calls still change nothing. |
 | With one replica down and another full and far behind, a shard takes no calls at all. Commits and deletes used to go on. | A full follower now pauses, so that it cannot stop a majority that has room. Promise 11 requires two replicas with room. |
 | Resume times were kept to within 400 ms and the clocks' error. A crowd that resumes at once now takes turns, at 40,000 holds a second. | Live messages go first. Nothing resumes early. |
+| The third replica got each entry at once. At light load it may now be 100 ms behind. | Promise 1 counts two copies. |
