@@ -2,10 +2,7 @@
 //! no longer needs the log before it.
 //!
 //! One is started by the log's growth, so replay is bounded however long the node has run. The
-//! shards' changes are collected one shard a turn, so that no turn is long. A busy node also pauses
-//! between two shards, because a message passes through several turns, and would otherwise be delayed in each.
-
-use std::time::Duration;
+//! shards' changes are collected one shard a turn, so that no turn is long.
 
 use super::Broker;
 use super::tally::{Tallied, Tally};
@@ -15,9 +12,6 @@ use crate::message::Address;
 use crate::notes::{Note, Witnessed};
 use crate::replica::Replica;
 use crate::storage::{Checkpoint, Job, Log, RoomWanted};
-
-/// How long a busy node waits between collecting two shards' changes, each of which takes about half a millisecond.
-const COLLECTION_PAUSE: Duration = Duration::from_millis(8);
 
 #[derive(Default)]
 enum Phase {
@@ -31,8 +25,6 @@ enum Phase {
 #[derive(Default)]
 pub struct Checkpoints {
     phase: Phase,
-    /// When the next shard's changes may be collected.
-    collect_at: Instant,
     /// When the last one began, where in the log, and after how much work.
     began: (Instant, Address, u64),
     /// By how many parts in a hundred the next one comes early. A shard's replicas see the same traffic,
@@ -45,9 +37,8 @@ pub struct Checkpoints {
 }
 
 impl Checkpoints {
-    /// When the next shard's changes must be collected, if a checkpoint is collecting.
-    pub fn collection_due(&self) -> Option<Instant> {
-        matches!(self.phase, Phase::Collecting(..)).then_some(self.collect_at)
+    pub fn is_collecting(&self) -> bool {
+        matches!(self.phase, Phase::Collecting(..))
     }
 
     /// The work since the last one began, in bytes of log.
@@ -65,14 +56,7 @@ impl Broker {
     pub(super) fn continue_checkpoint(&mut self, log: &mut Tallied<impl Log>) {
         match std::mem::take(&mut self.checkpoints.phase) {
             Phase::Idle if self.is_checkpoint_due(log.tally) => self.begin_checkpoint(log),
-            Phase::Collecting(checkpoint, next, stale) if self.host.now >= self.checkpoints.collect_at => {
-                // The pauses end long before the next checkpoint is due, so they never make checkpoints fall behind.
-                let work = self.checkpoints.work_since(log.tally, &self.host.counters);
-                if self.host.is_busy && work < self.host.config.checkpoint_bytes / 4 {
-                    self.checkpoints.collect_at = self.host.now + COLLECTION_PAUSE;
-                }
-                self.collect(checkpoint, next, stale, log)
-            }
+            Phase::Collecting(checkpoint, next, stale) => self.collect(checkpoint, next, stale, log),
             phase => self.checkpoints.phase = phase,
         }
     }

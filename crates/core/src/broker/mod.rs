@@ -370,13 +370,14 @@ impl Broker {
 
     /// When the next turn must begin, if nothing happens before.
     pub fn next_turn_at(&self) -> Instant {
-        let has_work = !self.replicas.touched.is_empty() || self.host.clients.may_have_turns();
+        let has_work = self.checkpoints.is_collecting()
+            || !self.replicas.touched.is_empty()
+            || self.host.clients.may_have_turns();
         if self.host.health.serving && has_work {
             return self.host.now;
         }
         let Host { urgent_lane, background_lane, clients, .. } = &self.host;
-        let collection = self.checkpoints.collection_due().map(|at| at.max(self.host.now));
-        let lanes = [urgent_lane.due_at(), background_lane.due_at(), clients.resumed_due_at(), collection];
+        let lanes = [urgent_lane.due_at(), background_lane.due_at(), clients.resumed_due_at()];
         let paced = lanes.into_iter().flatten().filter(|_| self.host.health.serving);
         self.lingering.values().copied().chain(paced).fold(self.ticks.next_at(), Instant::min)
     }

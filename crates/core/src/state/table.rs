@@ -109,9 +109,6 @@ pub struct Table {
     free: Vec<SlotId>,
     dirty: Vec<SlotId>,
     saving: Vec<SlotId>,
-    /// Slots whose checkpoint is durable, but which still have the flag [`SAVING`]. Clearing all at once
-    /// would hold up the engine for milliseconds, so the flags are cleared beside other work.
-    saved: Vec<SlotId>,
     wanted: Records,
     hand: usize,
     /// Steps that the hand is behind the time.
@@ -351,7 +348,6 @@ impl Table {
     /// Copies what has changed. It stays in the table until [`Table::saved`].
     pub fn begin_saving(&mut self) -> (Records, Vec<Unread>) {
         assert!(self.saving.is_empty(), "one checkpoint runs at a time");
-        self.clear_saved(usize::MAX);
         self.saving = std::mem::take(&mut self.dirty);
         let (mut records, mut unread) = (Records::default(), Vec::new());
         for (at, id) in self.saving.iter().enumerate() {
@@ -374,24 +370,13 @@ impl Table {
     }
 
     pub fn saved(&mut self) {
-        self.saved.append(&mut self.saving);
-        self.saving = Vec::new();
-        self.clear_saved(WARM_AT_ONCE);
-    }
-
-    /// Lets up to `most` of the slots that have been saved be evicted again.
-    fn clear_saved(&mut self, most: usize) {
-        for id in self.saved.drain(self.saved.len().saturating_sub(most)..) {
+        for id in std::mem::take(&mut self.saving) {
             self.slots[id.0 as usize].flags &= !SAVING;
-        }
-        if self.saved.is_empty() {
-            self.saved = Vec::new();
         }
     }
 
     /// Moves the clock hand on in proportion to the work just done. Says how many slots went.
     pub fn sweep(&mut self, commands: usize) -> u64 {
-        self.clear_saved(4 * commands);
         let is_pressed = self.eviction.over_budget || self.eviction.unheld_over_budget;
         self.move_hand(commands * if is_pressed { 8 } else { 1 })
     }
@@ -399,7 +384,6 @@ impl Table {
     /// Moves it on by a beat's share of a round, so that a shard that has fallen quiet gives its memory
     /// back too. A round takes as long as a slot may lie unused. Says how many slots went.
     pub fn age(&mut self) -> u64 {
-        self.clear_saved(STRIDE);
         let beats = usize::from(self.eviction.age.max(1)) * (1_000 / BEAT.as_millis() as usize);
         self.owed += self.slots.len().div_ceil(beats);
         if self.owed < STRIDE.min(self.slots.len()) {
