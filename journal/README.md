@@ -63,6 +63,10 @@ When you add an entry, add one line for it under its subject.
 - [061](061-beyond-one-engine-thread.md) Which work moved from the event loop to other threads, and what each move gained.
 - [063](063-few-peers-or-scattered.md) A shard's replicas are neighbours on a ring, so that each node has few peers.
 - [064](064-gathering.md) A batching delay that grows with the load, and what it trades between latency and CPU.
+- [192](192-when-the-engine-sleeps.md) The engine no longer sleeps to batch work, unless it has to wait for a core.
+- [193](193-zeros-ahead-of-the-log.md) The log is written ahead with zeros again, in small pieces, which halves the time of a sync.
+- [194](194-a-thrifty-leader.md) At light load a leader sends an entry at once to only one follower.
+- [195](195-the-tail-of-dense.md) Three attempts on the tail latency of `dense`, and what is left to try.
 - [071](071-a-backlog-through-a-small-window.md) Why a backlog drained slowly through a small flow-control window.
 - [078](078-the-soak-and-its-host.md) The CPU steps in the soak test came from the virtual machine's host.
 - [086](086-direct-or-relayed.md) Clients connect directly to shard leaders, because relaying would take more packets.
