@@ -58,7 +58,6 @@ async function receive(client, { channel }) {
   }
 }
 
-// A refusal that nobody has looked at stops its channel for the client's timeout, so that must outlast a round.
 const client = await connect(process.argv[2], { timeout: PATIENCE_MS });
 for await (const line of createInterface({ input: process.stdin })) {
   const order = JSON.parse(line);
