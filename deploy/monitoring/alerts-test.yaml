@@ -61,7 +61,7 @@ tests:
         eval_time: 1m
         exp_alerts:
           - exp_labels: { severity: critical, instance: a }
-            exp_annotations: { summary: "a is out of disk, so its shards refuse sends" }
+            exp_annotations: { summary: "a is out of disk, so its shards have lost a replica or refuse sends" }
 
   - name: a filling disk is told early
     interval: 1m
