@@ -24,6 +24,7 @@ use crate::disk::Disk;
 use crate::door::{Admitted, Door};
 use crate::membership::Membership;
 use crate::network::{Dialled, Network};
+use crate::pace::Pace;
 use crate::sentry::{Finding, Sentry};
 use crate::uptime::MonotonicClock;
 use crate::{Config, Error, Vitals};
@@ -131,7 +132,7 @@ impl Engine<'_> {
     fn run(mut self, membership: &mut Membership, vitals: &Vitals, stop: &AtomicBool) -> Result<(), Error> {
         let (mut events, crew) = (Events::with_capacity(1_024), Crew::start()?);
         let mut housekeeping_due = Instant::now();
-        let mailbox = self.mailbox.clone();
+        let (mailbox, mut pace) = (self.mailbox.clone(), Pace::new());
         let report_dial = move |dialled| mailbox.post(News::Dialled(dialled));
         loop {
             let idle = if self.network.has_input() {
@@ -139,11 +140,16 @@ impl Engine<'_> {
             } else {
                 self.broker.next_turn_at().saturating_sub(self.network.elapsed())
             };
+            if !idle.is_zero() {
+                pace.gather();
+            }
+            let idle = idle.min(self.broker.next_turn_at().saturating_sub(self.network.elapsed()));
             match self.poll.poll(&mut events, Some(idle)) {
                 Err(error) if error.kind() == ErrorKind::Interrupted => continue,
                 result => result?,
             }
             let now = self.network.tell_time(&mut self.broker);
+            pace.turn_begins(now);
 
             self.take_input(&events)?;
             // After a pause within the turn, connections would seem silent that have only not been looked at.
@@ -161,7 +167,7 @@ impl Engine<'_> {
                 }
             })?;
             self.network.write_to_nodes(&mut self.broker, &report_dial);
-            self.network.write_to_clients(&mut self.broker);
+            self.network.write_to_clients(&mut self.broker, pace.has_spare_cores());
             self.broker.do_chores(|chores| crew.run(chores));
             std::iter::from_fn(|| self.broker.poll_job()).for_each(|job| self.disk.run(job));
             self.disk.wake(self.broker.is_busy());

@@ -20,6 +20,7 @@ mod log_queue;
 mod membership;
 mod network;
 mod overload;
+mod pace;
 mod queue;
 mod scribes;
 mod sentry;

@@ -387,7 +387,7 @@ impl Network {
         address.and_then(Result::ok).map_or("?".into(), |address| address.ip().to_string())
     }
 
-    pub fn write_to_clients(&mut self, broker: &mut Broker) {
+    pub fn write_to_clients(&mut self, broker: &mut Broker, has_spare_cores: bool) {
         let mut outlets = Vec::new();
         while let Some((id, bytes, is_last)) = broker.poll_client() {
             let key = (id.0 & ((1 << KEY_BITS) - 1)) as usize;
@@ -406,7 +406,7 @@ impl Network {
                 broker.handle_disconnected(id);
             }
         }
-        self.scribes.flush(outlets);
+        self.scribes.flush(outlets, has_spare_cores);
     }
 
     fn send(&mut self, key: usize, bytes: Vec<u8>, broker: &mut Broker) {

@@ -32,10 +32,11 @@ impl Scribes {
         Ok(scribes)
     }
 
-    /// Has the outlets flushed, now or in a moment.
-    pub fn flush(&self, mut outlets: Vec<Arc<Outlet>>) {
-        // Threads that are behind are short of cores, and the engine must not run ahead of them.
-        if outlets.len() < WORTH_A_THREAD || self.0.waiting() > 4 * THREADS {
+    /// Has the outlets flushed, now or in a moment. Without a spare core, another thread would only add its
+    /// own wait for one, so the calling thread writes.
+    pub fn flush(&self, mut outlets: Vec<Arc<Outlet>>, has_spare_cores: bool) {
+        // Threads that are behind are short of cores too, and the engine must not run ahead of them.
+        if !has_spare_cores || outlets.len() < WORTH_A_THREAD || self.0.waiting() > 4 * THREADS {
             return flush(outlets);
         }
         for shares in (1..=outlets.len().div_ceil(SHARE)).rev() {

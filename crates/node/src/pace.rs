@@ -1,0 +1,72 @@
+//! Spaces out the iterations of an engine that has to wait for a core.
+//!
+//! An iteration costs a wake-up, some packets and a sync, however little they carry. While cores are idle that
+//! cost does no harm, and the engine never sleeps. When the kernel reports that the engine spends much of its
+//! time waiting to run, the engine sleeps between iterations, so that fewer of them do the same work.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::time::{Duration, Instant};
+
+const LONGEST_INTERVAL: Duration = Duration::from_millis(4);
+const ADJUSTMENT_PERIOD: Duration = Duration::from_millis(100);
+const ADJUSTMENT_STEP: Duration = Duration::from_micros(250);
+/// The interval grows while the engine waits for a core for more than this share of the time.
+const TOLERATED_WAIT_SHARE: f64 = 0.1;
+
+pub struct Pace {
+    iteration_began: Instant,
+    interval: Duration,
+    /// The kernel's scheduling statistics for this thread. Without them the engine never sleeps.
+    statistics: Option<File>,
+    adjusted_at: Instant,
+    waited_at_adjustment: Duration,
+}
+
+impl Pace {
+    pub fn new() -> Pace {
+        Pace {
+            iteration_began: Instant::now(),
+            interval: Duration::ZERO,
+            statistics: File::open("/proc/thread-self/schedstat").ok(),
+            adjusted_at: Instant::now(),
+            waited_at_adjustment: Duration::ZERO,
+        }
+    }
+
+    pub fn turn_begins(&mut self, now: Instant) {
+        self.iteration_began = now;
+        let period = now - self.adjusted_at;
+        if period >= ADJUSTMENT_PERIOD
+            && let Some(waited) = self.time_waited_for_a_core()
+        {
+            let share = (waited - self.waited_at_adjustment).as_secs_f64() / period.as_secs_f64();
+            self.interval = if share > TOLERATED_WAIT_SHARE {
+                (self.interval + ADJUSTMENT_STEP).min(LONGEST_INTERVAL)
+            } else {
+                self.interval.saturating_sub(ADJUSTMENT_STEP)
+            };
+            self.adjusted_at = now;
+            self.waited_at_adjustment = waited;
+        }
+    }
+
+    fn time_waited_for_a_core(&self) -> Option<Duration> {
+        let mut line = [0; 128];
+        let length = self.statistics.as_ref()?.read_at(&mut line, 0).ok()?;
+        let nanoseconds = str::from_utf8(&line[..length]).ok()?.split(' ').nth(1)?.parse().ok()?;
+        Some(Duration::from_nanos(nanoseconds))
+    }
+
+    /// Whether the engine has lately got a core about as soon as it wanted one.
+    pub fn has_spare_cores(&self) -> bool {
+        self.interval < LONGEST_INTERVAL / 2
+    }
+
+    /// Sleeps for what is left of the interval. Sockets that fill meanwhile wake nobody.
+    pub fn gather(&self) {
+        if let Some(rest) = self.interval.checked_sub(self.iteration_began.elapsed()) {
+            std::thread::sleep(rest);
+        }
+    }
+}
