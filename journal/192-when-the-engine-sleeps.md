@@ -48,3 +48,19 @@ and the new generator's finer timer accounts for up to 0.8 ms of the gain ([189]
 | `tidewell` CPU for a message | 202, 190, 189 µs | 258, 257, 260 µs | |
 
 In one run of 20 s each, `frugal` had a worst-window p99 of 92 ms against a target of 25, and `streaming` had 47 ms against 15.
+
+## Against never sleeping
+
+An engine that is short of cores batches by itself, so we also built one that never sleeps (`aa796c4`). It ran alternately with `7978aac`
+on the quiet machine.
+
+| | Sleeps while it waits for a core | Never sleeps |
+|---|---|---|
+| `tidewell` p50, 45 s | 5.7, 4.8 ms | 4.2, 4.1 ms |
+| `tidewell` worst-window p99 | 13.9, 9.8 ms | 12.0, 10.2 ms |
+| `tidewell` CPU for a message | 257, 260 µs | 285, 285 µs |
+| `frugal` p50, one run of 20 s | 17.0 ms | 22.4 ms |
+| `frugal` worst-window p99 | 56 ms | 121 ms |
+
+We kept the sleep, because it halves the tail where cores are full. But it also acts in `tidewell`, which has cores to spare, and costs
+about 1 ms there. The threshold of a tenth was a guess, and a higher one may get both results.
