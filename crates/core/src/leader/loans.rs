@@ -98,7 +98,9 @@ impl Loans {
 
 impl Leading<'_> {
     pub(super) fn recall_overruns(&mut self) {
-        let unapplied_since = self.leader.in_flight.front().map(|(_, since)| *since);
+        let oldest_uncommitted = self.leader.in_flight.front().map(|&(index, _)| index);
+        let unapplied_since =
+            oldest_uncommitted.and_then(|index| self.leader.stopwatch.first_proposed_after(index - 1));
         // After a pause, the commits that would renew them may only be waiting to be read.
         while self.host.now >= self.host.dazed_until
             && let Some(id) = self.leader.holds.loans.next_overrun(self.host.now, unapplied_since)
