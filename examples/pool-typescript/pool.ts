@@ -2,7 +2,7 @@
 //
 // With a cluster running, in this folder: npm install && npm start
 
-import { connect } from "runnel";
+import { connect } from "runnel-client";
 
 const JOBS = { ada: 6, bo: 2, cy: 3 };
 const MS_BETWEEN_JOBS = 500;
