@@ -17,7 +17,7 @@ pub struct Era {
     /// The end of the era that is remembered before this one. For the present era, that is when it began.
     #[prost(uint64, tag = "1")]
     pub from: LogTime,
-    /// The settings.
+    /// The settings. Once the era has ended, its groups have only their ids, which is all that a record knows them by.
     #[prost(message, required, tag = "2")]
     pub topic: Topic,
     /// How many earlier eras have been forgotten. With its place, that is the number that records know it by.
@@ -75,6 +75,8 @@ impl Eras {
     pub fn change(&mut self, topic: &Topic, now: LogTime) {
         let old = self.topic();
         if (old.idle, old.history, &old.groups) != (topic.idle, topic.history, &topic.groups) {
+            let ended = self.all.last_mut().expect("a topic has an era");
+            ended.topic.groups.iter_mut().for_each(|group| group.name = Default::default());
             self.all.push(Era { from: now, topic: topic.clone(), forgotten: self.present().forgotten });
             self.forget_outdone();
         } else if let Some(present) = self.all.last_mut() {
@@ -100,10 +102,30 @@ impl Eras {
         };
         let adds_no_group = |&later: &usize| {
             let before = &self.all[later - 1].topic.groups;
-            self.all[later].topic.groups.iter().all(|group| before.contains(group))
+            self.all[later].topic.groups.iter().all(|group| before.iter().any(|old| old.id == group.id))
         };
         let (idle, history) = reach(at);
         let mut later = (at + 1..self.all.len() - 1).take_while(adds_no_group).map(reach);
         later.any(|later| later.0 >= idle && later.1 >= history)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use prost::Message;
+    use runnel_proto::wire::Group;
+
+    use super::*;
+
+    #[test]
+    fn an_era_that_has_ended_does_not_keep_the_names_of_its_groups() {
+        let topic = |change: u32| {
+            let groups = (1..30).chain([30 + change]).map(|id| Group { id, name: "x".repeat(255) });
+            Topic { groups: groups.collect(), ..Topic::default() }
+        };
+        let mut eras = Eras::new(topic(0), 0);
+        (1..=600).for_each(|change| eras.change(&topic(change), change.into()));
+        assert_eq!((eras.all.len(), eras.topic()), (601, &topic(600)));
+        assert!(eras.encoded_len() < 600 * 200, "{} bytes", eras.encoded_len());
     }
 }

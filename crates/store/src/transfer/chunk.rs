@@ -2,7 +2,8 @@
 //!
 //! ```text
 //! chunk  crc32 (4, little-endian) | transfer | number | item*
-//! item   0 | summary                    first of all
+//! item   5 | piece of the summary       first of all, if the summary is larger than a chunk
+//!        0 | summary, or its last piece
 //!        1 | session | outcomes
 //!        2 | topic | name | record
 //!        3 | seq | message              of the last record, which may be in an earlier chunk
@@ -17,6 +18,7 @@ use runnel_core::ids::{SessionId, TopicId};
 /// See the module.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Item<'a> {
+    SummaryPiece(&'a [u8]),
     Summary(&'a [u8]),
     Session(SessionId, &'a [u8]),
     Record(Key<'a>, &'a [u8]),
@@ -59,6 +61,10 @@ impl ChunkWriter {
                 out.string(message);
             }
             Item::End => out.push(4),
+            Item::SummaryPiece(piece) => {
+                out.push(5);
+                out.string(piece);
+            }
         }
     }
 
@@ -101,6 +107,7 @@ impl<'a> Chunk<'a> {
             ),
             3 => Item::Message(reader.number()?, reader.string()?),
             4 if reader.is_empty() => Item::End,
+            5 => Item::SummaryPiece(reader.string()?),
             _ => return Err(Malformed),
         }))
     }
@@ -129,6 +136,7 @@ mod tests {
             transfer: u64, number: u64, topic: u32, name: Vec<u8>, bytes: Vec<u8>, bit: prop::sample::Index,
         ) {
             let items = [
+                Item::SummaryPiece(&bytes),
                 Item::Summary(&bytes),
                 Item::Session(SessionId(number), &bytes),
                 Item::Record(Key { topic: TopicId(topic), name: &name }, &bytes),

@@ -135,6 +135,9 @@ struct Source {
     summary: Arc<Summary>,
     index: Arc<dyn Snapshot>,
     entries: Entries,
+    /// What is left to send of the encoded summary, once its entry has been read. Only the history of the topics'
+    /// settings limits its size, so it may need many chunks.
+    unsent_summary: Option<Bytes>,
     channel: Option<Channel>,
 }
 
@@ -151,14 +154,21 @@ impl Source {
     fn new(view: View, space: SpaceId) -> Option<Source> {
         let summary = view.catalog.summaries.get(&space)?.clone();
         let entries = view.index.range(keys::replicated(space));
-        Some(Source { space, summary, index: view.index, entries, channel: None })
+        Some(Source { space, summary, index: view.index, entries, unsent_summary: None, channel: None })
     }
 
     fn fill(&mut self, parts: &Parts, chunk: &mut ChunkWriter) -> Result<Filled, Fault> {
         let mut passed_over = 0;
         loop {
             let before = chunk.bytes();
-            if let Some(channel) = &mut self.channel
+            if let Some(mut summary) = self.unsent_summary.take() {
+                if summary.len() > parts.options.chunk_bytes {
+                    chunk.push(Item::SummaryPiece(&summary.split_to(parts.options.chunk_bytes)));
+                    self.unsent_summary = Some(summary);
+                } else {
+                    chunk.push(Item::Summary(&summary));
+                }
+            } else if let Some(channel) = &mut self.channel
                 && let Some(seq) = channel.unsent.next()
             {
                 if !channel.send(parts, self.space, &*self.index, seq, chunk)? {
@@ -178,7 +188,7 @@ impl Source {
 
     fn send_entry(&mut self, key: &[u8], value: &[u8], chunk: &mut ChunkWriter) -> Result<(), Fault> {
         match IndexKey::decode(key) {
-            Ok(IndexKey::Summary(_)) => chunk.push(Item::Summary(value)),
+            Ok(IndexKey::Summary(_)) => self.unsent_summary = Some(Bytes::copy_from_slice(value)),
             Ok(IndexKey::Session(_, session)) => chunk.push(Item::Session(session, value)),
             Ok(IndexKey::Record(space, key)) => {
                 let record = self.summary.record(key.topic, value);

@@ -35,7 +35,9 @@ struct Import {
     space: SpaceId,
     transfer: u64,
     next_chunk: u64,
-    summary: Summary,
+    /// The pieces of the summary that have come, until the last one makes it whole.
+    summary_pieces: Vec<u8>,
+    summary: Option<Summary>,
     /// The last record, with its topic and name.
     channel: Option<(TopicId, Vec<u8>, Record)>,
     writes: Writes,
@@ -62,7 +64,7 @@ impl Imports {
                 imports.insert(space, import);
                 Err(Malformed)
             }
-            None if chunk.number == 0 && is_unused(parts, space)? => Import::begin(space, &mut chunk),
+            None if chunk.number == 0 && is_unused(parts, space)? => Ok(Import::new(space, chunk.transfer)),
             None => Err(Malformed),
         };
         let Ok(mut import) = import else { return Ok(Err(Malformed)) };
@@ -75,7 +77,7 @@ impl Imports {
         parts.counters.imported_bytes.add(bytes.len());
 
         if is_last {
-            let summary = Arc::new(import.summary);
+            let summary = Arc::new(import.summary.expect("the end comes after the summary"));
             kept.commit(parts, import.haul, import.writes, |catalog| {
                 catalog.summaries.insert(space, summary.clone());
             })?;
@@ -100,15 +102,24 @@ fn is_unused(parts: &Parts, space: SpaceId) -> Result<bool, Error> {
 }
 
 impl Import {
-    fn begin(space: SpaceId, chunk: &mut Chunk) -> Result<Import, Malformed> {
-        let Some(Item::Summary(summary)) = chunk.next_item()? else { return Err(Malformed) };
-        let summary = Summary::decode(summary)?;
-        // Every topic has an era.
-        if summary.topics.contains(&Eras::default()) {
-            return Err(Malformed);
+    fn new(space: SpaceId, transfer: u64) -> Import {
+        let (summary_pieces, summary, channel, writes, haul) = Default::default();
+        Import { space, transfer, next_chunk: 0, summary_pieces, summary, channel, writes, haul }
+    }
+
+    /// Takes one of the items that come before all others.
+    fn take_summary(&mut self, item: Item) -> Result<(), Malformed> {
+        let (Item::SummaryPiece(piece) | Item::Summary(piece)) = item else { return Err(Malformed) };
+        self.summary_pieces.extend_from_slice(piece);
+        if matches!(item, Item::Summary(_)) {
+            let summary = Summary::decode(&std::mem::take(&mut self.summary_pieces)[..])?;
+            // Every topic has an era.
+            if summary.topics.contains(&Eras::default()) {
+                return Err(Malformed);
+            }
+            self.summary = Some(summary);
         }
-        let (writes, haul) = Default::default();
-        Ok(Import { space, transfer: chunk.transfer, next_chunk: 0, summary, channel: None, writes, haul })
+        Ok(())
     }
 
     /// Gathers a chunk's items, and says whether it was the last.
@@ -116,7 +127,8 @@ impl Import {
         self.next_chunk += 1;
         while let Some(item) = chunk.next_item()? {
             match item {
-                Item::Summary(_) => return Err(Malformed),
+                _ if self.summary.is_none() => self.take_summary(item)?,
+                Item::SummaryPiece(_) | Item::Summary(_) => return Err(Malformed),
                 Item::Session(session, outcomes) => {
                     self.writes.put_or_remove(IndexKey::Session(self.space, session), outcomes);
                 }
@@ -148,8 +160,8 @@ impl Import {
         }
         // When it was applied is not known here, so the label allows for any time up to the checkpoint.
         let unread = seq > record.read_by_all();
-        let label =
-            Label { space: self.space, topic: *topic, unread, earliest: 0, latest: self.summary.time };
+        let latest = self.summary.as_ref().ok_or(Malformed)?.time;
+        let label = Label { space: self.space, topic: *topic, unread, earliest: 0, latest };
         self.haul.push(label, position, bytes);
         Ok(())
     }

@@ -2,9 +2,12 @@
 
 use bytes::Bytes;
 use proptest::prelude::*;
+use prost::Message;
 use runnel_core::codec::Malformed;
 use runnel_core::ids::SpaceId;
 use runnel_core::storage::{Done, Export, Job, JobId, Saved};
+use runnel_core::summary::Summary;
+use runnel_proto::wire::Group;
 use runnel_store::memory::Drive;
 use runnel_store::{Error, Options, Store};
 
@@ -65,6 +68,27 @@ fn a_copy_holds_the_same_and_can_be_copied_again() {
             assert_eq!(rig.shard.check(&store, SPACE).unwrap(), rig.check());
         }
     }
+}
+
+#[test]
+fn a_summary_of_any_size_goes_in_chunks_of_the_usual_size() {
+    let mut rig = source(0);
+    let Summary { topics, time, .. } = &mut rig.shard.summary;
+    for id in 2..1_000 {
+        let mut topic = topics[0].topic().clone();
+        topic.groups.truncate(1);
+        topic.groups.push(Group { id, name: format!("pod-{id}") });
+        topics[0].change(&topic, *time);
+    }
+    rig.send("long", 200);
+    rig.checkpoint().unwrap();
+    assert!(rig.shard.summary.encoded_len() > 10 * TINY.chunk_bytes);
+
+    let chunks = export_all(&rig.store);
+    assert!(chunks.iter().all(|chunk| chunk.len() < TINY.chunk_bytes + 700));
+    let store = Drive::new(0).open(TINY).unwrap().store;
+    assert_eq!(import_all(&store, COPY, &chunks).unwrap().summary, rig.shard.summary);
+    assert_eq!(rig.shard.check(&store, COPY).unwrap(), rig.check());
 }
 
 #[test]
