@@ -2,6 +2,7 @@
 
 import { execFile, spawn } from "node:child_process";
 import { randomInt } from "node:crypto";
+import { createSocket } from "node:dgram";
 import { once } from "node:events";
 import { mkdtempSync, rmSync } from "node:fs";
 import { Agent, createServer, request } from "node:http";
@@ -16,18 +17,38 @@ const NODES = [1, 2, 3];
 /** Well under the time after which a node closes a connection that is not in use. */
 const IDLE_MS = 4_000;
 
-/** Below the ports that the system hands to outgoing connections, so that a node can restart on its own. */
-async function freeAddresses(count) {
-  const addresses = new Set();
-  while (addresses.size < count) {
-    const port = randomInt(10_000, 30_000);
+const PORT_BLOCK = 100;
+const unusedPorts = [];
+
+/**
+ * An address that no other test is given for as long as this process runs.
+ *
+ * A UDP socket on the first port of a block reserves the block, as in crates/bench/src/cluster/addresses.rs.
+ * The blocks lie below the ports of outgoing connections, so that a node can restart on its own port.
+ */
+async function freeAddress() {
+  for (;;) {
+    const port = unusedPorts.shift();
+    if (port === undefined) {
+      await reservePorts();
+      continue;
+    }
     const server = createServer().listen(port, "127.0.0.1");
     if (await once(server, "listening").catch(() => false)) {
       await once(server.close(), "close");
-      addresses.add(`127.0.0.1:${port}`);
+      return `127.0.0.1:${port}`;
     }
   }
-  return [...addresses].sort();
+}
+
+/** Reserves a random block, unless it is taken. */
+async function reservePorts() {
+  const first = randomInt(100, 320) * PORT_BLOCK;
+  const reservation = createSocket("udp4").unref();
+  const bound = once(reservation, "listening").catch(() => false);
+  reservation.bind(first, "127.0.0.1");
+  if (await bound) unusedPorts.push(...Array.from({ length: PORT_BLOCK }, (_, at) => first + at));
+  else reservation.close();
 }
 
 export class Cluster {
@@ -43,7 +64,9 @@ export class Cluster {
 
   static async start() {
     const cluster = new Cluster();
-    const addresses = await freeAddresses(2 * NODES.length);
+    const addresses = [];
+    while (addresses.length < 2 * NODES.length) addresses.push(await freeAddress());
+    addresses.sort();
     cluster.#http = addresses.splice(NODES.length);
     cluster.#servers = addresses;
     process.on("exit", () => cluster.#processes.forEach((node) => node.kill("SIGKILL")));

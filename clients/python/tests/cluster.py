@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import inspect
 import os
 import random
@@ -21,6 +22,9 @@ PATIENCE = 60.0
 FOUNDERS = 3
 # The status with which a node ends that has been removed.
 REMOVED = 5
+PORT_BLOCK = 100
+
+_unused_ports = range(0)
 
 
 async def until(condition: Callable[[], object | Awaitable[object]]) -> None:
@@ -33,15 +37,26 @@ async def until(condition: Callable[[], object | Awaitable[object]]) -> None:
 
 
 def free_ports(count: int) -> range:
-    """Below those that the system hands to outgoing connections, so that a node can restart on its own."""
+    """Consecutive ports that no other test is given for as long as this process runs.
+
+    A UDP socket on the first port of a block reserves the block, as in crates/bench/src/cluster/addresses.rs.
+    The blocks lie below the ports of outgoing connections, so that a node can restart on its own port.
+    """
+    global _unused_ports
+    assert count <= PORT_BLOCK
     while True:
-        first = random.SystemRandom().randrange(10_000, 30_000)
-        try:
-            for port in range(first, first + count):
+        with contextlib.suppress(OSError):
+            if len(_unused_ports) < count:
+                first = random.SystemRandom().randrange(10_000, 32_000, PORT_BLOCK)
+                with socket.socket(type=socket.SOCK_DGRAM) as reservation:
+                    reservation.bind(("127.0.0.1", first))
+                    # The descriptor stays open until the process ends.
+                    reservation.detach()
+                _unused_ports = range(first, first + PORT_BLOCK)
+            ports, _unused_ports = _unused_ports[:count], _unused_ports[count:]
+            for port in ports:
                 socket.create_server(("127.0.0.1", port)).close()
-        except OSError:
-            continue
-        return range(first, first + count)
+            return ports
 
 
 class Cluster:
@@ -71,10 +86,8 @@ class Cluster:
 
     def join(self) -> int:
         """Starts a new node at an address that no node has had, and gives its id."""
-        while (address := f"127.0.0.1:{free_ports(1)[0]}") in self.servers:
-            pass
         # A new list, so that clients that were given the old one don't learn of the node this way.
-        self.servers = [*self.servers, address]
+        self.servers = [*self.servers, f"127.0.0.1:{free_ports(1)[0]}"]
         self.start(len(self.servers))
         return len(self.servers)
 

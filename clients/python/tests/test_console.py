@@ -33,7 +33,8 @@ class Node:
 
 @contextlib.contextmanager
 def running_demo() -> Iterator[list[Node]]:
-    command = [PROGRAM, "dev", "--demo", "--port", str(free_ports(3)[0])]
+    # The consoles listen 80 ports above the nodes.
+    command = [PROGRAM, "dev", "--demo", "--port", str(free_ports(83)[0])]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as dev:
         try:
             assert dev.stdout

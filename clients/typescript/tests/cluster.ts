@@ -3,6 +3,7 @@
 import { equal, ok } from "node:assert/strict";
 import { type ChildProcess, execFile, spawn } from "node:child_process";
 import { randomInt } from "node:crypto";
+import { createSocket } from "node:dgram";
 import { once } from "node:events";
 import { mkdtempSync, rmSync } from "node:fs";
 import { createServer } from "node:net";
@@ -31,16 +32,38 @@ export async function until(condition: () => unknown): Promise<void> {
   }
 }
 
-/** Below the ports that the system hands to outgoing connections, so that a node can restart on its own. */
+const PORT_BLOCK = 100;
+const unusedPorts: number[] = [];
+
+/**
+ * An address that no other test is given for as long as this process runs.
+ *
+ * A UDP socket on the first port of a block reserves the block, as in crates/bench/src/cluster/addresses.rs.
+ * The blocks lie below the ports of outgoing connections, so that a node can restart on its own port.
+ */
 async function freeAddress(): Promise<string> {
   for (;;) {
-    const port = randomInt(10_000, 30_000);
+    const port = unusedPorts.shift();
+    if (port === undefined) {
+      await reservePorts();
+      continue;
+    }
     const server = createServer().listen(port, "127.0.0.1");
     if (await once(server, "listening").catch(() => false)) {
       await once(server.close(), "close");
       return `127.0.0.1:${port}`;
     }
   }
+}
+
+/** Reserves a random block, unless it is taken. */
+async function reservePorts(): Promise<void> {
+  const first = randomInt(100, 320) * PORT_BLOCK;
+  const reservation = createSocket("udp4").unref();
+  const bound = once(reservation, "listening").catch(() => false);
+  reservation.bind(first, "127.0.0.1");
+  if (await bound) unusedPorts.push(...Array.from({ length: PORT_BLOCK }, (_, at) => first + at));
+  else reservation.close();
 }
 
 export class Cluster implements AsyncDisposable {
@@ -55,9 +78,8 @@ export class Cluster implements AsyncDisposable {
 
   static async start(flags = ["--shards", "6"]): Promise<Cluster> {
     const cluster = new Cluster(flags);
-    const addresses = new Set<string>();
-    while (addresses.size < FOUNDERS) addresses.add(await freeAddress());
-    cluster.servers.push(...[...addresses].sort());
+    while (cluster.servers.length < FOUNDERS) cluster.servers.push(await freeAddress());
+    cluster.servers.sort();
     for (const node of [1, 2, 3]) cluster.start(node);
     try {
       await cluster.wait();
@@ -90,10 +112,7 @@ export class Cluster implements AsyncDisposable {
 
   /** Starts a new node at an address that no node has had, and gives its id. */
   async join(): Promise<number> {
-    let address;
-    do address = await freeAddress();
-    while (this.servers.includes(address));
-    this.start(this.servers.push(address));
+    this.start(this.servers.push(await freeAddress()));
     return this.servers.length;
   }
 

@@ -55,12 +55,12 @@ pub fn run(args: Args) -> Result<()> {
         signal_hook::flag::register(signal, Arc::clone(&stop))?;
     }
     let broker = env::current_exe()?;
+    let addresses = free_addresses(&args)?;
     let mut cluster = LocalCluster::start(Options {
-        addresses: free_addresses(&args)?,
         http: http_addresses(&args)?,
         data: args.data.as_deref().map(path::absolute).transpose()?,
         uses_init: true,
-        ..Options::new(&broker, 1)?
+        ..Options::at(&broker, addresses)
     })?;
     if !wait_until_whole(&mut cluster, &stop)? {
         return Ok(());

@@ -71,8 +71,12 @@ pub struct Options {
 impl Options {
     /// `nodes` nodes on free loopback ports, in a temporary folder.
     pub fn new(broker: impl Into<PathBuf>, nodes: usize) -> Result<Options> {
-        let addresses = free_addresses(nodes)?;
-        Ok(Options {
+        Ok(Options::at(broker, free_addresses(nodes)?))
+    }
+
+    /// A node on each of these addresses, in a temporary folder.
+    pub fn at(broker: impl Into<PathBuf>, addresses: Vec<SocketAddr>) -> Options {
+        Options {
             broker: broker.into(),
             addresses,
             http: vec![],
@@ -84,7 +88,7 @@ impl Options {
             tls: false,
             as_node: false,
             uses_init: false,
-        })
+        }
     }
 }
 
@@ -155,7 +159,7 @@ impl LocalCluster {
 
     /// Starts a further node, which asks the others to let it join. Does not wait for that.
     pub fn add_node(&mut self) -> Result<NodeId> {
-        self.options.addresses.push(addresses::next_address(&self.options.addresses)?);
+        self.options.addresses.push(addresses::free_address(self.options.addresses.len())?);
         self.processes.push(None);
         let node = NodeId(self.processes.len() as u32);
         self.certify(node)?;

@@ -1,6 +1,7 @@
 //! Nodes are drained and removed from a cluster that is in use, and others take their places.
 
-use std::net::TcpListener;
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::os::fd::OwnedFd;
 use std::time::{Duration, Instant};
 
 use futures_util::future::{join_all, try_join_all};
@@ -73,7 +74,8 @@ async fn a_node_is_drained_undrained_and_removed_and_another_takes_its_address()
         called_at.elapsed() >= 3 * QUIET
     };
     until("nobody dials its address", is_left_alone).await;
-    drop(vacant);
+    // Closing would not do: a child that another test is starting has a copy of the listener until it calls `exec`.
+    let _ = TcpStream::from(OwnedFd::from(vacant)).shutdown(Shutdown::Both);
 
     let folder = cluster.root().join("newcomer");
     let serve = |words: String| {
