@@ -119,6 +119,9 @@ impl Leading<'_> {
 
     fn admit(&mut self, asker: Asker, call: &Call, kind: &call::Kind) -> Result<(), Error> {
         let token = Token(call.token);
+        if token != Token(0) {
+            self.recall_long_overruns();
+        }
         let change = match kind {
             call::Kind::Send(send) => return self.send(asker, call, send),
             call::Kind::Append(append) => return self.append(asker, call, append),
@@ -157,7 +160,7 @@ impl Leading<'_> {
             self.leader.pools.take(target.key, target.group);
         }
         if matches!(change, Change::Commit(_)) {
-            self.renew_for_commit(asker.session, target.key, target.group, token);
+            self.renew_for_commit(asker, target.key, target.group, token);
         } else if change.stops_deliveries() {
             let wanted = attaches(kind).then(|| self.want(target, kind));
             self.await_outcome(asker, call, Condition::Fence, wanted);

@@ -15,11 +15,14 @@ use super::queries::Wanted;
 use super::{Leader, Leading};
 use crate::channel::Key;
 use crate::command::Command;
-use crate::config::{BEAT, Instant};
+use crate::config::{Instant, TICK};
 use crate::ids::{GroupId, Map, SessionId};
 use crate::state::HoldId;
 
 const DEFAULT_DEADLINE: Duration = Duration::from_secs(30);
+/// How long after its deadline a loan's call can still be accepted. A leader that was paused cannot tell when the calls
+/// in its sockets were made, so it gives them the benefit of the doubt for this long, and no longer.
+const GRACE: Duration = Duration::from_secs(1);
 
 fn length_of(millis: u32) -> Duration {
     if millis == 0 { DEFAULT_DEADLINE } else { Duration::from_millis(millis.into()) }
@@ -32,6 +35,8 @@ pub struct Loans {
     due: BTreeSet<(Instant, HoldId)>,
     /// The milliseconds that each waiting `reattach` says have passed. A commit can overtake it, and voids that.
     claims: Map<(SessionId, Token), u32>,
+    /// The session and call number of each loan's latest commit.
+    last_commits: Map<HoldId, (SessionId, u64)>,
 }
 
 impl Loans {
@@ -79,32 +84,56 @@ impl Loans {
 
     #[inline]
     pub fn remove(&mut self, id: HoldId) {
-        if let Some((_, Some(end))) = self.terms.remove(&id) {
+        let Some((_, end)) = self.terms.remove(&id) else { return };
+        self.last_commits.remove(&id);
+        if let Some(end) = end {
             self.due.remove(&(end, id));
         }
     }
 
-    /// A commit that is still in the log will renew its loan, so none is recalled until the log has passed its last renewal.
-    fn next_overrun(&mut self, now: Instant, unapplied_since: Option<Instant>) -> Option<HoldId> {
-        let (end, id) = self.due.first().filter(|(end, _)| *end <= now)?;
-        if unapplied_since.is_some_and(|since| since + self.terms[id].0 <= *end + BEAT) {
-            return None;
+    /// Takes a loan whose deadline passed at least `grace` ago, and marks it as recalled.
+    ///
+    /// A commit that is still in the log will renew its loan, so that loan is looked at again a tick later.
+    fn next_overrun(
+        &mut self,
+        now: Instant,
+        grace: Duration,
+        is_applied: impl Fn(SessionId, u64) -> bool,
+    ) -> Option<HoldId> {
+        loop {
+            self.due.first().filter(|(end, _)| *end + grace <= now)?;
+            let (_, id) = self.due.pop_first()?;
+            let (_, end) = self.terms.get_mut(&id)?;
+            if self.last_commits.get(&id).is_none_or(|&(session, number)| is_applied(session, number)) {
+                *end = None;
+                return Some(id);
+            }
+            *end = Some(now + TICK);
+            self.due.insert((now + TICK, id));
         }
-        let (_, id) = self.due.pop_first()?;
-        self.terms.get_mut(&id)?.1 = None;
-        Some(id)
     }
 }
 
 impl Leading<'_> {
     pub(super) fn recall_overruns(&mut self) {
-        let oldest_uncommitted = self.leader.in_flight.front().map(|&(index, _)| index);
-        let unapplied_since =
-            oldest_uncommitted.and_then(|index| self.leader.stopwatch.first_proposed_after(index - 1));
-        // After a pause, the commits that would renew them may only be waiting to be read.
-        while self.host.now >= self.host.dazed_until
-            && let Some(id) = self.leader.holds.loans.next_overrun(self.host.now, unapplied_since)
-        {
+        // After a pause, the commits that would renew the loans may only be waiting to be read.
+        let was_paused = self.host.now < self.host.dazed_until;
+        self.recall_overdue_by(if was_paused { GRACE } else { Duration::ZERO });
+    }
+
+    /// Call before admitting a holder's call, which a leader that was paused may read before its next tick.
+    /// The recall then goes into the log first, and the call is refused.
+    #[inline]
+    pub(super) fn recall_long_overruns(&mut self) {
+        if !self.leader.holds.loans.is_empty() {
+            self.recall_overdue_by(GRACE);
+        }
+    }
+
+    fn recall_overdue_by(&mut self, grace: Duration) {
+        let sessions = &self.state.sessions;
+        let is_applied = |session, number| sessions.last(session).is_none_or(|last| last >= number);
+        while let Some(id) = self.leader.holds.loans.next_overrun(self.host.now, grace, is_applied) {
             let hold = &self.leader.holds[id];
             let recall = Command::Recall(self.state.table.get(hold.slot).0, hold.group, hold.token);
             self.leader.batches.push(recall, self.host.now);
@@ -114,15 +143,16 @@ impl Leading<'_> {
 
     /// A commit renews its loan as it goes into the log, and again when it is applied.
     #[inline]
-    pub(super) fn renew_for_commit(&mut self, session: SessionId, key: Key, group: GroupId, token: Token) {
+    pub(super) fn renew_for_commit(&mut self, asker: Asker, key: Key, group: GroupId, token: Token) {
         let Leading { leader: Leader { holds, .. }, state, host } = self;
-        holds.loans.take_claim(session, token);
+        holds.loans.take_claim(asker.session, token);
         if !holds.loans.is_empty()
             && let Some(id) = state.table.peek(key).and_then(|slot| holds.find(&state.table, slot, group))
             && holds[id].token == token
             && holds.loans.contains(id)
         {
             holds.loans.renew(id, None, host.now);
+            holds.loans.last_commits.insert(id, (asker.session, asker.number));
         }
     }
 
@@ -150,11 +180,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_loan_is_not_recalled_while_its_commit_may_be_in_the_log() {
+    fn a_loan_is_not_recalled_while_its_commit_is_in_the_log_and_holds_up_no_other() {
         let (mut loans, at) = (Loans::default(), Duration::from_millis);
         loans.take_up(HoldId(1), Some(1_000), 0, at(5_000));
-        assert_eq!(loans.next_overrun(at(6_500), Some(at(5_005))), None);
-        assert_eq!(loans.next_overrun(at(6_500), Some(at(5_500))), Some(HoldId(1)));
+        loans.take_up(HoldId(2), Some(1_000), 0, at(5_001));
+        loans.last_commits.insert(HoldId(1), (SessionId(7), 3));
+        assert_eq!(loans.next_overrun(at(6_500), Duration::ZERO, |_, _| false), Some(HoldId(2)));
+        assert_eq!(loans.next_overrun(at(6_500), Duration::ZERO, |_, _| false), None);
+        assert_eq!(loans.next_overrun(at(6_600), Duration::ZERO, |_, _| true), Some(HoldId(1)));
     }
 
     #[test]
@@ -163,8 +196,8 @@ mod tests {
         loans.take_up(HoldId(1), Some(4_000), 2_000, at(0));
         loans.take_up(HoldId(1), Some(9_000), 0, at(1_000));
         loans.take_up(HoldId(2), Some(4_000), u32::MAX, at(1_000));
-        assert_eq!(loans.next_overrun(at(1_000), None), Some(HoldId(2)));
-        assert_eq!(loans.next_overrun(at(2_199), None), None);
-        assert_eq!(loans.next_overrun(at(2_200), None), Some(HoldId(1)));
+        assert_eq!(loans.next_overrun(at(1_000), Duration::ZERO, |_, _| true), Some(HoldId(2)));
+        assert_eq!(loans.next_overrun(at(2_199), Duration::ZERO, |_, _| true), None);
+        assert_eq!(loans.next_overrun(at(2_200), Duration::ZERO, |_, _| true), Some(HoldId(1)));
     }
 }

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use runnel_client::Code;
 use runnel_client::protocol::{HoldOperation, Operation, Suspension};
+use runnel_client::{Code, Position};
 use runnel_sim::{ClientId, HoldId, Terms, WorkerId, World};
 
 use crate::cast::*;
@@ -198,6 +198,74 @@ fn each_commit_starts_a_loan_s_deadline_afresh() {
             assert_eq!(world.hold(loan).lost, None);
             world.committed(loan, position);
         }
+    });
+}
+
+/// Pauses all three nodes, so that the leader is still the leader when it wakes. The member makes its call `made_after`
+/// the pause began, and the nodes wake 100 ms later. The loan's deadline of 1 s starts just before the pause.
+fn outcome_of_a_call_to_a_paused_leader(
+    world: &mut World,
+    client: ClientId,
+    made_after: Duration,
+    call: fn(Position) -> HoldOperation,
+) -> bool {
+    let (positions, (_, worker)) = ([(); 2].map(|()| world.sent(client)), join(world, seconds(1)));
+    let loan = borrowed(world, worker, seconds(1));
+    world.await_message(loan, positions[1]);
+    // This send is in the log throughout the pause, and must not pass for a commit of the loan.
+    world.send(client, &chat(), 100);
+    world.run_for(Duration::from_millis(1));
+    for node in [A, B, C] {
+        world.pause(node);
+    }
+    world.run_for(made_after);
+    let call = world.call_hold(loan, call(positions[0]));
+    world.run_for(Duration::from_millis(100));
+    for node in [A, B, C] {
+        world.unpause(node);
+    }
+    let is_accepted = world.outcome(call).is_ok();
+    assert_eq!(world.leader(SHARD), Some(A));
+    world.leave_pool(worker);
+    is_accepted
+}
+
+#[test]
+fn a_leader_that_was_paused_refuses_a_call_made_long_after_the_loan_s_deadline() {
+    for call in [HoldOperation::Commit, |_| HoldOperation::Extend(seconds(5))] {
+        play(3, |world, client| {
+            assert!(!outcome_of_a_call_to_a_paused_leader(world, client, Duration::from_millis(2_200), call));
+        });
+    }
+}
+
+#[test]
+fn a_leader_that_was_paused_just_beyond_a_loan_s_deadline_accepts_a_call_made_in_time() {
+    for call in [HoldOperation::Commit, |_| HoldOperation::Extend(seconds(5))] {
+        play(3, |world, client| {
+            assert!(outcome_of_a_call_to_a_paused_leader(world, client, Duration::from_millis(950), call));
+        });
+    }
+}
+
+#[test]
+fn a_loan_is_not_recalled_while_its_commit_waits_for_slow_disks() {
+    play(3, |world, client| {
+        let deadline = Duration::from_millis(200);
+        let (positions, (_, worker)) = ([(); 2].map(|()| world.sent(client)), join(world, deadline));
+        let loan = borrowed(world, worker, seconds(1));
+        world.await_message(loan, positions[1]);
+        for node in [A, B, C] {
+            world.hang_disk(node);
+        }
+        let commit = world.call_hold(loan, HoldOperation::Commit(positions[0]));
+        world.run_for(2 * deadline);
+        for node in [A, B, C] {
+            world.release_disk(node);
+        }
+        world.outcome(commit).unwrap();
+        world.committed(loan, positions[1]);
+        assert_eq!(world.counter(A, "overruns"), 0);
     });
 }
 
