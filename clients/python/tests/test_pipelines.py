@@ -61,6 +61,22 @@ async def test_a_refusal_that_nobody_can_see_blocks_nothing(stage: Stage) -> Non
         await send
 
 
+async def test_an_unseen_later_refusal_blocks_the_channel_after_the_first_is_gone(stage: Stage) -> None:
+    client = await stage.opened()
+    client.send("chat", "a").cancel()
+    client.send("dropped", TOO_LARGE).add_done_callback(lambda send: asyncio.Future.exception(send))
+    unseen = [client.send(channel, "b") for channel in ("chat", "dropped")]
+    a, _ = [await stage.a.call("send") for _ in range(2)]
+    stage.a.answer(a, refused=error(Code.LIMIT_REACHED))
+    await stage.a.settle(client)
+    gc.collect()
+    for channel in ("chat", "dropped"):
+        send = client.send(channel, "c")
+        assert send.done()
+        assert await failure(send) == BEHIND
+    assert [await failure(send) for send in unseen] == [BEHIND] * 2
+
+
 async def test_a_send_whose_deadline_passes_unwritten_takes_the_later_ones_with_it(stage: Stage) -> None:
     client = stage.client()
     hasty, patient = client.send("chat", "a", timeout=0.05), client.send("chat", "b")

@@ -31,6 +31,8 @@ export interface SendCall extends Queued {
 class Block {
   /** Set once the application has seen the refusal, or can never see it. */
   isOver = false;
+  /** How many of the promises that share this block have not been garbage collected. */
+  livePromises = 0;
   readonly #code: wire.Code;
   readonly #message: string;
 
@@ -41,6 +43,13 @@ class Block {
     this.#message = isShared ? text : `an earlier send to the channel was refused: ${text}`;
   }
 
+  /** Adds the promise of the refused send, or of one that is refused because of it. */
+  add(promise: SendPromise<unknown>): void {
+    promise.block = this;
+    this.livePromises++;
+    dropped.register(promise, this);
+  }
+
   /** The error for a send behind the refused one. */
   error(): Refused {
     return new Refused(this.#code, this.#message);
@@ -48,10 +57,12 @@ class Block {
 }
 
 /**
- * Ends a block when the refused send's promise has been garbage collected, since nobody can await it then. No timer
+ * Ends a block when all of its promises have been garbage collected, since nobody can await one then. No timer
  * may do this: an application can keep its promises for any time, and would find a hole when it looked at them.
  */
-const dropped = new FinalizationRegistry<Block>((block) => (block.isOver = true));
+const dropped = new FinalizationRegistry<Block>((block) => {
+  if (--block.livePromises === 0) block.isOver = true;
+});
 
 /** The promise of a send. It notes when the application is given its refusal. */
 export class SendPromise<T> extends Promise<T> {
@@ -221,7 +232,7 @@ export class Pipelines {
     const block = this.#blocks.get(key)?.find((block) => !block.isOver);
     if (!block) return undefined;
     const promise = new SendPromise<never>((_, reject) => reject(block.error()));
-    promise.block = block;
+    block.add(promise);
     return promise.markHandled();
   }
 
@@ -292,7 +303,7 @@ export class Pipelines {
       const block = this.#block(slot.key, slot.promise, error);
       for (let later = behind; later; later = later.behind) {
         this.#remove(later);
-        later.promise.block = block;
+        block.add(later.promise);
         later.call.end(block.error());
       }
     } else if (behind) {
@@ -318,11 +329,11 @@ export class Pipelines {
   }
 
   #block(key: string, promise: SendPromise<unknown>, cause: unknown): Block {
-    promise.block = new Block(cause);
-    dropped.register(promise, promise.block);
-    const others = this.#blocks.get(key)?.filter((block) => !block.isOver) ?? [];
-    this.#blocks.set(key, [...others, promise.block]);
-    return promise.block;
+    const block = new Block(cause);
+    block.add(promise);
+    const others = this.#blocks.get(key)?.filter((other) => !other.isOver) ?? [];
+    this.#blocks.set(key, [...others, block]);
+    return block;
   }
 
   #remove(slot: Slot): void {

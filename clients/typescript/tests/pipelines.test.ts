@@ -45,7 +45,7 @@ test("a refusal ends the later sends of its channel and no others", async () => 
 
 test("a refusal by the library blocks the channel until it is seen", async () => {
   using s = await stage({ maxQueuedCalls: 1 });
-  void s.client.send("chat", TOO_LARGE);
+  const large = s.client.send("chat", TOO_LARGE);
   await sleep(1);
   await rejects(s.client.send("chat", "b"), BEHIND);
 
@@ -56,6 +56,23 @@ test("a refusal by the library blocks the channel until it is seen", async () =>
   const third = s.client.send("chat", "c");
   await rejects(full, OVERLOADED);
   await rejects(third, BEHIND);
+  await rejects(large, { code: "MESSAGE_TOO_LARGE" });
+});
+
+test("an unseen later refusal keeps the channel blocked after the first is collected", async () => {
+  using s = await stage();
+  await s.client.ready();
+  void s.client.send("early", TOO_LARGE);
+  void s.client.send("late", "a");
+  const unseen = [s.client.send("early", "b"), s.client.send("late", "b")];
+  const other = s.client.send("other", "x");
+  await s.one.open();
+  const [a, , x] = [await s.one.call("send"), await s.one.call("send"), await s.one.call("send")];
+  s.one.send(refused(a, "LIMIT_REACHED"), sent(x, 1));
+  await other;
+  await collectGarbage();
+  for (const channel of ["early", "late"]) await rejects(s.client.send(channel, "c", { timeout: 1_000 }), BEHIND);
+  for (const send of unseen) await rejects(send, BEHIND);
 });
 
 test("a refusal blocks the channel for as long as the application can still look at it", async () => {

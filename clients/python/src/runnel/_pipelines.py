@@ -41,18 +41,22 @@ class SendCall(Queued, Protocol):
 class Block:
     """A refusal that the application has not seen yet, and because of which new sends are refused."""
 
-    def __init__(self, future: SendFuture[Any], cause: Error) -> None:
+    def __init__(self, cause: Error) -> None:
         self.is_reported = False
-        self._future = weakref.ref(future)
+        self._futures: weakref.WeakSet[SendFuture[Any]] = weakref.WeakSet()
         self._code, self._message = cause.code, cause.message
         if cause.code not in _SHARED_CAUSES:
             self._code = Code.EARLIER_SEND_REFUSED
             self._message = f"an earlier send to the channel was refused: {cause}"
 
+    def add(self, future: SendFuture[Any]) -> None:
+        """Adds the future of the refused send, or of one that is refused because of it."""
+        future.block = self
+        self._futures.add(future)
+
     def is_active(self) -> bool:
         """A future that has been cancelled or dropped will never report anything, so it blocks nothing."""
-        future = self._future()
-        return not (self.is_reported or future is None or future.cancelled())
+        return not self.is_reported and any(not future.cancelled() for future in self._futures)
 
     def error(self) -> Refused:
         """The error for a send behind the refused one."""
@@ -207,7 +211,7 @@ class Pipelines:
         for block in self._blocks.get(key, ()):
             if block.is_active():
                 future: SendFuture[Any] = SendFuture(loop=self._loop)
-                future.block = block
+                block.add(future)
                 future.set_exception(block.error())
                 return future
         return None
@@ -284,7 +288,7 @@ class Pipelines:
             while behind:
                 later, behind = behind, behind.behind
                 self._remove(later)
-                later.future.block = block
+                block.add(later.future)
                 later.call.fail(block.error())
         elif behind:
             behind.may_repeat, behind.is_behind_unknown = False, True
@@ -308,7 +312,8 @@ class Pipelines:
                 del self._blocks[key]
 
     def _block(self, key: Key, future: SendFuture[Any], cause: Error) -> Block:
-        future.block = block = Block(future, cause)
+        block = Block(cause)
+        block.add(future)
         self._blocks[key] = [*filter(Block.is_active, self._blocks.get(key, ())), block]
         return block
 

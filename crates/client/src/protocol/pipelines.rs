@@ -53,8 +53,17 @@ pub(super) struct Slot {
 struct Pipeline {
     /// Sorted by id.
     sends: VecDeque<Slot>,
-    /// The refused sends that the application has not been told of, each with the error for the sends behind it.
-    blockers: Vec<(CallId, Error)>,
+    blockers: Vec<Blocker>,
+}
+
+/// A refused send that the application has not been told of.
+#[derive(Debug)]
+struct Blocker {
+    id: CallId,
+    /// The error for the sends behind it.
+    error: Error,
+    /// How many refusals the application can still see: this one, and those that it caused.
+    visible: usize,
 }
 
 impl Pipeline {
@@ -136,13 +145,18 @@ impl Pipelines {
         let mut behind = sends.split_off(index);
         let refused = behind.pop_front().expect("the send itself is first").id;
         self.unreported.extend(behind.iter().map(|slot| (slot.id, (key.clone(), refused))));
-        self.block(&key, refused, cause);
+        self.add_blocker(&key, refused, cause, 1 + behind.len());
         (behind, error_behind(cause))
     }
 
     /// Refuses a channel's new sends until the refusal of this one has been reported.
     pub fn block(&mut self, key: &ChannelKey, refused: CallId, cause: &Error) {
-        self.by_channel.entry(key.clone()).or_default().blockers.push((refused, error_behind(cause)));
+        self.add_blocker(key, refused, cause, 1);
+    }
+
+    fn add_blocker(&mut self, key: &ChannelKey, refused: CallId, cause: &Error, visible: usize) {
+        let blocker = Blocker { id: refused, error: error_behind(cause), visible };
+        self.by_channel.entry(key.clone()).or_default().blockers.push(blocker);
         self.unreported.insert(refused, (key.clone(), refused));
     }
 
@@ -151,20 +165,24 @@ impl Pipelines {
         if self.unreported.is_empty() {
             return None;
         }
-        let (blocker, error) = self.by_channel.get(key)?.blockers.first()?;
-        self.unreported.insert(id, (key.clone(), *blocker));
-        Some(error.clone())
+        let blocker = self.by_channel.get_mut(key)?.blockers.first_mut()?;
+        blocker.visible += 1;
+        self.unreported.insert(id, (key.clone(), blocker.id));
+        Some(blocker.error.clone())
     }
 
     /// Forgets a call's refusal, if it had one. That unblocks its channel if the application saw it, since every
-    /// refusal tells of the one that caused it, or if it was the cause itself and can now never be seen.
+    /// refusal tells of the one that caused it, or if no refusal with that cause can be seen any more.
     pub fn forget_refusal(&mut self, id: CallId, was_seen: bool) {
-        if let Some((key, blocker)) = self.unreported.remove(&id)
-            && (was_seen || blocker == id)
-            && let Some(pipeline) = self.by_channel.get_mut(&key)
+        if let Some((key, cause)) = self.unreported.remove(&id)
+            && let Some(Pipeline { blockers, .. }) = self.by_channel.get_mut(&key)
+            && let Some(index) = blockers.iter().position(|blocker| blocker.id == cause)
         {
-            pipeline.blockers.retain(|(other, _)| *other != blocker);
-            self.remove_if_idle(&key);
+            blockers[index].visible -= 1;
+            if was_seen || blockers[index].visible == 0 {
+                blockers.remove(index);
+                self.remove_if_idle(&key);
+            }
         }
     }
 

@@ -88,6 +88,25 @@ fn a_channel_stays_blocked_until_the_application_has_seen_the_refusal() {
 }
 
 #[test]
+fn a_channel_stays_blocked_while_any_refusal_of_the_same_cause_can_still_be_seen() {
+    let mut stage = open(config());
+    stage.is_attentive = false;
+    let [first, pipelined] = ["a", "b"].map(|body| stage.send(body));
+    written(&mut stage);
+    stage.answer(1, 2, refused(Code::LimitReached));
+    let mut newest = pipelined;
+    stage.machine.handle_discarded(first);
+    for body in ["c", "d"] {
+        let send = stage.send(body);
+        assert_eq!(stage.outcome(send), BEHIND);
+        stage.machine.handle_discarded(std::mem::replace(&mut newest, send));
+    }
+    stage.machine.handle_discarded(newest);
+    stage.send("e");
+    assert_eq!(written(&mut stage), ["#4 e"]);
+}
+
+#[test]
 fn a_send_that_found_the_queue_full_is_not_overtaken_when_there_is_room() {
     let mut stage = open(Config { max_queued_bytes: 1, ..config() });
     stage.is_attentive = false;
