@@ -96,6 +96,25 @@ async def test_idle_holds_wait_to_be_invited_and_calls_do_not_wait_for_them(stag
     await stage.b.settle(client)
 
 
+async def test_idle_holds_take_turns_across_changes_of_leader(stage: Stage) -> None:
+    client = await stage.opened()
+    holds = []
+    for token in (1, 2, 3):
+        attaching = client.attach(f"chat-{token}")
+        stage.a.grant(await stage.a.call("attach"), token)
+        holds.append(await attaching)
+    invited = []
+    for term, node in enumerate([stage.b, stage.a, stage.b, stage.a], 2):
+        node.push(route=pb.Route(shard=SHARD, term=term, leader=node.number))
+        await node.open(term=term, invites=True)
+        node.push(invite=pb.Invite(shard=SHARD, others=1))
+        call = await node.call("reattach")
+        node.grant(call, call.token)
+        await node.settle(client)
+        invited.append(call.token)
+    assert invited == [3, 2, 1, 3]
+
+
 async def test_a_cancelled_call_goes_on_and_its_answer_harms_nothing(stage: Stage) -> None:
     client = await stage.opened(max_queued_calls=1)
     client.send("chat", "x").cancel()

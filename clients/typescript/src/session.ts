@@ -41,6 +41,7 @@ export function isFollow(call: Queued): boolean {
 
 /** A hold, as its session sees it. */
 export interface SessionHold {
+  readonly subject: { readonly token: bigint };
   deliver(message: wire.Message): void;
   finish(end: wire.Position | undefined): void;
   isIdle(): boolean;
@@ -93,7 +94,7 @@ export class Session implements Source {
   connection: Connection | undefined;
   isOpen = false;
   readonly calls = new Map<number, Queued>();
-  /** By token, the holds that are not lost. */
+  /** By token, the holds that are not lost. Invitations that name no hold take them in this order. */
   readonly holds = new Map<bigint, SessionHold>();
   /** The holds that wait for the leader's invitation to reattach. */
   readonly deferred = new Set<SessionHold>();
@@ -246,7 +247,12 @@ export class Session implements Source {
       if (hold && this.deferred.has(hold)) hold.restart();
     }
     for (let left = Math.min(others, this.deferred.size); left > 0; left--) {
-      this.#nextDeferred.next().value?.restart();
+      const hold = this.#nextDeferred.next().value;
+      if (!hold) break;
+      // The next leader invites this hold last, so that a series of handovers keeps none waiting for good.
+      this.holds.delete(hold.subject.token);
+      this.holds.set(hold.subject.token, hold);
+      hold.restart();
     }
     if (wantsReport)
       this.tell({ $case: "deferred", value: { shard: this.shard, holds: this.deferred.size } });

@@ -75,6 +75,33 @@ test("idle holds wait to be invited, and calls do not wait for them", async () =
   deepEqual([(await s.two.expect("deferred")).holds, await reattached()], [0, 4n]);
 });
 
+test("idle holds take turns across changes of leader", async () => {
+  using s = await stage();
+  const holds = [];
+  for (const token of [1n, 2n, 3n]) {
+    const attaching = s.client.attach(`chat-${token}`);
+    if (token === 1n) await s.one.open();
+    s.one.send(held(await s.one.call("attach"), 1n, token));
+    holds.push(await attaching);
+  }
+  await until(() => s.two.socket);
+  const invited = [];
+  for (const term of [2n, 3n, 4n, 5n]) {
+    const node = term % 2n ? s.one : s.two;
+    node.send(route(term, node.id));
+    await node.open({ term, invites: true });
+    node.send({ $case: "invite", value: { shard: 1, tokens: [], others: 1, wantsReport: false } });
+    const call = await node.call("reattach");
+    node.send(held(call, 1n, call.token));
+    const settled = s.client.resume("settle");
+    node.send(answer(await node.call("resume")));
+    await settled;
+    invited.push(call.token);
+  }
+  deepEqual(invited, [1n, 2n, 3n, 1n]);
+  equal(holds.length, 3);
+});
+
 test("a call that times out is refused if it never left", async () => {
   using s = await stage();
   await rejects(s.client.send("chat", "a", { timeout: 1 }), { name: "Refused", code: "UNAVAILABLE" });

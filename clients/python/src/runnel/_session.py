@@ -95,8 +95,8 @@ class Session:
         self.is_open = False
         self.calls: OrderedDict[int, Queued] = OrderedDict()
         self.follows: dict[int, Queued] = {}
-        # By token, the holds that are not lost.
-        self.holds: dict[int, Holding] = {}
+        # By token, the holds that are not lost. Invitations that name no hold take them from the end.
+        self.holds: OrderedDict[int, Holding] = OrderedDict()
         # By token, the holds that wait for the leader's invitation to reattach.
         self.deferred: dict[int, Holding] = {}
         self.members: dict[int, Borrowing] = {}
@@ -235,7 +235,10 @@ class Session:
             if hold := self.deferred.get(token):
                 hold.restart()
         for _ in range(min(invite.others, len(self.deferred))):
-            self.deferred.popitem()[1].restart()
+            token, hold = self.deferred.popitem()
+            # The next leader invites this hold last, so that a series of handovers keeps none waiting for good.
+            self.holds.move_to_end(token, last=False)
+            hold.restart()
         if invite.wants_report:
             self.tell(pb.Request(deferred=pb.Deferred(shard=self.shard, holds=len(self.deferred))))
 
