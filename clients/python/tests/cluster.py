@@ -40,14 +40,15 @@ def free_ports(count: int) -> range:
     """Consecutive ports that no other test is given for as long as this process runs.
 
     A UDP socket on the first port of a block reserves the block, as in crates/bench/src/cluster/addresses.rs.
-    The blocks lie below the ports of outgoing connections, so that a node can restart on its own port.
+    The blocks lie below the ports of outgoing connections, so that a node can restart on its own port,
+    and above 10080, to which Chromium refuses to connect.
     """
     global _unused_ports
     assert count <= PORT_BLOCK
     while True:
         with contextlib.suppress(OSError):
             if len(_unused_ports) < count:
-                first = random.SystemRandom().randrange(10_000, 32_000, PORT_BLOCK)
+                first = random.SystemRandom().randrange(10_100, 32_000, PORT_BLOCK)
                 with socket.socket(type=socket.SOCK_DGRAM) as reservation:
                     reservation.bind(("127.0.0.1", first))
                     # The descriptor stays open until the process ends.

@@ -39,7 +39,8 @@ const unusedPorts: number[] = [];
  * An address that no other test is given for as long as this process runs.
  *
  * A UDP socket on the first port of a block reserves the block, as in crates/bench/src/cluster/addresses.rs.
- * The blocks lie below the ports of outgoing connections, so that a node can restart on its own port.
+ * The blocks lie below the ports of outgoing connections, so that a node can restart on its own port,
+ * and above 10080, to which `fetch` refuses to connect.
  */
 async function freeAddress(): Promise<string> {
   for (;;) {
@@ -58,7 +59,7 @@ async function freeAddress(): Promise<string> {
 
 /** Reserves a random block, unless it is taken. */
 async function reservePorts(): Promise<void> {
-  const first = randomInt(100, 320) * PORT_BLOCK;
+  const first = randomInt(101, 320) * PORT_BLOCK;
   const reservation = createSocket("udp4").unref();
   const bound = once(reservation, "listening").catch(() => false);
   reservation.bind(first, "127.0.0.1");

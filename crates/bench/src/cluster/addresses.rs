@@ -15,8 +15,8 @@ use tokio::net::TcpSocket;
 
 const BLOCK_SIZE: u16 = 100;
 /// These blocks lie below the ports that the kernel gives to outgoing connections, one of which could otherwise take
-/// the port of a node that is being restarted.
-const BLOCKS: Range<u16> = 100..320;
+/// the port of a node that is being restarted. They lie above 10080, to which browsers and `fetch` refuse to connect.
+const BLOCKS: Range<u16> = 101..320;
 const MAX_NODES: usize = 250;
 const TRIES: usize = 1_000;
 
