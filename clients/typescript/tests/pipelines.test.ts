@@ -71,7 +71,8 @@ test("an unseen later refusal keeps the channel blocked after the first is colle
   s.one.send(refused(a, "LIMIT_REACHED"), sent(x, 1));
   await other;
   await collectGarbage();
-  for (const channel of ["early", "late"]) await rejects(s.client.send(channel, "c", { timeout: 1_000 }), BEHIND);
+  for (const channel of ["early", "late"])
+    await rejects(s.client.send(channel, "c", { timeout: 1_000 }), BEHIND);
   for (const send of unseen) await rejects(send, BEHIND);
 });
 

@@ -236,7 +236,7 @@ class Session:
                 hold.restart()
         for _ in range(min(invite.others, len(self.deferred))):
             token, hold = self.deferred.popitem()
-            # The next leader invites this hold last, so that a series of handovers keeps none waiting for good.
+            # The next leader invites this hold last, so that repeated handovers starve no hold.
             self.holds.move_to_end(token, last=False)
             hold.restart()
         if invite.wants_report:
