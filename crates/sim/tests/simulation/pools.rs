@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use runnel_client::protocol::{HoldOperation, Operation, Suspension};
-use runnel_client::{Code, Position};
+use runnel_client::{Code, NodeId, Position};
 use runnel_sim::{ClientId, HoldId, Terms, WorkerId, World};
 
 use crate::cast::*;
@@ -201,11 +201,12 @@ fn each_commit_starts_a_loan_s_deadline_afresh() {
     });
 }
 
-/// Pauses all three nodes, so that the leader is still the leader when it wakes. The member makes its call `made_after`
+/// Pauses all the nodes, so that the leader is still the leader when it wakes. The member makes its call `made_after`
 /// the pause began, and the nodes wake 100 ms later. The loan's deadline of 1 s starts just before the pause.
-fn outcome_of_a_call_to_a_paused_leader(
+fn is_accepted_by_a_paused_leader(
     world: &mut World,
     client: ClientId,
+    nodes: &[NodeId],
     made_after: Duration,
     call: fn(Position) -> HoldOperation,
 ) -> bool {
@@ -215,13 +216,13 @@ fn outcome_of_a_call_to_a_paused_leader(
     // This send is in the log throughout the pause, and must not pass for a commit of the loan.
     world.send(client, &chat(), 100);
     world.run_for(Duration::from_millis(1));
-    for node in [A, B, C] {
+    for &node in nodes {
         world.pause(node);
     }
     world.run_for(made_after);
     let call = world.call_hold(loan, call(positions[0]));
     world.run_for(Duration::from_millis(100));
-    for node in [A, B, C] {
+    for &node in nodes {
         world.unpause(node);
     }
     let is_accepted = world.outcome(call).is_ok();
@@ -233,9 +234,13 @@ fn outcome_of_a_call_to_a_paused_leader(
 #[test]
 fn a_leader_that_was_paused_refuses_a_call_made_long_after_the_loan_s_deadline() {
     for call in [HoldOperation::Commit, |_| HoldOperation::Extend(seconds(5))] {
-        play(3, |world, client| {
-            assert!(!outcome_of_a_call_to_a_paused_leader(world, client, Duration::from_millis(2_200), call));
-        });
+        // A lone node need not ask another for the time when it wakes, so it reads the call before its first tick.
+        for nodes in [&[A][..], &[A, B, C]] {
+            play(nodes.len() as u32, |world, client| {
+                let made_after = Duration::from_millis(2_200);
+                assert!(!is_accepted_by_a_paused_leader(world, client, nodes, made_after, call));
+            });
+        }
     }
 }
 
@@ -243,7 +248,8 @@ fn a_leader_that_was_paused_refuses_a_call_made_long_after_the_loan_s_deadline()
 fn a_leader_that_was_paused_just_beyond_a_loan_s_deadline_accepts_a_call_made_in_time() {
     for call in [HoldOperation::Commit, |_| HoldOperation::Extend(seconds(5))] {
         play(3, |world, client| {
-            assert!(outcome_of_a_call_to_a_paused_leader(world, client, Duration::from_millis(950), call));
+            let made_after = Duration::from_millis(950);
+            assert!(is_accepted_by_a_paused_leader(world, client, &[A, B, C], made_after, call));
         });
     }
 }
