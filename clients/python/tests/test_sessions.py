@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import time
 
 import pytest
 from cluster import free_ports, until
@@ -113,6 +114,18 @@ async def test_idle_holds_take_turns_across_changes_of_leader(stage: Stage) -> N
         await node.settle(client)
         invited.append(call.token)
     assert invited == [3, 2, 1, 3]
+
+
+async def test_an_ignored_open_is_repeated_but_not_for_time_that_the_loop_was_blocked(stage: Stage) -> None:
+    client = stage.client()
+    send = client.send("chat", "a")
+    await stage.a.expect("open")
+    time.sleep(3.1)
+    unblocked = time.monotonic()
+    await until(lambda: not (stage.a.requests.empty() and stage.b.requests.empty()))
+    assert time.monotonic() - unblocked > 2
+    await (stage.b if stage.a.requests.empty() else stage.a).expect("open")
+    send.cancel()
 
 
 async def test_a_cancelled_call_goes_on_and_its_answer_harms_nothing(stage: Stage) -> None:

@@ -7,7 +7,7 @@
  * The shard keeps no outcome for a follow, so one that waits holds nothing back.
  */
 
-import type { Connection, RequestKind, Source } from "./connection.js";
+import { type Connection, type RequestKind, SWEEP_MS, type Source } from "./connection.js";
 import { HoldLost } from "./errors.js";
 import { MAX_AWAITED, RESERVED_OUTCOMES, span } from "./limits.js";
 import type { Nodes } from "./nodes.js";
@@ -16,8 +16,11 @@ import type * as wire from "./wire/runnel.js";
 /** The pause after a node refuses to open a shard. It doubles with each refusal, up to the longest. */
 const FIRST_PAUSE_MS = 10;
 const LONGEST_PAUSE_MS = 250;
-/** A node that answers pings but not an `Open` is given up after this long. */
-const OPEN_PATIENCE_MS = 3000;
+/**
+ * A node that answers pings but not an `Open` is given up after 3 s. They are counted in steps, so that a client
+ * whose event loop was blocked does not blame the node.
+ */
+const OPEN_PATIENCE_SWEEPS = 12;
 /** More than a request takes in a frame beside its message. */
 const REQUEST_BYTES = 1 << 10;
 /** 2^32 divided by the golden ratio, the usual multiplier for hashing. */
@@ -284,7 +287,7 @@ export class Session implements Source {
     if (!this.connection) return;
     const open = { shard: this.shard, term: this.#term, attempt: ++this.#attempt, holds: this.holds.size };
     this.connection.send({ $case: "open", value: open });
-    this.#setTimer(OPEN_PATIENCE_MS);
+    this.#awaitOpened(OPEN_PATIENCE_SWEEPS);
   }
 
   /** The client has closed. */
@@ -378,6 +381,11 @@ export class Session implements Source {
     this.#setTimer(this.#pause);
     this.#doubt = doubt;
     this.#pause = Math.min(2 * this.#pause, LONGEST_PAUSE_MS);
+  }
+
+  #awaitOpened(sweepsLeft: number): void {
+    if (sweepsLeft === 0) this.#seekAgain();
+    else this.#timer = setTimeout(() => this.#awaitOpened(sweepsLeft - 1), SWEEP_MS);
   }
 
   #setTimer(delay: number | undefined): void {

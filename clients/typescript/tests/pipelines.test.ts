@@ -2,7 +2,7 @@
 
 import { deepEqual, equal, rejects } from "node:assert/strict";
 import { test } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
+import { setImmediate, setTimeout as sleep } from "node:timers/promises";
 import { setFlagsFromString } from "node:v8";
 import { runInNewContext } from "node:vm";
 
@@ -18,7 +18,8 @@ async function collectGarbage(): Promise<void> {
   setFlagsFromString("--expose-gc");
   await sleep(10);
   (runInNewContext("gc") as () => void)();
-  await sleep(10);
+  // Each registry's finalizers run in a task of their own. On a busy machine, a timer could fire before those.
+  for (let turn = 0; turn < 20; turn++) await sleep(1).then(() => setImmediate());
 }
 
 test("a refusal ends the later sends of its channel and no others", async () => {

@@ -160,6 +160,17 @@ test("a deposed leader's `Opened` opens nothing", async () => {
   await s.one.call("send");
 });
 
+test("a node that ignores an `Open` is given up, but not for time that the client was blocked", async () => {
+  using s = await stage();
+  void s.client.send("chat", "a");
+  await s.one.expect("open");
+  Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 3_100);
+  const unblocked = performance.now();
+  await until(() => s.one.requests.length + s.two.requests.length);
+  ok(performance.now() - unblocked > 2_000);
+  equal([...s.one.requests, ...s.two.requests][0]?.$case, "open");
+});
+
 test("no call goes further than 65,535 above the lowest that is awaited", async () => {
   using s = await stage();
   for (let count = 0; count < 65_537; count++) s.client.resume("chat");

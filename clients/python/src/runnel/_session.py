@@ -13,7 +13,7 @@ import time
 from collections import OrderedDict
 from typing import Protocol
 
-from ._connection import Connection
+from ._connection import SWEEP, Connection
 from ._errors import Error
 from ._limits import MAX_AWAITED, RESERVED_OUTCOMES, millis
 from ._nodes import Nodes
@@ -23,8 +23,9 @@ from .wire.codes import Code
 # The pause after a node refuses to open a shard. It doubles with each refusal, up to the longest.
 FIRST_PAUSE = 0.01
 LONGEST_PAUSE = 0.25
-# A node that answers pings but not an `Open` is given up after this long.
-OPEN_PATIENCE = 3.0
+# A node that answers pings but not an `Open` is given up after 3 s. They are counted in steps,
+# so that a client whose event loop was blocked does not blame the node.
+OPEN_PATIENCE_SWEEPS = 12
 # More than a request takes in a frame beside its message.
 REQUEST_BYTES = 1 << 10
 # 2^32 divided by the golden ratio, the usual multiplier for hashing.
@@ -268,7 +269,7 @@ class Session:
             self.connection = connection
             request = pb.Open(shard=self.shard, term=self._term, attempt=self._attempt, holds=len(self.holds))
             connection.send(pb.Request(open=request))
-            self._set_timer(OPEN_PATIENCE)
+            self._await_opened(OPEN_PATIENCE_SWEEPS)
 
     def abort(self, code: Code) -> None:
         """The client has closed."""
@@ -327,6 +328,11 @@ class Session:
         self._close()
         self._set_timer(self._pause)
         self._doubt, self._pause = doubt, min(2 * self._pause, LONGEST_PAUSE)
+
+    def _await_opened(self, sweeps_left: int) -> None:
+        if sweeps_left == 0:
+            return self._seek_again()
+        self._timer = asyncio.get_running_loop().call_later(SWEEP, self._await_opened, sweeps_left - 1)
 
     def _seek_again(self) -> None:
         self._doubt |= self.connection is not None
