@@ -10,20 +10,23 @@ use std::path::{self, Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
-use std::{env, thread};
+use std::{env, io, thread};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use runnel_bench::cluster::probe::{Survey, probe};
-use runnel_bench::cluster::{LocalCluster, Options};
+use runnel_bench::cluster::{self, LocalCluster, Options};
 use runnel_proto::NodeId;
 use rustix::process::{Pid, Signal, kill_process};
+use serde_json::json;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
 use crate::demo;
-use crate::output::{self, say};
+use crate::output::{self, note, say};
 use crate::serve::Settings;
 
 const DEFAULT_PORT: u16 = 7400;
+/// The `--port` that asks for any free ports.
+const ANY_PORT: u16 = 0;
 /// How far above the first node's port its console's is, unless there are more nodes than that.
 const HTTP_OFFSET: u16 = 80;
 const POLL: Duration = Duration::from_millis(50);
@@ -41,18 +44,28 @@ pub struct Args {
     /// is removed in the end
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
-    /// The first node's port on 127.0.0.1. The others follow it
-    #[arg(long, default_value_t = DEFAULT_PORT, value_parser = clap::value_parser!(u16).range(1..=65_000))]
+    /// The first node's port on 127.0.0.1. The others follow it. With 0, every node gets a free loopback address
+    #[arg(long, default_value_t = DEFAULT_PORT, value_parser = clap::value_parser!(u16).range(0..=65_000))]
     port: u16,
     /// Add gentle traffic in a topic of its own, so that the console has something to show
     #[arg(long)]
     demo: bool,
+    /// For a program that starts the cluster: print one line of JSON when it is ready, and stop when standard input closes
+    #[arg(long)]
+    supervised: bool,
 }
 
 pub fn run(args: Args) -> Result<()> {
+    ensure!(
+        args.port != ANY_PORT || args.data.is_none(),
+        "--data needs a fixed --port, because the nodes must have the same addresses in the next run"
+    );
     let stop = Arc::new(AtomicBool::new(false));
     for signal in [SIGHUP, SIGINT, SIGTERM] {
         signal_hook::flag::register(signal, Arc::clone(&stop))?;
+    }
+    if args.supervised {
+        stop_when_stdin_closes(Arc::clone(&stop));
     }
     let broker = env::current_exe()?;
     let addresses = free_addresses(&args)?;
@@ -62,15 +75,22 @@ pub fn run(args: Args) -> Result<()> {
         uses_init: true,
         ..Options::at(&broker, addresses)
     })?;
-    if !wait_until_whole(&mut cluster, &stop)? {
+    if !wait_until_whole(&mut cluster, &stop, &args)? {
         return Ok(());
     }
 
     let program = quoted(&broker)?;
     let servers = cluster.addresses().iter().map(SocketAddr::to_string).collect();
     let demo = args.demo.then(|| demo::start(servers)).transpose()?;
-    introduce(&cluster, &program, &args)?;
-    let watched = watch(&mut cluster, &program, &stop);
+    for node in cluster.nodes() {
+        write_settings(&cluster, node)?;
+    }
+    if args.supervised {
+        describe_as_json(&cluster)?;
+    } else {
+        introduce(&cluster, &program, &args)?;
+    }
+    let watched = watch(&mut cluster, &program, &stop, &args);
     drop(demo);
     // Only now is it certain that the folders are not those of another `runnel dev`.
     for node in cluster.nodes().filter(|&node| cluster.pid(node).is_none()) {
@@ -79,13 +99,34 @@ pub fn run(args: Args) -> Result<()> {
     drop(cluster);
     watched?;
     match &args.data {
-        Some(data) => say!("\nStopped. The data is kept in {}.", data.display()),
-        None => say!("\nStopped, and removed the data."),
+        Some(data) => report(&args, &format!("\nStopped. The data is kept in {}.", data.display())),
+        None => report(&args, "\nStopped, and removed the data."),
     }
+}
+
+/// The system closes a pipe however its writer dies, so a test runner that is killed leaves no cluster behind.
+fn stop_when_stdin_closes(stop: Arc<AtomicBool>) {
+    thread::spawn(move || {
+        // A read that fails means the same as the end of the input.
+        let _ = io::copy(&mut io::stdin(), &mut io::sink());
+        stop.store(true, Ordering::Relaxed);
+    });
+}
+
+/// Prints news for a person. With `--supervised` it goes to standard error, which leaves standard output to the JSON.
+fn report(args: &Args, news: &str) -> Result<()> {
+    if args.supervised {
+        note!("{news}");
+        return Ok(());
+    }
+    say!("{news}")
 }
 
 /// A taken port is found here, or its owner's answers would pass for those of the new nodes.
 fn free_addresses(args: &Args) -> Result<Vec<SocketAddr>> {
+    if args.port == ANY_PORT {
+        return cluster::free_addresses(args.nodes.into());
+    }
     let free = |port| {
         let address = SocketAddr::from((Ipv4Addr::LOCALHOST, port));
         TcpListener::bind(address).map(|_| address).with_context(|| {
@@ -97,6 +138,9 @@ fn free_addresses(args: &Args) -> Result<Vec<SocketAddr>> {
 
 /// Any port will do where the usual one is taken, since nothing has to guess it.
 fn http_addresses(args: &Args) -> Result<Vec<SocketAddr>> {
+    if args.port == ANY_PORT {
+        return cluster::free_addresses(args.nodes.into());
+    }
     let first = args.port + HTTP_OFFSET.max(args.nodes);
     let listen = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port));
     let listeners: Vec<_> =
@@ -105,7 +149,7 @@ fn http_addresses(args: &Args) -> Result<Vec<SocketAddr>> {
 }
 
 /// False if the user gave up first.
-fn wait_until_whole(cluster: &mut LocalCluster, stop: &AtomicBool) -> Result<bool> {
+fn wait_until_whole(cluster: &mut LocalCluster, stop: &AtomicBool, args: &Args) -> Result<bool> {
     let mut last_word = Instant::now();
     while !stop.load(Ordering::Relaxed) {
         if let Some(&(node, status)) = cluster.exited()?.first() {
@@ -114,12 +158,26 @@ fn wait_until_whole(cluster: &mut LocalCluster, stop: &AtomicBool) -> Result<boo
         cluster.init_if_new()?;
         let Some(reason) = Survey::take(cluster.addresses()).unready() else { return Ok(true) };
         if last_word.elapsed() >= SLOW_START {
-            say!("Still starting: {reason}")?;
+            report(args, &format!("Still starting: {reason}"))?;
             last_word = Instant::now();
         }
         thread::sleep(POLL);
     }
     Ok(false)
+}
+
+fn describe_as_json(cluster: &LocalCluster) -> Result<()> {
+    let describe = |node: NodeId| {
+        json!({
+            "id": node.0,
+            "address": cluster.address(node),
+            "http": cluster.http(node).map(|address| format!("http://{address}")),
+            "pid": cluster.pid(node),
+            "config": settings_file(cluster, node).to_string_lossy(),
+            "log": cluster.log(node).to_string_lossy(),
+        })
+    };
+    say!("{}", json!({ "nodes": cluster.nodes().map(describe).collect::<Vec<_>>() }))
 }
 
 fn introduce(cluster: &LocalCluster, program: &str, args: &Args) -> Result<()> {
@@ -129,7 +187,6 @@ fn introduce(cluster: &LocalCluster, program: &str, args: &Args) -> Result<()> {
     }
     let mut rows = vec![];
     for node in cluster.nodes() {
-        write_settings(cluster, node)?;
         let pid = cluster.pid(node).expect("a whole cluster has no node down");
         let restart = restart_command(cluster, node, program)?;
         let console = cluster.http(node).map(|address| format!("http://{address}")).unwrap_or_default();
@@ -161,20 +218,20 @@ fn introduce(cluster: &LocalCluster, program: &str, args: &Args) -> Result<()> {
     say!("\nCtrl-C stops every node.")
 }
 
-fn watch(cluster: &mut LocalCluster, program: &str, stop: &AtomicBool) -> Result<()> {
+fn watch(cluster: &mut LocalCluster, program: &str, stop: &AtomicBool, args: &Args) -> Result<()> {
     // A node that the user restarts is no child of this process, so only its port tells how it does.
     let mut restarted = BTreeSet::new();
     while !stop.load(Ordering::Relaxed) {
         for (node, status) in cluster.exited()? {
             let restart = restart_command(cluster, node, program)?;
-            say!("\nNode {node} ended with {status}. Restart it with:\n  {restart}")?;
+            report(args, &format!("\nNode {node} ended with {status}. Restart it with:\n  {restart}"))?;
         }
         for node in cluster.nodes().filter(|&node| cluster.pid(node).is_none()) {
             let answers = probe(cluster.address(node)).is_ok();
             if answers && restarted.insert(node) {
-                say!("\nNode {node} is back.")?;
+                report(args, &format!("\nNode {node} is back."))?;
             } else if !answers && restarted.remove(&node) {
-                say!("\nNode {node} has stopped answering.")?;
+                report(args, &format!("\nNode {node} has stopped answering."))?;
             }
         }
         thread::sleep(POLL);

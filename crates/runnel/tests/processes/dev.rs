@@ -103,3 +103,11 @@ async fn a_killed_dev_takes_its_node_and_its_data_along() {
     })
     .await;
 }
+
+/// The fixtures that use `--port 0` and `--supervised` are tested in `packaging/test`.
+#[tokio::test]
+async fn dev_refuses_to_keep_data_for_ports_that_it_cannot_choose_again() {
+    let folder = tempfile::tempdir().unwrap();
+    run(runnel("dev --port 0 --data kept").current_dir(&folder)).await.failed(1, "fixed --port");
+    assert!(is_empty(folder.path()));
+}
