@@ -26,7 +26,8 @@ fn files_in(folder: &str) -> impl Iterator<Item = PathBuf> {
 
 fn blocks(language: &str) -> Vec<String> {
     let mut blocks = vec![];
-    for page in files_in("").chain(files_in("docs")).filter(|path| path.extension() == Some("md".as_ref())) {
+    let pages = files_in("").chain(files_in("docs")).chain(files_in("crates/client"));
+    for page in pages.filter(|path| path.extension() == Some("md".as_ref())) {
         let text = fs::read_to_string(page).unwrap();
         let fence = format!("```{language}\n");
         blocks.extend(text.split(&fence).skip(1).map(|rest| rest.split("```").next().unwrap().to_owned()));
@@ -139,12 +140,50 @@ async fn the_rust_of_the_readme_and_of_errors() -> Result<(), Box<dyn std::error
     Ok(())
 }
 
+async fn the_rust_of_the_clients_readme() -> Result<(), Box<dyn std::error::Error>> {
+    use runnel_client::{Channel, Client, Failure, Follow, Pool};
+
+    let client = Client::connect(["127.0.0.1:7400"]).await?;
+    client.send("chat-7", "Hello there").await?;
+
+    let mut hold = client.attach("chat-7").await?;
+    let message = hold.next().await?;
+    assert_eq!(message.body, "Hello there");
+    hold.commit(message.position).await?;
+
+    match client.send("chat-7", "Are you there?").await {
+        Ok(position) => println!("stored at {position}"),
+        Err(Failure::Refused(error)) => println!("not stored, and never will be: {error}"),
+        Err(Failure::Unknown(error)) => println!("read the channel to find out: {error}"),
+    }
+
+    let answer = Channel::new("answer-7").in_topic("streams");
+    let sends = ["Once", " upon", " a time"].map(|word| client.send(answer.clone(), word));
+    for send in sends {
+        send.await?;
+    }
+    client.close_channel(answer.clone()).await?;
+
+    let followed = client.follow(answer, Follow::default()).await?;
+    assert_eq!(followed.messages.len(), 3);
+
+    hold.detach().await?;
+    let mut worker = client.join(Pool::new().with_prefix("chat-7").room(100))?;
+    let mut loan = worker.next().await?;
+    while let Some(message) = loan.next().await? {
+        println!("{}: {:?}", loan.channel().name(), message.body);
+        loan.commit(message.position).await?;
+    }
+    Ok(())
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn the_rust_runs() {
     isolated(async |_| {
         let folder = tempfile::tempdir().unwrap();
         let _dev = dev(folder.path());
         the_rust_of_the_readme_and_of_errors().await.unwrap();
+        the_rust_of_the_clients_readme().await.unwrap();
     })
     .await;
 }
