@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import ast
 import asyncio
+import inspect
 import os
 import re
 import subprocess
@@ -18,6 +19,8 @@ import runnel
 
 PAGES = [ROOT / "README.md", *ROOT.glob("docs/*.md"), *ROOT.glob("clients/python/*.md")]
 PAGES += ROOT.glob("examples/*/*.md")
+# The code on this page is a file of tests, which packaging/test runs.
+PAGES.remove(ROOT / "docs/installing.md")
 BLOCKS = [
     pytest.param(block, id=f"{page.relative_to(ROOT)}-{number}")
     for page in PAGES
@@ -80,6 +83,9 @@ async def test_the_code_in_the_documents_runs(
     source = block.replace("127.0.0.1:7400", cluster.servers[0])
     code = compile(source, "<block>", "exec", flags=ast.PyCF_ALLOW_TOP_LEVEL_AWAIT, dont_inherit=True)
     names: dict[str, Any] = {"asyncio": asyncio, "runnel": runnel, "client": client}
+    if not code.co_flags & inspect.CO_COROUTINE:
+        await asyncio.to_thread(exec, code, names)
+        return
     task = asyncio.create_task(eval(code, names))
     if ".join(" in block or ".attach(" in block:
 

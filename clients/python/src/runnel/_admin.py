@@ -11,12 +11,14 @@ from ._engine import Engine
 from ._errors import Refused
 from ._limits import DEFAULT, MAX_MESSAGE_BYTES, MAX_UINT32, NUMBER_LIMIT, Duration, integer, label, millis
 from ._refusals import refuses_through_future
+from ._threads import callable_from_any_thread
 from .wire import cluster_pb2
 from .wire import runnel_pb2 as pb
 from .wire.cluster_pb2 import Cluster, Topic, TopicChange
 from .wire.codes import Code
 
 
+@callable_from_any_thread
 class Admin:
     """An operator's calls, as `client.admin`. `math.inf` means never."""
 

@@ -27,6 +27,7 @@ from ._member import Member
 from ._pool import Pool, loan_deadline
 from ._refusals import refuses_through_future
 from ._streams import Appended, Followed, Mode, Outgoing, Producer
+from ._threads import callable_from_any_thread
 from ._tls import Tls, TlsOption
 from ._values import ChannelInfo, Location, Message, Page, Paused, Position, held_from
 from .history import History
@@ -39,6 +40,7 @@ T = TypeVar("T")
 DEFAULT_SERVERS = "127.0.0.1:7400"
 
 
+@callable_from_any_thread
 class Client:
     """A connection to a cluster, for any number of tasks of one event loop.
 
@@ -47,6 +49,9 @@ class Client:
 
     A call is made, and takes its place in the order, when it is called and not when it is awaited. Its
     future gives the answer, or raises `Refused` or `Unknown`. Cancelling the future does not call it off.
+
+    Other threads may make calls too. They get a `concurrent.futures.Future`, whose `result` waits for the
+    answer. To take messages in another thread, use `runnel.blocking.wrap`.
 
     A client does not survive a `fork`. In the child its calls and holds end with `CLIENT_COPIED`, so a
     prefork server makes a client in each worker. The parent's client is not disturbed.

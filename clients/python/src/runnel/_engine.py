@@ -153,6 +153,10 @@ class Engine:
         finally:
             self.abort()
 
+    def is_inherited(self) -> bool:
+        """Whether this is the copy of a client in a forked child, where the loop's thread may not exist."""
+        return self._pid != os.getpid() or self.closed_by == Code.CLIENT_COPIED
+
     def abort_if_forked(self) -> None:
         """Closes the copy of a client that a child process has inherited, whose sockets are the parent's.
 

@@ -15,6 +15,7 @@ from ._errors import EndOfChannel, HoldLost
 from ._holding import Attach, Holding
 from ._limits import DEFAULT, Duration, put_position, suspension
 from ._refusals import refuses_through_future
+from ._threads import callable_from_any_thread
 from ._values import Finished, Held, Message, Paused, Position
 from .wire import runnel_pb2 as pb
 from .wire.codes import Code
@@ -25,6 +26,7 @@ _Self = TypeVar("_Self", bound="Hold")
 TIME_SLICE = 0.001
 
 
+@callable_from_any_thread
 class Hold:
     """A channel that this client holds: iterate over it for the messages after the committed position.
 
@@ -181,6 +183,10 @@ class Hold:
         if not self._holding.is_let_go:
             with contextlib.suppress(RuntimeError):
                 self._holding.engine.loop.call_soon_threadsafe(self._holding.release)
+
+    @property
+    def _engine(self) -> Engine:
+        return self._holding.engine
 
     def _is_ordinary_end(self, code: Code) -> bool:
         return False

@@ -13,11 +13,13 @@ from ._errors import Refused
 from ._limits import NUMBER_LIMIT, Duration, flag, integer, put_position, suspension
 from ._refusals import refuses_through_future
 from ._streams import Followed
+from ._threads import callable_from_any_thread
 from ._values import Held, Message, Paused, Position
 from .wire import runnel_pb2 as pb
 from .wire.codes import Code
 
 
+@callable_from_any_thread
 class Lease:
     """The calls of a lease. Each renews it, and forgetting this object changes nothing.
 

@@ -13,6 +13,7 @@ from ._hold import Hold
 from ._limits import MAX_UINT32, Duration, millis
 from ._member import Member
 from ._refusals import refuses_through_future
+from ._threads import callable_from_any_thread
 from .wire.codes import Code
 
 log = logging.getLogger("runnel")
@@ -22,6 +23,7 @@ def loan_deadline(deadline: Duration) -> int:
     return min(max(millis(deadline), 1), MAX_UINT32)
 
 
+@callable_from_any_thread
 class Loan(Hold):
     """A hold that a pool has lent. Its room is free again once it is let go of, as by `async with`.
 
@@ -49,11 +51,13 @@ class Loan(Hold):
         return code == Code.LOAN_ENDED
 
 
+@callable_from_any_thread
 class Pool:
     """A membership of a pool. Iterate over it for loans, or `run` a handler. `async with` closes it."""
 
     def __init__(self, member: Member) -> None:
         self._member = member
+        self._engine = member.engine
 
     async def run(self, handler: Callable[[Loan], Awaitable[object]]) -> None:
         """Calls the handler with each loan, in a task of its own, and lets go of the loan when it returns.

@@ -1,0 +1,106 @@
+"""Lets other threads use a client, whose state may only be touched by the thread of its event loop."""
+
+from __future__ import annotations
+
+import asyncio
+import concurrent.futures
+import contextlib
+import functools
+import inspect
+from collections.abc import Callable, Generator
+from typing import Any, TypeVar
+
+from ._engine import Engine
+from ._errors import Error, Unknown
+from .wire.codes import Code
+
+T = TypeVar("T")
+Class = TypeVar("Class", bound=type)
+
+# How often a thread that waits for an event loop checks that the loop still runs, in seconds.
+LOOP_CHECK_INTERVAL = 0.5
+
+
+def callable_from_any_thread(cls: Class) -> Class:
+    """Makes the plain public methods of a class run on the loop of its `_engine`, whoever calls them."""
+    for name, member in list(vars(cls).items()):
+        is_async = inspect.iscoroutinefunction(member) or inspect.isasyncgenfunction(member)
+        if inspect.isfunction(member) and not is_async and not name.startswith("_"):
+            setattr(cls, name, _run_on_own_loop(member))
+    return cls
+
+
+def is_on(loop: asyncio.AbstractEventLoop) -> bool:
+    """Whether the calling thread is the one that runs `loop`."""
+    try:
+        return asyncio.get_running_loop() is loop
+    except RuntimeError:
+        return False
+
+
+def wait_for_loop(loop: asyncio.AbstractEventLoop, future: concurrent.futures.Future[T]) -> T:
+    """Waits for a future that `loop` completes, and raises `Unknown` if the loop ends first."""
+    while not concurrent.futures.wait([future], LOOP_CHECK_INTERVAL).done:
+        if loop.is_closed() and not future.done():
+            raise Unknown(Code.CLOSED, "the client's event loop ended before the call did")
+    return future.result()
+
+
+class ThreadFuture(concurrent.futures.Future[T]):
+    """The future of a call that another thread made. It can also be awaited in that thread's own loop."""
+
+    def __init__(self, source: asyncio.Future[T]) -> None:
+        super().__init__()
+        self._source = source
+        # The call has been made, so it can no longer be cancelled.
+        self.set_running_or_notify_cancel()
+        source.add_done_callback(self._copy_outcome)
+
+    def result(self, timeout: float | None = None) -> T:
+        self.exception(timeout)
+        return super().result()
+
+    def exception(self, timeout: float | None = None) -> BaseException | None:
+        error = super().exception(timeout)
+        if isinstance(error, Error):
+            # A refused send blocks its channel until the application has seen the refusal. This tells the
+            # loop so, behind the sends that were made earlier and ahead of those that are made next.
+            with contextlib.suppress(RuntimeError):
+                self._source.get_loop().call_soon_threadsafe(self._source.exception)
+        return error
+
+    def __await__(self) -> Generator[Any, None, T]:
+        return asyncio.wrap_future(self).__await__()
+
+    def _copy_outcome(self, source: asyncio.Future[T]) -> None:
+        # The base class's method reads the error without marking a refusal as seen.
+        if error := asyncio.Future.exception(source):
+            self.set_exception(error)
+        else:
+            self.set_result(source.result())
+
+
+def _run_on_own_loop(method: Callable[..., Any]) -> Callable[..., Any]:
+    @functools.wraps(method)
+    def call(self: Any, *args: Any, **kwargs: Any) -> Any:
+        engine: Engine = self._engine
+        if is_on(engine.loop) or engine.is_inherited() or not engine.loop.is_running():
+            return method(self, *args, **kwargs)
+        return _hand_over(engine, functools.partial(method, self, *args, **kwargs))
+
+    return call
+
+
+def _hand_over(engine: Engine, call: Callable[[], Any]) -> Any:
+    """Waits until the loop has made the call, so that it has its place in the order when this returns."""
+    made: concurrent.futures.Future[Any] = concurrent.futures.Future()
+
+    def make() -> None:
+        try:
+            result = call()
+            made.set_result(ThreadFuture(result) if isinstance(result, asyncio.Future) else result)
+        except Exception as error:
+            made.set_exception(error)
+
+    engine.loop.call_soon_threadsafe(make)
+    return wait_for_loop(engine.loop, made)

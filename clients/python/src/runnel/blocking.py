@@ -1,0 +1,349 @@
+"""The client for code that does not use asyncio. Start with `Client`.
+
+Each class here has the methods of the asyncio class with the same name, and each method waits for its answer.
+Any number of threads may share one client. The work is done by the asyncio client, on a thread of its own, so
+connections and holds stay alive while the application is busy.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import concurrent.futures
+import contextlib
+import functools
+import inspect
+import threading
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
+from typing import Any, Concatenate, Generic, ParamSpec, TypeVar, overload
+
+import runnel
+
+from ._errors import Refused, Unknown
+from ._threads import is_on, wait_for_loop
+from .wire.codes import Code
+
+__all__ = ["Admin", "Client", "Hold", "Lease", "Loan", "Pool", "wrap"]
+
+P = ParamSpec("P")
+T = TypeVar("T")
+Inner = TypeVar("Inner", bound="runnel.Client | runnel.Admin | runnel.Hold | runnel.Lease | runnel.Pool")
+_Self = TypeVar("_Self")
+
+# A pool's `concurrency` is what limits its handlers. The executor starts a thread only when none is idle.
+_MAX_HANDLER_THREADS = 1 << 16
+_END: Any = object()
+
+
+class _Wrapper(Generic[Inner]):
+    """An object of the asyncio client, and the means to use it from another thread."""
+
+    def __init__(self, inner: Inner) -> None:
+        self._inner = inner
+
+    def _run(self, call: Callable[[], Any]) -> Any:
+        """Makes a call on the client's loop, and waits for its result."""
+        engine = self._inner._engine
+        if engine.is_inherited():
+            raise Refused(Code.CLIENT_COPIED)
+        if is_on(engine.loop):
+            raise RuntimeError("a blocking call would stop the client's own event loop; use another thread")
+        coroutine = _await_result(call)
+        try:
+            future = asyncio.run_coroutine_threadsafe(coroutine, engine.loop)
+        except RuntimeError:
+            coroutine.close()
+            raise Refused(Code.CLOSED) from None
+        try:
+            return wait_for_loop(engine.loop, future)
+        except concurrent.futures.CancelledError:
+            raise Unknown(Code.CLOSED, "the client's event loop ended before the call did") from None
+        finally:
+            # After a KeyboardInterrupt, this ends a wait for a message, which would otherwise take one.
+            with contextlib.suppress(RuntimeError):
+                future.cancel()
+
+    def _iterate(self, items: AsyncIterator[T]) -> Iterator[T]:
+        while (item := self._run(lambda: anext(items, _END))) is not _END:
+            yield item
+
+
+async def _await_result(call: Callable[[], Any]) -> Any:
+    result = call()
+    return await result if inspect.isawaitable(result) else result
+
+
+def _waits(method: Callable[Concatenate[Any, P], Awaitable[T]]) -> Callable[Concatenate[Any, P], T]:
+    """Turns a method that returns a future into one that returns its result, with the same parameters."""
+
+    @functools.wraps(method, assigned=("__name__", "__doc__"))
+    def call(self: _Wrapper[Any], /, *args: P.args, **kwargs: P.kwargs) -> T:
+        result: T = self._run(lambda: method(self._inner, *args, **kwargs))
+        return result
+
+    return call
+
+
+def _wraps(
+    method: Callable[Concatenate[Any, P], object], wrapper: Callable[[Any], T]
+) -> Callable[Concatenate[Any, P], T]:
+    """Like `_waits`, for a method whose result needs a blocking wrapper of its own."""
+
+    @functools.wraps(method, assigned=("__name__", "__doc__"))
+    def call(self: _Wrapper[Any], /, *args: P.args, **kwargs: P.kwargs) -> T:
+        return wrapper(self._run(lambda: method(self._inner, *args, **kwargs)))
+
+    return call
+
+
+def _iterates(
+    method: Callable[Concatenate[Any, P], AsyncIterator[T]],
+) -> Callable[Concatenate[Any, P], Iterator[T]]:
+    """Turns an asynchronous generator into a plain one, with the same parameters."""
+
+    @functools.wraps(method, assigned=("__name__", "__doc__"))
+    def call(self: _Wrapper[Any], /, *args: P.args, **kwargs: P.kwargs) -> Iterator[T]:
+        return self._iterate(method(self._inner, *args, **kwargs))
+
+    return call
+
+
+def _forwards(method: Callable[Concatenate[Any, P], T]) -> Callable[Concatenate[Any, P], T]:
+    """Exposes a method that has nothing to wait for."""
+
+    @functools.wraps(method, assigned=("__name__", "__doc__"))
+    def call(self: _Wrapper[Any], /, *args: P.args, **kwargs: P.kwargs) -> T:
+        return method(self._inner, *args, **kwargs)
+
+    return call
+
+
+class _Field(Generic[T]):
+    """Exposes the wrapped object's attribute of the same name."""
+
+    def __set_name__(self, owner: type, name: str) -> None:
+        self._name = name
+
+    def __get__(self, wrapper: _Wrapper[Any] | None, owner: type) -> T:
+        value: Any = self if wrapper is None else getattr(wrapper._inner, self._name)
+        return value  # type: ignore[no-any-return]
+
+
+class Hold(_Wrapper[runnel.Hold]):
+    """A channel that this client holds. Iterate over it for messages. `with` releases it."""
+
+    channel = _Field[str]()
+    topic = _Field[str]()
+    held = _Field[runnel.Held]()
+    token = _Field[int]()
+    committed = _Field[runnel.Position]()
+    lost = _Field["runnel.HoldLost | None"]()
+    finished = _Field["runnel.Position | None"]()
+
+    commit = _waits(runnel.Hold.commit)
+    suspend = _waits(runnel.Hold.suspend)
+    resume = _waits(runnel.Hold.resume)
+    fail = _waits(runnel.Hold.fail)
+    detach = _waits(runnel.Hold.detach)
+
+    def next(self, timeout: float | None = None) -> runnel.Message:
+        """Waits for the next message. After `timeout` seconds it raises `TimeoutError`, and loses nothing."""
+        return self._wait(self._inner.next, timeout)
+
+    def next_event(self, timeout: float | None = None) -> runnel.Message | runnel.Held | runnel.Finished:
+        """Like `next`, but gives `Finished` at the end, and a `Held` when messages have been handed back."""
+        return self._wait(self._inner.next_event, timeout)
+
+    def release(self) -> None:
+        """Like `detach`, but it neither waits for the broker nor fails."""
+        with contextlib.suppress(runnel.Error):
+            self._run(self._inner.release)
+
+    def __iter__(self) -> Iterator[runnel.Message]:
+        return self._iterate(self._inner)
+
+    def __enter__(self: _Self) -> _Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.release()
+
+    def _wait(self, take: Callable[[], Awaitable[T]], timeout: float | None) -> T:
+        async def wait() -> T:
+            task = asyncio.ensure_future(take())
+            try:
+                await asyncio.wait([task], timeout=timeout)
+                if not task.done():
+                    raise TimeoutError(f"no message came within {timeout} s")
+                return task.result()
+            finally:
+                task.cancel()
+
+        result: T = self._run(wait)
+        return result
+
+
+class Loan(Hold):
+    """A hold that a pool has lent. Iterating ends when the channel is caught up or has had its turn."""
+
+    extend = _waits(runnel.Loan.extend)
+
+
+class Pool(_Wrapper[runnel.Pool]):
+    """A membership of a pool. Iterate over it for loans, or `run` a handler. `with` closes it."""
+
+    def run(self, handler: Callable[[Loan], object]) -> None:
+        """Calls the handler with each loan, in a thread of its own, until the pool is closed.
+
+        If the handler raises, that is logged and the message comes again after a back-off.
+        """
+        threads = concurrent.futures.ThreadPoolExecutor(_MAX_HANDLER_THREADS, "runnel-handler")
+
+        def start(loan: runnel.Loan) -> Awaitable[object]:
+            return asyncio.get_running_loop().run_in_executor(threads, handler, Loan(loan))
+
+        try:
+            self._run(lambda: self._inner.run(start))
+        finally:
+            threads.shutdown(wait=False)
+
+    def close(self) -> None:
+        """Takes no more loans. `run` returns when its handlers have."""
+        with contextlib.suppress(runnel.Error):
+            self._run(self._inner.close)
+
+    def __iter__(self) -> Iterator[Loan]:
+        return map(Loan, self._iterate(self._inner))
+
+    def __enter__(self) -> Pool:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+
+class Lease(_Wrapper[runnel.Lease]):
+    """The calls of a lease, which any client can carry on from its token."""
+
+    token = _Field[int]()
+    held = _Field["runnel.Held | None"]()
+
+    follow = _waits(runnel.Lease.follow)
+    commit = _waits(runnel.Lease.commit)
+    suspend = _waits(runnel.Lease.suspend)
+    resume = _waits(runnel.Lease.resume)
+    fail = _waits(runnel.Lease.fail)
+    detach = _waits(runnel.Lease.detach)
+
+
+class Admin(_Wrapper[runnel.Admin]):
+    """An operator's calls, as `client.admin`."""
+
+    create_topic = _waits(runnel.Admin.create_topic)
+    set_topic = _waits(runnel.Admin.set_topic)
+    delete_topic = _waits(runnel.Admin.delete_topic)
+    describe = _waits(runnel.Admin.describe)
+    topics = _waits(runnel.Admin.topics)
+    drain_node = _waits(runnel.Admin.drain_node)
+    undrain_node = _waits(runnel.Admin.undrain_node)
+    remove_node = _waits(runnel.Admin.remove_node)
+    set_heal_after = _waits(runnel.Admin.set_heal_after)
+
+
+class Client(_Wrapper[runnel.Client]):
+    """A connection to a cluster, for any number of threads. It takes the arguments of `runnel.Client`.
+
+    It starts connecting when it is made, which may be at import time. `with` waits until a node has welcomed
+    it, and closes it afterwards. It does not survive a `fork`: in the child, calls raise `CLIENT_COPIED`.
+    """
+
+    # The thread that runs the event loop, and the event that ends it. A wrapped client has neither.
+    _owned: tuple[threading.Thread, asyncio.Event] | None = None
+
+    def __init__(self, *args: Any, **kwargs: Any) -> None:
+        started: concurrent.futures.Future[tuple[runnel.Client, asyncio.Event]] = concurrent.futures.Future()
+
+        async def serve() -> None:
+            stop = asyncio.Event()
+            try:
+                started.set_result((runnel.Client(*args, **kwargs), stop))
+            except Exception as error:
+                started.set_exception(error)
+                return
+            await stop.wait()
+            # The threads that wait for messages learn here that the client has been closed.
+            if waiting := asyncio.all_tasks() - {asyncio.current_task()}:
+                await asyncio.wait(waiting, timeout=1)
+
+        thread = threading.Thread(target=lambda: asyncio.run(serve()), name="runnel-client", daemon=True)
+        thread.start()
+        client, stop = started.result()
+        super().__init__(client)
+        self._owned = (thread, stop)
+
+    send = _waits(runnel.Client.send)
+    append = _waits(runnel.Client.append)
+    close_channel = _waits(runnel.Client.close_channel)
+    attach = _wraps(runnel.Client.attach, Hold)
+    lease = _wraps(runnel.Client.lease, Lease)
+    leased = _wraps(runnel.Client.leased, Lease)
+    join = _wraps(runnel.Client.join, Pool)
+    suspend = _waits(runnel.Client.suspend)
+    resume = _waits(runnel.Client.resume)
+    read = _waits(runnel.Client.read)
+    replay = _iterates(runnel.Client.replay)
+    follow = _waits(runnel.Client.follow)
+    tail = _iterates(runnel.Client.tail)
+    inspect = _waits(runnel.Client.inspect)
+    delete = _waits(runnel.Client.delete)
+    channels = _iterates(runnel.Client.channels)
+    locate = _forwards(runnel.Client.locate)
+    ready = _waits(runnel.Client.ready)
+
+    @property
+    def admin(self) -> Admin:
+        return Admin(self._inner.admin)
+
+    def close(self) -> None:
+        """Refuses new calls, detaches every hold, waits up to the timeout for calls, and disconnects."""
+        self._end(self._inner.close)
+
+    def abort(self) -> None:
+        """Disconnects at once, as a crash would. Nothing is detached, and calls end with `CLOSED`."""
+        self._end(self._inner.abort)
+
+    def __enter__(self) -> Client:
+        try:
+            self.ready()
+        except BaseException:
+            self.abort()
+            raise
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def _end(self, end: Callable[[], object]) -> None:
+        # The only errors here say that the client has ended already.
+        with contextlib.suppress(runnel.Error):
+            self._run(end)
+        engine = self._inner._engine
+        if self._owned is not None and not engine.is_inherited():
+            thread, stop = self._owned
+            with contextlib.suppress(RuntimeError):
+                engine.loop.call_soon_threadsafe(stop.set)
+            thread.join()
+
+
+@overload
+def wrap(inner: runnel.Client) -> Client: ...
+@overload
+def wrap(inner: runnel.Loan) -> Loan: ...
+@overload
+def wrap(inner: runnel.Hold) -> Hold: ...
+def wrap(inner: runnel.Client | runnel.Hold) -> Client | Hold:
+    """Gives another thread a blocking view of a client, hold or loan that an asyncio application has."""
+    if isinstance(inner, runnel.Client):
+        client = Client.__new__(Client)
+        _Wrapper.__init__(client, inner)
+        return client
+    return Loan(inner) if isinstance(inner, runnel.Loan) else Hold(inner)

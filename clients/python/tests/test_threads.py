@@ -1,0 +1,177 @@
+"""The blocking client, and the asyncio client when other threads call it."""
+
+from __future__ import annotations
+
+import asyncio
+import concurrent.futures
+import subprocess
+import sys
+import threading
+from collections.abc import Iterator
+from typing import Any
+
+import pytest
+from cluster import PATIENCE, Cluster
+
+import runnel
+from runnel import blocking
+from runnel.testing import LocalCluster
+
+FORKING_SCRIPT = """
+import os, runnel, runnel.blocking
+
+client = runnel.blocking.Client(timeout=60)
+client.send("forked", "before")
+if not (child := os.fork()):
+    try:
+        client.send("forked", "child")
+    except runnel.Refused as error:
+        print(error.code.name, flush=True)
+    client.close()
+    with runnel.blocking.Client(timeout=60) as own:
+        own.send("forked", "own")
+    os._exit(0)
+os.waitpid(child, 0)
+client.send("forked", "after")
+print(*[message.text for message in client.replay("forked")])
+"""
+
+
+@pytest.fixture
+def shared(cluster: Cluster) -> Iterator[blocking.Client]:
+    with blocking.Client(cluster.servers, timeout=PATIENCE) as client:
+        yield client
+
+
+@pytest.mark.parametrize("name", ["Admin", "Client", "Hold", "Lease", "Loan", "Pool"])
+def test_a_blocking_class_has_every_public_member_of_the_asyncio_one(name: str) -> None:
+    public = {member for member in dir(getattr(runnel, name)) if not member.startswith("_")}
+    assert not public - set(dir(getattr(blocking, name))), "add these to blocking.py"
+
+
+def test_threads_share_a_blocking_client_through_the_death_of_the_leader(
+    fresh_runnel_cluster: LocalCluster,
+) -> None:
+    cluster, has_failed = fresh_runnel_cluster, threading.Event()
+
+    def write(writer: int) -> int:
+        sent = 0
+        while not has_failed.is_set():
+            client.send("shared", f"{writer} {sent}")
+            sent += 1
+        client.send("shared", f"{writer} {sent}")
+        return sent + 1
+
+    with (
+        blocking.Client(cluster.servers, timeout=PATIENCE) as client,
+        client.attach("shared") as hold,
+        concurrent.futures.ThreadPoolExecutor() as threads,
+    ):
+        writers = [threads.submit(write, writer) for writer in range(4)]
+        try:
+            texts = [hold.next(PATIENCE).text for _ in range(20)]
+            leader = client.inspect("shared").location.leader
+            assert leader is not None
+            cluster.kill(leader)
+        finally:
+            has_failed.set()
+        counts = [writer.result() for writer in writers]
+        client.close_channel("shared")
+        texts += [message.text for message in hold]
+        assert hold.finished is not None
+        hold.commit(hold.finished)
+        assert client.inspect("shared").groups["default"].unread == 0
+    for writer, count in enumerate(counts):
+        own = [text for text in texts if text.startswith(f"{writer} ")]
+        assert own == [f"{writer} {number}" for number in range(count)]
+
+
+def test_a_wait_that_times_out_loses_no_message(shared: blocking.Client) -> None:
+    with shared.attach("quiet") as hold:
+        with pytest.raises(TimeoutError):
+            hold.next(timeout=0.01)
+        shared.send("quiet", "late")
+        assert hold.next(PATIENCE).text == "late"
+
+
+def test_a_pool_runs_blocking_handlers_side_by_side_and_retries_one_that_raises(
+    shared: blocking.Client,
+) -> None:
+    shared.admin.create_topic("blocking-pool", backoff=0.01)
+    for user in "abc":
+        shared.send(user, "job", topic="blocking-pool")
+    pool = shared.join(topic="blocking-pool")
+    all_running = threading.Barrier(3, action=pool.close)
+    attempts: list[str] = []
+
+    def handle(loan: blocking.Loan) -> None:
+        for message in loan:
+            attempts.append(loan.channel)
+            if loan.channel == "a" and attempts.count("a") == 1:
+                raise ValueError("the first attempt fails")
+            loan.extend(PATIENCE)
+            all_running.wait(PATIENCE)
+            loan.commit(message)
+
+    pool.run(handle)
+    assert sorted(attempts) == ["a", "a", "b", "c"]
+    assert not list(shared.channels(topic="blocking-pool", unread=True))
+
+
+def test_closing_wakes_the_threads_that_wait_and_refuses_later_calls(cluster: Cluster) -> None:
+    client = blocking.Client(cluster.servers, timeout=PATIENCE)
+    hold = client.attach("closing")
+    with concurrent.futures.ThreadPoolExecutor() as threads:
+        waiting = threads.submit(hold.next)
+        client.inspect("closing")
+        client.close()
+        error = waiting.exception(PATIENCE)
+    assert isinstance(error, runnel.Error) and error.code == runnel.Code.CLOSED
+    with pytest.raises(runnel.Refused, match="CLOSED"):
+        client.send("closing", "late")
+    hold.release()
+    client.close()
+    with pytest.raises(runnel.Refused, match="BAD_REQUEST"):
+        blocking.Client([])
+
+
+def test_a_forked_child_is_refused_and_can_make_its_own_client(cluster: Cluster) -> None:
+    command = [sys.executable, "-c", FORKING_SCRIPT]
+    printed = subprocess.check_output(command, env=cluster.environment(), text=True, timeout=PATIENCE)
+    assert printed.splitlines() == ["CLIENT_COPIED", "before own after"]
+
+
+async def test_another_thread_calls_the_asyncio_client(client: runnel.Client) -> None:
+    # In debug mode, asyncio raises when any other thread touches the loop.
+    asyncio.get_running_loop().set_debug(True)
+
+    def work(hold: runnel.Hold) -> list[str]:
+        sends: list[Any] = [client.send("from-a-thread", str(number)) for number in range(50)]
+        positions = [send.result() for send in sends]
+        texts = [blocking.wrap(hold).next(PATIENCE).text for _ in sends]
+        hold.commit(positions[-1]).result()
+        return texts
+
+    async def work_in_another_loop() -> int:
+        return (await client.inspect("from-a-thread")).groups["default"].unread
+
+    async with client.attach("from-a-thread") as hold:
+        assert await asyncio.to_thread(work, hold) == [str(number) for number in range(50)]
+    assert await asyncio.to_thread(lambda: asyncio.run(work_in_another_loop())) == 0
+    with pytest.raises(RuntimeError, match="own event loop"):
+        blocking.wrap(client).inspect("from-a-thread")
+
+
+async def test_a_thread_s_pipelined_sends_leave_no_hole_behind_a_refusal(client: runnel.Client) -> None:
+    await client.admin.create_topic("thread-holes", max_message_bytes=100)
+
+    def work() -> None:
+        refused: Any = client.send("chat", "x" * 200, topic="thread-holes")
+        concurrent.futures.wait([refused])
+        with pytest.raises(runnel.Refused, match="EARLIER_SEND_REFUSED"):
+            client.send("chat", "would follow a hole", topic="thread-holes").result()
+        assert isinstance(refused.exception(), runnel.Refused)
+        client.send("chat", "sent again", topic="thread-holes").result()
+
+    await asyncio.to_thread(work)
+    assert [message.text async for message in client.replay("chat", topic="thread-holes")] == ["sent again"]
