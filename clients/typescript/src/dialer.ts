@@ -46,7 +46,7 @@ export class Dialer {
     return connectSecurely({ ...options, ...this.tls.towards(options.host) }, onReady).setNoDelay();
   }
 
-  hello(cluster: Cluster | undefined, accessToken: string): Hello {
+  hello(cluster: Cluster | undefined, accessToken: string, relayTo = 0): Hello {
     const { client, name } = this;
     return {
       client,
@@ -54,6 +54,8 @@ export class Dialer {
       clusterId: cluster?.id ?? 0n,
       clusterVersion: cluster?.version ?? 0n,
       accessToken,
+      relayTo,
+      relayHops: 0,
     };
   }
 }

@@ -39,5 +39,5 @@ pub mod storage;
 pub mod summary;
 mod witness;
 
-pub use broker::{Broker, Credential, Leadership, Start, Verified};
+pub use broker::{Broker, Credential, Leadership, Relay, Start, Verified};
 pub use replica::Chore;

@@ -41,6 +41,9 @@ const COUNTERS: &[(&str, &str)] = &[
     ("shed", "Calls refused for overload or a full disk."),
     ("refused_tokens", "Connections and renewals refused for a missing, bad or expired access token."),
     ("forbidden", "Calls that an access token did not grant."),
+    ("relays", "Clients' connections that this node has relayed to another."),
+    ("relay_failures", "Connections that it was asked to relay, and whose target it could not reach."),
+    ("relayed_bytes", "Bytes relayed, in both directions."),
     ("elections", "Elections won, other than by a handover."),
     ("handovers", "Leaderships offered to another replica."),
     ("transfers", "Shards received whole."),
@@ -55,6 +58,11 @@ const COUNTERS: &[(&str, &str)] = &[
 /// Each with its name in the status.
 const SIZES: &[(&str, &str, &str)] = &[
     ("connections", "connections", "Clients' connections."),
+    (
+        "relayed_connections",
+        "relayed_connections",
+        "Clients' connections that it is relaying to other nodes.",
+    ),
     ("holds", "holds", "Channels that have a holder, for each group."),
     ("follows", "follows", "Reads that are waiting for a message, or for their turn."),
     ("disk_nearly_full", "disk_nearly_full", "1 while the disk is nearly full."),

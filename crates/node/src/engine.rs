@@ -212,7 +212,7 @@ impl Engine<'_> {
         if let Some(entry) = self.broker.unreadable() {
             return Err(runnel_store::Error::Unreadable(entry).into());
         }
-        self.broker.set_driver_counters(self.store.counters());
+        self.broker.set_driver_counters([&self.store.counters()[..], &self.network.counters()].concat());
         if self.network.is_among_strangers() {
             return Err(match self.broker.cluster().last_node {
                 1 => Error::Claimed,

@@ -22,6 +22,7 @@ mod network;
 mod overload;
 mod pace;
 mod queue;
+mod relay;
 mod scribes;
 mod sentry;
 mod uptime;

@@ -17,7 +17,7 @@ const LEAST_HELLO_BYTES: usize = 1 << 10;
 /// See the module.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
-    /// Clients that have been welcomed.
+    /// Clients that have been welcomed, and twice those that are being relayed.
     pub connections: usize,
     /// Callers that have yet to be, and as many again in TLS handshakes.
     pub unauthenticated: usize,
@@ -82,6 +82,8 @@ pub(crate) struct Room {
 pub struct Sockets {
     pub(crate) engine: AtomicUsize,
     pub(crate) http: AtomicUsize,
+    /// Relayed connections, each of which has two sockets. `engine` includes those.
+    pub(crate) relayed: AtomicUsize,
 }
 
 impl Sockets {

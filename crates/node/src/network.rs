@@ -5,6 +5,7 @@
 
 mod admission;
 mod nodes;
+mod relaying;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
@@ -29,6 +30,7 @@ use crate::limits::{KEY_BITS, Room};
 use crate::link::{Line, Link};
 use crate::lobby::{Lobby, Ticket};
 use crate::overload::Overload;
+use crate::relay::Relays;
 use crate::scribes::Scribes;
 use crate::uptime::MonotonicClock;
 use crate::versions::Complaints;
@@ -133,6 +135,7 @@ pub struct Network {
     refusals: Complaints,
     complaints: Complaints,
     overload: Overload,
+    relays: Relays,
     scribes: Scribes,
     scratch: Vec<u8>,
     clock: MonotonicClock,
@@ -176,6 +179,7 @@ impl Network {
             refusals: Complaints::default(),
             complaints: Complaints::default(),
             overload: Overload::default(),
+            relays: Relays::new(own_ip, config.tls.clone(), config.vitals.sockets()),
             scribes: Scribes::start()?,
             scratch: vec![0; READ_BYTES],
             clock,

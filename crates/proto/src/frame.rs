@@ -110,17 +110,25 @@ pub fn split(received: &mut BytesMut) -> Result<Option<Bytes>, Error> {
 
 /// Like [`split`], with a lower limit.
 pub fn split_within(received: &mut BytesMut, most: usize) -> Result<Option<Bytes>, Error> {
+    let Some(length) = complete_length(received, most)? else { return Ok(None) };
+    received.advance(LENGTH_BYTES);
+    Ok(Some(received.split_to(length).freeze()))
+}
+
+/// Whether [`split`] would return a frame.
+pub fn is_complete(received: &[u8]) -> Result<bool, Error> {
+    Ok(complete_length(received, MAX_FRAME_BYTES)?.is_some())
+}
+
+/// The length of the first frame, if all of it is there.
+fn complete_length(received: &[u8], most: usize) -> Result<Option<usize>, Error> {
     let Some(length) = received.first_chunk::<LENGTH_BYTES>() else { return Ok(None) };
     let length = u32::from_be_bytes(*length) as usize;
     if length > most {
         let message = format!("a frame may have {most} bytes, and this one claims {length}");
         return Err(Error::new(Code::BadFrame, message));
     }
-    if received.len() < LENGTH_BYTES + length {
-        return Ok(None);
-    }
-    received.advance(LENGTH_BYTES);
-    Ok(Some(received.split_to(length).freeze()))
+    Ok((received.len() >= LENGTH_BYTES + length).then_some(length))
 }
 
 /// The items of one frame. They share its memory, so copy what is kept for long.

@@ -38,7 +38,7 @@ pub use crowding::Crowd;
 pub use record::{EPOCH, Subject};
 pub use run::{
     CHANGING, CROWDED, Campaign, Failure, LEAPING, POOLED, RESTORING, SLOW_LINKS, STREAMING, Transcript,
-    simulate, simulate_all,
+    UNREACHABLE, simulate, simulate_all,
 };
 pub use service::ServiceWatch;
 pub use setup::Setup;

@@ -20,6 +20,8 @@ const LEAP_MILLIS: Range<u64> = 1_000..2 * 86_400_000;
 const LONGEST_DELAY: Duration = millis(3_000);
 /// What a slow link adds in each direction.
 const SLOW_LINK_DELAY: Range<Duration> = millis(30)..millis(400);
+/// How long a client is cut off from a node. The longest is beyond the 10 s of promise 11.
+const UNREACHABLE_FOR: Range<Duration> = millis(2_000)..millis(16_000);
 
 #[derive(Clone, Copy, Debug)]
 pub enum Fault {
@@ -40,6 +42,7 @@ pub enum Fault {
     LosePeer,
     BreakConnection,
     StallConnection,
+    Unreachable,
     SlowDisk,
     FillDisk,
     StepClock,
@@ -171,6 +174,11 @@ impl Nemesis {
     pub fn add_slow_links(&mut self) {
         let count = self.faults.len() / 3 + 1;
         self.faults.extend([Fault::SlowLinks, Fault::Isolate].repeat(count));
+    }
+
+    /// Adds nodes that one client cannot reach, for long enough that it needs a relay.
+    pub fn add_unreachable_nodes(&mut self) {
+        self.faults.extend(vec![Fault::Unreachable; self.faults.len() / 3 + 1]);
     }
 
     pub fn carry_out(&mut self, plot: Plot, world: &mut World) {
@@ -335,6 +343,9 @@ impl Nemesis {
                 client.into_iter().for_each(|client| world.break_connection(client, node))
             }
             Fault::StallConnection => client.into_iter().for_each(|client| self.stall(client, node, world)),
+            Fault::Unreachable => {
+                client.into_iter().for_each(|client| self.make_unreachable(client, node, other, world))
+            }
             Fault::SlowDisk => {
                 world.slow_disk(node, Some(self.chance.span(millis(50)..millis(4_000))));
                 self.undo(Plot::SpeedUp(node), world);
@@ -378,6 +389,18 @@ impl Nemesis {
                 world.attach(other, &subject, &group);
             }
         }
+    }
+
+    /// Cuts a client off from `node`. One time in three it is cut off from all nodes but `other`, as behind a load
+    /// balancer. Half of those times `other` cannot reach `node` either, so that the client needs two relays.
+    fn make_unreachable(&mut self, client: ClientId, node: NodeId, other: NodeId, world: &mut World) {
+        let is_behind_one_node = self.chance.one_in(3);
+        let is_cut = |&it: &NodeId| if is_behind_one_node { it != other } else { it == node };
+        world.node_ids().into_iter().filter(is_cut).for_each(|it| world.cut_client(client, it));
+        if is_behind_one_node && self.chance.one_in(2) {
+            self.cut(world, |from, to| [(node, other), (other, node)].contains(&(from, to)));
+        }
+        self.agenda.add(world.now() + self.chance.span(UNREACHABLE_FOR), Plot::Unstall(client));
     }
 
     fn stall(&mut self, client: ClientId, node: NodeId, world: &mut World) {

@@ -34,6 +34,8 @@ pub const CROWDED: u64 = 7_000_000;
 pub const SLOW_LINKS: u64 = 8_000_000;
 /// The million seeds from this one on have streams too, and most of their wall clocks leap at once. Members don't change.
 pub const LEAPING: u64 = 9_000_000;
+/// The million seeds from this one on have streams too, and clients that are cut off from nodes and need relays.
+pub const UNREACHABLE: u64 = 11_000_000;
 
 /// All that a seed did.
 #[derive(Debug, PartialEq)]
@@ -112,6 +114,9 @@ pub fn simulate(seed: u64) -> Transcript {
     let has_slow_links = (SLOW_LINKS..SLOW_LINKS + 1_000_000).contains(&seed);
     if has_slow_links {
         nemesis.add_slow_links();
+    }
+    if (UNREACHABLE..UNREACHABLE + 1_000_000).contains(&seed) {
+        nemesis.add_unreachable_nodes();
     }
     let mut storm_ends = world.now() + millis(chance.within(3_000..14_000));
     let mut operator = is_changing.then(|| Operator::draw(chance.fork(), &mut world));

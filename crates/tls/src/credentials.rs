@@ -69,6 +69,7 @@ struct Loaded {
     verifier: Arc<dyn ClientCertVerifier>,
     server: Arc<ServerConfig>,
     client: Arc<ClientConfig>,
+    anonymous_client: Arc<ClientConfig>,
 }
 
 impl Credentials {
@@ -94,6 +95,13 @@ impl Credentials {
     /// For dialling another node once, under [`Self::node_name`]. It shows this node's certificate.
     pub fn client_config(&self) -> Arc<ClientConfig> {
         self.current.read().client.clone()
+    }
+
+    /// For relaying one client's connection to another node, under [`Self::node_name`]. A node's certificate has every
+    /// right, so it is shown only on behalf of a client that has shown one itself.
+    pub fn relay_config(&self, client_is_node: bool) -> Arc<ClientConfig> {
+        let current = self.current.read();
+        if client_is_node { current.client.clone() } else { current.anonymous_client.clone() }
     }
 
     /// For a web server, which may keep it: it follows rotation, and asks no browser for a certificate.
@@ -215,8 +223,11 @@ impl Loaded {
             .with_client_cert_verifier(verifier.clone())
             .with_cert_resolver(resolver.clone());
         server.send_tls13_tickets = 0;
-        let mut client = crate::trust::trusting(roots).with_client_cert_resolver(resolver);
+        let mut client = crate::trust::trusting(roots.clone()).with_client_cert_resolver(resolver);
         client.resumption = Resumption::disabled();
-        Ok(Loaded { contents, own, verifier, server: Arc::new(server), client: Arc::new(client) })
+        let mut anonymous_client = crate::trust::trusting(roots).with_no_client_auth();
+        anonymous_client.resumption = Resumption::disabled();
+        let (client, anonymous_client) = (Arc::new(client), Arc::new(anonymous_client));
+        Ok(Loaded { contents, own, verifier, server: Arc::new(server), client, anonymous_client })
     }
 }

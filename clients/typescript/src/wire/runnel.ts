@@ -413,6 +413,8 @@ export interface Hello {
   clusterId: bigint;
   clusterVersion: bigint;
   accessToken: string;
+  relayTo: number;
+  relayHops: number;
 }
 
 export interface Welcome {
@@ -1556,7 +1558,15 @@ export const Empty: MessageFns<Empty> = {
 };
 
 function createBaseHello(): Hello {
-  return { client: new Uint8Array(0), name: "", clusterId: 0n, clusterVersion: 0n, accessToken: "" };
+  return {
+    client: new Uint8Array(0),
+    name: "",
+    clusterId: 0n,
+    clusterVersion: 0n,
+    accessToken: "",
+    relayTo: 0,
+    relayHops: 0,
+  };
 }
 
 export const Hello: MessageFns<Hello> = {
@@ -1581,6 +1591,12 @@ export const Hello: MessageFns<Hello> = {
     }
     if (message.accessToken !== "") {
       writer.uint32(42).string(message.accessToken);
+    }
+    if (message.relayTo !== 0) {
+      writer.uint32(880).uint32(message.relayTo);
+    }
+    if (message.relayHops !== 0) {
+      writer.uint32(888).uint32(message.relayHops);
     }
     return writer;
   },
@@ -1636,6 +1652,22 @@ export const Hello: MessageFns<Hello> = {
             }
 
             message.accessToken = reader.string();
+            continue;
+          }
+          case 110: {
+            if (tag !== 880) {
+              break;
+            }
+
+            message.relayTo = reader.uint32();
+            continue;
+          }
+          case 111: {
+            if (tag !== 888) {
+              break;
+            }
+
+            message.relayHops = reader.uint32();
             continue;
           }
         }

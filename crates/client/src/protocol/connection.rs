@@ -21,6 +21,9 @@ pub(super) const SWEEP: Duration = Duration::from_millis(250);
 const SUSPECT_SWEEPS: u32 = 4;
 /// 3 s: a connection is dead if it takes longer to welcome the client, or to react to a ping.
 const DEAD_SWEEPS: u32 = 12;
+/// 1 s: a server that takes longer to welcome the client is dialled again meanwhile. It may be a load balancer that
+/// has picked a frozen node.
+const REDIAL_SWEEPS: u32 = 4;
 /// 5 s: a connection on which nothing was sent for this long is pinged. That keeps it open, and is the
 /// only way for an idle holder to learn that its node has lost power and come back.
 const KEEP_ALIVE_SWEEPS: u32 = 20;
@@ -65,6 +68,8 @@ pub(super) struct Connection {
     id: ConnectionId,
     pub target: Target,
     pub address: String,
+    /// The node at `address` is asked to relay the connection to its target.
+    pub is_relayed: bool,
     pub welcomed: bool,
     pub preamble_sent: bool,
     pub is_established: bool,
@@ -93,6 +98,7 @@ impl Connection {
             id,
             target,
             address,
+            is_relayed: false,
             welcomed: false,
             preamble_sent: false,
             is_established: false,
@@ -172,6 +178,24 @@ impl Connection {
         self.pinged = false;
     }
 
+    /// Whether the node has welcomed the client, and has not left a ping unanswered for a whole sweep.
+    pub fn is_responsive(&self) -> bool {
+        self.welcomed && !(self.pinged && self.silent_sweeps > 0)
+    }
+
+    /// Whether a second connection to the same address would be of no use for finding a node.
+    pub fn occupies_address(&self) -> bool {
+        !self.is_relayed && (self.welcomed || self.silent_sweeps < REDIAL_SWEEPS)
+    }
+
+    /// Pings the node, unless a ping or the `Welcome` is already awaited.
+    pub fn ping(&mut self, agenda: &mut Agenda) {
+        if self.welcomed && !self.pinged {
+            (self.pinged, self.silent_sweeps, self.unused_sweeps) = (true, 0, 0);
+            self.send(request::Kind::Ping(Empty {}), agenda);
+        }
+    }
+
     /// Pings if it is time to, and returns whether the connection is still to be trusted.
     pub fn sweep(&mut self, agenda: &mut Agenda) -> bool {
         let awaited = std::mem::take(&mut self.awaited);
@@ -184,8 +208,7 @@ impl Connection {
             self.silent_sweeps = 0;
         }
         if self.silent_sweeps > SUSPECT_SWEEPS || self.unused_sweeps >= KEEP_ALIVE_SWEEPS {
-            (self.pinged, self.silent_sweeps, self.unused_sweeps) = (true, 0, 0);
-            self.send(request::Kind::Ping(Empty {}), agenda);
+            self.ping(agenda);
         }
         true
     }

@@ -27,6 +27,7 @@ mod call;
 mod config;
 mod connection;
 mod connections;
+mod fallback;
 mod hold;
 mod machine;
 mod member;

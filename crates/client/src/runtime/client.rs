@@ -55,7 +55,7 @@ const TOPICS: Finish<Vec<Topic>> =
 #[derive(Clone, Debug)]
 #[must_use]
 pub struct Builder {
-    config: Config,
+    pub(super) config: Config,
     provider: Option<Provider>,
     pub(super) deadline: Duration,
     pub(super) tls: Option<Tls>,

@@ -1,12 +1,20 @@
 //! Questions for one node about itself. Each takes a connection of its own and needs no leader, for they
 //! matter most when the cluster is unwell.
+//!
+//! If the node cannot be reached at its address, one of the builder's servers is asked to relay the connection.
 
+use std::fmt::Display;
+use std::io;
+use std::pin::pin;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use runnel_proto::wire::{Empty, Event, Hello, NodeStatus, Request, Salvage, event, request};
+use runnel_proto::wire::{Empty, Event, Hello, NodeStatus, Request, Salvage, Welcome, event, request};
 use runnel_proto::{Code, Error, frame};
+use runnel_tls::Tls;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout, timeout_at};
 
 use super::client::{Builder, Client};
 use super::stream::{Stream, closed_by_node};
@@ -14,6 +22,9 @@ use crate::outcome::{Failure, Outcome};
 
 /// How much room each read is given.
 const READ_BYTES: usize = 16 << 10;
+/// How long the direct connection has before a relay is tried too. Each relay has twice as long before the next.
+const RELAY_STAGGER: Duration = Duration::from_millis(250);
+const RELAY_ATTEMPTS: usize = 6;
 
 /// [`Builder::node_status`], for a node that needs no credentials.
 pub async fn node_status(address: &str, deadline: Duration) -> Outcome<NodeStatus> {
@@ -48,58 +59,155 @@ impl Builder {
 }
 
 async fn ask(settings: &Builder, address: &str, question: request::Kind) -> Outcome<NodeStatus> {
-    let mut is_sent = false;
-    let exchange = exchange(settings, address, question, &mut is_sent);
-    let answer = tokio::time::timeout(settings.deadline, exchange).await;
-    let cause = match answer {
-        Ok(Ok(answer)) => return answer,
-        Ok(Err(error)) => error.to_string(),
-        Err(_) => "no answer came by the deadline".to_owned(),
-    };
-    let error = Error::new(Code::Unavailable, format!("{address}: {cause}"));
-    Err(if is_sent { Failure::Unknown(error) } else { Failure::Refused(error) })
-}
-
-async fn exchange(
-    settings: &Builder,
-    address: &str,
-    question: request::Kind,
-    is_sent: &mut bool,
-) -> std::io::Result<Outcome<NodeStatus>> {
-    let access_token = match settings.present_token().await {
-        Ok(token) => token,
-        Err(why) => {
-            let why = format!("no access token was provided: {why}");
-            return Ok(Err(Failure::Refused(Error::new(Code::Unauthenticated, why))));
+    let deadline = sleep(settings.deadline).deadline();
+    let late = || unavailable(address, "no answer came by the deadline");
+    // The question is sent only after the `Welcome`, since a node takes little before it knows who is asking.
+    let reached = timeout_at(deadline, reach(settings, address)).await;
+    let mut line = reached.unwrap_or_else(|_| Err(late())).map_err(Failure::Refused)?;
+    let exchange = async {
+        line.send(&framed(question)).await?;
+        loop {
+            match line.next_event().await? {
+                event::Kind::Status(status) => return io::Result::Ok(Ok(status)),
+                event::Kind::Fatal(error) => return Ok(Err(Failure::Refused(error))),
+                _ => {}
+            }
         }
     };
+    match timeout_at(deadline, exchange).await {
+        Ok(Ok(answer)) => answer,
+        Ok(Err(error)) => Err(Failure::Unknown(unavailable(address, error))),
+        Err(_) => Err(Failure::Unknown(late())),
+    }
+}
+
+fn unavailable(address: &str, cause: impl Display) -> Error {
+    Error::new(Code::Unavailable, format!("{address}: {cause}"))
+}
+
+/// Connects to the node at `address`, or else has one of the servers relay to the member with that address.
+/// An error is always that of the direct attempt.
+async fn reach(settings: &Builder, address: &str) -> Result<Line, Error> {
+    let access_token = settings
+        .present_token()
+        .await
+        .map_err(|why| Error::new(Code::Unauthenticated, format!("no access token was provided: {why}")))?;
     let client = Bytes::copy_from_slice(&rand::random::<[u8; 16]>());
     // It claims the newest description, so as not to be sent one: at 200 nodes that is far longer than the answer.
     let hello = Hello { client, access_token, cluster_version: (1 << 53) - 1, ..Hello::default() };
-    let hello = framed(request::Kind::Hello(hello));
-    let mut stream = Stream::connect(address, settings.tls.as_ref()).await?;
-    stream.write_all(&[&frame::Caller::Client.preamble()[..], &hello].concat()).await?;
-    stream.flush().await?;
-    let mut received = BytesMut::new();
+    let mut direct = pin!(Line::open(settings.tls.as_ref(), address, hello.clone()));
+    let mut relayed = pin!(reach_by_relay(settings, address, &hello));
+    let direct = match timeout(RELAY_STAGGER, &mut direct).await {
+        Ok(result) => result,
+        Err(_) => tokio::select! {
+            result = &mut direct => result,
+            line = &mut relayed => return match line {
+                Some(line) => Ok(line),
+                None => direct.await.map(|(line, _)| line),
+            },
+        },
+    };
+    match direct {
+        Ok((line, _)) => Ok(line),
+        Err(error) if error.code() == Code::Unavailable => relayed.await.ok_or(error),
+        Err(error) => Err(error),
+    }
+}
+
+/// Tries the servers in turn, and a load balancer's address several times, until one of them gives a verdict.
+async fn reach_by_relay(settings: &Builder, address: &str, hello: &Hello) -> Option<Line> {
+    let servers = settings.config.servers.iter().filter(|server| *server != address);
+    let mut servers = servers.cycle().take(RELAY_ATTEMPTS);
+    let mut attempts = JoinSet::new();
     loop {
-        while let Some(frame) = frame::split(&mut received).map_err(std::io::Error::other)? {
-            for event in frame::items::<Event>(frame) {
-                match event.map_err(std::io::Error::other)?.kind {
-                    // Only now, since a node takes little before it knows who is asking.
-                    Some(event::Kind::Welcome(_)) => {
-                        *is_sent = true;
-                        stream.write_all(&framed(question.clone())).await?;
-                        stream.flush().await?;
-                    }
-                    Some(event::Kind::Status(status)) => return Ok(Ok(status)),
-                    Some(event::Kind::Fatal(error)) => return Ok(Err(Failure::Refused(error))),
-                    _ => {}
-                }
+        match servers.next() {
+            Some(server) => {
+                attempts.spawn(ask_to_relay(
+                    settings.tls.clone(),
+                    server.clone(),
+                    address.into(),
+                    hello.clone(),
+                ));
+            }
+            None if attempts.is_empty() => return None,
+            None => {}
+        }
+        if let Ok(Some(Ok(Ok(verdict)))) = timeout(2 * RELAY_STAGGER, attempts.join_next()).await {
+            return verdict;
+        }
+    }
+}
+
+/// An error means that the server did not answer. `None` means that it answered, and has no way to that address.
+async fn ask_to_relay(
+    tls: Option<Tls>,
+    server: String,
+    address: String,
+    hello: Hello,
+) -> Result<Option<Line>, Error> {
+    let (_, welcome) =
+        Line::open(tls.as_ref(), &server, Hello { cluster_version: 0, ..hello.clone() }).await?;
+    let cluster = welcome.cluster.unwrap_or_default();
+    let Some(member) = cluster.members.iter().find(|member| member.address == address) else {
+        return Ok(None);
+    };
+    let hello = Hello { relay_to: member.id, cluster_id: cluster.id, ..hello };
+    let welcomed =
+        Line::greet(tls.as_ref(), &server, hello).await.map_err(|error| unavailable(&server, error))?;
+    Ok(welcomed.ok().filter(|(_, welcome)| welcome.node == member.id).map(|(line, _)| line))
+}
+
+/// A connection for one question.
+struct Line {
+    stream: Stream,
+    received: BytesMut,
+    events: frame::Items<Event>,
+}
+
+impl Line {
+    async fn open(tls: Option<&Tls>, address: &str, hello: Hello) -> Result<(Line, Welcome), Error> {
+        Line::greet(tls, address, hello).await.map_err(|error| unavailable(address, error))?
+    }
+
+    /// The inner error is the node's refusal.
+    async fn greet(
+        tls: Option<&Tls>,
+        address: &str,
+        hello: Hello,
+    ) -> io::Result<Result<(Line, Welcome), Error>> {
+        let stream = Stream::connect(address, tls).await?;
+        let mut line = Line { stream, received: BytesMut::new(), events: frame::items(Bytes::new()) };
+        line.send(&[&frame::Caller::Client.preamble()[..], &framed(request::Kind::Hello(hello))].concat())
+            .await?;
+        loop {
+            match line.next_event().await? {
+                event::Kind::Welcome(welcome) => return Ok(Ok((line, welcome))),
+                event::Kind::Fatal(error) => return Ok(Err(error)),
+                _ => {}
             }
         }
-        received.reserve(READ_BYTES);
-        if stream.read_buf(&mut received).await? == 0 {
-            return Err(closed_by_node());
+    }
+
+    async fn send(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.stream.write_all(bytes).await?;
+        self.stream.flush().await
+    }
+
+    async fn next_event(&mut self) -> io::Result<event::Kind> {
+        loop {
+            for event in &mut self.events {
+                if let Some(kind) = event.map_err(io::Error::other)?.kind {
+                    return Ok(kind);
+                }
+            }
+            if let Some(frame) = frame::split(&mut self.received).map_err(io::Error::other)? {
+                self.events = frame::items(frame);
+                continue;
+            }
+            self.received.reserve(READ_BYTES);
+            if self.stream.read_buf(&mut self.received).await? == 0 {
+                return Err(closed_by_node());
+            }
         }
     }
 }

@@ -8,6 +8,7 @@ mod follows;
 mod holds;
 mod members;
 mod pools;
+mod relays;
 mod routing;
 mod sends;
 mod stage;

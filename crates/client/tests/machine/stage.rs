@@ -24,6 +24,8 @@ pub struct Stage {
     pub down: BTreeSet<u32>,
     /// Nodes that take bytes and say nothing.
     pub mute: BTreeSet<u32>,
+    /// Nodes that work, but to which the client's own packets are lost.
+    pub cut_off: BTreeSet<u32>,
     /// Nodes whose sockets take no bytes.
     pub stalled: BTreeSet<u32>,
     /// What nodes say of shard 1 in `Welcome`.
@@ -34,8 +36,14 @@ pub struct Stage {
     pub stale: BTreeMap<u32, wire::Cluster>,
     /// The nodes that have taken over others' addresses, by the id of the first.
     pub successors: BTreeMap<u32, u32>,
-    /// Each attempt to connect: when, in milliseconds from the start, and to which node.
+    /// Each attempt to connect directly: when, in milliseconds from the start, and to which node.
     pub dialled: Vec<(u128, u32)>,
+    /// Each attempt to connect through a relay: when, to which node, and through which.
+    pub relayed: Vec<(u128, u32, u32)>,
+    /// The relay of each relayed connection.
+    pub relays: BTreeMap<ConnectionId, u32>,
+    /// The `Hello`s that have been taken from the machine to see whom they are for, and not yet answered.
+    hellos: BTreeMap<ConnectionId, wire::Request>,
     pub pings: Vec<u32>,
     pub readable: Vec<HoldId>,
     pub lent: Vec<MemberId>,
@@ -105,6 +113,10 @@ impl Stage {
             stale: BTreeMap::new(),
             successors: BTreeMap::new(),
             dialled: Vec::new(),
+            relayed: Vec::new(),
+            relays: BTreeMap::new(),
+            hellos: BTreeMap::new(),
+            cut_off: BTreeSet::new(),
             pings: Vec::new(),
             readable: Vec::new(),
             lent: Vec::new(),
@@ -296,19 +308,36 @@ impl Stage {
 
     fn connect(&mut self, id: ConnectionId, address: &str) {
         let node = address.strip_prefix("node:").unwrap().parse().unwrap();
-        self.dialled.push(((self.now - self.start).as_millis(), node));
-        if self.down.contains(&node) {
-            self.machine.handle_disconnected(self.now, id, "connection refused");
+        self.machine.handle_connected(id);
+        let Some(request) = self.machine.poll_request(id) else { return };
+        let Some(request::Kind::Hello(wire::Hello { relay_to, .. })) = request.kind else { panic!() };
+        self.hellos.insert(id, request);
+        let time = (self.now - self.start).as_millis();
+        let target = if relay_to == 0 {
+            self.dialled.push((time, node));
+            node
         } else {
-            self.connections.insert(node, id);
-            self.machine.handle_connected(id);
+            self.relayed.push((time, relay_to, node));
+            self.relays.insert(id, node);
+            relay_to
+        };
+        if self.down.contains(&node) || self.down.contains(&target) {
+            self.machine.handle_disconnected(self.now, id, "connection refused");
+        } else if !self.is_silent(id, target) || relay_to == 0 && !self.cut_off.contains(&node) {
+            self.connections.insert(target, id);
         }
+    }
+
+    /// Whether nothing that a node says on a connection reaches the client.
+    fn is_silent(&self, id: ConnectionId, node: u32) -> bool {
+        let dialled = self.relays.get(&id).unwrap_or(&node);
+        self.mute.contains(&node) || self.mute.contains(dialled) || self.cut_off.contains(dialled)
     }
 
     fn receive(&mut self, id: ConnectionId) {
         let Some((&node, _)) = self.connections.iter().find(|(_, known)| **known == id) else { return };
         while !self.stalled.contains(&node)
-            && let Some(request) = self.machine.poll_request(id)
+            && let Some(request) = self.hellos.remove(&id).or_else(|| self.machine.poll_request(id))
         {
             if let Some(request::Kind::Hello(hello)) = &request.kind {
                 self.ids.push(hello.client.clone());
@@ -332,7 +361,7 @@ impl Stage {
                     continue;
                 }
             };
-            if !self.mute.contains(&node) {
+            if !self.is_silent(id, node) {
                 self.machine.handle_event(self.now, id, wire::Event { kind: Some(reply) });
             }
         }

@@ -75,8 +75,8 @@ impl Broker {
             return if *bytes > MAX_EARLY_BYTES { Err(why()) } else { Ok(()) };
         }
         match request.kind {
-            Some(request::Kind::Hello(mut hello)) if !hello.access_token.is_empty() => {
-                let (token, client) = (std::mem::take(&mut hello.access_token), Some(client_of(&hello)?));
+            Some(request::Kind::Hello(hello)) if !hello.access_token.is_empty() => {
+                let (token, client) = (hello.access_token.clone(), Some(client_of(&hello)?));
                 connection.verifying =
                     Some(Box::new(Verifying::Hello { hello, early: Vec::new(), bytes: 0 }));
                 self.credentials.push_back(Credential { connection: id, token, client });
@@ -132,8 +132,8 @@ impl Broker {
         Verified { grants, client, subject }: Verified,
         early: Vec<Request>,
     ) -> Result<(), Error> {
-        let client = client.expect("it was asked about a `Hello`").to_vec().into();
-        self.greet(id, Hello { client, ..hello }, Some(grants))?;
+        let client = client.expect("it was asked about a `Hello`");
+        self.greet(id, hello, Some((grants, client)))?;
         self.host.clients.all.get_mut(&id).expect("it has just been greeted").subject = subject;
         early.into_iter().for_each(|request| self.handle_request(id, request));
         Ok(())

@@ -13,6 +13,7 @@ mod guard;
 mod hearsay;
 mod quiet;
 mod recovery;
+mod relay;
 mod requests;
 mod room;
 mod salvage;
@@ -34,6 +35,7 @@ use runnel_proto::{Code, Error, NodeId, ShardId};
 
 pub use guard::{Credential, Verified};
 pub use recovery::Start;
+pub use relay::Relay;
 
 use crate::config::{CLIENT_SILENCE, Instant};
 use crate::counters::Counters;

@@ -9,6 +9,7 @@ use runnel_proto::wire::{
 use runnel_proto::{Code, Error, NodeId, ShardId};
 
 use super::{Broker, guard};
+use crate::command::ClientId;
 use crate::host::Connection;
 use crate::ids::ConnectionId;
 use crate::leader::Leading;
@@ -65,6 +66,9 @@ impl Broker {
             return;
         };
         connection.heard_at = self.host.now;
+        if let Some(relay) = &mut connection.relay {
+            return relay.early.push(request);
+        }
         let is_greeted = connection.client.is_some();
         if self.host.config.needs_tokens && !is_greeted {
             return self.challenge(id, request).unwrap_or_else(|error| self.dismiss(id, error));
@@ -143,13 +147,20 @@ impl Broker {
         }
     }
 
+    /// Accepts a `Hello`. `verified` has the rights of its token, and the id that stands for this client and subject.
     pub(super) fn greet(
         &mut self,
         id: ConnectionId,
         hello: Hello,
-        grants: Option<Grants>,
+        verified: Option<(Grants, ClientId)>,
     ) -> Result<(), Error> {
-        let client = guard::client_of(&hello)?;
+        let sent_client = guard::client_of(&hello)?;
+        if let Some(relay) = self.relay_for(id, &hello) {
+            self.host.clients.all.get_mut(&id).expect("it has just sent this").relay = Some(Box::new(relay));
+            return Ok(());
+        }
+        let (grants, client) = verified.unzip();
+        let client = client.unwrap_or(sent_client);
         let expires_in = grants.as_ref().map_or(0, |grants| self.watch_expiry(grants.expires_at));
         let cluster = &self.host.cluster;
         if hello.cluster_id != 0 && hello.cluster_id != cluster.id {

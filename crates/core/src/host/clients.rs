@@ -15,6 +15,7 @@ use runnel_proto::wire::{Event, Hello, Request, event};
 use runnel_proto::{Code, Error, ShardId, frame};
 
 use super::Lane;
+use crate::Relay;
 use crate::command::ClientId;
 use crate::config::{Instant, TICK};
 use crate::ids::{ConnectionId, Map, SubjectId};
@@ -63,6 +64,8 @@ pub struct Connection {
     /// What it may do, once it has been welcomed, unless that is everything.
     pub grants: Option<Box<Grants>>,
     pub verifying: Option<Box<Verifying>>,
+    /// Set in place of `client` if its `Hello` is for another node, until the driver takes the connection.
+    pub relay: Option<Box<Relay>>,
     /// It has shown a node's certificate.
     pub is_node: bool,
     /// In all shards: its holds, its queries that wait, and how many of those may become holds.

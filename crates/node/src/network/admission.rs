@@ -24,7 +24,7 @@ const SWEEP_REFUSALS: usize = 256;
 impl Network {
     /// With TLS, the door does this.
     pub(super) fn accept(&mut self, broker: &mut Broker) {
-        self.sockets.engine.store(self.connections.len(), Relaxed);
+        self.sockets.engine.store(self.open_sockets(), Relaxed);
         self.room = self.limits.room(self.tls.is_some(), self.sockets.http.load(Relaxed));
         self.is_knocked_at = false;
         for _ in 0..TURN_ACCEPTS {
@@ -40,6 +40,10 @@ impl Network {
         self.is_knocked_at = true;
     }
 
+    fn open_sockets(&self) -> usize {
+        self.connections.len() + 2 * self.relays.open()
+    }
+
     pub fn handle_admitted(&mut self, admitted: Admitted, broker: &mut Broker) {
         let Admitted { stream, session, is_node, .. } = admitted;
         self.receive(Link::new(TcpStream::from_std(stream), Some(session), is_node), broker);
@@ -52,7 +56,7 @@ impl Network {
         let Ok(key) = self.add(link, Party::Unknown, None) else { return };
         self.connections[key].ticket = Some(self.lobby.enter(from.ip(), |_| key));
         // If it is a node that goes, it is dialled from this end.
-        if (self.lobby.len() > self.room.unauthenticated || self.connections.len() > self.room.sockets)
+        if (self.lobby.len() > self.room.unauthenticated || self.open_sockets() > self.room.sockets)
             && let Some(displaced) = self.lobby.displace()
         {
             let why = "too many connections have yet to say who they are; try again, or raise \
@@ -110,7 +114,8 @@ impl Network {
 
     fn refuse_if_full(&mut self, key: usize, broker: &mut Broker) -> bool {
         // So that an operator with a node's certificate can always get in.
-        let is_full = self.welcomed >= self.room.clients && !self.connections[key].link.is_node;
+        let clients = self.welcomed + 2 * self.relays.open();
+        let is_full = clients >= self.room.clients && !self.connections[key].link.is_node;
         if is_full {
             let most = self.room.clients;
             let remedy =
@@ -121,8 +126,10 @@ impl Network {
         is_full
     }
 
-    fn note_welcome(&mut self, key: usize, id: ConnectionId, broker: &Broker) {
-        if broker.is_welcomed(id) {
+    fn note_welcome(&mut self, key: usize, id: ConnectionId, broker: &mut Broker) {
+        if let Some(relay) = broker.take_relay(id) {
+            self.hand_to_relay(key, relay, broker);
+        } else if broker.is_welcomed(id) {
             (self.connections[key].is_welcomed, self.welcomed) = (true, self.welcomed + 1);
             self.leave_lobby(key);
         }

@@ -53,6 +53,8 @@ mod power;
 #[cfg(target_os = "linux")]
 mod refounding;
 #[cfg(target_os = "linux")]
+mod relays;
+#[cfg(target_os = "linux")]
 mod reserve;
 mod rights;
 mod scenarios;

@@ -1,9 +1,14 @@
 //! Clients' connections. Like TCP's they keep their order, and they can stall, break, or lead to a
 //! machine that has lost its power and says nothing.
+//!
+//! A relayed connection keeps its id, and leads on to the next node. It moves only while each of its relays runs and
+//! the links between them are not cut.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use runnel_client::protocol;
+use runnel_core::Relay;
 use runnel_core::ids::ConnectionId;
 use runnel_proto::frame::Caller;
 use runnel_proto::{NodeId, wire};
@@ -11,7 +16,11 @@ use runnel_proto::{NodeId, wire};
 use super::ClientId;
 use super::nodes::{Input, ProcessId, items};
 use super::{Event, World};
+use crate::agenda::millis;
 use crate::setup::Setup;
+
+/// How often a piece that is held up between two nodes tries again.
+const RETRANSMISSION: Duration = millis(100);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Direction {
@@ -29,12 +38,31 @@ struct Connection {
     client: ClientId,
     /// What the client calls it.
     name: protocol::ConnectionId,
+    /// The node at its far end.
     node: NodeId,
     /// The process that accepted it.
     process: Option<ProcessId>,
+    /// The nodes that relay it, beginning with the one that the client has dialled.
+    relays: Vec<(NodeId, ProcessId)>,
     /// What is on its way, by direction.
     pieces: [VecDeque<Piece>; 2],
     bytes_to_client: usize,
+}
+
+impl Connection {
+    /// The node that the client has dialled.
+    fn first_node(&self) -> NodeId {
+        self.relays.first().map_or(self.node, |&(relay, _)| relay)
+    }
+}
+
+/// Whether a connection's relays pass bytes on.
+enum Passage {
+    Open,
+    /// A relay is paused, or a link is cut.
+    Blocked,
+    /// This relay's process has ended.
+    Lost(NodeId),
 }
 
 #[derive(Default)]
@@ -43,6 +71,8 @@ pub struct Connections {
     dialled: u64,
     /// Nothing moves this way between these two.
     pub stalled: BTreeSet<(ClientId, NodeId, Direction)>,
+    /// No relay can connect a client to these nodes.
+    pub unrelayable: BTreeSet<(ClientId, NodeId)>,
 }
 
 impl Connections {
@@ -69,8 +99,8 @@ impl World {
         let id = ConnectionId(self.connections.dialled);
         // Where there is no machine, nothing ever answers.
         let Some(node) = self.resolve(address) else { return id };
-        let connection =
-            Connection { client, name, node, process: None, pieces: Default::default(), bytes_to_client: 0 };
+        let (process, relays, pieces) = Default::default();
+        let connection = Connection { client, name, node, process, relays, pieces, bytes_to_client: 0 };
         self.connections.all.insert(id, connection);
         self.put(id, Direction::ToNode, Piece::Open);
         id
@@ -110,10 +140,16 @@ impl World {
     /// The oldest piece that is on its way in one direction arrives, if it can.
     pub(super) fn carry(&mut self, id: ConnectionId, direction: Direction) {
         let had_backlog = self.connections.backlog(id, &self.setup) > 0;
+        match self.passage(id, direction) {
+            Passage::Open => {}
+            Passage::Blocked => return self.later(RETRANSMISSION, Event::Carry(id, direction)),
+            Passage::Lost(relay) if self.node(relay).has_power => return self.end_relay(id),
+            Passage::Lost(_) => return,
+        }
         let Some(connection) = self.connections.all.get_mut(&id) else { return };
         let Connection { client, name, node, process, .. } = *connection;
         let is_frozen = direction == Direction::ToClient && self.clients[client.0 as usize].is_frozen();
-        if is_frozen || self.connections.stalled.contains(&(client, node, direction)) {
+        if is_frozen || self.connections.stalled.contains(&(client, connection.first_node(), direction)) {
             return;
         }
         let Some(piece) = connection.pieces[direction as usize].pop_front() else { return };
@@ -122,12 +158,69 @@ impl World {
         }
         if let Piece::Bytes(bytes) = &piece {
             connection.bytes_to_client -= bytes.len();
+            match connection.relays.len() {
+                0 => {}
+                1 => self.coverage.reach("packets_relayed"),
+                _ => self.coverage.reach("packets_relayed_twice"),
+            }
         }
         if had_backlog {
             self.coverage.reach("connections_backed_up");
             self.post(node, Input::Drained(id));
         }
         self.reaches_client(client, name, piece);
+    }
+
+    fn passage(&self, id: ConnectionId, direction: Direction) -> Passage {
+        let Some(connection) = self.connections.all.get(&id) else { return Passage::Open };
+        let onward = connection.relays.iter().skip(1).map(|&(node, _)| node).chain([connection.node]);
+        let mut passage = Passage::Open;
+        for (&(relay, accepted_by), next) in connection.relays.iter().zip(onward) {
+            let Some(process) = self.process(relay).filter(|process| process.id == accepted_by) else {
+                return Passage::Lost(relay);
+            };
+            let link = if direction == Direction::ToNode { (relay, next) } else { (next, relay) };
+            if process.is_paused || self.links.cut.contains(&link) {
+                passage = Passage::Blocked;
+            }
+        }
+        passage
+    }
+
+    /// Does what the driver of `node` does with a connection that its broker wants relayed.
+    pub(super) fn relay(&mut self, node: NodeId, id: ConnectionId, relay: Relay) {
+        let Some(client) = self.connections.all.get(&id).map(|connection| connection.client) else { return };
+        let is_reachable = |&next: &NodeId| {
+            self.process(next).is_some_and(|process| !process.is_paused)
+                && !self.connections.unrelayable.contains(&(client, next))
+                && [(node, next), (next, node)].iter().all(|link| !self.links.cut.contains(link))
+        };
+        let next = if is_reachable(&relay.target) {
+            Some(relay.target)
+        } else {
+            self.chance.pick_any(&Vec::from_iter(relay.second_relays.into_iter().filter(is_reachable)))
+        };
+        let process = next.and_then(|next| self.process(next)).map(|process| process.id);
+        let Some(connection) = self.connections.all.get_mut(&id) else { return };
+        let (Some(next), Some(accepted_by)) = (next, connection.process) else {
+            return self.put(id, Direction::ToClient, Piece::Close);
+        };
+        connection.relays.push((node, accepted_by));
+        (connection.node, connection.process) = (next, process);
+        let hello = wire::Request { kind: Some(wire::request::Kind::Hello(relay.hello)) };
+        self.post(next, Input::Connected(id));
+        self.post(next, Input::Requests(id, [hello].into_iter().chain(relay.early).collect()));
+    }
+
+    /// A relay's sockets are gone. What it held is lost, and both ends are told.
+    fn end_relay(&mut self, id: ConnectionId) {
+        let Some(connection) = self.connections.all.get_mut(&id) else { return };
+        let (target, first_node) = (connection.node, connection.first_node());
+        (connection.node, connection.process, connection.relays) = (first_node, None, Vec::new());
+        self.coverage.reach("relays_lost");
+        self.post(target, Input::Disconnected(id));
+        self.reset(id, Direction::ToClient);
+        self.unblock(self.connections.all[&id].client);
     }
 
     fn reaches_node(&mut self, id: ConnectionId, node: NodeId, accepted_by: Option<ProcessId>, piece: Piece) {
@@ -194,12 +287,15 @@ impl World {
         for id in self.connections.ids_where(|connection| connection.process == Some(process)) {
             self.reset(id, Direction::ToClient);
         }
+        let is_relayed_by = |connection: &Connection| connection.relays.iter().any(|&(_, by)| by == process);
+        self.connections.ids_where(is_relayed_by).into_iter().for_each(|id| self.end_relay(id));
     }
 
     /// Resets one direction of what a client has open to a node, or to all.
     pub(super) fn reset_connections(&mut self, client: ClientId, node: Option<NodeId>, direction: Direction) {
         let wanted = |connection: &Connection| {
-            connection.client == client && node.is_none_or(|node| node == connection.node)
+            connection.client == client
+                && node.is_none_or(|node| node == connection.node || node == connection.first_node())
         };
         self.connections.ids_where(wanted).into_iter().for_each(|id| self.reset(id, direction));
     }

@@ -142,9 +142,27 @@ impl World {
         self.connections.stalled.insert((client, node, Direction::ToClient));
     }
 
+    /// Cuts a client off from a node in both directions, until [`World::unstall`]. Other nodes can still relay for it.
+    pub fn cut_client(&mut self, client: ClientId, node: NodeId) {
+        self.stall_requests(client, node);
+        self.stall_answers(client, node);
+    }
+
+    /// Makes every relay fail to connect a client to a node, until [`World::unstall`].
+    pub fn block_relays(&mut self, client: ClientId, node: NodeId) {
+        self.connections.unrelayable.insert((client, node));
+    }
+
+    /// Whether a client's direct path to a node is open in both directions.
+    pub fn client_reaches(&self, client: ClientId, node: NodeId) -> bool {
+        let is_stalled = |direction| self.connections.stalled.contains(&(client, node, direction));
+        !is_stalled(Direction::ToNode) && !is_stalled(Direction::ToClient)
+    }
+
     /// Lets what was held up between a client and the nodes go on its way.
     pub fn unstall(&mut self, client: ClientId) {
         self.connections.stalled.retain(|(stalled, ..)| *stalled != client);
+        self.connections.unrelayable.retain(|(blocked, _)| *blocked != client);
         self.unblock(client);
     }
 

@@ -313,6 +313,7 @@ impl World {
         let wall = ((EPOCH + now).as_millis() as u64).saturating_add_signed(node.skew + node.step);
         broker.set_time(micros((now - started).as_micros() as u64 * rate / MILLION), wall);
         let before = milestones(broker);
+        let mut callers = Vec::new();
         for input in process.inbox.drain(..) {
             match input {
                 Input::Peer(from, items) => items.into_iter().for_each(|item| broker.handle_peer(from, item)),
@@ -325,6 +326,7 @@ impl World {
                 }
                 Input::Disconnected(connection) => broker.handle_disconnected(connection),
                 Input::Requests(connection, requests) => {
+                    callers.push(connection);
                     for request in requests {
                         tracing::debug!(%connection, "gets {request:?}");
                         let term = |shard| {
@@ -341,6 +343,8 @@ impl World {
                 }
             }
         }
+        let relays: Vec<_> =
+            callers.into_iter().filter_map(|caller| Some((caller, broker.take_relay(caller)?))).collect();
         broker.flush(&mut Tap(&mut process.storage.buffer, &mut process.storage.unsealed));
         broker.do_chores(|chores| chores.iter_mut().for_each(runnel_core::Chore::run));
         if let Some(why) = broker.distrust().map(str::to_owned) {
@@ -356,6 +360,9 @@ impl World {
         self.start_disk_work(id);
         self.write_to_nodes(id);
         self.write_to_clients(id);
+        for (connection, relay) in relays {
+            self.relay(id, connection, relay);
+        }
         self.review_disk(id);
         if self.process(id).expect("it is running").broker.is_removed() {
             return self.retire(id);

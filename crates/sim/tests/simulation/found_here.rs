@@ -247,6 +247,7 @@ fn a_node_returns_to_its_peers_while_clients_still_cannot_reach_it() {
         for client in clients {
             world.sent(client);
             world.stall_requests(client, A);
+            world.block_relays(client, A);
         }
         world.start(A);
         world.run_for(seconds(20));

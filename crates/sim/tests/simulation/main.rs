@@ -15,6 +15,7 @@ mod old_news;
 mod pipelines;
 mod pools;
 mod quiet;
+mod relays;
 mod restored;
 mod seeds;
 mod streams;

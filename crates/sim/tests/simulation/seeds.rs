@@ -1,6 +1,8 @@
 //! Drawn simulations. Look into a failure with `cargo run --release -p runnel-sim --example run -- --seeds N`.
 
-use runnel_sim::{CHANGING, CROWDED, POOLED, RESTORING, SLOW_LINKS, STREAMING, simulate, simulate_all};
+use runnel_sim::{
+    CHANGING, CROWDED, POOLED, RESTORING, SLOW_LINKS, STREAMING, UNREACHABLE, simulate, simulate_all,
+};
 
 /// Each of these once failed, but takes another course now and no longer meets its bug. Journal entry 188 names the
 /// mutant that guards each of those bugs. Do not add to this list: write a script and a mutant instead.
@@ -18,6 +20,7 @@ fn drawn_seeds_keep_every_promise_and_reach_every_rare_branch() {
         RESTORING..RESTORING + 60,
         STREAMING..STREAMING + 300,
         CROWDED..CROWDED + 60,
+        UNREACHABLE..UNREACHABLE + 150,
     ]);
     assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
     assert_eq!(campaign.coverage.missed(), [""; 0], "\n{}", campaign.coverage);

@@ -67,7 +67,9 @@ impl Machine {
         self.leaders.insert(shard, Leader { term: route.term, node });
         if let Some(session) = self.sessions.get_mut(&shard) {
             session.search.refusals = 0;
-            self.connect_now(node);
+            if let Some(cluster) = &self.cluster {
+                self.connections.connect_to_leader(node, cluster, &mut self.agenda);
+            }
             self.seek_leader(now, shard, node);
         }
     }

@@ -3,6 +3,7 @@
 //! Reports about a connection that the machine has already given up are ignored, so a driver need not
 //! take care over races between its sockets and [`Output::Disconnect`](super::Output::Disconnect).
 
+use std::collections::BTreeSet;
 use std::time::Instant;
 
 use bytes::{Bytes, BytesMut};
@@ -12,7 +13,7 @@ use runnel_proto::{Code, Error, NodeId, ShardId, frame};
 use super::Machine;
 use super::routing::REMOVED;
 use crate::protocol::agenda::{ConnectionId, MemberId, Timer};
-use crate::protocol::connection::Haste;
+use crate::protocol::connection::{Haste, Target};
 use crate::protocol::session::{Session, State};
 
 /// One write takes no further requests past this size. The rest stay unsent, and so can be refused.
@@ -33,6 +34,11 @@ impl Machine {
             cluster_id: self.cluster.as_ref().map_or(0, |cluster| cluster.id),
             cluster_version: self.cluster.as_ref().map_or(0, |cluster| cluster.version),
             access_token: token.0.clone(),
+            relay_to: match connection.target {
+                Target::Node(node) if connection.is_relayed => node.0,
+                _ => 0,
+            },
+            relay_hops: 0,
         };
         connection.send(request::Kind::Hello(hello), &mut self.agenda);
     }
@@ -42,7 +48,11 @@ impl Machine {
         let Some(whom) = self.connections.describe(id) else { return };
         tracing::debug!("no connection to {whom}: {cause}");
         self.trouble = Some(format!("{whom}: {cause}"));
-        self.connections.disconnect(now, id, &mut self.agenda);
+        self.connections.disconnect(now, id, self.cluster.as_deref(), &mut self.agenda);
+        self.move_sessions_from(now, id);
+    }
+
+    fn move_sessions_from(&mut self, now: Instant, id: ConnectionId) {
         for shard in self.shards_where(|session| session.connection() == Some(id)) {
             self.seek(now, shard);
         }
@@ -134,6 +144,7 @@ impl Machine {
         for id in self.connections.sweep(&mut self.agenda) {
             self.handle_disconnected(now, id, "it does not answer");
         }
+        self.sweep_relays();
         let is_stuck = |session: &Session| session.is_needed() && !matches!(session.state(), State::Open(_));
         self.stuck_sweeps = if self.sessions.values().any(is_stuck) { self.stuck_sweeps + 1 } else { 0 };
         if !self.connections.is_connected() || self.stuck_sweeps >= STUCK_SWEEPS {
@@ -145,6 +156,19 @@ impl Machine {
         self.has_asked = false;
         self.take_up_offer();
         self.agenda.set(self.sweeps.after(now), Timer::Sweep);
+    }
+
+    /// A node is urgent if it leads or replicates a shard that is needed, and is not open on a responsive connection.
+    fn sweep_relays(&mut self) {
+        let Some(cluster) = &self.cluster else { return };
+        let mut urgent = BTreeSet::new();
+        for (&shard, session) in self.sessions.iter().filter(|(_, session)| session.is_needed()) {
+            if !matches!(session.state(), State::Open(id) if self.connections.is_responsive(id)) {
+                urgent.extend(self.leaders.get(&shard).map(|leader| leader.node));
+                urgent.extend(cluster.shard(shard).into_iter().flat_map(wire::Shard::all_node_ids));
+            }
+        }
+        self.connections.sweep_relays(&urgent, cluster, &mut self.agenda);
     }
 
     /// Every node offers the same, so one is asked, and another only after a sweep.
@@ -183,7 +207,9 @@ impl Machine {
         }
         self.trouble = None;
         self.bearer.welcomed(now, welcome.expires_in);
-        self.connections.welcome(now, id, node, &mut self.agenda);
+        if let Some(replaced) = self.connections.welcome(now, id, node, &mut self.agenda) {
+            self.move_sessions_from(now, replaced);
+        }
         if let Some(cluster) = welcome.cluster {
             self.learn_cluster(now, cluster.into());
         }

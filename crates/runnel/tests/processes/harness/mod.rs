@@ -2,6 +2,8 @@
 //!
 //! Tests run on a multi-threaded runtime, so their clients go on while the test's own thread blocks.
 
+#[cfg(target_os = "linux")]
+pub mod balancer;
 mod cluster;
 pub mod guarded;
 pub mod holder;

@@ -1,0 +1,350 @@
+//! Threads that relay the connections of clients that cannot reach a node themselves.
+//!
+//! The engine hands a connection over once the broker has accepted its `Hello`, so only a client with a valid token
+//! is relayed, and only to a member. Each relayed connection gets a TCP connection of its own to the target, apart
+//! from the links that carry Raft.
+//!
+//! - **It cannot pass for a peer.** The relay writes the client's preamble itself. With TLS it shows the node's
+//!   certificate only if the client has shown one, so the target grants no right that the client lacks.
+//! - **It reaches nothing but the target.** The client's bytes are copied only after the target's own `Welcome`.
+//! - **It buffers almost nothing.** Each direction reads again only when its last read has been written. So a slow
+//!   reader pushes back on the writer through TCP, as it does without a relay.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use runnel_core::Relay;
+use runnel_proto::frame::{self, Caller};
+use runnel_proto::wire::{Event, Request, event, request};
+use runnel_proto::{Code, Error, NodeId};
+use runnel_tls::Credentials;
+use rustls::ClientConfig;
+use rustls::pki_types::ServerName;
+use tokio::io::unix::AsyncFd;
+use tokio::net::{TcpSocket, TcpStream};
+use tokio::runtime::Runtime;
+use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsConnector;
+
+use crate::link::{Link, Outlet, Session};
+use crate::{Sockets, greeting};
+
+const MAX_THREADS: usize = 4;
+const CORES_PER_THREAD: usize = 4;
+/// The most threads that wait for names to resolve.
+const MAX_LOOKUPS: usize = 16;
+/// The most that one read takes, and so the most that each direction of a connection buffers.
+const READ_BYTES: usize = 32 << 10;
+/// How many connections to one target may be in the making. The rest wait in order. A frozen target therefore delays
+/// no other, and relayed clients cannot crowd this node's own link out of the target's lobby.
+const MAX_DIALS_PER_TARGET: usize = 64;
+/// Each of the target's addresses is tried this long after the one before.
+const DIAL_STAGGER: Duration = Duration::from_millis(250);
+/// The time for reaching the target. A client waits 3 s for its `Welcome`, and should hear why there is none.
+const DIAL_TIMEOUT: Duration = Duration::from_millis(2_750);
+/// A connection ends if none of the client's bytes has been passed on for this long. Clients ping every 5 s.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long a client is given to read the last bytes, and to close its end.
+const LINGER: Duration = Duration::from_secs(1);
+
+/// The relay's threads, which start with the first relayed connection. Dropping this ends all such connections.
+pub struct Relays {
+    runtime: Option<Runtime>,
+    own_ip: IpAddr,
+    tls: Option<Arc<Credentials>>,
+    dial_permits: BTreeMap<NodeId, Arc<Semaphore>>,
+    sockets: Arc<Sockets>,
+    counters: Arc<Counters>,
+}
+
+#[derive(Default)]
+struct Counters {
+    established: AtomicU64,
+    failed: AtomicU64,
+    bytes: AtomicU64,
+}
+
+impl Relays {
+    pub fn new(own_ip: IpAddr, tls: Option<Arc<Credentials>>, sockets: Arc<Sockets>) -> Relays {
+        Relays {
+            runtime: None,
+            own_ip,
+            tls,
+            dial_permits: BTreeMap::new(),
+            sockets,
+            counters: Arc::default(),
+        }
+    }
+
+    /// How many connections are being relayed, or are waiting for their targets.
+    pub fn open(&self) -> usize {
+        self.sockets.relayed.load(Relaxed)
+    }
+
+    pub fn counters(&self) -> [(&'static str, u64); 4] {
+        [
+            ("relayed_connections", self.open() as u64),
+            ("relays", self.counters.established.load(Relaxed)),
+            ("relay_failures", self.counters.failed.load(Relaxed)),
+            ("relayed_bytes", self.counters.bytes.load(Relaxed)),
+        ]
+    }
+
+    /// Takes over a client's connection. `addresses` may lead to the target, and are in the order of preference.
+    pub fn start(&mut self, mut client: Link, relay: Relay, addresses: Vec<String>) -> io::Result<()> {
+        let runtime = match &mut self.runtime {
+            Some(runtime) => runtime,
+            none => none.insert(start_threads()?),
+        };
+        let hello = framed([Request { kind: Some(request::Kind::Hello(relay.hello)) }]);
+        let dialler = Arc::new(Dialler {
+            target: relay.target,
+            own_ip: self.own_ip,
+            tls: self.tls.as_ref().map(|tls| (tls.relay_config(client.is_node), tls.node_name())),
+            opening: [&Caller::Client.preamble()[..], &hello].concat(),
+        });
+        client.received = [&framed(relay.early)[..], &client.received].concat()[..].into();
+        let new_permits = || Arc::new(Semaphore::new(MAX_DIALS_PER_TARGET));
+        let permits = self.dial_permits.entry(relay.target).or_insert_with(new_permits).clone();
+        let (place, counters) = (Place::take(self.sockets.clone()), self.counters.clone());
+        runtime.spawn(async move {
+            let _place = place;
+            let Ok(mut client) = End::new(client) else { return };
+            let target = dialler.target;
+            match dialler.reach(addresses, &permits).await {
+                Ok(mut target) => {
+                    counters.established.fetch_add(1, Relaxed);
+                    copy_both_ways(&mut client, &mut target, &counters).await;
+                }
+                Err(error) => {
+                    counters.failed.fetch_add(1, Relaxed);
+                    let why = format!("a relay cannot reach node {target}: {error}");
+                    tracing::debug!("{why}");
+                    client.link.outlet.push(greeting::fatal(Error::new(Code::Unavailable, why)));
+                }
+            }
+            let _ = timeout(LINGER, client.close()).await;
+        });
+        Ok(())
+    }
+}
+
+impl Drop for Relays {
+    fn drop(&mut self) {
+        // An ordinary drop would wait for name lookups, which can hang for many seconds.
+        if let Some(runtime) = self.runtime.take() {
+            runtime.shutdown_background();
+        }
+    }
+}
+
+fn start_threads() -> io::Result<Runtime> {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    tokio::runtime::Builder::new_multi_thread()
+        .worker_threads((cores / CORES_PER_THREAD).clamp(1, MAX_THREADS))
+        .max_blocking_threads(MAX_LOOKUPS)
+        .thread_name("relay")
+        .enable_all()
+        .build()
+}
+
+fn framed(requests: impl IntoIterator<Item = Request>) -> Vec<u8> {
+    let mut writer = frame::Writer::default();
+    requests.into_iter().for_each(|request| writer.push(&request));
+    writer.take()
+}
+
+/// Counts a relayed connection against the node's limits for as long as it lives.
+struct Place(Arc<Sockets>);
+
+impl Place {
+    fn take(sockets: Arc<Sockets>) -> Place {
+        sockets.relayed.fetch_add(1, Relaxed);
+        Place(sockets)
+    }
+}
+
+impl Drop for Place {
+    fn drop(&mut self) {
+        self.0.relayed.fetch_sub(1, Relaxed);
+    }
+}
+
+/// Makes one client's connection to its target.
+struct Dialler {
+    target: NodeId,
+    own_ip: IpAddr,
+    tls: Option<(Arc<ClientConfig>, ServerName<'static>)>,
+    /// The preamble and the client's `Hello`.
+    opening: Vec<u8>,
+}
+
+impl Dialler {
+    /// Races the addresses, and returns the first connection that the target welcomes. The error is the first one.
+    async fn reach(self: Arc<Self>, addresses: Vec<String>, permits: &Semaphore) -> io::Result<End> {
+        let mut first_error = None;
+        let race = async {
+            let _permit = permits.acquire().await.ok()?;
+            let mut attempts = JoinSet::new();
+            for (turn, address) in (0..).zip(addresses) {
+                let dialler = self.clone();
+                attempts.spawn(async move {
+                    sleep(DIAL_STAGGER * turn).await;
+                    dialler.greet(&address).await
+                });
+            }
+            loop {
+                match attempts.join_next().await?.ok()? {
+                    Ok(end) => return Some(end),
+                    Err(error) => _ = first_error.get_or_insert(error),
+                }
+            }
+        };
+        let end = timeout(DIAL_TIMEOUT, race).await.ok().flatten();
+        end.ok_or_else(|| first_error.unwrap_or_else(|| io::Error::other("it does not answer")))
+    }
+
+    /// Sends the `Hello`, and waits for the target's `Welcome`, which it leaves in the buffer for the client.
+    async fn greet(&self, address: &str) -> io::Result<End> {
+        let mut end = End::new(self.secure(self.connect(address).await?).await?)?;
+        write(&end.socket, self.opening.clone()).await?;
+        while !frame::is_complete(&end.link.received).map_err(io::Error::other)? {
+            read(&mut end.link, &end.socket).await?;
+        }
+        let first_frame = frame::split(&mut end.link.received.clone()).map_err(io::Error::other)?;
+        for event in frame::items::<Event>(first_frame.unwrap_or_default()) {
+            match event.map_err(io::Error::other)?.kind {
+                Some(event::Kind::Welcome(welcome)) if welcome.node == self.target.0 => return Ok(end),
+                Some(event::Kind::Welcome(welcome)) => {
+                    return Err(io::Error::other(format!("node {} answers at {address}", welcome.node)));
+                }
+                Some(event::Kind::Fatal(error)) => return Err(io::Error::other(error)),
+                _ => {}
+            }
+        }
+        Err(io::Error::other(format!("no node answers at {address}")))
+    }
+
+    /// Connects from the node's own address, as its links do, so that the same firewall rules apply.
+    async fn connect(&self, address: &str) -> io::Result<TcpStream> {
+        let from = Some(self.own_ip).filter(|ip| !ip.is_unspecified());
+        let fits = |to: &SocketAddr| from.is_none_or(|from| from.is_ipv4() == to.is_ipv4());
+        let mut connected = Err(io::ErrorKind::AddrNotAvailable.into());
+        for to in tokio::net::lookup_host(address).await?.filter(fits) {
+            let socket = if to.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+            // Without this, a node that restarts could not listen on the port that the system picks here.
+            socket.set_reuseaddr(true)?;
+            if let Some(from) = from {
+                socket.bind(SocketAddr::new(from, 0))?;
+            }
+            connected = socket.connect(to).await;
+            if connected.is_ok() {
+                break;
+            }
+        }
+        connected
+    }
+
+    async fn secure(&self, stream: TcpStream) -> io::Result<Link> {
+        stream.set_nodelay(true)?;
+        let (stream, session) = match self.tls.clone() {
+            None => (stream, None),
+            Some((config, name)) => {
+                let handshake = TlsConnector::from(config).connect(name, stream);
+                let (stream, session) = handshake.await.map_err(runnel_tls::explain)?.into_inner();
+                (stream, Some(Session::new(session.into())))
+            }
+        };
+        Link::new(mio::net::TcpStream::from_std(stream.into_std()?), session, self.tls.is_some())
+    }
+}
+
+/// One side of a relayed connection.
+struct End {
+    link: Link,
+    socket: AsyncFd<Arc<Outlet>>,
+}
+
+impl End {
+    #[expect(
+        deprecated,
+        reason = "its replacement is unsafe, and an `Outlet` keeps one socket open for life"
+    )]
+    fn new(link: Link) -> io::Result<End> {
+        Ok(End { socket: AsyncFd::new(link.outlet.clone())?, link })
+    }
+
+    /// Waits for the other side to close first. Closing with bytes unread would reset the connection, and lose the
+    /// `fatal` that says why it ends.
+    async fn close(mut self) -> io::Result<()> {
+        write(&self.socket, Vec::new()).await?;
+        self.link.outlet.finish();
+        loop {
+            self.link.received.clear();
+            read(&mut self.link, &self.socket).await?;
+        }
+    }
+}
+
+/// Returns when either side has closed or failed.
+async fn copy_both_ways(client: &mut End, target: &mut End, counters: &Counters) {
+    let to_target = async {
+        while let Ok(Ok(())) =
+            timeout(IDLE_TIMEOUT, copy(&mut client.link, &client.socket, &target.socket, counters)).await
+        {
+        }
+    };
+    let to_client =
+        async { while copy(&mut target.link, &target.socket, &client.socket, counters).await.is_ok() {} };
+    tokio::select! {
+        () = to_target => {}
+        () = to_client => {}
+    }
+}
+
+/// Passes on what has been received, or else what one read brings.
+async fn copy(
+    link: &mut Link,
+    from: &AsyncFd<Arc<Outlet>>,
+    to: &AsyncFd<Arc<Outlet>>,
+    counters: &Counters,
+) -> io::Result<()> {
+    while link.received.is_empty() {
+        read(link, from).await?;
+    }
+    counters.bytes.fetch_add(link.received.len() as u64, Relaxed);
+    write(to, std::mem::take(&mut link.received).into()).await
+}
+
+async fn read(link: &mut Link, socket: &AsyncFd<Arc<Outlet>>) -> io::Result<()> {
+    // A connection that is never idle must not keep its thread from the others.
+    tokio::task::consume_budget().await;
+    let mut readiness = socket.readable().await?;
+    link.hung_up |= readiness.ready().is_read_closed();
+    let (_, may_have_more) = link.read(&mut [0; READ_BYTES])?;
+    if !may_have_more {
+        readiness.clear_ready();
+    }
+    Ok(())
+}
+
+async fn write(socket: &AsyncFd<Arc<Outlet>>, bytes: Vec<u8>) -> io::Result<()> {
+    let outlet = socket.get_ref();
+    if !bytes.is_empty() {
+        outlet.push(bytes);
+    }
+    loop {
+        outlet.flush()?;
+        let was_full = outlet.has_room();
+        if !was_full {
+            return Ok(());
+        }
+        socket.writable().await?.clear_ready();
+    }
+}

@@ -1,0 +1,277 @@
+//! Clients that reach a node only through another: behind a load balancer, or cut off from a leader.
+
+use std::net::{SocketAddr, TcpListener};
+
+use futures_util::future::try_join_all;
+use runnel_client::{Builder, Client, Code, NodeId, ShardId};
+use runnel_proto::frame::Caller;
+use runnel_proto::wire::{Empty, Hello, event, request};
+use runnel_tls::NODE_NAME;
+
+use crate::harness::balancer::{self, CLIENT_IP};
+use crate::harness::guarded::{Guarded, hello_with, talk};
+use crate::harness::isolation::{Namespaces, isolated};
+use crate::harness::program::{run, runnel};
+use crate::harness::wire::{Socket, hello};
+use crate::harness::*;
+
+/// Starts a balancer, and drops all that clients send to the nodes themselves.
+async fn hide_behind_balancer(cluster: &Cluster, namespaces: &Namespaces) -> SocketAddr {
+    let balancer = balancer::start(cluster.addresses()).await;
+    cluster.addresses().iter().for_each(|node| namespaces.cut(CLIENT_IP, node.ip()));
+    balancer
+}
+
+/// One of a node's counters, or 0 while the node does not answer.
+async fn counter(asker: &Builder, node: SocketAddr, name: &str) -> u64 {
+    asker.node_status(&node.to_string()).await.map_or(0, |status| status.counters[name])
+}
+
+/// Waits until some node is relaying, and returns it.
+async fn a_relay(cluster: &Cluster, asker: &Builder) -> NodeId {
+    let find = async || {
+        for node in cluster.nodes() {
+            if counter(asker, cluster.address(node), "relayed_connections").await > 0 {
+                return Some(node);
+            }
+        }
+        None
+    };
+    until_some("a node relays", find).await
+}
+
+async fn until_serving_again(cluster: &Cluster, asker: &Builder, node: NodeId) {
+    let address = cluster.address(node).to_string();
+    let serves = async || {
+        asker
+            .node_status(&address)
+            .await
+            .is_ok_and(|status| status.state() == runnel_client::NodeState::Serving)
+    };
+    until("the node serves", serves).await;
+}
+
+/// Kills a leader, and then kills one relay and freezes another, under traffic that may lose nothing.
+async fn survive_faults(cluster: &mut Cluster, clients: Builder, asker: Builder) {
+    let connect = async || clients.clone().connect().await.unwrap();
+    let sender = connect().await;
+    let mut traffic = Traffic::between(sender.clone(), connect().await, 2).await;
+    let name = names_in(&sender, ShardId(1), "default", "any").next().unwrap();
+    let leader = sender.locate(name.as_str()).unwrap().leader.unwrap();
+    cluster.kill(leader).unwrap();
+    traffic.until_moving().await;
+    cluster.start_node(leader).unwrap();
+    until_serving_again(cluster, &asker, leader).await;
+
+    let relay = a_relay(cluster, &asker).await;
+    cluster.kill(relay).unwrap();
+    traffic.until_moving().await;
+    cluster.start_node(relay).unwrap();
+    until_serving_again(cluster, &asker, relay).await;
+
+    let relay = a_relay(cluster, &asker).await;
+    cluster.pause(relay).unwrap();
+    traffic.until_moving().await;
+    cluster.resume(relay).unwrap();
+    traffic.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn behind_a_balancer_traffic_survives_the_loss_of_leaders_and_relays() {
+    isolated(async |namespaces| {
+        let mut cluster = Cluster::start(3);
+        let balancer = hide_behind_balancer(&cluster, &namespaces).await;
+        let builder = cluster.builder().servers([balancer.to_string()]);
+        survive_faults(&mut cluster, builder.clone(), builder).await;
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn behind_a_balancer_with_tls_and_tokens_traffic_survives_too() {
+    isolated(async |namespaces| {
+        let mut guarded = Guarded::start(3, &[]);
+        let servers = [hide_behind_balancer(&guarded.cluster, &namespaces).await.to_string()];
+        let trust =
+            runnel_client::Tls::with_authority(guarded.cluster.certificates().join("ca.pem")).unwrap();
+        let clients = guarded.stranger().servers(&servers).tls(trust.expecting(NODE_NAME));
+        let clients = clients.token(guarded.token("agent", &talk("")));
+        // This one has a node's certificate and no token, as the HTTP layer does.
+        let asker = guarded.cluster.builder().servers(&servers);
+        survive_faults(&mut guarded.cluster, clients, asker).await;
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn commands_work_through_a_balancer() {
+    isolated(async |namespaces| {
+        let cluster = Cluster::start(3);
+        let balancer = hide_behind_balancer(&cluster, &namespaces).await;
+        let command = async |words: &str| run(&mut runnel(&format!("{words} -s {balancer} --json"))).await;
+        command("cluster wait").await.ok();
+        assert_eq!(command("cluster status").await.json()["healthy"], true);
+        for node in cluster.nodes() {
+            assert_eq!(
+                command(&format!("node status {}", cluster.address(node))).await.json()["node"],
+                node.0
+            );
+        }
+        let client = cluster.builder().servers([balancer.to_string()]).connect().await.unwrap();
+        for shard in shards(&client).await {
+            let name = names_in(&client, shard, "default", "chat").next().unwrap();
+            command(&format!("send {name} hello")).await.ok();
+            assert_eq!(read_all(&client, &name).await[0].body, "hello");
+        }
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_hold_moves_to_a_relay_and_back_and_sees_each_message_once() {
+    isolated(async |namespaces| {
+        let cluster = Cluster::start(3);
+        let client = cluster.client().await;
+        let mut hold = client.attach("chat").await.unwrap();
+        let leader = client.locate("chat").unwrap().leader.unwrap();
+        let mut exchange = async |bytes| {
+            let bodies: Vec<_> = (0..8).map(|_| random_body(bytes)).collect();
+            let sent =
+                try_join_all(bodies.iter().map(|body| client.send("chat", body.clone()))).await.unwrap();
+            for (position, body) in sent.into_iter().zip(bodies) {
+                let message = next(&mut hold).await;
+                assert!(message.position == position && message.body == body && message.round == 0);
+            }
+        };
+        let relayed = async |name| {
+            let counts = cluster.others(leader).map(async |node| cluster.status(node).await.counters[name]);
+            futures_util::future::join_all(counts).await.into_iter().sum::<u64>()
+        };
+        exchange(100).await;
+        namespaces.cut(CLIENT_IP, cluster.address(leader).ip());
+        exchange(1_000_000).await;
+        until("the relay has counted the bytes", async || relayed("relayed_bytes").await > 16_000_000).await;
+
+        namespaces.heal();
+        let is_direct = async || {
+            exchange(100).await;
+            relayed("relayed_connections").await == 0
+        };
+        until("the client is back on the direct path", is_direct).await;
+        exchange(100).await;
+    })
+    .await;
+}
+
+/// Node 1 cannot reach node 3, so its gateway needs a relay, and whatever it relays itself needs a second one.
+#[tokio::test(flavor = "multi_thread")]
+async fn http_and_clients_are_served_by_a_node_that_cannot_reach_a_leader() {
+    isolated(async |namespaces| {
+        let (cluster, http) = web::watched_cluster(3);
+        let [near, far] = [NodeId(1), NodeId(3)].map(|node| cluster.address(node));
+        let client = cluster.client().await;
+        namespaces.cut(near.ip(), far.ip());
+        namespaces.cut(far.ip(), near.ip());
+        // A gateway's client dials from the clients' address, like this test.
+        namespaces.cut(CLIENT_IP, far.ip());
+        let mut socket = Socket::greet(near, Hello { relay_to: 3, ..hello() });
+        assert_eq!(welcomer(&mut socket), 3);
+        for shard in shards(&client).await {
+            let name = names_in(&client, shard, "default", "chat").next().unwrap();
+            let route = format!("/v1/topics/default/{name}");
+            let is_stored = async || {
+                let response = web::request(
+                    http[0],
+                    &format!("PUT {route}"),
+                    &[("Content-Type", "text/plain")],
+                    "hello",
+                );
+                response.is_ok_and(|response| response.status < 300)
+            };
+            until("the gateway has stored the message", is_stored).await;
+            assert_eq!(web::expect(200, http[0], &format!("GET {route}"), &[], "").body, "hello");
+        }
+    })
+    .await;
+}
+
+fn welcomer(socket: &mut Socket) -> u32 {
+    socket.expect(|event| if let event::Kind::Welcome(welcome) = event { Some(welcome.node) } else { None })
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_relay_lends_a_client_no_rights() {
+    let guarded = Guarded::start(3, &[]);
+    let to_node_2 = |hello| guarded.greet(&Hello { relay_to: 2, ..hello });
+    to_node_2(hello()).expect_fatal(Code::Unauthenticated);
+    to_node_2(hello_with("forged")).expect_fatal(Code::Unauthenticated);
+
+    let token = guarded.token("agent", &talk("mine/"));
+    let mut socket = to_node_2(hello_with(&token));
+    assert_eq!(welcomer(&mut socket), 2);
+    socket.request(request::Kind::Status(Empty {}));
+    socket.expect_fatal(Code::Forbidden);
+
+    // What follows the `Hello` is a client's frames, so a node's preamble is nonsense there.
+    let mut socket = to_node_2(hello_with(&token));
+    welcomer(&mut socket);
+    socket.write(&Caller::Node.preamble());
+    socket.expect_fatal(Code::BadFrame);
+
+    let counters = async || guarded.cluster.status(NodeId(1)).await.counters;
+    until("both relays are counted", async || counters().await["relays"] == 2).await;
+    assert_eq!(counters().await["relay_failures"], 0, "a stranger has made the relay dial");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_relay_reaches_only_the_member_that_is_named() {
+    let mut cluster = Cluster::start(3);
+    let (relay, target) = (cluster.address(NodeId(1)), cluster.address(NodeId(3)));
+    assert_eq!(welcomer(&mut Socket::greet(relay, Hello { relay_to: 9, ..hello() })), 1);
+    assert_eq!(welcomer(&mut Socket::greet(relay, Hello { relay_to: 3, relay_hops: 2, ..hello() })), 1);
+    Socket::greet(relay, Hello { relay_to: 3, cluster_id: 1, ..hello() }).expect_fatal(Code::WrongCluster);
+
+    // Node 2 now answers at node 3's address.
+    cluster.kill(NodeId(3)).unwrap();
+    let (listener, other) = (TcpListener::bind(target).unwrap(), cluster.address(NodeId(2)));
+    listener.set_nonblocking(true).unwrap();
+    tokio::spawn(balancer::serve(tokio::net::TcpListener::from_std(listener).unwrap(), vec![other]));
+    let mut socket = Socket::greet(relay, Hello { relay_to: 3, ..hello() });
+    let first = socket.expect(|event| Some(event.clone()));
+    assert!(matches!(&first, event::Kind::Fatal(error) if error.code() == Code::Unavailable), "{first:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn relayed_connections_count_against_the_limit_on_connections() {
+    let cluster = Cluster::start_with(3, |options| options.serve_args.push("--max-connections=20".into()));
+    let relayed = || {
+        let mut socket = Socket::greet(cluster.address(NodeId(1)), Hello { relay_to: 2, ..hello() });
+        let first = socket.expect(|event| Some(event.clone()));
+        matches!(first, event::Kind::Welcome(_)).then_some(socket)
+    };
+    let held: Vec<Socket> = std::iter::from_fn(relayed).take(20).collect();
+    assert!((5..=10).contains(&held.len()), "{} were relayed, and each counts twice", held.len());
+    drop(held);
+    until("the places are free again", async || relayed().is_some()).await;
+}
+
+/// A client that does not read leaves its backlog with the target, which stops delivering.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_relay_pushes_back_instead_of_buffering() {
+    let cluster = Cluster::start(3);
+    let client: Client = cluster.client().await;
+    let shard = client.locate("chat").unwrap().shard;
+    let leader = cluster.leader(shard).await;
+    let [relay, _] = cluster.others(leader);
+    let hello = Hello { relay_to: leader.0, ..hello() };
+    let socket = Socket::greet(cluster.address(relay), hello.clone());
+    let mut session = wire::Session::over(socket, hello, shard, "default");
+    let token = session.attach("chat", runnel_client::limits::MAX_WINDOW);
+    let body = random_body(1_000_000);
+    for _ in 0..20 {
+        client.send("chat", body.clone()).await.unwrap();
+    }
+    let relayed = async || cluster.status(relay).await.counters["relayed_bytes"];
+    throughout(QUIET, async || assert!(relayed().await < 12_000_000)).await;
+    assert!((0..8).all(|_| session.delivery(token).body == body));
+}
