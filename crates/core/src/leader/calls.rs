@@ -39,8 +39,7 @@ impl Leading<'_> {
         let Some((session, binding)) = self.leader.bindings.of(connection) else { return };
         let (generation, is_retry) = (binding.generation, call.number <= binding.proposed);
         binding.received = binding.received.max(call.number);
-        // After a pause the log's time is behind, and whatever was counted from it would end early.
-        if !self.host.clock.is_checked(self.host.now) || !self.leader.put_off.is_empty() {
+        if self.must_put_off_calls() || !self.leader.put_off.is_empty() {
             return self.put_off(connection, generation, call);
         }
         let asker = Asker { connection, session, generation, number: call.number };
@@ -70,21 +69,27 @@ impl Leading<'_> {
         }
     }
 
+    #[inline]
+    fn must_put_off_calls(&self) -> bool {
+        // After a pause the log's time is behind, and whatever was counted from it would end early.
+        !self.host.clock.is_checked(self.host.now) || self.leader.ration.makes_calls_wait()
+    }
+
     fn put_off(&mut self, connection: ConnectionId, generation: u64, call: &Call) {
         let bytes = call.encoded_len() + size_of::<Call>();
         self.leader.put_off_bytes += bytes as u64;
         if self.leader.put_off_bytes > self.host.config.backlog_bytes {
             self.leader.put_off_bytes -= bytes as u64;
-            let why = Error::new(Code::Unavailable, "the node is waiting to hear the time from another");
+            let why = Error::new(Code::Unavailable, "too many calls are waiting for this shard's leader");
             self.unbind(connection);
             return self.host.clients.dismiss(connection, why);
         }
         self.leader.put_off.push((connection, generation, call.clone()));
     }
 
-    /// Takes the calls that have waited for the clock, unless their clients have opened the shard again.
+    /// Takes the calls that have been put off, unless their clients have opened the shard again.
     pub(super) fn take_put_off(&mut self) {
-        if self.host.clock.is_checked(self.host.now) {
+        if !self.must_put_off_calls() {
             self.leader.put_off_bytes = 0;
             for (connection, generation, call) in std::mem::take(&mut self.leader.put_off) {
                 if self.leader.bindings.of(connection).is_some_and(|(_, it)| it.generation == generation) {

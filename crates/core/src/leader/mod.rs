@@ -75,7 +75,7 @@ pub struct Leader {
     fenced_until: Option<Instant>,
     /// The highest time that it has known to be reached, and when.
     reached: (LogTime, Instant),
-    /// Calls that wait for the clock to be checked, each with its binding's generation.
+    /// Calls that wait for the clock to be checked or for a shortage of room to pass, each with its binding's generation.
     put_off: Vec<(ConnectionId, u64, Call)>,
     put_off_bytes: u64,
     ration: Ration,
@@ -203,8 +203,12 @@ impl Leader {
     }
 
     /// Sets how many bytes the shard may log in each heartbeat, or `None` unless a replica's disk is nearly full.
-    pub fn set_allowance(&mut self, allowance: Option<u32>, now: Instant) {
+    /// If the shortage `may_pass` by itself, calls wait for that briefly.
+    pub fn set_allowance(&mut self, allowance: Option<u32>, may_pass: bool, now: Instant) {
         self.ration.update(allowance, now);
+        if !may_pass {
+            self.ration.stop_waiting();
+        }
     }
 
     /// Proposes nothing before then, unless more comes that is in a hurry.

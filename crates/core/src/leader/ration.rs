@@ -3,6 +3,11 @@
 //! Commits, deletes and reads must go on then, and each of them adds to the log and the index. That room
 //! comes back after a checkpoint, but a flood of calls could fill the disk first. So each nearly full node
 //! tells its shards' leaders how much they may log per heartbeat, and the amount falls with its free room.
+//!
+//! A shard may also be short of room only for a moment, as while a full leader hands over to a follower that has
+//! room. Its calls then wait, so that no client sees a refusal which the next leader would not have made.
+
+use std::time::Duration;
 
 use crate::config::{BEAT, CALL_BYTES, Instant};
 use crate::ids::{ConnectionId, Map};
@@ -12,6 +17,8 @@ use crate::ids::{ConnectionId, Map};
 const HEADROOM_DIVISOR: u64 = 256;
 /// A node's shards may log this much in each heartbeat without any headroom, since only calls can make room.
 const TRICKLE_BYTES: u64 = 32 << 10;
+/// The longest that calls wait for a passing shortage of room to end. It covers two attempts at a handover.
+const LONGEST_WAIT: Duration = Duration::from_secs(3);
 
 /// How many bytes each of a nearly full node's shards may log in one heartbeat.
 pub fn shard_allowance(headroom: u64, shards: usize) -> u32 {
@@ -25,24 +32,43 @@ pub struct Ration {
     left: Option<u64>,
     used_by: Map<ConnectionId, u64>,
     renews_at: Instant,
+    /// Until when calls wait for the shortage to end, before any is refused for it.
+    calls_wait_until: Option<Instant>,
 }
 
 impl Ration {
     /// Takes the lowest allowance among the shard's nearly full replicas, or `None` if there are none.
     pub fn update(&mut self, allowance: Option<u32>, now: Instant) {
         if now >= self.renews_at || allowance.is_some() != self.left.is_some() {
+            let calls_wait_until = match (self.left, allowance) {
+                (_, None) => None,
+                (None, Some(_)) => Some(now + LONGEST_WAIT),
+                (Some(_), Some(_)) => self.calls_wait_until.filter(|&until| now < until),
+            };
             *self = Ration {
                 left: allowance.map(|it| it.max(1).into()),
                 used_by: Map::default(),
                 renews_at: now + BEAT,
+                calls_wait_until,
             };
         }
     }
 
-    /// Whether one of the shard's replicas has a nearly full disk.
+    /// Lets no more calls wait for the present shortage, because it will not end by itself.
+    pub fn stop_waiting(&mut self) {
+        self.calls_wait_until = None;
+    }
+
+    /// Whether calls must wait, because the shard is short of room and that is expected to pass.
+    #[inline]
+    pub fn makes_calls_wait(&self) -> bool {
+        self.calls_wait_until.is_some()
+    }
+
+    /// Whether the shard refuses what would store something new, because it has no majority with room.
     #[inline]
     pub fn is_disk_full(&self) -> bool {
-        self.left.is_some()
+        self.left.is_some() && !self.makes_calls_wait()
     }
 
     pub fn is_used_up(&self) -> bool {

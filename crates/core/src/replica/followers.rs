@@ -49,6 +49,8 @@ struct Heard {
     owed_since: Instant,
     /// It then had everything that the leader had at the report before.
     keeps_up: bool,
+    /// Since when it has confirmed nothing although it had entries to confirm.
+    stuck_since: Option<Instant>,
     members_known_at: u64,
     fetching: bool,
     /// As in its last [`Report`].
@@ -114,6 +116,17 @@ impl Followers {
         self.heard
             .get(&replica.node())
             .is_some_and(|heard| heard.replica == replica && heard.takes_no_entries)
+    }
+
+    /// Whether a follower's last report said that it has no room to catch up.
+    pub fn waits_for_room(&self, replica: ReplicaId) -> bool {
+        self.heard.get(&replica.node()).is_some_and(|heard| heard.replica == replica && heard.waits_for_room)
+    }
+
+    /// For how long a follower has confirmed nothing although it had entries to confirm.
+    pub fn stuck_for(&self, replica: ReplicaId, now: Instant) -> Duration {
+        let since = self.of(replica, now).and_then(|heard| heard.stuck_since);
+        since.map_or(Duration::ZERO, |since| now - since)
     }
 
     pub fn keeps_up(&self, replica: ReplicaId, now: Instant) -> bool {
@@ -239,6 +252,7 @@ impl Replica {
             if matched >= heard.owed || host.now >= heard.owed_since + allowance {
                 (heard.keeps_up, heard.matched) = (matched >= heard.owed, matched);
                 (heard.owed, heard.owed_since) = (last_index, host.now);
+                heard.stuck_since = is_stuck.then(|| heard.stuck_since.unwrap_or(host.now));
                 if is_stuck && !report.takes_no_entries {
                     self.consensus.probe(replica);
                 }

@@ -23,6 +23,11 @@ use crate::peer::{CatchUp, Health};
 use crate::state::State;
 use crate::summary::Summary;
 
+/// A follower that calls its disk slow is taken to hang once it has confirmed nothing for this long.
+const HUNG_AFTER: Duration = Duration::from_secs(2);
+/// A voter with room that has been silent for less than this, and is still connected, may only have been held up.
+const BRIEF_SILENCE: Duration = Duration::from_secs(2);
+
 /// A follower's need for room on its disk.
 #[derive(Default)]
 pub struct Demand {
@@ -39,13 +44,24 @@ pub struct Demand {
 impl Replica {
     /// Tells the leader whether the shard has a majority with room, and otherwise how much it may log.
     pub(super) fn watch_disks(&mut self, host: &Host) {
-        let health = |node: NodeId| -> Option<Health> {
-            let peer = host.peers.all.get(&node).filter(|peer| peer.heard_within(host.now, SILENCE));
+        let health_within = |node: NodeId, silence: Duration| -> Option<Health> {
+            let peer = host.peers.all.get(&node).filter(|peer| peer.heard_within(host.now, silence));
             if node == host.node { Some(host.health) } else { peer.map(|peer| peer.health) }
         };
+        let health = |node: NodeId| health_within(node, SILENCE);
+        let is_working = |id: ReplicaId, health: Health| {
+            health.serving && !(health.reluctant && self.followers.stuck_for(id, host.now) >= HUNG_AFTER)
+        };
+        // Voters that have room may soon be a majority that accepts sends, after a handover or once they have caught up.
+        let has_room = |&id: &ReplicaId| {
+            let health = health_within(id.node(), BRIEF_SILENCE);
+            health.is_some_and(|it| is_working(id, it) && !it.nearly_full)
+                && !self.followers.waits_for_room(id)
+        };
+        let may_pass = self.is_majority(&self.voters().filter(has_room).collect::<SmallVec<[_; 4]>>(), None);
         // A disk that hangs, or a replica that is far behind, cannot stand in for one that is full.
         let can_confirm = |id: ReplicaId| {
-            let is_prompt = health(id.node()).is_some_and(|health| health.serving && !health.reluctant);
+            let is_prompt = health(id.node()).is_some_and(|health| is_working(id, health));
             id == self.id() || is_prompt && !self.is_far_behind(id, host)
         };
         let mut voters: SmallVec<[ReplicaId; 4]> = self.voters().filter(|&id| can_confirm(id)).collect();
@@ -53,14 +69,14 @@ impl Replica {
         voters.retain(|id| health(id.node()).is_some_and(|health| !health.nearly_full));
         let has_majority = self.is_majority(&voters, None);
         self.followers.with_room = voters;
-        // A nearly full leader writes every entry too, so it accepts sends only briefly, while it hands over.
+        // A nearly full leader writes every entry too, so it accepts sends only while it hands over and they fit.
         let can_lead = !host.health.nearly_full || host.room.above_reserve() > 0;
         self.followers.needs_all_voters = !(has_majority && can_lead);
 
         let full = self.voters().filter_map(|id| health(id.node())).filter(|health| health.nearly_full);
         let allowance = full.map(|health| health.shard_allowance).min();
         if let Some(leader) = &mut self.leader {
-            leader.set_allowance(allowance.filter(|_| self.followers.needs_all_voters), host.now);
+            leader.set_allowance(allowance.filter(|_| self.followers.needs_all_voters), may_pass, host.now);
         }
     }
 

@@ -179,7 +179,8 @@ impl World {
         self.node(id).step = millis;
     }
 
-    pub(crate) fn slow_disk(&mut self, id: NodeId, slowness: Option<Duration>) {
+    /// Has each piece of work on a node's disk take up to so long, or with `None` as long as usual.
+    pub fn slow_disk(&mut self, id: NodeId, slowness: Option<Duration>) {
         self.fault(FaultKind::Overload, format!("node {id}'s disk takes {slowness:?}"));
         self.node(id).slowness = slowness;
     }

@@ -1,9 +1,11 @@
 //! Clusters whose disks have a fixed size. A `Crowd` asserts all the while that a majority with room serves, and the
 //! world that no store runs out of room.
 
+use std::time::Duration;
+
 use runnel_client::protocol::Operation;
 use runnel_client::{NodeId, ShardId};
-use runnel_sim::{Crowd, Setup, World};
+use runnel_sim::{Crowd, Setup, Subject, World};
 
 use crate::cast::*;
 
@@ -320,6 +322,50 @@ fn a_node_that_starts_on_a_full_disk_takes_no_entries_before_it_knows_how_many_i
             world.start(C);
             crowd.watch.run_for(world, seconds(5));
             assert!(world.counter(C, "replicas_without_room") > 0);
+        },
+    );
+}
+
+/// Sends a message and attaches to a new name in every shard, every 10 ms for `span`, and requires that all succeed.
+fn assert_no_call_is_refused(world: &mut World, span: Duration) {
+    let (client, end) = (world.add_client(), world.now() + span);
+    let (subjects, mut calls) = (world.one_in_each_shard("steady"), Vec::new());
+    while world.now() < end {
+        calls.extend(subjects.iter().map(|subject| world.send(client, subject, 10)));
+        let unborn = Subject::new("default", &format!("unborn-{}", calls.len()));
+        calls.push(world.attach(client, &unborn, GROUP).0);
+        world.run_for(seconds(1) / 100);
+    }
+    for call in calls {
+        world.outcome(call).expect("a majority has room");
+    }
+}
+
+#[test]
+fn a_leader_whose_disk_fills_at_once_refuses_no_call_while_it_hands_over() {
+    for seed in 0..5 {
+        let mut world = World::ready(Setup { shards: 3, ..Setup::small_disks(3, seed) });
+        // The second disk fills just after its node has been handed shards, so it must pass those on too.
+        for full in [A, B] {
+            world.leave_free(full, RESERVE / 2);
+            assert_no_call_is_refused(&mut world, seconds(1) / 2);
+            world.resize_disk(full, DISK);
+            world.run_for(seconds(1) / 4);
+        }
+    }
+}
+
+#[test]
+fn a_follower_whose_disk_is_slow_still_stands_in_for_a_full_one() {
+    play_crowded(
+        (3, 1),
+        |it| it,
+        |world, crowd| {
+            world.leave_free(C, RESERVE);
+            world.slow_disk(B, Some(seconds(1)));
+            crowd.watch.run_for(world, seconds(30));
+            assert_eq!(refusals(crowd), 0);
+            world.slow_disk(B, None);
         },
     );
 }
