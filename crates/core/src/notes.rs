@@ -10,6 +10,7 @@ use runnel_proto::wire::Cluster;
 use crate::ids::SpaceId;
 use crate::message::Address;
 use crate::storage::{Log, Logged, Mark};
+use crate::summary::Summary;
 
 #[derive(Clone, PartialEq, Message)]
 pub struct Note {
@@ -95,6 +96,9 @@ pub struct Identity {
     /// Where its log ended, if it has discarded its copy of the shard and has not received a new one.
     #[prost(message, optional, tag = "70")]
     pub discarded: Option<LogEnd>,
+    /// It has begun a new log after the entry that `discarded` names, and applies none of it.
+    #[prost(bool, tag = "140")]
+    pub is_log_only: bool,
 }
 
 /// The last entry of a log. Of two logs, the one with the greater end is the more up to date in an election.
@@ -104,6 +108,13 @@ pub struct LogEnd {
     pub term: u64,
     #[prost(uint64, tag = "2")]
     pub index: u64,
+}
+
+impl LogEnd {
+    /// The last entry that a state reflects.
+    pub fn of(summary: &Summary) -> LogEnd {
+        LogEnd { term: summary.term, index: summary.index }
+    }
 }
 
 /// How far a disk has got, and the other node: that whose disk it is, or that which knows.

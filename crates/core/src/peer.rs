@@ -9,14 +9,14 @@ use bytes::Bytes;
 use raft::eraftpb::{self, EntryType, MessageType};
 use runnel_proto::wire::Cluster;
 
-use crate::notes::Witnessed;
+use crate::notes::{LogEnd, Witnessed};
 use crate::storage::Mark;
 
 /// One thing said.
 #[derive(Clone, PartialEq, prost::Message)]
 pub struct Item {
     /// Absent if it is of a later version.
-    #[prost(oneof = "Kind", tags = "1, 2, 3, 4, 5, 6, 7")]
+    #[prost(oneof = "Kind", tags = "1, 2, 3, 4, 5, 6, 7, 140")]
     pub kind: Option<Kind>,
 }
 
@@ -45,6 +45,9 @@ pub enum Kind {
     /// For the control group's leader.
     #[prost(message, tag = "7")]
     Join(Applicant),
+    /// Entries for a candidate, from a log-only replica. It is an append whose term is that of the sender's last entry.
+    #[prost(message, tag = "140")]
+    LogOffer(RaftMessage),
 }
 
 /// A node that wants to be a member, or a member that has been given another zone.
@@ -231,7 +234,7 @@ pub struct Health {
     /// How many clients it has heard from lately.
     #[prost(uint32, tag = "4")]
     pub clients: u32,
-    /// While its disk is nearly full, how many bytes each of its shards may log in one heartbeat.
+    /// While its disk is nearly full or it has log-only replicas, how many bytes each of its shards may log in one heartbeat.
     #[prost(uint32, tag = "5")]
     pub shard_allowance: u32,
     /// How many bytes of other shards may still move to it.
@@ -266,6 +269,9 @@ pub struct Report {
     /// It has no room to catch up, either from the log or by a transfer.
     #[prost(bool, tag = "72")]
     pub waits_for_room: bool,
+    /// It has discarded its copy of the shard. If its log does not end at 0, it is log-only.
+    #[prost(bool, tag = "140")]
+    pub has_no_copy: bool,
     /// The latest [`Lead::lease_until_micros`] that it has granted in this term, or 0.
     #[prost(uint64, tag = "90")]
     pub granted_until_micros: u64,
@@ -315,10 +321,13 @@ pub struct CatchUp {
     /// The shard has no majority with room, so it needs every voter. The leader rations what it logs for a full one.
     #[prost(bool, tag = "3")]
     pub is_needed: bool,
-    /// Every other voter has the committed entry with this index, so a follower whose log ends before it holds
-    /// nothing that two others lack.
-    #[prost(uint64, tag = "4")]
-    pub redundant_below: u64,
+    /// Every other voter has a copy of the shard with this committed entry, so a follower whose log ends before it holds
+    /// nothing that two others lack. Its index is 0 if there is none. It is absent if the leader does not know.
+    #[prost(message, optional, tag = "140")]
+    pub on_all_others: Option<LogEnd>,
+    /// The leader's log begins after this index.
+    #[prost(uint64, tag = "141")]
+    pub log_base: u64,
     /// The shard accepts sends, and would not if the follower's disk were nearly full.
     #[prost(bool, tag = "5")]
     pub is_relied_on: bool,

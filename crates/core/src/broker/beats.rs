@@ -41,13 +41,18 @@ impl Broker {
             Some(Kind::Cluster(cluster)) => self.host.adopt(&cluster),
             _ if !self.host.health.serving => {}
             // A leader hears of every write that it counts, but that protects nothing if no start has to ask it.
-            Some(Kind::Raft(_)) if self.witnessing.has_excused(from) => {}
+            Some(Kind::Raft(_) | Kind::LogOffer(_)) if self.witnessing.has_excused(from) => {}
             Some(Kind::Raft(message)) => {
                 if let Some(peer) = self.host.peers.all.get_mut(&from) {
                     peer.replicated_at = self.host.now;
                 }
                 if let Some(replica) = self.replicas.touch(ShardId(message.shard)) {
                     replica.receive(message, &mut self.host);
+                }
+            }
+            Some(Kind::LogOffer(offer)) => {
+                if let Some(replica) = self.replicas.touch(ShardId(offer.shard)) {
+                    replica.log_offered(offer, &mut self.host);
                 }
             }
             Some(Kind::Join(applicant)) => self.applicant_arrived(applicant),

@@ -44,13 +44,22 @@ impl Broker {
 
     /// Updates what beats say about the disk.
     fn update_health(&mut self, work: u64) {
+        self.host.room.count_work(work);
+        let has_log_only = self.replicas.iter().any(Replica::is_log_only);
+        let for_logs = if has_log_only { self.room_for_log_only() } else { u64::MAX };
         let host = &mut self.host;
-        host.room.count_work(work);
         host.health.room_for_moves = host.room.for_moves();
-        host.health.shard_allowance = match host.health.nearly_full {
-            true => shard_allowance(host.room.headroom(), self.replicas.iter().count()),
+        host.health.shard_allowance = match host.health.nearly_full || has_log_only {
+            true => shard_allowance(host.room.headroom().min(for_logs), self.replicas.iter().count()),
             false => 0,
         };
+    }
+
+    /// How much more the log-only replicas may take together. Their entries stay in memory, and checkpoints write them
+    /// again before the segments with their old places can go.
+    fn room_for_log_only(&self) -> u64 {
+        let limit = self.host.config.backlog_bytes.min(self.host.room.for_needed_entries() / 2);
+        limit.saturating_sub(self.replicas.iter().map(Replica::log_only_bytes).sum())
     }
 
     pub(super) fn tick_room(&mut self, tally: &Tally) {
@@ -78,7 +87,7 @@ impl Broker {
     /// Lets only those followers take entries whose whole backlog fits. The shards that cannot
     /// do without this node come first, and then the smallest backlogs.
     fn pause_followers(&mut self) {
-        let mut followers = Vec::new();
+        let (mut followers, mut for_log_only) = (Vec::new(), self.room_for_log_only());
         for replica in self.replicas.all.iter_mut().flatten() {
             replica.demand.is_paused = false;
             if replica.leads() {
@@ -90,17 +99,19 @@ impl Broker {
             let is_judged =
                 self.host.room.above_threshold() == 0 || replica.demand.catch_up.log_bytes.is_some();
             if is_judged && !replica.leads() {
-                followers.push(&mut replica.demand);
+                followers.push((replica.is_log_only(), &mut replica.demand));
             }
         }
-        followers.sort_by_key(|demand| (!demand.catch_up.is_needed, demand.catch_up.log_bytes));
+        followers.sort_by_key(|(_, demand)| (!demand.catch_up.is_needed, demand.catch_up.log_bytes));
         let (room, mut granted) = (&self.host.room, 0);
-        for demand in followers {
+        for (is_log_only, demand) in followers {
             let limit =
                 if demand.catch_up.is_needed { room.for_needed_entries() } else { room.above_reserve() };
             let backlog = demand.catch_up.log_bytes.filter(|&bytes| bytes.saturating_add(granted) < limit);
+            let backlog = backlog.filter(|&bytes| !is_log_only || bytes < for_log_only);
             demand.is_paused = backlog.is_none();
             granted += backlog.unwrap_or(0);
+            for_log_only -= backlog.filter(|_| is_log_only).unwrap_or(0);
         }
     }
 

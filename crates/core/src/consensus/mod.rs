@@ -18,7 +18,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use raft::eraftpb::{EntryType, HardState, Message, MessageType};
-use raft::{ProgressState, Raft, StateRole};
+use raft::{GetEntriesContext, ProgressState, Raft, StateRole};
 use smallvec::SmallVec;
 
 pub use log::EntryLog;
@@ -224,6 +224,11 @@ impl Consensus {
         }
     }
 
+    /// The last entry that is durable here.
+    pub fn last_durable(&self) -> u64 {
+        self.raft.raft_log.persisted
+    }
+
     pub fn is_log_durable(&self) -> bool {
         self.raft.raft_log.persisted == self.last_index()
     }
@@ -318,6 +323,51 @@ impl Consensus {
             ..Message::default()
         });
         self.step_down(0);
+    }
+
+    /// The appends that bring the candidate which sent a `request` for a vote closer to this replica's log, if that
+    /// is the more up to date. The log must be wholly in memory.
+    pub fn offers_for(&self, request: &Message) -> Vec<Message> {
+        let (log, mut offers) = (&self.raft.raft_log, Vec::new());
+        if log.is_up_to_date(request.index, request.log_term) {
+            return offers;
+        }
+        let is_prefix = self.has_entry(request.index, request.log_term);
+        let mut index = if is_prefix { request.index } else { request.commit.max(self.log().base()) };
+        // The offers reach past the candidate's last entry, so they either extend its log or replace a part of it.
+        while index <= request.index && index < self.last_index() {
+            let entries = log.entries(index + 1, APPEND_BYTES, GetEntriesContext::empty(false));
+            let (Ok(log_term), Ok(entries)) = (log.term(index), entries) else { break };
+            let next = index + entries.len() as u64;
+            offers.push(Message {
+                msg_type: MessageType::MsgAppend,
+                from: self.raft.id,
+                to: request.from,
+                term: self.last_term(),
+                index: std::mem::replace(&mut index, next),
+                log_term,
+                entries: entries.into(),
+                commit: self.committed(),
+                ..Message::default()
+            });
+        }
+        offers
+    }
+
+    /// Takes one of [`Consensus::offers_for`], and says whether it had new entries.
+    ///
+    /// An offer is what the leader of its term could have sent, so it replaces no entry that is committed unless this log
+    /// has one of a later term. That leader gets no answer. This replica also leaves its present term, whose leader
+    /// may believe that it has the entries which are replaced.
+    pub fn accept_offer(&mut self, offer: Message) -> bool {
+        let is_new = offer.entries.last().is_some_and(|last| !self.has_entry(last.index, last.term));
+        let fits = offer.index >= self.committed() && self.has_entry(offer.index, offer.log_term);
+        if offer.msg_type != MessageType::MsgAppend || offer.term < self.last_term() || !is_new || !fits {
+            return false;
+        }
+        self.step(Message { from: self.raft.id, term: offer.term.max(self.raft.term) + 1, ..offer });
+        self.step_down(0);
+        true
     }
 
     /// Sends a follower entries that have been read back, from `first` on.

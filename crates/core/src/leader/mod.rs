@@ -81,6 +81,8 @@ pub struct Leader {
     ration: Ration,
     /// What this leader has last said in the log about whether a disk is nearly full.
     logged_disk_full: Option<bool>,
+    /// A voter may be keeping every entry in memory, so the shard should log as few as it can.
+    pub has_log_only_voter: bool,
     batches: Batches,
     /// Entries that are not committed, each with the end of the lease that its commit will prove.
     in_flight: VecDeque<(u64, Instant)>,
@@ -129,6 +131,7 @@ impl Leader {
             put_off_bytes: 0,
             ration: Ration::default(),
             logged_disk_full: None,
+            has_log_only_voter: false,
             batches: Batches::new(first_index),
             in_flight: VecDeque::new(),
             stopwatch: Stopwatch::default(),
@@ -334,7 +337,7 @@ impl Leading<'_> {
         }
         self.forget_absent_sessions();
         let Leader { active_at, proposed_at, .. } = *self.leader;
-        let quiet = if self.leader.ration.is_disk_full() {
+        let quiet = if self.leader.ration.is_disk_full() && !self.leader.has_log_only_voter {
             Duration::ZERO
         } else {
             proposed_at.saturating_sub(active_at)

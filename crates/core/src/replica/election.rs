@@ -15,7 +15,7 @@ use super::Replica;
 use crate::config::{BEAT, Instant, SILENCE, TICK};
 use crate::host::Host;
 use crate::ids::ReplicaId;
-use crate::peer::{CatchUp, Lead, Report};
+use crate::peer::{Lead, Report};
 
 /// Each replica further down the shard's list of nodes waits this much longer, so that votes don't split.
 const STAGGER: Duration = Duration::from_millis(50);
@@ -206,8 +206,7 @@ impl Replica {
 
     fn led(&mut self, leader: ReplicaId, term: u64, lead: Lead, host: &mut Host) {
         let is_member = lead.to == self.id().0;
-        let confirmable = self.discarded.map_or(self.consensus.last_index(), |end| end.index);
-        if is_member && term == self.consensus.term() && lead.matched > confirmable {
+        if is_member && term == self.consensus.term() && lead.matched > self.last_confirmable() {
             host.distrust =
                 Some(format!("shard {}: the log lacks entries that this node has confirmed", self.shard));
             return;
@@ -215,10 +214,9 @@ impl Replica {
         // What the leader has matched is in this log only if that was confirmed in the present term.
         let commit =
             if is_member && term == self.consensus.term() { lead.commit.min(lead.matched) } else { 0 };
-        self.consensus.follow(leader, term, if self.discarded.is_some() { 0 } else { commit });
+        self.consensus.follow(leader, term, if self.has_log() { commit } else { 0 });
         if is_member {
-            let log_bytes = lead.catch_up.log_bytes.or(self.demand.catch_up.log_bytes);
-            self.demand.catch_up = CatchUp { log_bytes, ..lead.catch_up };
+            self.demand.hear(lead.catch_up, host.now);
         }
         self.vigil.heard_leader(host.now);
         self.leases.grant(term, lead.lease_until_micros, Duration::from_micros(lead.lease_micros), host.now);

@@ -57,6 +57,7 @@ struct Heard {
     last_index: u64,
     takes_no_entries: bool,
     waits_for_room: bool,
+    has_no_copy: bool,
 }
 
 #[derive(Default)]
@@ -123,6 +124,20 @@ impl Followers {
         self.heard.get(&replica.node()).is_some_and(|heard| heard.replica == replica && heard.waits_for_room)
     }
 
+    /// Whether a follower's last report said that it is log-only.
+    pub fn is_log_only(&self, replica: ReplicaId) -> bool {
+        let heard = self.heard.get(&replica.node()).filter(|heard| heard.replica == replica);
+        heard.is_some_and(|heard| heard.has_no_copy && heard.last_index > 0)
+    }
+
+    /// How far a follower's copy of the shard has been known to reach in this term, or `None` if that is unknown.
+    /// `matched` alone does not show it, since it stays when a copy is discarded, and rises for a log-only replica.
+    pub fn copy_reaches(&self, follower: &Follower) -> Option<u64> {
+        let heard = self.heard.get(&follower.id.node()).filter(|heard| heard.replica == follower.id)?;
+        let reaches = follower.matched.min(heard.last_index);
+        if heard.has_no_copy { Some(0) } else { Some(reaches).filter(|&index| index > 0) }
+    }
+
     /// For how long a follower has confirmed nothing although it had entries to confirm.
     pub fn stuck_for(&self, replica: ReplicaId, now: Instant) -> Duration {
         let since = self.of(replica, now).and_then(|heard| heard.stuck_since);
@@ -130,7 +145,7 @@ impl Followers {
     }
 
     pub fn keeps_up(&self, replica: ReplicaId, now: Instant) -> bool {
-        self.of(replica, now).is_some_and(|heard| heard.keeps_up)
+        self.of(replica, now).is_some_and(|heard| heard.keeps_up && !heard.has_no_copy)
     }
 
     pub fn members_known_at(&self, replica: ReplicaId) -> u64 {
@@ -163,8 +178,8 @@ impl Replica {
                 let last_index = heard.map(|heard| heard.last_index.max(matched));
                 lead.catch_up = self.catch_up_for(id, last_index, host);
                 // Raft learns nothing about a follower that takes no entries.
-                if let Some(&Heard { last_index, .. }) = heard.filter(|heard| heard.takes_no_entries)
-                    && (last_index < base || self.is_transfer_smaller(last_index, host))
+                let is_too_far = |index| index < base || self.is_transfer_smaller(index, host);
+                if heard.is_some_and(|it| it.has_no_copy || it.takes_no_entries && is_too_far(it.last_index))
                 {
                     lead.starts_after = self.state.saved_index().max(base);
                 }
@@ -184,6 +199,7 @@ impl Replica {
             last_index: self.consensus.last_index(),
             takes_no_entries: self.takes_no_entries(),
             waits_for_room: self.demand.waiting_since.is_some(),
+            has_no_copy: !self.has_copy(),
         }
     }
 
@@ -230,6 +246,7 @@ impl Replica {
         (heard.at, heard.members_known_at) = (host.now, report.members_known_at);
         (heard.last_index, heard.takes_no_entries, heard.waits_for_room) =
             (report.last_index, report.takes_no_entries, report.waits_for_room);
+        heard.has_no_copy = report.has_no_copy;
         if let Some(moment) = moment.filter(|_| report.term == self.consensus.term()) {
             heard.confirmed = heard.confirmed.max(moment);
         }

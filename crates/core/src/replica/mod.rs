@@ -7,6 +7,7 @@ mod election;
 mod exchange;
 mod followers;
 mod lease;
+mod log_only;
 mod members;
 mod recovery;
 mod room;
@@ -14,6 +15,7 @@ mod transfer;
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use raft::eraftpb::MessageType;
 use runnel_proto::wire::{Lag, ReplicaStatus, Route, replica_status::Role};
 use runnel_proto::{NodeId, ShardId};
@@ -74,7 +76,10 @@ pub struct Replica {
     transfer: Transfer,
     pub demand: Demand,
     /// Where the log ended when the replica discarded its copy of the shard, until a transfer has replaced that.
+    /// If the replica is log-only, this is the entry after which its new log begins.
     discarded: Option<LogEnd>,
+    /// The unapplied entries have moved to another space, in which the node's log does not have them yet.
+    must_rewrite_entries: bool,
     /// Every member has the entries up to here.
     everywhere: u64,
     /// How many entries' places it may keep in memory, for members that lag.
@@ -129,6 +134,7 @@ impl Replica {
             transfer: Transfer::default(),
             demand: Demand::default(),
             discarded: None,
+            must_rewrite_entries: false,
             everywhere: 0,
             retained: u64::MAX,
             members_changed_at: 0,
@@ -196,7 +202,9 @@ impl Replica {
         };
         let lease = Duration::from_micros(message.lease_micros);
         // A message for a replica that this node has lost must never reach its successor.
-        let Some(message) = message.into_raft().filter(|message| message.to == self.id().0) else { return };
+        let Some(mut message) = message.into_raft().filter(|message| message.to == self.id().0) else {
+            return;
+        };
         let (kind, term, from) = (message.msg_type, message.term, ReplicaId(message.from));
         let is_stalled = self.state.pending_bytes() > host.config.backlog_bytes
             && self.state.summary.index < self.consensus.committed();
@@ -207,11 +215,20 @@ impl Replica {
             MsgRequestVote | MsgRequestPreVote if Some(candidate_end) < self.discarded => return,
             // The leader sends them again when this replica makes no progress.
             MsgAppend if is_stalled || host.disk_load == Load::Extreme => return,
-            MsgRequestPreVote => return self.pre_vote_requested(message, host),
+            MsgRequestPreVote => {
+                self.offer_log(&message, host);
+                return self.pre_vote_requested(message, host);
+            }
             MsgAppend | MsgRequestVoteResponse if term >= self.consensus.term() => {
                 self.leases.hear_of(lease, host.now)
             }
             _ => {}
+        }
+        if self.is_log_only() {
+            // These entries may stay for hours, and each would keep the whole buffer that it arrived in.
+            for entry in message.entries.iter_mut() {
+                entry.data = Bytes::copy_from_slice(&entry.data);
+            }
         }
         let (vote, role) = (self.consensus.vote(), self.consensus.role());
         self.consensus.step(message);
@@ -369,6 +386,10 @@ impl Replica {
     }
 
     fn write(&mut self, host: &mut Host, log: &mut impl Log) {
+        // The note that names the new space comes last, because it gives up the old space and the entries in it.
+        if std::mem::take(&mut self.must_rewrite_entries) {
+            self.rewrite_unapplied(log);
+        }
         let identity = self.identity();
         let noted = (std::mem::replace(&mut self.noted, identity) != identity)
             .then(|| Note { replicas: vec![identity], ..Note::default() }.append(host.next_space, log));
@@ -432,6 +453,7 @@ impl Replica {
             self.watch_leader(host);
         }
         self.tend_transfer(host);
+        self.tend_log_only(host);
         let is_noted = self.noted == self.identity() && !self.consensus.is_noting();
         self.was_rebuilt |= self.is_rebuilt;
         self.is_rebuilt = self.is_voter() && (self.is_rebuilt || is_noted);
@@ -474,15 +496,18 @@ impl Replica {
     /// Says where the entries begin that are not applied. If that is before `stale`, the shard is
     /// stuck, and they are written again so that it does not keep the whole log from being reclaimed.
     pub fn unapplied_from(&mut self, stale: Address, host: &mut Host, log: &mut impl Log) -> Option<Address> {
-        let pending = self.state.pending_mut();
-        if pending.front()?.address < stale {
+        if self.state.pending_mut().front()?.address < stale {
             host.counters.entries_carried += 1;
-            for entry in pending.iter_mut() {
-                entry.address = log.append_entry(entry.header, &entry.data);
-                self.consensus.log_mut().relocate(entry.header.index, entry.address);
-            }
+            self.rewrite_unapplied(log);
         }
-        pending.iter().map(|entry| entry.address).min()
+        self.state.pending_mut().iter().map(|entry| entry.address).min()
+    }
+
+    fn rewrite_unapplied(&mut self, log: &mut impl Log) {
+        for entry in self.state.pending_mut() {
+            entry.address = log.append_entry(entry.header, &entry.data);
+            self.consensus.log_mut().relocate(entry.header.index, entry.address);
+        }
     }
 
     pub fn status(&self) -> ReplicaStatus {
@@ -497,16 +522,18 @@ impl Replica {
             entries: self.consensus.last_index().saturating_sub(follower.matched),
         });
         let nodes = |ids: &[u64]| ids.iter().map(|&id| ReplicaId(id).node().0).collect();
+        // A log-only replica has nothing that a salvage could go on from.
+        let of_copy = |value: u64| if self.has_copy() { value } else { 0 };
         ReplicaStatus {
             lags: lags.collect(),
             shard: self.shard.0,
             role: role.into(),
             term: self.consensus.term(),
             leader: self.route().leader,
-            last_index: self.consensus.last_index(),
+            last_index: of_copy(self.consensus.last_index()),
             unread_topics: Vec::new(),
-            last_term: self.consensus.last_term(),
-            applied_index: self.state.summary.index,
+            last_term: of_copy(self.consensus.last_term()),
+            applied_index: of_copy(self.state.summary.index),
             voters: nodes(&self.state.summary.voters),
             coming: nodes(&self.state.summary.coming),
             going: nodes(&self.state.summary.going),

@@ -81,6 +81,9 @@ impl Replica {
         let mut state = match saved {
             Some(saved) => State::restore(saved, host.random()).map_err(unreadable)?,
             None if identity.is_saved => return Err(format!("shard {shard} has lost its checkpoint")),
+            None if identity.is_log_only => {
+                State::placeholder(space, identity.discarded.unwrap_or_default(), host.random())
+            }
             None if id == ReplicaId::founder(host.node) && identity.discarded.is_none() => {
                 founding_state(shard, space, host)
             }
@@ -138,6 +141,7 @@ impl Replica {
             is_saved: self.state.saved_index() != 0,
             members_changed_at: self.members_changed_at,
             discarded: self.discarded,
+            is_log_only: self.is_log_only(),
         }
     }
 }

@@ -6,6 +6,7 @@
 //!
 //! A follower that cannot catch up beside its old copy may discard that copy. It keeps its id and its vote, and
 //! it remembers where its log ended, so that it never helps to elect a leader that lacks an entry it has confirmed.
+//! If the shard cannot go on without that follower, it becomes [log-only](super::log_only).
 
 use std::time::Duration;
 
@@ -39,6 +40,19 @@ pub struct Demand {
     pub(super) waiting_since: Option<Instant>,
     /// By how much an earlier transfer outgrew the leader's estimate of it.
     pub(super) underestimate: u64,
+    /// Since when leaders have said that the shard is stopped, while the other voters have got no further.
+    pub(super) stopped_since: Option<Instant>,
+}
+
+impl Demand {
+    /// Takes what a leader says. What a new leader does not know yet stays as an earlier one has said it.
+    pub(super) fn hear(&mut self, news: CatchUp, now: Instant) {
+        let log_bytes = news.log_bytes.or(self.catch_up.log_bytes);
+        let on_all_others = news.on_all_others.or(self.catch_up.on_all_others);
+        let is_still_stopped = news.is_stopped && on_all_others == self.catch_up.on_all_others;
+        self.stopped_since = is_still_stopped.then(|| self.stopped_since.unwrap_or(now));
+        self.catch_up = CatchUp { log_bytes, on_all_others, ..news };
+    }
 }
 
 impl Replica {
@@ -52,10 +66,10 @@ impl Replica {
         let is_working = |id: ReplicaId, health: Health| {
             health.serving && !(health.reluctant && self.followers.stuck_for(id, host.now) >= HUNG_AFTER)
         };
+        let is_full = |id: ReplicaId, health: Health| health.nearly_full || self.followers.is_log_only(id);
         // Voters that have room may soon be a majority that accepts sends, after a handover or once they have caught up.
         let has_room = |&id: &ReplicaId| {
-            let health = health_within(id.node(), BRIEF_SILENCE);
-            health.is_some_and(|it| is_working(id, it) && !it.nearly_full)
+            health_within(id.node(), BRIEF_SILENCE).is_some_and(|it| is_working(id, it) && !is_full(id, it))
                 && !self.followers.waits_for_room(id)
         };
         let may_pass = self.is_majority(&self.voters().filter(has_room).collect::<SmallVec<[_; 4]>>(), None);
@@ -65,17 +79,23 @@ impl Replica {
             id == self.id() || is_prompt && !self.is_far_behind(id, host)
         };
         let mut voters: SmallVec<[ReplicaId; 4]> = self.voters().filter(|&id| can_confirm(id)).collect();
-        self.followers.is_stopped = !self.is_majority(&voters, None);
-        voters.retain(|id| health(id.node()).is_some_and(|health| !health.nearly_full));
+        let is_stalled =
+            |&id: &ReplicaId| self.followers.takes_no_entries(id) && self.followers.waits_for_room(id);
+        let confirming: SmallVec<[ReplicaId; 4]> =
+            voters.iter().copied().filter(|id| !is_stalled(id)).collect();
+        let is_stopped = !self.is_majority(&confirming, None);
+        voters.retain(|&mut id| health(id.node()).is_some_and(|health| !is_full(id, health)));
+        let full = self.voters().filter_map(|id| health(id.node()).filter(|&health| is_full(id, health)));
+        let allowance = full.map(|health| health.shard_allowance).min();
         let has_majority = self.is_majority(&voters, None);
-        self.followers.with_room = voters;
+        (self.followers.with_room, self.followers.is_stopped) = (voters, is_stopped);
         // A nearly full leader writes every entry too, so it accepts sends only while it hands over and they fit.
         let can_lead = !host.health.nearly_full || host.room.above_reserve() > 0;
         self.followers.needs_all_voters = !(has_majority && can_lead);
 
-        let full = self.voters().filter_map(|id| health(id.node())).filter(|health| health.nearly_full);
-        let allowance = full.map(|health| health.shard_allowance).min();
+        let has_log_only_voter = self.voters().any(|id| self.followers.is_log_only(id));
         if let Some(leader) = &mut self.leader {
+            leader.has_log_only_voter = has_log_only_voter;
             leader.set_allowance(allowance.filter(|_| self.followers.needs_all_voters), may_pass, host.now);
         }
     }
@@ -109,18 +129,32 @@ impl Replica {
 
     /// What a leader tells the follower `to`, whose log ends at `last_index`, about catching up.
     pub(super) fn catch_up_for(&self, to: ReplicaId, last_index: Option<u64>, host: &Host) -> CatchUp {
-        let summary = &self.state.summary;
-        let others = self.consensus.followers().filter(|it| it.id != to && summary.voters.contains(&it.id.0));
-        let on_all_others = others.map(|follower| follower.matched).fold(self.state.saved_index(), u64::min);
-        let is_redundant = summary.voters.len() >= REPLICAS && !summary.is_exchanging();
         CatchUp {
             log_bytes: last_index.map(|index| self.consensus.log().bytes_after(index)),
             shard_bytes: host.room.size_of(self.state.space),
             is_needed: self.followers.needs_all_voters,
             is_stopped: self.followers.is_stopped,
             is_relied_on: self.relies_on(to),
-            redundant_below: if is_redundant || !summary.voters.contains(&to.0) { on_all_others } else { 0 },
+            on_all_others: self.on_all_but(to),
+            log_base: self.consensus.log().base(),
         }
+    }
+
+    /// The newest committed entry that every voter but `follower` has in a copy of the shard, if this leader knows.
+    fn on_all_but(&self, follower: ReplicaId) -> Option<LogEnd> {
+        let summary = &self.state.summary;
+        let is_redundant = summary.voters.len() >= REPLICAS && !summary.is_exchanging();
+        if self.damaged || !is_redundant && summary.voters.contains(&follower.0) {
+            return Some(LogEnd::default());
+        }
+        let mut index = summary.index.min(self.consensus.last_durable());
+        for other in
+            self.consensus.followers().filter(|it| it.id != follower && summary.voters.contains(&it.id.0))
+        {
+            index = index.min(self.followers.copy_reaches(&other)?);
+        }
+        let term = raft::Storage::term(self.consensus.log(), index);
+        Some(term.map_or(LogEnd::default(), |term| LogEnd { term, index }))
     }
 
     /// Whether a transfer would take less room than the entries from `last_index` up to its checkpoint.
@@ -140,9 +174,19 @@ impl Replica {
         self.is_voter() || self.discarded.is_some()
     }
 
-    /// Whether the replica ignores entries, because it has no room for them or no log to add them to.
+    /// False from when the replica discards its copy of the shard until it has received a new one.
+    pub fn has_copy(&self) -> bool {
+        self.discarded.is_none()
+    }
+
+    pub(super) fn has_log(&self) -> bool {
+        self.has_copy() || self.is_log_only()
+    }
+
+    /// Whether the replica ignores entries, because it has no room for them or no log to add them to. A log-only replica
+    /// takes them only while its shard needs it, since they would otherwise include every message.
     pub(super) fn takes_no_entries(&self) -> bool {
-        self.demand.is_paused || self.discarded.is_some()
+        self.demand.is_paused || !self.has_log() || self.is_log_only() && !self.demand.catch_up.is_needed
     }
 
     /// Whether the shard would stop accepting sends if this node's disk became nearly full.
@@ -179,11 +223,19 @@ impl Replica {
 
     /// Whether the replica's copy of the shard can go: both other voters have had all of it, and more.
     pub fn can_discard(&self) -> bool {
-        let last_index = self.consensus.last_index();
-        (1..self.demand.catch_up.redundant_below).contains(&last_index)
-            && self.vigil.has_leader()
-            && !self.leads()
-            && !self.damaged
+        self.has_copy() && self.redundant_through().is_some()
+    }
+
+    /// An entry that all other voters have had, and that lies beyond everything which this follower has confirmed.
+    pub(super) fn redundant_through(&self) -> Option<LogEnd> {
+        let is_following = self.vigil.has_leader() && !self.leads() && !self.damaged;
+        let is_beyond = |entry: &LogEnd| (1..entry.index).contains(&self.last_confirmable());
+        self.demand.catch_up.on_all_others.filter(|entry| is_following && is_beyond(entry))
+    }
+
+    /// The highest index that the replica can have confirmed to a leader.
+    pub(super) fn last_confirmable(&self) -> u64 {
+        self.consensus.last_index().max(self.discarded.map_or(0, |end| end.index))
     }
 
     /// Gives up the replica's copy of the shard, to make room for a transfer.
@@ -193,11 +245,16 @@ impl Replica {
             "discarding an outdated copy of the shard to make room for a new one"
         );
         host.counters.copies_discarded += 1;
+        let end = LogEnd { term: self.consensus.last_term(), index: self.consensus.last_index() };
+        let state = State::new(host.new_space(), Summary::default(), host.random());
+        self.replace_copy(end, state, EntryLog::default());
+    }
+
+    /// Puts an empty `state` and `log` in the place of what the replica has. It will vote for no log that ends before `end`.
+    pub(super) fn replace_copy(&mut self, end: LogEnd, state: State, log: EntryLog) {
         let (leader, vote) = (self.consensus.leader(), self.consensus.vote());
-        self.discarded =
-            Some(LogEnd { term: self.consensus.last_term(), index: self.consensus.last_index() });
-        self.state = State::new(host.new_space(), Summary::default(), host.random());
-        self.consensus = Consensus::new(self.id(), EntryLog::default(), vote, 0, &self.state.summary);
+        self.consensus = Consensus::new(self.id(), log, vote, state.summary.index, &state.summary);
+        (self.state, self.discarded) = (state, Some(end));
         (self.transfer, self.members_changed_at) = Default::default();
         if let Some(leader) = leader {
             self.consensus.follow(leader, vote.term, 0);
@@ -333,8 +390,22 @@ mod tests {
         replica.state.take_changes();
         replica.state.saved();
 
-        let limits = [1, 2].map(|node| replica.catch_up_for(founder(node), None, &host).redundant_below);
-        assert_eq!(limits, [3, 6]);
+        let mut limits_after_reports = |has_no_copy| {
+            for (node, last_index) in [(1, 6), (2, 3)] {
+                let replica_id = founder(node).0;
+                let report = Report {
+                    replica: replica_id,
+                    term: TERM + 1,
+                    last_index,
+                    has_no_copy,
+                    ..Report::default()
+                };
+                replica.follower_reported(NodeId(node), report, None, &mut host);
+            }
+            [1, 2].map(|node| replica.on_all_but(founder(node)).map(|entry| entry.index))
+        };
+        assert_eq!(limits_after_reports(false), [Some(3), Some(6)]);
+        assert_eq!(limits_after_reports(true), [Some(0), Some(0)], "a log without a copy counts as a copy");
     }
 
     #[test]

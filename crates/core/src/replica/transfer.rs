@@ -78,11 +78,19 @@ fn is_planned(shard: ShardId, host: &Host) -> bool {
 impl Replica {
     /// The leader on `node` says that its log starts after `base`, and that this replica is short of it.
     pub(super) fn out_of_reach(&mut self, node: NodeId, base: u64, host: &mut Host) {
-        if self.consensus.committed() >= base {
+        let is_past = self.consensus.committed() >= base;
+        if is_past || self.is_log_only() {
             self.consensus.report_committed();
-        } else {
+        }
+        // A checkpoint from before the discarded log's end would be in vain, so the replica waits for the next.
+        if self.discarded.map_or(!is_past, |end| base >= end.index) {
             self.transfer.needed = Some((node, host.now));
         }
+    }
+
+    /// Whether a transfer is under way, and has room to go on.
+    pub(super) fn is_receiving(&self) -> bool {
+        self.transfer.pull.as_ref().is_some_and(|pull| !pull.is_paused)
     }
 
     pub fn is_pulling(&self) -> bool {
@@ -205,22 +213,23 @@ impl Replica {
         }
     }
 
-    fn install(&mut self, state: State, host: &mut Host) {
+    fn install(&mut self, mut state: State, host: &mut Host) {
         let (index, term) = (state.summary.index, state.summary.term);
-        if index <= self.consensus.committed() || self.consensus.leads() {
+        if self.has_copy() && index <= self.consensus.committed() || self.consensus.leads() {
             // The log has caught up meanwhile.
         } else if self.discarded.is_some_and(|end| index < end.index) {
             // The checkpoint lacks entries that this replica may have confirmed. A later one will have them.
             self.transfer.retry_at = host.now + PATIENCE;
-        } else if self.consensus.has_entry(index, term) {
+        } else if self.has_copy() && self.consensus.has_entry(index, term) {
             // The entries after it may have been confirmed to a leader, and must not be dropped.
             self.consensus.commit_to(index);
         } else {
             let (leader, vote) = (self.consensus.leader(), self.consensus.vote());
             let vote = if term > vote.term { Vote { term, for_replica: 0 } } else { vote };
             let same_term = vote.term == self.consensus.term();
-            self.consensus =
-                Consensus::new(self.id(), EntryLog::after(index, term), vote, index, &state.summary);
+            let mut log = EntryLog::after(index, term);
+            let commit = if self.is_log_only() { self.move_entries_to(&mut state, &mut log) } else { index };
+            self.consensus = Consensus::new(self.id(), log, vote, commit, &state.summary);
             (self.state, self.discarded, self.demand.underestimate) = (state, None, 0);
             if let Some(leader) = leader.filter(|_| same_term) {
                 self.consensus.follow(leader, vote.term, 0);

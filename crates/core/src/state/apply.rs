@@ -67,7 +67,7 @@ impl State {
         if self.pending.front()?.header.index <= committed {
             self.prepare();
         }
-        if self.unreadable.is_some() {
+        if self.unreadable.is_some() || self.is_placeholder {
             return None;
         }
         let ready = |entry: &mut Pending| {

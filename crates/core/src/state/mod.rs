@@ -24,6 +24,7 @@ use crate::codec::Malformed;
 use crate::command::{self, Membership};
 use crate::ids::SpaceId;
 use crate::message::{Address, Location};
+use crate::notes::LogEnd;
 use crate::storage::{Changes, EntryHeader, Placed, Records, Saved};
 use crate::summary::Summary;
 
@@ -54,6 +55,8 @@ pub struct State {
     /// The entries that the newest checkpoint reflects, and the newest durable one.
     saving_index: u64,
     saved_index: u64,
+    /// It stands in for a discarded copy. It keeps the entries that it is given, and never applies or saves any.
+    is_placeholder: bool,
 }
 
 impl State {
@@ -73,7 +76,18 @@ impl State {
             saving_runs: BTreeMap::new(),
             saving_index: 0,
             saved_index: 0,
+            is_placeholder: false,
         }
+    }
+
+    /// The state of a replica that has no copy of its shard, and whose log begins after `base`.
+    pub fn placeholder(space: SpaceId, base: LogEnd, seed: u64) -> State {
+        let summary = Summary { index: base.index, term: base.term, ..Summary::default() };
+        State { is_placeholder: true, ..State::new(space, summary, seed) }
+    }
+
+    pub fn is_placeholder(&self) -> bool {
+        self.is_placeholder
     }
 
     /// Starts from a checkpoint, with no channel in memory.
@@ -106,6 +120,9 @@ impl State {
     /// Pins the records that the newest entries need. The lookups of all these entries are made together,
     /// because the processor can then wait for many cache misses at once.
     pub fn prepare(&mut self) {
+        if self.is_placeholder {
+            return;
+        }
         let first = self.pending.len() - std::mem::take(&mut self.unprepared);
         let mut keys: SmallVec<[Key; 64]> = SmallVec::new();
         let mut key_counts: SmallVec<[usize; 32]> = SmallVec::new();
@@ -170,7 +187,7 @@ impl State {
     }
 
     pub fn has_changes(&self) -> bool {
-        self.saving_index != self.summary.index
+        self.saving_index != self.summary.index && !self.is_placeholder
     }
 
     /// Hands over what has changed since the last call, for a checkpoint.

@@ -9,11 +9,11 @@ use runnel_sim::{Crowd, Setup, Subject, World};
 
 use crate::cast::*;
 
-const DISK: u64 = Setup::SMALL_DISK_BYTES;
+pub const DISK: u64 = Setup::SMALL_DISK_BYTES;
 /// What a disk that another program has filled is left with: the node's reserve.
-const RESERVE: u64 = 256 << 10;
+pub const RESERVE: u64 = 256 << 10;
 
-fn play_crowded(
+pub fn play_crowded(
     (nodes, shards): (u32, u32),
     adjust: fn(Setup) -> Setup,
     script: impl Fn(&mut World, &mut Crowd),

@@ -10,6 +10,7 @@ mod invitations;
 mod known_elsewhere;
 mod leader_lease;
 mod leaps;
+mod log_only;
 mod members;
 mod old_news;
 mod pipelines;

@@ -1,0 +1,121 @@
+//! How a voter that has no room for its shard keeps commits and deletes going while another voter is down.
+//!
+//! A paused follower falls behind for as long as the other two accept sends. If one of those then fails, the shard can
+//! commit nothing, not even the deletes that would make room. So the paused follower becomes *log-only*. It discards
+//! its copy, and begins an empty log after a committed entry that both other voters have. It confirms the entries that
+//! follow, and keeps them without applying any. The leader refuses sends meanwhile and rations the rest, so they are few.
+//!
+//! ```text
+//! leader       ──────────────────────┬────────▶
+//! down         ──────────────────────┤
+//! log-only     ─ ─ discarded ─ ─     ├────────▶
+//!                              on all others
+//! ```
+//!
+//! Every committed entry is thus on two disks. If the leader's is lost, the voter that returns lacks the newest ones, and
+//! the log-only replica cannot lead. So it offers its log to that candidate, which can then be elected. This is close
+//! to the witness replica of Harp (Liskov et al., 1991), which also keeps a log only while a full replica is away.
+
+use std::time::Duration;
+
+use raft::eraftpb::Message;
+
+use super::Replica;
+use crate::config::CALL_BYTES;
+use crate::consensus::EntryLog;
+use crate::host::Host;
+use crate::ids::ReplicaId;
+use crate::notes::LogEnd;
+use crate::peer::{Kind, RaftMessage};
+use crate::state::State;
+
+/// A shard must have been stopped for this long before a replica gives up its copy for it. A quick restart of
+/// another node is over by then, and commits still resume within the 10 s of promise 11.
+const STOPPED_PATIENCE: Duration = Duration::from_secs(5);
+
+impl Replica {
+    /// Whether the replica has no copy of the shard, and keeps only the entries after the one that `discarded` names.
+    pub fn is_log_only(&self) -> bool {
+        self.state.is_placeholder()
+    }
+
+    /// About how much memory and disk the entries of a log-only replica take. It is 0 for any other replica.
+    pub fn log_only_bytes(&self) -> u64 {
+        match self.is_log_only() {
+            true => self.state.pending_bytes() + CALL_BYTES * self.state.pending_entries() as u64,
+            false => 0,
+        }
+    }
+
+    /// Begins an empty log after the newest entry that all other voters have, if the shard cannot go on otherwise. A
+    /// log-only replica also does that to let go of entries which the shard no longer needs from it.
+    pub(super) fn tend_log_only(&mut self, host: &mut Host) {
+        let catch_up = self.demand.catch_up;
+        let is_due = if self.is_log_only() {
+            catch_up.is_stopped || !catch_up.is_needed && self.state.pending_entries() > 0
+        } else {
+            let has_stopped = self.demand.stopped_since.is_some_and(|at| host.now >= at + STOPPED_PATIENCE);
+            has_stopped && self.demand.waiting_since.is_some() && self.has_vote()
+        };
+        let Some(base) = self.redundant_through().filter(|base| base.index >= catch_up.log_base) else {
+            return;
+        };
+        if !is_due || self.is_receiving() {
+            return;
+        }
+        if !self.is_log_only() {
+            tracing::warn!(
+                shard = self.shard.0,
+                "the shard has stopped and its copy here cannot catch up: discarding it to take commits and deletes"
+            );
+            host.counters.copies_discarded += u64::from(self.has_copy());
+        }
+        let state = State::placeholder(host.new_space(), base, host.random());
+        self.replace_copy(base, state, EntryLog::after(base.index, base.term));
+        self.demand.catch_up.log_bytes = None;
+        self.consensus.report_committed();
+    }
+
+    /// Sends a candidate whose log is behind the entries that it lacks, since this replica can neither lead nor vote for it.
+    pub(super) fn offer_log(&self, request: &Message, host: &mut Host) {
+        if self.is_log_only() && !self.vigil.has_leader() {
+            let offers = self.consensus.offers_for(request).into_iter();
+            for offer in
+                offers.filter_map(|offer| RaftMessage::from_raft(self.shard.0, offer, Duration::ZERO))
+            {
+                host.peers.send(ReplicaId(request.from).node(), Kind::LogOffer(offer));
+            }
+        }
+    }
+
+    /// Takes the entries that a log-only replica has offered, if this replica is still looking for a leader.
+    pub fn log_offered(&mut self, offer: RaftMessage, host: &mut Host) {
+        let Some(offer) = offer.into_raft().filter(|offer| offer.to == self.id().0) else { return };
+        let is_wanted = self.has_copy() && !self.leads() && !self.vigil.has_leader();
+        if is_wanted && host.room.headroom() > 0 && self.consensus.accept_offer(offer) {
+            tracing::info!(
+                shard = self.shard.0,
+                "took the newest entries from a replica that has only its log"
+            );
+        }
+    }
+
+    /// Takes the entries of a log-only replica that follow a checkpoint which has just been received, and adds them to
+    /// the checkpoint's `state` and `log`. Gives the index up to which they are known to be committed.
+    pub(super) fn move_entries_to(&mut self, state: &mut State, log: &mut EntryLog) -> u64 {
+        let (checkpoint, mut commit) = (LogEnd::of(&state.summary), state.summary.index);
+        let mut entries = std::mem::take(self.state.pending_mut()).into_iter();
+        // Entries that do not follow the checkpoint's own last entry can never be committed.
+        let follow = self.discarded == Some(checkpoint)
+            || entries
+                .any(|entry| (entry.header.term, entry.header.index) == (checkpoint.term, checkpoint.index));
+        for mut entry in entries.filter(|_| follow) {
+            entry.header.space = state.space;
+            commit = commit.max(entry.header.commit);
+            log.push(entry.header, entry.address, entry.data.clone());
+            state.append(entry.header, entry.address, entry.data);
+        }
+        self.must_rewrite_entries = true;
+        commit
+    }
+}
