@@ -101,6 +101,8 @@ counters! {
     damaged_replicas,
     /// Outdated copies of shards that were discarded to make room for a transfer.
     copies_discarded,
+    /// Appends that a candidate has taken from a log-only replica.
+    log_offers_taken,
     /// Looks at the timers: 40 a second, or 10 while the node is quiet.
     ticks,
     /// Ticks at which too few witnesses had recorded this node's writes.

@@ -313,6 +313,7 @@ pub struct Lead {
 #[derive(Clone, Copy, PartialEq, Eq, prost::Message)]
 pub struct CatchUp {
     /// The size of the entries that the leader has and the follower lacks, once the follower has said where its log ends.
+    /// The shard's size stands in for entries that the leader no longer has.
     #[prost(uint64, optional, tag = "1")]
     pub log_bytes: Option<u64>,
     /// About how much room a transfer of the shard would take.

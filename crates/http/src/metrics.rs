@@ -49,6 +49,7 @@ const COUNTERS: &[(&str, &str)] = &[
     ("transfers", "Shards received whole."),
     ("damaged_replicas", "Replicas given up because damage was found in them."),
     ("copies_discarded", "Outdated copies of shards discarded to make room for a transfer."),
+    ("log_offers_taken", "Batches of entries that a candidate took from a replica which has only its log."),
     ("clock_leaps", "Times that this node's wall clock has leapt away from the cluster's time."),
     ("loads", "Channels looked up in the index, for not being in memory."),
     ("checkpoints", "Checkpoints made durable."),

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use runnel_client::protocol::Operation;
+use runnel_client::protocol::{HoldOperation, Operation};
 use runnel_client::{Code, NodeId, ShardId, TopicChange};
 use runnel_proto::name::DEFAULT;
 
@@ -218,5 +218,65 @@ pub(crate) fn simulate(chance: &mut Chance) -> (World, Vec<Subject>) {
     world.node_ids().into_iter().for_each(|node| world.resize_disk(node, u64::MAX));
     world.heal();
     world.await_rest();
+    (world, crowd.subjects())
+}
+
+/// Leaves one node with a full disk far behind, and then has nodes fail in any order while holders commit. Only safety
+/// is asserted meanwhile. Leaves the cluster healed, and gives the channels that must be read back.
+pub(crate) fn simulate_second_faults(chance: &mut Chance) -> (World, Vec<Subject>) {
+    let mut setup = Setup::small_disks(chance.pick(&[3, 3, 3, 4]), chance.number());
+    setup.shards = chance.within(1..4) as u32;
+    let (disk_bytes, threshold) = (setup.disk_bytes, setup.options.min_free_bytes);
+    let mut world = World::ready(setup);
+    let mut crowd = Crowd::new(&mut world);
+    let (nodes, client) = (world.node_ids(), world.add_client());
+    let full = chance.pick(&nodes);
+    crowd.send(&mut world, chance.scaled(disk_bytes / 64..disk_bytes / 4));
+    world.leave_free(full, chance.within(threshold / 2..threshold));
+    crowd.send(&mut world, chance.within(disk_bytes / 8..disk_bytes / 3));
+    let read = world.one_in_each_shard("a");
+    let holds: Vec<_> = read.iter().map(|it| world.insist_on_hold(client, it, DEFAULT)).collect();
+
+    let others: Vec<NodeId> = nodes.iter().copied().filter(|&node| node != full).collect();
+    world.kill(chance.pick(&others));
+    for _ in 0..chance.within(2..12) {
+        let end = world.now() + chance.span(millis(50)..millis(15_000));
+        while world.now() < end {
+            let hold = chance.pick(&holds);
+            if let Some(position) = chance.pick_any(&world.hold(hold).taken) {
+                world.call_hold(hold, HoldOperation::Commit(position));
+            }
+            world.send(client, &chance.pick(&read), 10);
+            world.run_for(chance.span(millis(1)..millis(600)));
+        }
+        let node = chance.pick(&nodes);
+        match chance.within(0..10) {
+            0 => world.kill(node),
+            1 => {
+                world.cut_power(node);
+                world.start(node);
+            }
+            2 | 3 => {
+                nodes.iter().for_each(|&node| world.rejoin(node));
+                nodes.iter().for_each(|&node| world.start(node));
+                world.run_for(chance.span(millis(1)..millis(2_000)));
+                if chance.one_in(2) { world.isolate(node) } else { world.kill(node) }
+            }
+            4 => nodes.iter().for_each(|&node| world.start(node)),
+            5 => {
+                nodes.iter().for_each(|&node| world.start(node));
+                if !world.has_bad_disk() && world.wipe(node) {
+                    world.start(node);
+                }
+            }
+            6 => nodes.iter().for_each(|&node| world.copy_disk(node)),
+            7 if world.roll_back(node) => world.resize_disk(node, u64::MAX),
+            7 => {}
+            8 => world.leave_free(node, chance.within(threshold / 2..threshold * 2)),
+            _ => world.resize_disk(full, 2 * disk_bytes),
+        }
+    }
+    nodes.into_iter().for_each(|node| world.resize_disk(node, u64::MAX));
+    world.heal();
     (world, crowd.subjects())
 }

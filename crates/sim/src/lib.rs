@@ -37,8 +37,8 @@ pub use coverage::Coverage;
 pub use crowding::Crowd;
 pub use record::{EPOCH, Subject};
 pub use run::{
-    CHANGING, CROWDED, Campaign, Failure, LEAPING, POOLED, RESTORING, SLOW_LINKS, STREAMING, Transcript,
-    UNREACHABLE, simulate, simulate_all,
+    CHANGING, CROWDED, Campaign, Failure, LEAPING, POOLED, RESTORING, SECOND_FAULTS, SLOW_LINKS, STREAMING,
+    Transcript, UNREACHABLE, simulate, simulate_all,
 };
 pub use service::ServiceWatch;
 pub use setup::Setup;

@@ -30,6 +30,8 @@ pub const RESTORING: u64 = 3_000_000;
 pub const STREAMING: u64 = 4_000_000;
 /// The million seeds from this one on have disks of a fixed size, which they fill.
 pub const CROWDED: u64 = 7_000_000;
+/// In the second half of that million, nodes fail while a replica with a full disk is far behind.
+pub const SECOND_FAULTS: u64 = 7_500_000;
 /// The million seeds from this one on have streams too, and slow links between nodes.
 pub const SLOW_LINKS: u64 = 8_000_000;
 /// The million seeds from this one on have streams too, and most of their wall clocks leap at once. Members don't change.
@@ -70,7 +72,10 @@ pub struct Campaign {
 pub fn simulate(seed: u64) -> Transcript {
     let mut chance = Chance::new(seed);
     if (CROWDED..CROWDED + 1_000_000).contains(&seed) {
-        let (mut world, subjects) = crowding::simulate(&mut chance);
+        let (mut world, subjects) = match seed < SECOND_FAULTS {
+            true => crowding::simulate(&mut chance),
+            false => crowding::simulate_second_faults(&mut chance),
+        };
         world.read_back(&subjects);
         world.judge();
         return Transcript { history: world.history, digest: world.digest, coverage: world.coverage };

@@ -93,6 +93,7 @@ impl Replica {
         let Some(offer) = offer.into_raft().filter(|offer| offer.to == self.id().0) else { return };
         let is_wanted = self.has_copy() && !self.leads() && !self.vigil.has_leader();
         if is_wanted && host.room.headroom() > 0 && self.consensus.accept_offer(offer) {
+            host.counters.log_offers_taken += 1;
             tracing::info!(
                 shard = self.shard.0,
                 "took the newest entries from a replica that has only its log"

@@ -129,14 +129,17 @@ impl Replica {
 
     /// What a leader tells the follower `to`, whose log ends at `last_index`, about catching up.
     pub(super) fn catch_up_for(&self, to: ReplicaId, last_index: Option<u64>, host: &Host) -> CatchUp {
+        let (log, shard_bytes) = (self.consensus.log(), host.room.size_of(self.state.space));
+        // The next leader's log may reach further back, and it would send entries before it has measured them.
+        let backlog = |index| log.bytes_after(index) + if index < log.base() { shard_bytes } else { 0 };
         CatchUp {
-            log_bytes: last_index.map(|index| self.consensus.log().bytes_after(index)),
-            shard_bytes: host.room.size_of(self.state.space),
+            log_bytes: last_index.map(backlog),
+            shard_bytes,
             is_needed: self.followers.needs_all_voters,
             is_stopped: self.followers.is_stopped,
             is_relied_on: self.relies_on(to),
             on_all_others: self.on_all_but(to),
-            log_base: self.consensus.log().base(),
+            log_base: log.base(),
         }
     }
 

@@ -369,3 +369,25 @@ fn a_follower_whose_disk_is_slow_still_stands_in_for_a_full_one() {
         },
     );
 }
+
+#[test]
+fn a_follower_takes_no_backlog_that_only_a_new_leader_still_has() {
+    play_crowded(
+        (3, 1),
+        |it| it,
+        |world, crowd| {
+            world.leave_free(C, RESERVE);
+            crowd.send(world, DISK / 2);
+            // After a restart, A's log begins at its last checkpoint.
+            world.kill(A);
+            world.run_for(seconds(1));
+            world.start(A);
+            world.run_until("A leads again", seconds(30), |world| world.leader(SHARD) == Some(A));
+            world.leave_free(C, 3 * RESERVE);
+            world.run_for(seconds(2));
+            world.kill(A);
+            world.run_for(seconds(2));
+            assert!(world.free_bytes(C) > 2 * RESERVE);
+        },
+    );
+}
