@@ -252,7 +252,7 @@ impl Replica {
         }
         heard.quorum_round_trip = report.quorum_round_trip_millis.map(|it| Duration::from_millis(it.into()));
         let follower = self.consensus.followers().find(|follower| follower.id == replica);
-        if let Some(Follower { matched, .. }) = follower {
+        if let Some(Follower { matched, next, .. }) = follower {
             // A founder that has made nothing durable would not know after a crash that it had ever run.
             if matched > 0 && moment.is_some() && report.term == self.consensus.term() {
                 heard.granted_until =
@@ -270,6 +270,11 @@ impl Replica {
                 (heard.keeps_up, heard.matched) = (matched >= heard.owed, matched);
                 (heard.owed, heard.owed_since) = (last_index, host.now);
                 heard.stuck_since = is_stuck.then(|| heard.stuck_since.unwrap_or(host.now));
+                // If an append that was read back is lost, Raft waits for the entries after it, which nobody reads.
+                let is_long_stuck = heard.stuck_since.is_some_and(|since| host.now >= since + SILENCE);
+                if is_long_stuck && next < self.consensus.log().first_in_memory() {
+                    self.consensus.unreachable(replica);
+                }
                 if is_stuck && !report.takes_no_entries {
                     self.consensus.probe(replica);
                 }

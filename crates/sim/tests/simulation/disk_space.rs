@@ -391,3 +391,25 @@ fn a_follower_takes_no_backlog_that_only_a_new_leader_still_has() {
         },
     );
 }
+
+#[test]
+fn a_follower_catches_up_although_entries_that_were_read_back_for_it_are_lost() {
+    play_so_often(
+        3,
+        |seed| Setup::plain(3, seed),
+        |world, client| {
+            world.kill(C);
+            for _ in 0..600 {
+                let send = world.send(client, &chat(), 8 << 10);
+                world.outcome(send).unwrap();
+            }
+            world.start(C);
+            world.run_until("C is catching up", seconds(10), |world| world.counter(C, "entries") > 100);
+            // The cut is too short for either node to take the other for gone.
+            world.cut(A, C);
+            world.run_for(seconds(1) / 20);
+            world.mend(A, C);
+            world.run_until("C has caught up", seconds(10), |world| world.counter(C, "entries") >= 600);
+        },
+    );
+}
