@@ -1,0 +1,271 @@
+"""What a conversation's records add up to. Senders, workers and watchers all read it through this module.
+
+A conversation's own channel has a few records for each turn. The text of a running turn goes to a separate
+output channel, which expires, and the `end` record repeats it in one piece. So loading a conversation costs
+the same however many tokens its answers had.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import json
+import math
+from collections.abc import AsyncGenerator
+from dataclasses import dataclass
+from typing import Any, Literal, TypedDict
+
+from .._client import Client
+from .._errors import Refused
+from .._streams import Followed, Outgoing
+from .._values import Message, Position
+from ..wire.codes import Code
+
+Status = Literal["queued", "running", "postponed", "completed", "stopped", "interrupted", "failed"]
+Resumed = Literal["continued", "restarted"]
+# A record is stored in a channel, and an event is given to a watcher. Both are JSON objects with a "type".
+Record = dict[str, Any]
+Event = dict[str, Any]
+
+# A watcher gets a heartbeat after this much silence, so that a browser can tell when its server has frozen.
+HEARTBEAT_SECONDS = 2.0
+
+
+class TurnState(TypedDict):
+    """One message and its answer, as watchers see them."""
+
+    id: str
+    content: Any
+    status: Status
+    # The answer so far.
+    text: str
+    # How many times a handler has been started for this turn.
+    attempt: int
+    # What the latest attempt did with the text of the earlier ones.
+    resumed: Resumed | None
+    # When a postponed turn is due, in milliseconds since the Unix epoch.
+    until: int | None
+
+
+@dataclass(slots=True)
+class Unfinished:
+    """A turn that is queued, running or postponed."""
+
+    state: TurnState
+    # The record of the turn's message.
+    message: Message
+    # The status that the turn is to end with, once someone has asked to stop it.
+    stop_status: Status | None = None
+
+
+def encode(value: object) -> bytes:
+    """Encodes JSON. Half of a surrogate pair, which a model's token can be, becomes its JSON escape."""
+    text = json.dumps(value, ensure_ascii=False, allow_nan=False, separators=(",", ":"))
+    return text.encode(errors="backslashreplace")
+
+
+def _decode(message: Message) -> Record:
+    """Gives an empty record for a message that is not a JSON object, so that every reader ignores it."""
+    try:
+        record = json.loads(message.body)
+    except ValueError:
+        return {}
+    return record if isinstance(record, dict) else {}
+
+
+def output_topic(topic: str) -> str:
+    return f"{topic}.output"
+
+
+class Transcript:
+    """The state of one conversation, as of `position`."""
+
+    def __init__(self, client: Client, topic: str, conversation: str) -> None:
+        self.client, self.topic, self.conversation = client, topic, conversation
+        self.turns: dict[str, TurnState] = {}
+        # The last position that has been applied. It stays 0-0 while the conversation does not exist.
+        self.position = Position()
+        # The fencing token of the latest attempt.
+        self.epoch = 0
+        # The running attempt's output channel, until it has been read to its end.
+        self.output: str | None = None
+        self._output_position: Position | None = None
+        self._unfinished: dict[str, Unfinished] = {}
+
+    @property
+    def current(self) -> Unfinished | None:
+        """The oldest unfinished turn, which is the only one that may run."""
+        return next(iter(self._unfinished.values()), None)
+
+    def output_of(self, epoch: int) -> str:
+        return f"{self.conversation}/{epoch}"
+
+    async def append(self, messages: list[Outgoing], **conditions: Any) -> None:
+        """Appends to the conversation's channel, whatever becomes of this client's other appends to it.
+
+        The client refuses every append that is pipelined behind a refused one. Here they come from unrelated
+        callers, such as a user and a worker, so one that was refused only for that reason is made again.
+        """
+        while True:
+            try:
+                await self.client.append(self.conversation, messages, topic=self.topic, **conditions)
+                return
+            except Refused as error:
+                if error.code != Code.EARLIER_SEND_REFUSED:
+                    raise
+            # The channel stays blocked until the other caller has run and seen its refusal.
+            await asyncio.sleep(0.001)
+
+    async def catch_up(self) -> None:
+        """Applies the records that the conversation has now."""
+        while True:
+            try:
+                page = await self._follow(wait=0)
+            except Refused as error:
+                if error.code == Code.NO_SUCH_CHANNEL and not self.position.life:
+                    return
+                raise
+            for message in page.messages:
+                self.apply(message)
+            self.position = page.next_after
+            if self.position == page.end:
+                return
+
+    async def catch_up_output(self) -> list[Event]:
+        """Applies the text that the running attempt has written so far."""
+        events: list[Event] = []
+        while self.output is not None:
+            page = self._follow_output(self.output, wait=0)
+            events += await self._apply_output(page)
+            if self.output is not None and self._output_position == page.result().end:
+                break
+        return events
+
+    async def watch(self) -> AsyncGenerator[Event, None]:
+        """Gives a snapshot, and then an event for each change. The conversation must exist."""
+        await self.catch_up_output()
+        yield {"type": "snapshot", "turns": [state.copy() for state in self.turns.values()]}
+        records: asyncio.Future[Followed] | None = None
+        output: asyncio.Future[Followed] | None = None
+        try:
+            while True:
+                records = records or self._follow(wait=math.inf)
+                if output is None and self.output is not None:
+                    output = self._follow_output(self.output, wait=math.inf)
+                follows = [records, output] if output else [records]
+                await asyncio.wait(follows, timeout=HEARTBEAT_SECONDS, return_when=asyncio.FIRST_COMPLETED)
+                events: list[Event] = []
+                if output and output.done():
+                    events += await self._apply_output(output)
+                    output = None
+                if records.done():
+                    for message in records.result().messages:
+                        if _decode(message).get("type") in ("start", "end"):
+                            # The previous output was closed before this record was written. Its last
+                            # words may still be on their way, and the watcher must get those first.
+                            _abandon(output)
+                            output = None
+                            events += await self.catch_up_output()
+                        events += self.apply(message)
+                    records = None
+                for event in events or [{"type": "heartbeat"}]:
+                    yield event
+        finally:
+            _abandon(records)
+            _abandon(output)
+
+    def apply(self, message: Message) -> list[Event]:
+        """Applies one record of the conversation's channel, unless it has been applied already."""
+        if message.position <= self.position:
+            return []
+        self.position = message.position
+        record = _decode(message)
+        kind, id = record.get("type"), record.get("id")
+        turn = self._unfinished.get(id) if isinstance(id, str) else None
+        changed: list[TurnState] = []
+        if kind == "message" and isinstance(id, str) and id not in self.turns:
+            if record.get("interrupt") is True:
+                for earlier in list(self._unfinished.values()):
+                    changed += self._stop(earlier, "interrupted")
+            state = self.turns[id] = TurnState(
+                id=id,
+                content=record.get("content"),
+                status="queued",
+                text="",
+                attempt=0,
+                resumed=None,
+                until=None,
+            )
+            self._unfinished[id] = Unfinished(state, message)
+            changed.append(state)
+        elif kind == "stop" and (turn := self.current if id is None else turn):
+            changed += self._stop(turn, "stopped")
+        elif kind == "start" and turn:
+            self._start(turn.state, record)
+            changed.append(turn.state)
+        elif kind == "end" and turn:
+            self._end(turn, record)
+            changed.append(turn.state)
+        return [{"type": "turn", "turn": state.copy()} for state in changed]
+
+    def _start(self, state: TurnState, record: Record) -> None:
+        state.update({"status": "running", "text": record["text"], "resumed": None, "until": None})
+        state["attempt"] += 1
+        self.epoch = record["epoch"]
+        self.output, self._output_position = self.output_of(self.epoch), None
+
+    def _end(self, turn: Unfinished, record: Record) -> None:
+        state, self.output = turn.state, None
+        state.update({"status": record["status"], "text": record["text"]})
+        state.update({"resumed": record.get("resumed"), "until": record.get("until")})
+        if state["status"] != "postponed":
+            del self._unfinished[state["id"]]
+        elif turn.stop_status:
+            self._stop(turn, turn.stop_status)
+
+    def _stop(self, turn: Unfinished, status: Status) -> list[TurnState]:
+        """A turn that is not running ends at once. A running one ends when a worker records its text."""
+        turn.stop_status = turn.stop_status or status
+        if turn.state["status"] == "running":
+            return []
+        turn.state.update({"status": turn.stop_status, "until": None})
+        del self._unfinished[turn.state["id"]]
+        return [turn.state]
+
+    async def _apply_output(self, follow: asyncio.Future[Followed]) -> list[Event]:
+        try:
+            page = await follow
+        except Refused as error:
+            if error.code not in (Code.NO_SUCH_CHANNEL, Code.NOT_HELD):
+                raise
+            # The output has expired, because no worker has run for an hour.
+            self.output = None
+            return []
+        self._output_position = page.next_after
+        if page.is_finished:
+            self.output = None
+        assert self.current is not None
+        state, records = self.current.state, [_decode(message) for message in page.messages]
+        events: list[Event] = []
+        for record in records:
+            if resumed := record.get("resumed"):
+                state.update({"resumed": resumed, "text": state["text"] if resumed == "continued" else ""})
+                events.append({"type": "turn", "turn": state.copy()})
+        # Only empty records can come before one with `resumed`, so all of this text belongs after it.
+        if text := "".join(record.get("text", "") for record in records):
+            state["text"] += text
+            events.append({"type": "text", "id": state["id"], "text": text})
+        return events
+
+    def _follow(self, wait: float) -> asyncio.Future[Followed]:
+        after = self.position if self.position.life else None
+        return self.client.follow(self.conversation, after, wait=wait, goes_on=wait > 0, topic=self.topic)
+
+    def _follow_output(self, output: str, wait: float) -> asyncio.Future[Followed]:
+        topic = output_topic(self.topic)
+        return self.client.follow(output, self._output_position, wait=wait, goes_on=wait > 0, topic=topic)
+
+
+def _abandon(follow: asyncio.Future[Followed] | None) -> None:
+    """Drops a follow without asyncio logging that its failure was never retrieved."""
+    if follow is not None and not follow.cancel() and not follow.cancelled():
+        follow.exception()

@@ -1,0 +1,174 @@
+"""The application's side of turns: sending, stopping, watching and serving."""
+
+from __future__ import annotations
+
+import contextlib
+import math
+import uuid
+from collections.abc import AsyncGenerator, Mapping
+from datetime import timedelta
+from typing import Any, Literal, get_args
+
+from .. import _limits as limits
+from .._client import Client
+from .._errors import ConditionFailed, Refused
+from .._pool import Loan
+from .._streams import Outgoing
+from ..wire.codes import Code
+from ._transcript import Event, Transcript, TurnState, encode, output_topic
+from ._worker import Handler, Worker
+
+WhenBusy = Literal["queue", "interrupt", "reject"]
+
+DEFAULT_TOPIC = "turns"
+DEFAULT_IDLE = timedelta(days=30)
+DEFAULT_CONCURRENCY = 256
+DEFAULT_DEADLINE = 4.0
+OUTPUT_IDLE = timedelta(hours=1)
+# An output channel's name is the conversation's, a slash and a fencing token, and has to fit in 255 bytes.
+MAX_NAME_BYTES = 230
+
+
+class Busy(Exception):
+    """The message was rejected and not stored, because the conversation has an unfinished turn."""
+
+
+class Turns:
+    """The conversations of one topic. Make one with `open`. It keeps no state, so any server can have one."""
+
+    def __init__(self, client: Client, topic: str) -> None:
+        self._client, self._topic = client, topic
+
+    @classmethod
+    async def open(
+        cls, client: Client, topic: str = DEFAULT_TOPIC, *, idle: limits.Duration = DEFAULT_IDLE
+    ) -> Turns:
+        """Creates the topic and its companion `TOPIC.output` if they are missing, which needs `admin`.
+
+        Args:
+            idle: How long a new topic keeps a conversation after its last turn.
+        """
+        wanted = {topic: ([limits.DEFAULT], idle), output_topic(topic): ([], OUTPUT_IDLE)}
+        topics = (await client.ready()).topics
+        if missing := wanted.keys() - {each.name for each in topics}:
+            for name in missing:
+                groups, span = wanted[name]
+                try:
+                    await client.admin.create_topic(name, groups=groups, idle=span, history=math.inf)
+                except Refused as error:
+                    if error.code != Code.TOPIC_EXISTS:
+                        raise
+            topics = (await client.admin.describe()).topics
+        for each in topics:
+            if each.name in wanted and each.history < limits.NEVER:
+                why = f"the topic {each.name} would drop the start of a transcript; set its history to never"
+                raise Refused(Code.BAD_REQUEST, why)
+        return cls(client, topic)
+
+    async def send(
+        self,
+        conversation: str,
+        content: Any,
+        *,
+        id: str | None = None,
+        when_busy: WhenBusy = "queue",
+        headers: Mapping[str, str] | None = None,
+    ) -> str:
+        """Stores a user's message, which is any JSON value, and returns the id of its turn.
+
+        Args:
+            id: A message whose id the conversation already has is ignored, so it is safe to send again.
+            when_busy: What happens if an earlier turn is unfinished. "queue" answers this one afterwards,
+                "interrupt" stops all earlier ones, and "reject" raises `Busy`.
+            headers: They reach the handler, but not the watchers.
+        """
+        transcript = self._transcript(conversation)
+        id = str(uuid.uuid4()) if id is None else id
+        limits.text("a turn's id", id, 1)
+        if when_busy not in get_args(WhenBusy):
+            raise Refused(Code.BAD_REQUEST, '`when_busy` must be "queue", "interrupt" or "reject"')
+        try:
+            body = encode(
+                {"type": "message", "id": id, "content": content, "interrupt": when_busy == "interrupt"}
+            )
+        except (TypeError, ValueError, RecursionError) as error:
+            raise Refused(Code.BAD_REQUEST, f"a message's content must be a JSON value: {error}") from None
+        messages: list[Outgoing] = [(body, headers or {})]
+        if when_busy != "reject":
+            await transcript.append(messages)
+            return id
+        while True:
+            await transcript.catch_up()
+            if id in transcript.turns:
+                return id
+            if transcript.current is not None:
+                raise Busy(f"the conversation {conversation!r} has an unfinished turn")
+            try:
+                await transcript.append(messages, expected_last=transcript.position)
+                return id
+            except ConditionFailed as error:
+                if error.code != Code.WRONG_POSITION:
+                    raise
+
+    async def stop(self, conversation: str, id: str | None = None) -> None:
+        """Stops a turn, wherever it runs, or else the oldest unfinished one. Its text so far is kept."""
+        if id is not None:
+            limits.text("a turn's id", id, 1)
+        await self._transcript(conversation).append([encode({"type": "stop", "id": id})])
+
+    async def read(self, conversation: str) -> list[TurnState]:
+        """The conversation's turns as they are now, oldest first."""
+        transcript = self._transcript(conversation)
+        await transcript.catch_up()
+        await transcript.catch_up_output()
+        return list(transcript.turns.values())
+
+    async def watch(self, conversation: str) -> AsyncGenerator[Event, None]:
+        """Gives a `snapshot` event, and then `turn`, `text` and `heartbeat` events without end.
+
+        It works before the first message. If the conversation is deleted, an empty snapshot follows.
+        """
+        while True:
+            transcript = self._transcript(conversation)
+            try:
+                await transcript.catch_up()
+                if not transcript.position.life:
+                    # A follow cannot wait for a channel to be created, so the watcher creates it.
+                    await transcript.append([])
+                    continue
+                async with contextlib.aclosing(transcript.watch()) as events:
+                    async for event in events:
+                        yield event
+            except Refused as error:
+                if error.code not in (Code.NO_SUCH_CHANNEL, Code.NOT_HELD):
+                    raise
+
+    async def serve(
+        self,
+        handler: Handler,
+        *,
+        concurrency: int = DEFAULT_CONCURRENCY,
+        deadline: limits.Duration = DEFAULT_DEADLINE,
+    ) -> None:
+        """Answers turns until it is cancelled. Other servers then take over its running turns at once.
+
+        Args:
+            handler: An async generator that yields the text of one answer. It is cancelled if the turn is
+                stopped or taken over. If it raises anything but `Postpone`, the turn ends as failed.
+            concurrency: How many turns this server may run at once.
+            deadline: Another server takes over if this one's event loop is stuck for about this long.
+        """
+        seconds = limits.millis(deadline) / 1000
+
+        async def work(loan: Loan) -> None:
+            await Worker(self._transcript(loan.channel), loan, handler, seconds).run()
+
+        # A loan must deliver a stop, however many records come before it.
+        unlimited = limits.MAX_UINT32
+        pool = self._client.join(topic=self._topic, concurrency=concurrency, deadline=seconds, turn=unlimited)
+        await pool.run(work)
+
+    def _transcript(self, conversation: str) -> Transcript:
+        if len(limits.text("a conversation's name", conversation, 1)) > MAX_NAME_BYTES:
+            raise Refused(Code.BAD_NAME, f"a conversation's name may have {MAX_NAME_BYTES} bytes at most")
+        return Transcript(self._client, self._topic, conversation)

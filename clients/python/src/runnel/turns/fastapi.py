@@ -1,0 +1,149 @@
+"""The HTTP routes of turns, for FastAPI. docs/turns.md describes them, and `browser.js` calls them."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import json
+import logging
+from collections.abc import AsyncIterator, Callable, Iterator
+from pathlib import Path
+from typing import Any
+
+from fastapi import APIRouter, HTTPException, Request
+from fastapi.responses import FileResponse, StreamingResponse
+
+from .._client import Client
+from .._errors import Error
+from .._limits import MAX_MESSAGE_BYTES, Duration
+from ..wire.codes import Code
+from ._transcript import encode
+from ._turns import DEFAULT_CONCURRENCY, DEFAULT_DEADLINE, DEFAULT_TOPIC, Busy, Turns, WhenBusy
+from ._worker import Handler
+
+log = logging.getLogger("runnel")
+
+# The module that a page imports. `router` serves it, and a static file server can do so too.
+BROWSER_JS = Path(__file__).with_name("browser.js")
+_FORWARDED_HEADERS = ("traceparent", "tracestate")
+# Any other error is a 503, after which the browser repeats the request with the same id.
+_STATUSES = {Code.BAD_REQUEST: 400, Code.BAD_NAME: 400, Code.MESSAGE_TOO_LARGE: 413}
+
+
+def router(
+    handler: Handler | None,
+    *,
+    when_busy: WhenBusy = "queue",
+    topic: str = DEFAULT_TOPIC,
+    connect: Callable[[], Client] = Client,
+    concurrency: int = DEFAULT_CONCURRENCY,
+    deadline: Duration = DEFAULT_DEADLINE,
+) -> APIRouter:
+    """Routes to send, stop and watch. While the application runs, it also answers turns with the handler.
+
+    The routes let everybody in. To decide who may use a conversation, give `include_router` a dependency
+    that checks `request.path_params`. Your own routes can use `request.state.turns`.
+
+    Args:
+        handler: See `Turns.serve`. With None, this server leaves the answering to others.
+        connect: Makes the client when the application starts. The default one uses `$RUNNEL_SERVERS`.
+    """
+    turns: Turns
+
+    async def serve(handler: Handler) -> None:
+        while True:
+            try:
+                await turns.serve(handler, concurrency=concurrency, deadline=deadline)
+            except Error as error:
+                # Nobody awaits this task, so giving up would leave a server that looks well and does nothing.
+                log.error("this server cannot answer turns, and will try again: %s", error)
+            await asyncio.sleep(1)
+
+    @contextlib.asynccontextmanager
+    async def lifespan(_: object) -> AsyncIterator[dict[str, Turns]]:
+        nonlocal turns
+        async with connect() as client:
+            turns = await Turns.open(client, topic)
+            serving = asyncio.create_task(serve(handler)) if handler else None
+            try:
+                yield {"turns": turns}
+            finally:
+                if serving:
+                    serving.cancel()
+                    await asyncio.wait([serving])
+
+    routes = APIRouter(lifespan=lifespan)
+
+    @routes.get("/browser.js", include_in_schema=False)
+    async def browser_js() -> FileResponse:
+        return FileResponse(BROWSER_JS, media_type="text/javascript")
+
+    @routes.get("/{conversation:path}/events")
+    async def events(conversation: str) -> StreamingResponse:
+        return await event_response(turns, conversation)
+
+    @routes.post("/{conversation:path}/messages", status_code=202)
+    async def send(conversation: str, request: Request) -> dict[str, str]:
+        body = await _json_of(request)
+        if "content" not in body:
+            raise HTTPException(400, "the body must have a `content`")
+        headers = {name: request.headers[name] for name in _FORWARDED_HEADERS if name in request.headers}
+        with _http_errors():
+            content, id = body["content"], body.get("id")
+            return {
+                "id": await turns.send(conversation, content, id=id, when_busy=when_busy, headers=headers)
+            }
+
+    @routes.post("/{conversation:path}/stop", status_code=204)
+    async def stop(conversation: str, request: Request) -> None:
+        body = await _json_of(request)
+        with _http_errors():
+            await turns.stop(conversation, body.get("id"))
+
+    return routes
+
+
+async def event_response(turns: Turns, conversation: str) -> StreamingResponse:
+    """A conversation's events as server-sent events, for a route of your own."""
+    events = turns.watch(conversation)
+    with _http_errors():
+        snapshot = await anext(events)
+
+    async def body() -> AsyncIterator[bytes]:
+        async with contextlib.aclosing(events):
+            yield b"data: %b\n\n" % encode(snapshot)
+            try:
+                async for event in events:
+                    yield b"data: %b\n\n" % encode(event)
+            except Error as error:
+                # The browser connects again, perhaps to a server that can reach the cluster.
+                log.warning("ending the events of the conversation %r: %s", conversation, error)
+
+    # The second header stops nginx from holding the events back.
+    headers = {"Cache-Control": "no-store, no-transform", "X-Accel-Buffering": "no"}
+    return StreamingResponse(body(), media_type="text/event-stream", headers=headers)
+
+
+async def _json_of(request: Request) -> dict[str, Any]:
+    # Another site's page cannot send this content type without permission, so it cannot use our cookies.
+    if request.headers.get("content-type", "").partition(";")[0].strip().lower() != "application/json":
+        raise HTTPException(415, "the content type must be application/json")
+    body = bytearray()
+    async for chunk in request.stream():
+        body += chunk
+        if len(body) > MAX_MESSAGE_BYTES:
+            raise HTTPException(413, f"the body may have {MAX_MESSAGE_BYTES} bytes at most")
+    with contextlib.suppress(ValueError, RecursionError):
+        if isinstance(value := json.loads(body), dict):
+            return value
+    raise HTTPException(400, "the body must be a JSON object")
+
+
+@contextlib.contextmanager
+def _http_errors() -> Iterator[None]:
+    try:
+        yield
+    except Busy as error:
+        raise HTTPException(409, str(error)) from None
+    except Error as error:
+        raise HTTPException(_STATUSES.get(error.code, 503), str(error)) from None

@@ -1,0 +1,581 @@
+"""Turns against a real cluster. The tests at the end kill and freeze application servers and a broker."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import io
+import itertools
+import json
+import signal
+import socket
+import sys
+import time
+import uuid
+from collections.abc import AsyncIterator, Callable, Coroutine
+from pathlib import Path
+from typing import Any, cast
+
+import aiohttp
+import pytest
+import uvicorn
+from cluster import PATIENCE, Cluster, until
+from fastapi import Depends, FastAPI, HTTPException, Request
+
+import runnel
+from runnel.turns import Busy, Event, Postpone, Turn, Turns, _worker
+from runnel.turns._transcript import Transcript
+from runnel.turns.fastapi import router
+
+Spawn = Callable[[Coroutine[Any, Any, None]], "asyncio.Task[None]"]
+
+
+class Device:
+    """Draws a conversation from its events alone, as docs/turns.md says that a reader should."""
+
+    def __init__(self) -> None:
+        self.events: list[Event] = []
+        self.turns: dict[str, dict[str, Any]] = {}
+
+    async def watch(self, events: AsyncIterator[Event]) -> None:
+        async for event in events:
+            self.events.append(json.loads(json.dumps(event)))
+            if event["type"] == "snapshot":
+                self.turns = {turn["id"]: turn for turn in event["turns"]}
+            elif event["type"] == "text":
+                self.turns[event["id"]]["text"] += event["text"]
+            elif event["type"] == "turn":
+                new = event["turn"]
+                old = self.turns.get(new["id"], {"text": "", "resumed": None})
+                restarts = new["resumed"] == "restarted" and old["resumed"] is None
+                assert new["text"] == ("" if restarts else old["text"]), "text has changed with no event"
+                self.turns[new["id"]] = new
+
+    async def sees(self, id: str, **fields: object) -> dict[str, Any]:
+        await until(lambda: id in self.turns and fields.items() <= self.turns[id].items())
+        return self.turns[id]
+
+
+@pytest.fixture
+def topic() -> str:
+    return f"turns-{uuid.uuid4().hex}"
+
+
+@pytest.fixture
+async def turns(client: runnel.Client, topic: str) -> Turns:
+    return await Turns.open(client, topic)
+
+
+@contextlib.asynccontextmanager
+async def background() -> AsyncIterator[Spawn]:
+    """Runs coroutines until the block ends, and raises what any of them raised."""
+    tasks: list[asyncio.Task[None]] = []
+
+    def spawn(work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
+        tasks.append(asyncio.create_task(work))
+        return tasks[-1]
+
+    try:
+        yield spawn
+    finally:
+        for task in tasks:
+            task.cancel()
+        for task in tasks:
+            with contextlib.suppress(asyncio.CancelledError):
+                await task
+
+
+@pytest.fixture
+async def spawn(client: runnel.Client) -> AsyncIterator[Spawn]:
+    async with background() as spawn:
+        yield spawn
+
+
+@pytest.fixture
+async def device(turns: Turns, spawn: Spawn) -> Device:
+    """Watches the conversation "c" from before its first message."""
+    device = Device()
+    spawn(device.watch(turns.watch("c")))
+    await until(lambda: device.events)
+    assert device.events[0] == {"type": "snapshot", "turns": []}
+    return device
+
+
+async def echo(turn: Turn) -> AsyncIterator[str]:
+    """Answers with the message. After the message "hang" it falls silent."""
+    yield turn.content
+    if turn.content == "hang":
+        await asyncio.Event().wait()
+
+
+async def test_queued_turns_run_one_at_a_time_with_their_history(
+    turns: Turns, spawn: Spawn, device: Device
+) -> None:
+    running: list[str] = []
+
+    async def answer(turn: Turn) -> AsyncIterator[str]:
+        assert not running
+        running.append(turn.id)
+        await asyncio.sleep(0.01)
+        yield f"{turn.content['n']} after {[each['id'] for each in turn.history]} for {turn.headers['user']}"
+        running.clear()
+
+    for _ in range(2):
+        spawn(turns.serve(answer))
+    for id in "abbca":
+        await turns.send("c", {"n": id}, id=id, headers={"user": "ada"})
+    await device.sees("c", status="completed")
+    texts = ["a after [] for ada", "b after ['a'] for ada", "c after ['a', 'b'] for ada"]
+    assert [turn["text"] for turn in device.turns.values()] == texts
+    assert await turns.read("c") == list(device.turns.values())
+
+
+async def test_a_finished_answer_loads_in_one_piece_and_leaves_nothing_unread(
+    client: runnel.Client, topic: str, turns: Turns, spawn: Spawn, device: Device
+) -> None:
+    pieces = ["line\n", '"é', "\ud83d", "\u2028", *map(str, range(20))]
+
+    async def answer(turn: Turn) -> AsyncIterator[str]:
+        for count, piece in enumerate(pieces, 1):
+            yield piece
+            await device.sees(turn.id, text="".join(pieces[:count]))
+
+    spawn(turns.serve(answer))
+    await client.send("c", "This is not a record, and is ignored.", topic=topic)
+    done = await device.sees(await turns.send("c", "?"), status="completed", text="".join(pieces))
+    async with contextlib.aclosing(turns.watch("c")) as reload:
+        assert await anext(reload) == {"type": "snapshot", "turns": [done]}
+
+    async def is_committed() -> bool:
+        return (await client.inspect("c", topic=topic)).groups["default"].unread == 0
+
+    await until(is_committed)
+    assert (await client.read("c", topic=topic)).end.seq == 4
+
+
+async def test_a_slow_watcher_gets_the_text_before_the_end(
+    turns: Turns, spawn: Spawn, device: Device
+) -> None:
+    spawn(turns.serve(echo))
+    async with contextlib.aclosing(turns.watch("c")) as slow:
+        await anext(slow)
+        await device.sees(await turns.send("c", "hello"), status="completed")
+        steps: list[str] = []
+        while "completed" not in steps:
+            if (event := await anext(slow))["type"] != "heartbeat":
+                steps.append(event.get("text") or event["turn"]["status"])
+    assert steps == ["queued", "running", "hello", "completed"]
+
+
+async def test_a_stop_cancels_a_silent_handler_and_keeps_its_text(
+    turns: Turns, spawn: Spawn, device: Device
+) -> None:
+    steps = []
+
+    async def answer(turn: Turn) -> AsyncIterator[str]:
+        steps.append(turn.id)
+        try:
+            async for piece in echo(turn):
+                yield piece
+        except asyncio.CancelledError:
+            steps.append("cancelled")
+            yield "This comes too late."
+
+    # With this deadline no keep-alive is sent during the test, so the stop cannot be found by polling.
+    spawn(turns.serve(answer, deadline=10 * PATIENCE))
+    for id, content in {"running": "hang", "queued": "never", "next": "hello"}.items():
+        await turns.send("c", content, id=id)
+    await device.sees("running", text="hang")
+    await turns.stop("c", "queued")
+    await device.sees("queued", status="stopped")
+    assert device.turns["running"]["status"] == "running"
+    await turns.stop("c")
+    await device.sees("running", status="stopped", text="hang")
+    await device.sees("next", status="completed")
+    assert steps == ["running", "cancelled", "next"]
+
+
+async def test_a_message_can_interrupt_or_be_rejected(turns: Turns, spawn: Spawn, device: Device) -> None:
+    spawn(turns.serve(echo))
+    sends = [turns.send("c", "hang", id=str(number), when_busy="reject") for number in range(8)]
+    outcomes = await asyncio.gather(*sends, return_exceptions=True)
+    [first] = [outcome for outcome in outcomes if not isinstance(outcome, Busy)]
+    assert isinstance(first, str)
+    assert await turns.send("c", "hang", id=first, when_busy="reject") == first
+    await device.sees(first, text="hang")
+
+    await turns.send("c", "never", id="queued")
+    await turns.send("c", "hang", id="urgent", when_busy="interrupt")
+    await device.sees("urgent", text="hang")
+    # A repeat of the message must not interrupt the turn that it began.
+    await turns.send("c", "hang", id="urgent", when_busy="interrupt")
+    await turns.stop("c", "urgent")
+    await device.sees("urgent", status="stopped")
+    await device.sees(await turns.send("c", "hello", when_busy="reject"), status="completed")
+    assert [(turn["status"], turn["text"]) for turn in device.turns.values()] == [
+        ("interrupted", "hang"),
+        ("interrupted", ""),
+        ("stopped", "hang"),
+        ("completed", "hello"),
+    ]
+
+
+async def test_a_postponed_turn_waits_without_delaying_other_conversations(
+    client: runnel.Client, topic: str, turns: Turns, spawn: Spawn, device: Device
+) -> None:
+    starts = []
+
+    async def answer(turn: Turn) -> AsyncIterator[str]:
+        starts.append(time.time())
+        turn.resume()
+        yield f"{turn.attempt} "
+        if turn.attempt == 1:
+            raise Postpone(turn.content)
+
+    spawn(turns.serve(answer, concurrency=1))
+    await turns.send("other", 3600, id="late")
+
+    async def is_postponed() -> bool:
+        return (await client.inspect("other", topic=topic)).groups["default"].paused.suspended_until_ms > 0
+
+    await until(is_postponed)
+    await device.sees(await turns.send("c", 0.5), status="completed", text="1 2 ", resumed="continued")
+    [due] = {event["turn"]["until"] for event in device.events if event["type"] == "turn"} - {None}
+    assert len(starts) == 3 and starts[1] + 0.499 <= due / 1000 <= starts[2]
+
+    await turns.stop("other")
+    assert [(turn["status"], turn["text"]) for turn in await turns.read("other")] == [("stopped", "1 ")]
+
+
+@pytest.mark.parametrize("piece", [None, 7, "x" * 1_000_000], ids=["raises", "not text", "too long"])
+async def test_a_failed_turn_keeps_its_text_and_blocks_nothing(
+    piece: Any, turns: Turns, spawn: Spawn, device: Device, caplog: pytest.LogCaptureFixture
+) -> None:
+    async def answer(turn: Turn) -> AsyncIterator[str]:
+        yield "begun"
+        if turn.id == "bad":
+            yield piece or str(1 / 0)
+
+    spawn(turns.serve(answer))
+    for id in ("bad", "good"):
+        await turns.send("c", "?", id=id)
+    await device.sees("good", status="completed")
+    await device.sees("bad", status="failed", text="begun", attempt=1)
+    assert "the handler of the conversation 'c' failed" in caplog.text
+
+
+async def test_a_silent_handler_keeps_its_turn_and_its_output(
+    client: runnel.Client,
+    topic: str,
+    turns: Turns,
+    spawn: Spawn,
+    device: Device,
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr(_worker, "OUTPUT_RENEWAL_SECONDS", 0)
+
+    async def is_past_the_deadline() -> bool:
+        # Each keep-alive renews the output here, and four of them make a deadline.
+        outputs = [each.last async for each in client.channels(topic=f"{topic}.output")]
+        return any(last and last.seq >= 5 for last in outputs)
+
+    async def answer(turn: Turn) -> AsyncIterator[str]:
+        await until(is_past_the_deadline)
+        yield "done"
+
+    spawn(turns.serve(answer))
+    assert (await device.sees(await turns.send("c", "?"), status="completed"))["attempt"] == 1
+    assert {"type": "heartbeat"} in device.events
+
+
+@pytest.mark.parametrize(("resumed", "text"), [("continued", "hang on"), ("restarted", " on")])
+async def test_a_server_that_stops_hands_its_turn_over(
+    resumed: str, text: str, turns: Turns, spawn: Spawn, device: Device
+) -> None:
+    async def answer(turn: Turn) -> AsyncIterator[str]:
+        assert turn.text_so_far == "hang"
+        if resumed == "continued":
+            turn.resume()
+        yield " on"
+
+    first = spawn(turns.serve(echo, deadline=10 * PATIENCE))
+    id = await turns.send("c", "hang")
+    await device.sees(id, text="hang")
+    spawn(turns.serve(answer))
+    first.cancel()
+    await device.sees(id, status="completed", text=text, resumed=resumed, attempt=2)
+
+
+@pytest.mark.parametrize("status", ["stopped", "failed"])
+async def test_a_turn_that_is_stopped_or_skipped_while_it_has_no_server_is_not_run_again(
+    status: str, client: runnel.Client, topic: str, turns: Turns, spawn: Spawn, device: Device
+) -> None:
+    first = spawn(turns.serve(echo))
+    id = await turns.send("c", "hang")
+    await device.sees(id, text="hang")
+    first.cancel()
+    await asyncio.wait([first])
+    if status == "stopped":
+        await turns.stop("c")
+    else:
+        async with client.attach("c", topic=topic) as operator:
+            await operator.commit(await operator.next())
+    spawn(turns.serve(echo))
+    await device.sees(id, status=status, text="hang", attempt=1)
+
+
+class DeafLoan:
+    """The loan of a worker that has been frozen. It has ended, and the worker has not heard of that."""
+
+    lost = None
+
+    def __init__(self, loan: runnel.Loan) -> None:
+        self.channel, self.token, self.committed = loan.channel, loan.token, loan.committed
+        loan.release()
+
+    def __aiter__(self) -> DeafLoan:
+        return self
+
+    async def __anext__(self) -> None:
+        await asyncio.Event().wait()
+
+
+@pytest.mark.parametrize("frozen_before", ["its start", "a word", "its end"])
+async def test_a_worker_that_wakes_up_late_changes_nothing(
+    frozen_before: str, client: runnel.Client, topic: str, turns: Turns, spawn: Spawn, device: Device
+) -> None:
+    is_frozen, has_woken, may_finish = asyncio.Event(), asyncio.Event(), asyncio.Event()
+
+    async def freeze(point: str) -> None:
+        if point == frozen_before:
+            is_frozen.set()
+            await has_woken.wait()
+
+    async def old(turn: Turn) -> AsyncIterator[str]:
+        await freeze("a word")
+        yield "old "
+
+    async def new(turn: Turn) -> AsyncIterator[str]:
+        turn.resume()
+        yield "new "
+        await may_finish.wait()
+        yield "end"
+
+    class Frozen(_worker.Worker):
+        async def _work(self) -> None:
+            await freeze("its start")
+            await super()._work()
+
+        async def _write_output(self) -> None:
+            await super()._write_output()
+            await freeze("its end")
+
+    id = await turns.send("c", "?")
+    async with client.join(topic=topic) as pool:
+        loan = cast(runnel.Loan, DeafLoan(await anext(pool)))
+    late = spawn(Frozen(Transcript(client, topic, "c"), loan, old, 10 * PATIENCE).run())
+    await is_frozen.wait()
+    spawn(turns.serve(new))
+    kept = "old " if frozen_before == "its end" else ""
+    attempt = (await device.sees(id, text=f"{kept}new "))["attempt"]
+    output = f"c/{loan.token}"
+    written = (await client.inspect(output, topic=f"{topic}.output")).last
+    has_woken.set()
+    await asyncio.wait_for(late, PATIENCE)
+    assert (await client.inspect(output, topic=f"{topic}.output")).last == written
+    may_finish.set()
+    await device.sees(id, status="completed", text=f"{kept}new end", attempt=attempt)
+    assert await turns.read("c") == list(device.turns.values())
+
+
+async def test_a_turn_that_is_stopped_just_before_its_start_is_recorded_never_runs(
+    turns: Turns, spawn: Spawn, device: Device, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    record, answered = _worker.Worker._record, []
+
+    async def stop_and_record(worker: _worker.Worker, *arguments: Any, **options: Any) -> None:
+        await turns.stop("c", "first")
+        await record(worker, *arguments, **options)
+
+    def answer(turn: Turn) -> AsyncIterator[str]:
+        answered.append(turn.id)
+        return echo(turn)
+
+    for id in ("first", "second"):
+        await turns.send("c", "hello", id=id)
+    stops = iter([stop_and_record])
+    monkeypatch.setattr(_worker.Worker, "_record", lambda *args, **kw: next(stops, record)(*args, **kw))
+    spawn(turns.serve(answer))
+    await device.sees("second", status="completed")
+    assert answered == ["second"] and device.turns["first"]["status"] == "stopped"
+
+
+async def test_a_watcher_outlasts_a_deletion(
+    client: runnel.Client, topic: str, turns: Turns, spawn: Spawn, device: Device
+) -> None:
+    spawn(turns.serve(echo))
+    await device.sees(await turns.send("c", "hang"), text="hang")
+    await client.delete("c", topic=topic, force=True)
+    await until(lambda: not device.turns)
+    await device.sees(await turns.send("c", "again"), status="completed", text="again")
+    assert len(device.turns) == 1
+
+
+async def test_a_topic_that_would_trim_transcripts_is_refused(client: runnel.Client) -> None:
+    with pytest.raises(runnel.Refused, match="set its history to never"):
+        await Turns.open(client, "default")
+
+
+async def events_from(http: aiohttp.ClientSession, url: str) -> AsyncIterator[Event]:
+    async with http.get(f"{url}/events") as response:
+        assert response.content_type == "text/event-stream"
+        async for line in response.content:
+            if line.startswith(b"data: "):
+                yield json.loads(line[6:])
+
+
+@contextlib.asynccontextmanager
+async def serving(app: FastAPI) -> AsyncIterator[aiohttp.ClientSession]:
+    listener = socket.create_server(("127.0.0.1", 0))
+    server = uvicorn.Server(uvicorn.Config(app, log_config=None))
+    task = asyncio.create_task(server.serve([listener]))
+    try:
+        async with aiohttp.ClientSession(f"http://127.0.0.1:{listener.getsockname()[1]}") as http:
+            yield http
+    finally:
+        server.should_exit = True
+        await task
+
+
+async def test_the_routes_for_fastapi(cluster: Cluster, topic: str) -> None:
+    def own_conversations_only(request: Request) -> None:
+        if not request.path_params.get("conversation", "ada/").startswith("ada/"):
+            raise HTTPException(403)
+
+    async def answer(turn: Turn) -> AsyncIterator[str]:
+        yield json.dumps(turn.headers)
+        await asyncio.Event().wait()
+
+    app, device = FastAPI(), Device()
+    routes = router(answer, topic=topic, when_busy="reject", connect=cluster.client)
+    app.include_router(routes, prefix="/chat", dependencies=[Depends(own_conversations_only)])
+    async with serving(app) as http, background() as spawn:
+
+        async def post(path: str, **options: Any) -> int:
+            async with http.post(f"/chat/{path}", **options) as response:
+                return response.status
+
+        spawn(device.watch(events_from(http, "/chat/ada%2F1")))
+        headers = {"traceparent": "00-1", "cookie": "secret"}
+        assert await post("ada/1/messages", json={"id": "a", "content": "?"}, headers=headers) == 202
+        await device.sees("a", text='{"traceparent": "00-1"}')
+        assert await post("ada/1/messages", json={"content": "?"}) == 409
+        assert await post("bo/1/messages", json={"content": "?"}) == 403
+        assert await post("ada/2/messages", data='{"content": "?"}') == 415
+        huge = io.BytesIO(json.dumps({"content": "x" * (1 << 20)}).encode())
+        assert await post("ada/2/messages", data=huge, headers={"Content-Type": "application/json"}) == 413
+        for body in ([1], {"id": "a"}, {"id": 7, "content": "?"}):
+            assert await post("ada/2/messages", json=body) == 400
+        assert await post(f"ada/{'x' * 230}/messages", json={"content": "?"}) == 400
+        assert await post("ada/1/stop", json={}) == 204
+        await device.sees("a", status="stopped")
+        async with http.get("/chat/browser.js") as response:
+            assert "export class Conversation" in await response.text()
+
+
+class Server:
+    """A process that runs `turns_server.py`."""
+
+    def __init__(self, process: asyncio.subprocess.Process, port: str) -> None:
+        self.process, self.url = process, f"http://127.0.0.1:{port}/chat"
+
+    async def prints(self, line: str) -> None:
+        assert self.process.stdout is not None
+        assert await asyncio.wait_for(self.process.stdout.readline(), PATIENCE) == f"{line}\n".encode()
+
+
+@contextlib.asynccontextmanager
+async def server(cluster: Cluster, name: str, topic: str) -> AsyncIterator[Server]:
+    script = Path(__file__).with_name("turns_server.py")
+    process = await asyncio.create_subprocess_exec(
+        sys.executable, script, name, topic, env=cluster.environment(), stdout=asyncio.subprocess.PIPE
+    )
+    try:
+        assert process.stdout is not None
+        yield Server(process, (await process.stdout.readline()).decode().strip())
+    finally:
+        with contextlib.suppress(ProcessLookupError):
+            process.kill()
+        await process.communicate()
+
+
+def writers_of(text: str) -> list[str]:
+    """Checks that no word is missing or doubled, and returns who wrote each run of words."""
+    words = [word.split(":") for word in text.split()]
+    assert [int(number) for _, number, _ in words] == list(range(len(words)))
+    return [name for name, _ in itertools.groupby(name for name, _, _ in words)]
+
+
+@pytest.mark.parametrize("harm", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "frozen"])
+async def test_another_server_takes_over_many_turns(
+    harm: signal.Signals, cluster: Cluster, topic: str, turns: Turns
+) -> None:
+    devices = {f"c{number}": Device() for number in range(20)}
+
+    def all_have(text: str) -> Callable[[], bool]:
+        return lambda: all(text in each.turns.get("t", {}).get("text", "") for each in devices.values())
+
+    async with server(cluster, "old", topic) as old:
+        async with background() as spawn:
+            for number, (conversation, device) in enumerate(devices.items()):
+                spawn(device.watch(turns.watch(conversation)))
+                await turns.send(conversation, {"resume": number % 2 == 0}, id="t")
+                await old.prints("started")
+            await until(all_have("old:5:"))
+            async with server(cluster, "new", topic):
+                old.process.send_signal(harm)
+                await until(all_have("new:"))
+                if harm == signal.SIGSTOP:
+                    old.process.send_signal(signal.SIGCONT)
+                    for _ in devices:
+                        await old.prints("ended")
+                for conversation, device in devices.items():
+                    await turns.stop(conversation)
+                    await device.sees("t", status="stopped")
+
+        for conversation, device in devices.items():
+            [turn] = await turns.read(conversation)
+            assert turn == device.turns["t"] and turn["attempt"] == 2
+            expected = ("continued", ["old", "new"]) if turn["content"]["resume"] else ("restarted", ["new"])
+            assert (turn["resumed"], writers_of(turn["text"])) == expected
+
+
+async def test_answers_go_on_while_each_broker_is_killed_in_turn(tmp_path: Path, topic: str) -> None:
+    devices = {f"c{number}": Device() for number in range(20)}
+
+    async def all_advance() -> None:
+        lengths = [(await device.sees("t"))["text"].count(" ") + 10 for device in devices.values()]
+        for device, length in zip(devices.values(), lengths, strict=True):
+            await until(lambda: device.turns["t"]["text"].count(" ") >= length)  # noqa: B023
+
+    with Cluster(tmp_path) as cluster:
+        async with (
+            server(cluster, "a", topic) as a,
+            server(cluster, "b", topic) as b,
+            aiohttp.ClientSession() as http,
+            background() as spawn,
+        ):
+            for conversation, device in devices.items():
+                spawn(device.watch(events_from(http, f"{a.url}/{conversation}")))
+                message = {"id": "t", "content": {"resume": True}}
+                await http.post(f"{b.url}/{conversation}/messages", json=message, raise_for_status=True)
+            await all_advance()
+            for node in (1, 2, 3):
+                if node > 1:
+                    cluster.start(node - 1)
+                    await asyncio.to_thread(cluster.wait)
+                cluster.kill(node)
+                await all_advance()
+            for conversation, device in devices.items():
+                await http.post(f"{b.url}/{conversation}/stop", json={"id": "t"}, raise_for_status=True)
+                assert writers_of((await device.sees("t", status="stopped"))["text"])
