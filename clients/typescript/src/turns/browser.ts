@@ -1,0 +1,208 @@
+/**
+ * Reads and writes one conversation from a browser, through the HTTP routes that docs/turns.md describes.
+ *
+ * This module imports nothing, so a page can load it as it is. Its source is the TypeScript client's
+ * `src/turns/browser.ts`, and the Python client ships a compiled copy.
+ */
+
+export type Status = "queued" | "running" | "postponed" | "completed" | "stopped" | "interrupted" | "failed";
+
+/** One message and its answer, as watchers see them. */
+export interface TurnState<Content = unknown> {
+  id: string;
+  content: Content;
+  status: Status;
+  /** The answer so far. */
+  text: string;
+  /** How many times a handler has been started for this turn. */
+  attempt: number;
+  /** What the latest attempt did with the text of the earlier ones. */
+  resumed: "continued" | "restarted" | null;
+  /** When a postponed turn is due, in milliseconds since the Unix epoch. */
+  until: number | null;
+}
+
+export type TurnEvent<Content = unknown> =
+  | { type: "snapshot"; turns: TurnState<Content>[] }
+  | { type: "turn"; turn: TurnState<Content> }
+  | { type: "text"; id: string; text: string }
+  | { type: "heartbeat" };
+
+export interface ConversationOptions {
+  /** Makes the requests. Pass your own to add an `Authorization` header, for example. */
+  fetch?: (url: string, init: RequestInit) => Promise<Response>;
+  /** Hears why watching was interrupted. It starts again, unless this is an `HttpError` that `isFinal`. */
+  onError?: (error: unknown) => void;
+}
+
+/** Servers send a heartbeat every 2 s, so one that is silent for this long has frozen or is out of reach. */
+const SILENCE_MS = 5_000;
+const FIRST_PAUSE_MS = 100;
+const LONGEST_PAUSE_MS = 2_000;
+/** A message or a stop is repeated for this long before its failure is reported. */
+const REPEAT_FOR_MS = 30_000;
+const UNFINISHED: readonly Status[] = ["queued", "running", "postponed"];
+
+/** The server answered with an error. A message that was rejected because a turn is unfinished gets 409. */
+export class HttpError extends Error {
+  override readonly name = "HttpError";
+
+  constructor(
+    readonly status: number,
+    message: string,
+  ) {
+    super(message);
+  }
+
+  /** Whether the request itself is at fault, so that repeating it would not help. */
+  get isFinal(): boolean {
+    return this.status < 500 && this.status !== 408 && this.status !== 429;
+  }
+}
+
+/** Returns the turns after an event. It changes none of its arguments, and reuses the unchanged turns. */
+export function applyEvent<Content>(
+  turns: TurnState<Content>[],
+  event: TurnEvent<Content>,
+): TurnState<Content>[] {
+  switch (event.type) {
+    case "snapshot":
+      return event.turns;
+    case "turn":
+      if (!turns.some(({ id }) => id === event.turn.id)) return [...turns, event.turn];
+      return turns.map((turn) => (turn.id === event.turn.id ? event.turn : turn));
+    case "text":
+      return turns.map((turn) => (turn.id === event.id ? { ...turn, text: turn.text + event.text } : turn));
+    default:
+      return turns;
+  }
+}
+
+/** Watches a conversation until it is closed, and reconnects whenever its server fails. */
+export class Conversation<Content = unknown> {
+  /** The turns, oldest first. Each change makes a new array. */
+  turns: TurnState<Content>[] = [];
+  readonly #url: string;
+  readonly #fetch: NonNullable<ConversationOptions["fetch"]>;
+  #isClosed = false;
+  #connection: AbortController | undefined;
+  /** Requests are made one after another, so that they keep their order through retries. */
+  #lastRequest: Promise<unknown> = Promise.resolve();
+
+  /**
+   * @param url The conversation's address, such as `/chat/42`.
+   * @param onChange Is called with all the turns when they have loaded, and after each change.
+   */
+  constructor(
+    url: string,
+    onChange: (turns: TurnState<Content>[]) => void,
+    options: ConversationOptions = {},
+  ) {
+    this.#url = url;
+    this.#fetch = options.fetch ?? ((url, init) => fetch(url, init));
+    void this.#watch(onChange, options.onError ?? ((error) => console.warn("runnel:", error)));
+  }
+
+  /** The oldest turn that is queued, running or postponed. */
+  get current(): TurnState<Content> | undefined {
+    return this.turns.find(({ status }) => UNFINISHED.includes(status));
+  }
+
+  /** Sends a message, and answers with its turn's id. It is stored once, however often it is repeated. */
+  async send(content: Content, id: string = randomId()): Promise<string> {
+    await this.#post("messages", { id, content });
+    return id;
+  }
+
+  /** Stops a turn, by default the current one. It is named, so a request that arrives late stops no other. */
+  async stop(id: string | undefined = this.current?.id): Promise<void> {
+    if (id !== undefined) await this.#post("stop", { id });
+  }
+
+  /** Stops watching. The answers go on without this reader. */
+  close(): void {
+    this.#isClosed = true;
+    this.#connection?.abort();
+  }
+
+  async #watch(onChange: (turns: TurnState<Content>[]) => void, onError: (error: unknown) => void) {
+    for (let failures = 0; !this.#isClosed; await pause(failures++)) {
+      try {
+        for await (const events of this.#readEvents()) {
+          failures = 0;
+          const before = this.turns;
+          this.turns = events.reduce(applyEvent, before);
+          if (this.turns !== before) onChange(this.turns);
+        }
+      } catch (error) {
+        if (this.#isClosed) return;
+        onError(error);
+        if (error instanceof HttpError && error.isFinal) return;
+      }
+    }
+  }
+
+  /** Gives the events of one connection, in the batches in which they arrive. */
+  async *#readEvents(): AsyncGenerator<TurnEvent<Content>[], void> {
+    const connection = (this.#connection = new AbortController());
+    const giveUp = () => connection.abort(new Error("the server has been silent for too long"));
+    let watchdog = setTimeout(giveUp, SILENCE_MS);
+    try {
+      const response = await this.#request("events", { signal: connection.signal });
+      const [reader, decoder] = [response.body!.getReader(), new TextDecoder()];
+      let partialLine = "";
+      for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
+        clearTimeout(watchdog);
+        watchdog = setTimeout(giveUp, SILENCE_MS);
+        const lines = decoder.decode(chunk.value, { stream: true }).split("\n");
+        lines[0] = partialLine + lines[0];
+        partialLine = lines.pop()!;
+        yield lines.filter((line) => line.startsWith("data:")).map((line) => JSON.parse(line.slice(5)));
+      }
+    } finally {
+      clearTimeout(watchdog);
+      connection.abort();
+    }
+  }
+
+  #post(route: string, value: object): Promise<void> {
+    const init = {
+      method: "POST",
+      headers: { "Content-Type": "application/json" },
+      body: JSON.stringify(value),
+    };
+    const posted = this.#lastRequest.then(async () => {
+      const deadline = performance.now() + REPEAT_FOR_MS;
+      for (let failures = 0; ; await pause(failures++)) {
+        try {
+          await (await this.#request(route, { ...init, signal: AbortSignal.timeout(SILENCE_MS) })).text();
+          return;
+        } catch (error) {
+          if ((error instanceof HttpError && error.isFinal) || performance.now() > deadline) throw error;
+        }
+      }
+    });
+    this.#lastRequest = posted.catch(() => {});
+    return posted;
+  }
+
+  async #request(route: string, init: RequestInit): Promise<Response> {
+    // A browser's `fetch` throws if it is called as a method of another object.
+    const request = this.#fetch;
+    const response = await request(`${this.#url}/${route}`, init);
+    if (!response.ok) throw new HttpError(response.status, await response.text());
+    return response;
+  }
+}
+
+/** Backs off exponentially, with jitter, so that a failed server's readers do not all return together. */
+function pause(failures: number): Promise<void> {
+  const longest = Math.min(FIRST_PAUSE_MS * 2 ** failures, LONGEST_PAUSE_MS);
+  return new Promise((resolve) => setTimeout(resolve, longest * (0.5 + Math.random() / 2)));
+}
+
+/** `crypto.randomUUID` is missing from pages that are served without TLS. */
+function randomId(): string {
+  const bytes = crypto.getRandomValues(new Uint8Array(16));
+  return Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
+}

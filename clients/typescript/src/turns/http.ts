@@ -1,0 +1,138 @@
+/** The HTTP routes of turns, as a Fetch-style handler. docs/turns.md describes them, and `browser.ts` calls them. */
+
+import { readFile } from "node:fs/promises";
+
+import { RunnelError } from "../errors.js";
+import { MAX_MESSAGE_BYTES, checkOptions } from "../limits.js";
+import type { Code } from "../wire/runnel.js";
+import { HttpError } from "./browser.js";
+import { Busy, type Turns, type WhenBusy } from "./turns.js";
+
+const FORWARDED_HEADERS = ["traceparent", "tracestate"];
+/** Any other error is a 503, after which the browser repeats the request with the same id. */
+const STATUSES: Partial<Record<Code, number>> = { BAD_REQUEST: 400, BAD_NAME: 400, MESSAGE_TOO_LARGE: 413 };
+
+export interface FetchHandlerOptions {
+  /** The path that comes before a conversation's name, such as "/chat". */
+  prefix?: string;
+  whenBusy?: WhenBusy;
+  /** Decides whether a request may use a conversation. Without it, everybody may use all of them. */
+  authorize?: (request: Request, conversation: string) => boolean | Promise<boolean>;
+}
+
+/** Routes to send, stop and watch, for any server that takes a function from `Request` to `Response`. */
+export function fetchHandler<Content>(
+  turns: Turns<Content>,
+  options: FetchHandlerOptions = {},
+): (request: Request) => Promise<Response> {
+  checkOptions(options, ["prefix", "whenBusy", "authorize"]);
+  const { prefix = "", whenBusy, authorize = () => true } = options;
+
+  async function route(request: Request): Promise<Response> {
+    const { pathname } = new URL(request.url);
+    const path = pathname.startsWith(prefix) ? pathname.slice(prefix.length) : "";
+    if (path === "/browser.js") {
+      const module = await readFile(new URL("browser.js", import.meta.url));
+      return new Response(module, { headers: { "Content-Type": "text/javascript" } });
+    }
+    const [, name, action] = /^\/(.+)\/(events|messages|stop)$/.exec(path) ?? [];
+    if (name === undefined) throw new HttpError(404, "there is no such route");
+    if (request.method !== (action === "events" ? "GET" : "POST"))
+      throw new HttpError(405, "this route takes another method");
+    const conversation = decodeName(name);
+    if (!(await authorize(request, conversation)))
+      throw new HttpError(403, "you may not use this conversation");
+    if (action === "events") return eventResponse(turns, conversation);
+
+    const body = await jsonOf(request);
+    // `send` and `stop` refuse an id that is not text.
+    const id = (body.id ?? undefined) as string | undefined;
+    if (action === "stop") {
+      await turns.stop(conversation, id);
+      return new Response(null, { status: 204 });
+    }
+    if (!("content" in body)) throw new HttpError(400, "the body must have a `content`");
+    const headers = Object.fromEntries(
+      [...request.headers].filter(([name]) => FORWARDED_HEADERS.includes(name)),
+    );
+    const sent = await turns.send(conversation, body.content as Content, { id, whenBusy, headers });
+    return Response.json({ id: sent }, { status: 202 });
+  }
+
+  return (request) => route(request).catch(errorResponse);
+}
+
+/** A conversation's events as server-sent events, for a route of your own. */
+export async function eventResponse<Content>(turns: Turns<Content>, conversation: string): Promise<Response> {
+  const cancellation = new AbortController();
+  const events = turns.watch(conversation, { signal: cancellation.signal });
+  const encode = (event: unknown) => Buffer.from(`data: ${JSON.stringify(event)}\n\n`);
+  let snapshot: unknown;
+  try {
+    snapshot = (await events.next()).value;
+  } catch (error) {
+    return errorResponse(error);
+  }
+  const body = new ReadableStream<Uint8Array>({
+    start: (stream) => stream.enqueue(encode(snapshot)),
+    async pull(stream) {
+      try {
+        const { value } = await events.next();
+        if (!cancellation.signal.aborted) stream.enqueue(encode(value));
+      } catch (error) {
+        if (!(error instanceof RunnelError)) throw error;
+        // The browser connects again, perhaps to a server that can reach the cluster.
+        console.warn("runnel: ending the events of the conversation %j: %s", conversation, error.message);
+        stream.close();
+      }
+    },
+    cancel: () => cancellation.abort(),
+  });
+  const headers = {
+    "Content-Type": "text/event-stream",
+    "Cache-Control": "no-store, no-transform",
+    // This stops nginx from holding the events back.
+    "X-Accel-Buffering": "no",
+  };
+  return new Response(body, { headers });
+}
+
+function decodeName(name: string): string {
+  try {
+    return decodeURIComponent(name);
+  } catch {
+    throw new HttpError(400, "a conversation's name must be percent-encoded UTF-8");
+  }
+}
+
+async function jsonOf(request: Request): Promise<Record<string, unknown>> {
+  // Another site's page cannot send this content type without permission, so it cannot use our cookies.
+  if (request.headers.get("Content-Type")?.split(";")[0]?.trim().toLowerCase() !== "application/json")
+    throw new HttpError(415, "the content type must be application/json");
+  const chunks: Uint8Array[] = [];
+  let size = 0;
+  for await (const chunk of request.body ?? []) {
+    size += chunk.length;
+    if (size > MAX_MESSAGE_BYTES)
+      throw new HttpError(413, `the body may have ${MAX_MESSAGE_BYTES} bytes at most`);
+    chunks.push(chunk);
+  }
+  let value;
+  try {
+    value = JSON.parse(Buffer.concat(chunks).toString());
+  } catch {
+    throw new HttpError(400, "the body is not JSON");
+  }
+  if (typeof value !== "object" || !value || Array.isArray(value))
+    throw new HttpError(400, "the body must be a JSON object");
+  return value;
+}
+
+function errorResponse(error: unknown): Response {
+  let status;
+  if (error instanceof HttpError) status = error.status;
+  else if (error instanceof Busy) status = 409;
+  else if (error instanceof RunnelError) status = STATUSES[error.code] ?? 503;
+  else throw error;
+  return Response.json({ detail: error.message }, { status });
+}

@@ -1,0 +1,297 @@
+/**
+ * What a conversation's records add up to. Senders, workers and watchers all read it through this module.
+ *
+ * A conversation's own channel has a few records for each turn. The text of a running turn goes to a separate
+ * output channel, which expires, and the `end` record repeats it in one piece. So loading a conversation costs
+ * the same however many tokens its answers had.
+ */
+
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { Waiters } from "../aborts.js";
+import type { Client } from "../client.js";
+import { RunnelError } from "../errors.js";
+import type { AppendOptions, Followed, Outgoing } from "../streams.js";
+import { type Message, Position } from "../values.js";
+import type { Code } from "../wire/runnel.js";
+import type { Status, TurnEvent, TurnState } from "./browser.js";
+
+/** A watcher gets a heartbeat after this much silence, so that a browser can tell when its server has frozen. */
+const HEARTBEAT_MS = 2_000;
+
+export type Resumed = TurnState["resumed"];
+export type StartRecord = { type: "start"; id: string; epoch: number; text: string };
+export type Ending = { status: Status; until?: number };
+export type EndRecord = { type: "end"; id: string; text: string; resumed: Resumed } & Ending;
+export type ConversationRecord =
+  | { type: "message"; id: string; content: unknown; interrupt: boolean }
+  | { type: "stop"; id: string | null }
+  | StartRecord
+  | EndRecord;
+export type OutputRecord = { text: string; resumed?: Resumed };
+
+/** A turn that is queued, running or postponed. */
+export interface Unfinished<Content> {
+  readonly state: TurnState<Content>;
+  /** The record of the turn's message. */
+  readonly message: Message;
+  /** The status that the turn is to end with, once someone has asked to stop it. */
+  stopStatus?: Status;
+}
+
+/** A follow that is in flight, or has ended and not been applied yet. */
+interface Following {
+  readonly page: Promise<Followed>;
+  isDone: boolean;
+}
+
+export function outputTopic(topic: string): string {
+  return `${topic}.output`;
+}
+
+export function hasCode(error: unknown, ...codes: Code[]): boolean {
+  return error instanceof RunnelError && codes.includes(error.code);
+}
+
+/** Gives nothing for a message that is not JSON, so that every reader ignores it. */
+function decode<T>(message: Message): T | undefined {
+  try {
+    return JSON.parse(message.text) ?? undefined;
+  } catch {
+    return undefined;
+  }
+}
+
+/** The state of one conversation, as of `position`. */
+export class Transcript<Content> {
+  readonly turns = new Map<string, TurnState<Content>>();
+  /** The last position that has been applied. It stays 0-0 while the conversation does not exist. */
+  position = Position.START;
+  /** The fencing token of the latest attempt. */
+  epoch = 0;
+  /** The running attempt's output channel, until it has been read to its end. */
+  output: string | undefined;
+  #outputPosition: Position | undefined;
+  readonly #unfinished = new Map<string, Unfinished<Content>>();
+
+  constructor(
+    readonly client: Client,
+    readonly topic: string,
+    readonly conversation: string,
+    /** Ends every call, by throwing. */
+    private readonly signal?: AbortSignal,
+  ) {}
+
+  /** The oldest unfinished turn, which is the only one that may run. */
+  get current(): Unfinished<Content> | undefined {
+    return this.#unfinished.values().next().value;
+  }
+
+  outputOf(epoch: number): string {
+    return `${this.conversation}/${epoch}`;
+  }
+
+  /**
+   * Appends to the conversation's channel, whatever becomes of this client's other appends to it.
+   *
+   * The client refuses every append that is pipelined behind a refused one. Here they come from unrelated
+   * callers, such as a user and a worker, so one that was refused only for that reason is made again.
+   */
+  async append(messages: Outgoing[], conditions: AppendOptions = {}): Promise<void> {
+    const { topic, signal } = this;
+    for (;;) {
+      try {
+        await this.client.append(this.conversation, messages, { ...conditions, topic, signal });
+        return;
+      } catch (error) {
+        if (!hasCode(error, "EARLIER_SEND_REFUSED")) throw error;
+      }
+      // The channel stays blocked until the other caller has run and seen its refusal.
+      await sleep(1);
+    }
+  }
+
+  /** Applies the records that the conversation has now. */
+  async catchUp(): Promise<void> {
+    for (;;) {
+      let page;
+      try {
+        page = await this.#follow(0);
+      } catch (error) {
+        if (hasCode(error, "NO_SUCH_CHANNEL") && !this.position.life) return;
+        throw error;
+      }
+      for (const message of page.messages) this.apply(message);
+      this.position = page.nextAfter;
+      if (page.end?.compare(this.position) === 0) return;
+    }
+  }
+
+  /** Applies the text that the running attempt has written so far. */
+  async catchUpOutput(): Promise<TurnEvent<Content>[]> {
+    const events = [];
+    while (this.output !== undefined) {
+      const follow = this.#followOutput(this.output, 0);
+      events.push(...(await this.#applyOutput(follow)));
+      if (this.output !== undefined && (await follow).end?.compare(this.#outputPosition!) === 0) break;
+    }
+    return events;
+  }
+
+  /** Gives a snapshot, and then an event for each change. The conversation must exist. */
+  async *watch(): AsyncGenerator<TurnEvent<Content>, never> {
+    await this.catchUpOutput();
+    yield { type: "snapshot", turns: Array.from(this.turns.values(), (state) => ({ ...state })) };
+    const changed = new Waiters();
+    let records: Following | undefined;
+    let output: Following | undefined;
+    for (;;) {
+      records ??= track(this.#follow(Infinity), changed);
+      if (this.output !== undefined) output ??= track(this.#followOutput(this.output, Infinity), changed);
+      if (!records.isDone && !output?.isDone) {
+        const heartbeat = setTimeout(() => changed.wake(), HEARTBEAT_MS);
+        await changed.wait();
+        clearTimeout(heartbeat);
+      }
+      const events: TurnEvent<Content>[] = [];
+      if (output?.isDone) {
+        events.push(...(await this.#applyOutput(output.page)));
+        output = undefined;
+      }
+      if (records.isDone) {
+        for (const message of (await records.page).messages) {
+          const type = decode<ConversationRecord>(message)?.type;
+          if (type === "start" || type === "end") {
+            // The previous output was closed before this record was written. Its last words may still be
+            // on their way, and the watcher must get those first.
+            output = undefined;
+            events.push(...(await this.catchUpOutput()));
+          }
+          events.push(...this.apply(message));
+        }
+        records = undefined;
+      }
+      yield* events.length ? events : [{ type: "heartbeat" }];
+    }
+  }
+
+  /** Applies one record of the conversation's channel, unless it has been applied already. */
+  apply(message: Message): TurnEvent<Content>[] {
+    if (message.position.compare(this.position) <= 0) return [];
+    this.position = message.position;
+    const record = decode<ConversationRecord>(message);
+    const changed = record ? this.#applyRecord(record, message) : [];
+    return changed.map((state) => ({ type: "turn", turn: { ...state } }));
+  }
+
+  /** Returns the turns that the record has changed. */
+  #applyRecord(record: ConversationRecord, message: Message): TurnState<Content>[] {
+    if (record.type === "message") {
+      const { id, content = null, interrupt } = record;
+      if (typeof id !== "string" || this.turns.has(id)) return [];
+      const earlier = interrupt === true ? [...this.#unfinished.values()] : [];
+      const stopped = earlier.flatMap((turn) => this.#stop(turn, "interrupted"));
+      const state: TurnState<Content> = {
+        id,
+        content: content as Content,
+        status: "queued",
+        text: "",
+        attempt: 0,
+        resumed: null,
+        until: null,
+      };
+      this.turns.set(id, state);
+      this.#unfinished.set(id, { state, message });
+      return [...stopped, state];
+    }
+    const turn =
+      record.type === "stop" && record.id == null ? this.current : this.#unfinished.get(record.id!);
+    if (!turn) return [];
+    switch (record.type) {
+      case "stop":
+        return this.#stop(turn, "stopped");
+      case "start":
+        this.#start(turn.state, record);
+        return [turn.state];
+      case "end":
+        this.#end(turn, record);
+        return [turn.state];
+      default:
+        return [];
+    }
+  }
+
+  #start(state: TurnState<Content>, { text, epoch }: StartRecord): void {
+    Object.assign(state, { status: "running", text, attempt: state.attempt + 1, resumed: null, until: null });
+    this.epoch = epoch;
+    this.output = this.outputOf(epoch);
+    this.#outputPosition = undefined;
+  }
+
+  #end(turn: Unfinished<Content>, { status, text, resumed, until }: EndRecord): void {
+    this.output = undefined;
+    Object.assign(turn.state, { status, text, resumed: resumed ?? null, until: until ?? null });
+    if (status !== "postponed") this.#unfinished.delete(turn.state.id);
+    else if (turn.stopStatus) this.#stop(turn, turn.stopStatus);
+  }
+
+  /** A turn that is not running ends at once. A running one ends when a worker records its text. */
+  #stop(turn: Unfinished<Content>, status: Status): TurnState<Content>[] {
+    turn.stopStatus ??= status;
+    if (turn.state.status === "running") return [];
+    Object.assign(turn.state, { status: turn.stopStatus, until: null });
+    this.#unfinished.delete(turn.state.id);
+    return [turn.state];
+  }
+
+  async #applyOutput(follow: Promise<Followed>): Promise<TurnEvent<Content>[]> {
+    let page;
+    try {
+      page = await follow;
+    } catch (error) {
+      if (!hasCode(error, "NO_SUCH_CHANNEL", "NOT_HELD")) throw error;
+      // The output has expired, because no worker has run for an hour.
+      this.output = undefined;
+      return [];
+    }
+    this.#outputPosition = page.nextAfter;
+    if (page.isFinished) this.output = undefined;
+    const { state } = this.current!;
+    const records = page.messages.map((message) => decode<OutputRecord>(message));
+    const events: TurnEvent<Content>[] = [];
+    const resumed = records.find((record) => record?.resumed)?.resumed;
+    if (resumed) {
+      Object.assign(state, { resumed, text: resumed === "continued" ? state.text : "" });
+      events.push({ type: "turn", turn: { ...state } });
+    }
+    // Only empty records can come before one with `resumed`, so all of this text belongs after it.
+    const text = records.map((record) => record?.text ?? "").join("");
+    if (text) {
+      state.text += text;
+      events.push({ type: "text", id: state.id, text });
+    }
+    return events;
+  }
+
+  #follow(wait: number): Promise<Followed> {
+    const { topic, signal } = this;
+    const after = this.position.life ? this.position : undefined;
+    return this.client.follow(this.conversation, { after, wait, goesOn: wait > 0, topic, signal });
+  }
+
+  #followOutput(output: string, wait: number): Promise<Followed> {
+    const [topic, after] = [outputTopic(this.topic), this.#outputPosition];
+    return this.client.follow(output, { after, wait, goesOn: wait > 0, topic, signal: this.signal });
+  }
+}
+
+/** Used in place of `Promise.race`, which would keep a callback on the slower follow for every token. */
+function track(page: Promise<Followed>, changed: Waiters): Following {
+  const following = { page, isDone: false };
+  const finish = () => {
+    following.isDone = true;
+    changed.wake();
+  };
+  page.then(finish, finish);
+  return following;
+}

@@ -1,0 +1,198 @@
+/**
+ * Conversations in which the application writes only the function that answers one message. docs/turns.md is
+ * the guide, and describes the records and events, which the Python client shares.
+ */
+
+import { randomUUID } from "node:crypto";
+
+import { onAbort } from "../aborts.js";
+import type { Client } from "../client.js";
+import { Refused } from "../errors.js";
+import type { WaitOptions } from "../hold.js";
+import * as limits from "../limits.js";
+import type { Loan } from "../pool.js";
+import { millisFrom } from "../values.js";
+import type { TurnEvent, TurnState } from "./browser.js";
+import { type ConversationRecord, Transcript, hasCode, outputTopic } from "./transcript.js";
+import { type Handler, Worker } from "./worker.js";
+
+const HOUR_MS = 3_600_000;
+const DEFAULT_IDLE_MS = 30 * 24 * HOUR_MS;
+/** An output channel's name is the conversation's, a slash and a fencing token, and has to fit in 255 bytes. */
+const MAX_NAME_BYTES = 230;
+
+/** "queue" answers the message afterwards, "interrupt" stops all earlier turns, and "reject" throws `Busy`. */
+export type WhenBusy = "queue" | "interrupt" | "reject";
+
+export interface TurnsOptions {
+  /** Default "turns". */
+  topic?: string;
+  /** For how many milliseconds a new topic keeps a conversation after its last turn. Default 30 days. */
+  idle?: number;
+}
+
+export interface SendTurnOptions {
+  /** A message whose id the conversation already has is ignored, so it is safe to send again. */
+  id?: string | undefined;
+  /** What happens if an earlier turn is unfinished. Default "queue". */
+  whenBusy?: WhenBusy | undefined;
+  /** They reach the handler, but not the watchers. */
+  headers?: Record<string, string> | undefined;
+}
+
+export interface ServeOptions {
+  /** How many turns this server may run at once. Default 256. */
+  concurrency?: number;
+  /** Another server takes over if this one's event loop is stuck for about this long. Default 4,000 ms. */
+  deadline?: number;
+  /** Stops serving. Other servers then take over the running turns at once. */
+  signal?: AbortSignal | undefined;
+  /** Hears why a turn failed, or could not be run. The default writes it to the console. */
+  onError?: (error: unknown, conversation: string) => void;
+}
+
+/** The message was rejected and not stored, because the conversation has an unfinished turn. */
+export class Busy extends Error {
+  override readonly name = "Busy";
+}
+
+/** The conversations of one topic. Make one with `open`. It keeps no state, so any server can have one. */
+export class Turns<Content = unknown> {
+  readonly #client: Client;
+  readonly #topic: string;
+
+  private constructor(client: Client, topic: string) {
+    this.#client = client;
+    this.#topic = topic;
+  }
+
+  /** Creates the topic and its companion `TOPIC.output` if they are missing, which needs `admin`. */
+  static async open<Content = unknown>(client: Client, options: TurnsOptions = {}): Promise<Turns<Content>> {
+    limits.checkOptions(options, ["topic", "idle"]);
+    const { topic = "turns", idle = DEFAULT_IDLE_MS } = options;
+    const wanted = new Map([
+      [topic, { groups: [limits.DEFAULT], idle, history: Infinity }],
+      [outputTopic(topic), { groups: [], idle: HOUR_MS, history: Infinity }],
+    ]);
+    let { topics } = await client.ready();
+    const missing = [...wanted].filter(([name]) => !topics.some((each) => each.name === name));
+    for (const [name, settings] of missing) {
+      await client.admin.createTopic(name, settings).catch((error) => {
+        if (!hasCode(error, "TOPIC_EXISTS")) throw error;
+      });
+    }
+    if (missing.length) ({ topics } = await client.admin.describe());
+    for (const { name, history } of topics) {
+      if (wanted.has(name) && millisFrom(history) !== Infinity) {
+        const why = `the topic ${name} would drop the start of a transcript; set its history to never`;
+        throw new Refused("BAD_REQUEST", why);
+      }
+    }
+    return new Turns(client, topic);
+  }
+
+  /** Stores a user's message, which is any JSON value, and answers with the id of its turn. */
+  async send(conversation: string, content: Content, options: SendTurnOptions = {}): Promise<string> {
+    limits.checkOptions(options, ["id", "whenBusy", "headers"]);
+    const { id = randomUUID(), whenBusy = "queue", headers } = options;
+    const transcript = this.#transcript(conversation);
+    limits.name("a turn's id", id, 1);
+    if (!["queue", "interrupt", "reject"].includes(whenBusy))
+      throw new Refused("BAD_REQUEST", '`whenBusy` must be "queue", "interrupt" or "reject"');
+    const body = encode({ type: "message", id, content, interrupt: whenBusy === "interrupt" });
+    const messages = [{ body, headers }];
+    if (whenBusy !== "reject") {
+      await transcript.append(messages);
+      return id;
+    }
+    for (;;) {
+      await transcript.catchUp();
+      if (transcript.turns.has(id)) return id;
+      if (transcript.current) throw new Busy(`the conversation ${conversation} has an unfinished turn`);
+      try {
+        await transcript.append(messages, { expectedLast: transcript.position });
+        return id;
+      } catch (error) {
+        if (!hasCode(error, "WRONG_POSITION")) throw error;
+      }
+    }
+  }
+
+  /** Stops a turn, wherever it runs, or else the oldest unfinished one. Its text so far is kept. */
+  async stop(conversation: string, id?: string): Promise<void> {
+    if (id !== undefined) limits.name("a turn's id", id, 1);
+    await this.#transcript(conversation).append([encode({ type: "stop", id: id ?? null })]);
+  }
+
+  /** The conversation's turns as they are now, oldest first. */
+  async read(conversation: string): Promise<TurnState<Content>[]> {
+    const transcript = this.#transcript(conversation);
+    await transcript.catchUp();
+    await transcript.catchUpOutput();
+    return [...transcript.turns.values()];
+  }
+
+  /**
+   * Gives a `snapshot` event, and then `turn`, `text` and `heartbeat` events until the signal is aborted. It
+   * works before the first message. If the conversation is deleted, an empty snapshot follows.
+   */
+  async *watch(conversation: string, options: WaitOptions = {}): AsyncGenerator<TurnEvent<Content>, void> {
+    limits.checkOptions(options, ["signal"]);
+    const { signal } = options;
+    while (!signal?.aborted) {
+      const reads = new AbortController();
+      const transcript = this.#transcript(conversation, reads.signal);
+      const unwatch = signal && onAbort(signal, () => reads.abort());
+      try {
+        await transcript.catchUp();
+        if (transcript.position.life) yield* transcript.watch();
+        // A follow cannot wait for a channel to be created, so the watcher creates it.
+        else await transcript.append([]);
+      } catch (error) {
+        if (!signal?.aborted && !hasCode(error, "NO_SUCH_CHANNEL", "NOT_HELD")) throw error;
+      } finally {
+        unwatch?.();
+        reads.abort();
+      }
+    }
+  }
+
+  /**
+   * Answers turns until the signal is aborted. The handler is an async generator that yields the text of one
+   * answer. If it throws anything but `Postpone`, the turn ends as failed.
+   */
+  async serve(handler: Handler<Content>, options: ServeOptions = {}): Promise<void> {
+    limits.checkOptions(options, ["concurrency", "deadline", "signal", "onError"]);
+    const { concurrency = 256, deadline = 4_000, signal, onError = report } = options;
+    // A loan must deliver a stop, however many records come before it.
+    const pool = this.#client.join({ topic: this.#topic, concurrency, deadline, turn: limits.MAX_UINT32 });
+    const work = async (loan: Loan) => {
+      const unwatch = signal && onAbort(signal, () => loan.release());
+      try {
+        const transcript = this.#transcript(loan.channel, loan.signal);
+        await new Worker(transcript, loan, { handler, deadline, onError }).run();
+      } finally {
+        unwatch?.();
+      }
+    };
+    await pool.run(work, { signal, onError: (error, loan) => onError(error, loan.channel) });
+  }
+
+  #transcript(conversation: string, signal?: AbortSignal): Transcript<Content> {
+    if (limits.name("a conversation's name", conversation, 1).length > MAX_NAME_BYTES)
+      throw new Refused("BAD_NAME", `a conversation's name may have ${MAX_NAME_BYTES} bytes at most`);
+    return new Transcript(this.#client, this.#topic, conversation, signal);
+  }
+}
+
+function encode(record: ConversationRecord): string {
+  try {
+    return JSON.stringify(record);
+  } catch (cause) {
+    throw new Refused("BAD_REQUEST", "a message's content must be a JSON value", { cause });
+  }
+}
+
+function report(error: unknown, conversation: string): void {
+  console.error("runnel: a turn of the conversation %j failed:", conversation, error);
+}

@@ -1,0 +1,400 @@
+/** Turns against a real cluster, with the workers in this process. `turns-faults.test.ts` has the rest. */
+
+import { deepEqual, equal, match, ok, rejects } from "node:assert/strict";
+import { randomUUID } from "node:crypto";
+import { once } from "node:events";
+import { readFileSync } from "node:fs";
+import { join } from "node:path";
+import { type TestContext, after, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import type { Loan } from "../dist/index.js";
+import { Conversation } from "../dist/turns/browser.js";
+import type { Handler, ServeOptions, Turn, TurnEvent, TurnState } from "../dist/turns/index.js";
+import { Busy, Postpone, Turns, applyEvent, fetchHandler } from "../dist/turns/index.js";
+import { Cluster, PATIENCE_MS, ROOT, until } from "./cluster.js";
+import { Transcript } from "../dist/turns/transcript.js";
+import { Worker } from "../dist/turns/worker.js";
+
+/** With this deadline no keep-alive is sent during a test, and no loan is overrun. */
+const LONG = { deadline: 10 * PATIENCE_MS };
+const cluster = await Cluster.start();
+const client = cluster.client();
+after(async () => {
+  await client.close();
+  await cluster[Symbol.asyncDispose]();
+});
+
+/** A new topic, and a device that watches its conversation "c" from before the first message. */
+async function setUp(t: TestContext) {
+  const topic = `turns-${randomUUID()}`;
+  const turns = await Turns.open<string>(client, { topic });
+  const [end, running] = [new AbortController(), [] as Promise<void>[]];
+  t.after(async () => {
+    end.abort();
+    await Promise.all(running);
+  });
+  const device = { turns: [] as TurnState<string>[], events: [] as TurnEvent<string>[] };
+  async function watch() {
+    for await (const event of turns.watch("c", { signal: end.signal })) {
+      if (event.type === "turn") {
+        const old = device.turns.find(({ id }) => id === event.turn.id);
+        const restarts = event.turn.resumed === "restarted" && !old?.resumed;
+        equal(event.turn.text, restarts ? "" : (old?.text ?? ""), "text has changed with no event");
+      }
+      device.events.push(event);
+      device.turns = applyEvent(device.turns, event);
+    }
+  }
+  running.push(watch());
+  await until(() => device.events.length);
+  deepEqual(device.events[0], { type: "snapshot", turns: [] });
+
+  /** Returns a function that stops the server. */
+  function serve(handler: Handler<string>, options: ServeOptions = {}): () => Promise<void> {
+    const stop = new AbortController();
+    end.signal.addEventListener("abort", () => stop.abort());
+    const serving = turns.serve(handler, { ...options, signal: stop.signal });
+    running.push(serving);
+    return () => (stop.abort(), serving);
+  }
+  async function sees(id: string, fields: Partial<TurnState<string>>): Promise<TurnState<string>> {
+    const fits = (turn: TurnState<string>) =>
+      Object.entries({ id, ...fields }).every(([key, value]) => turn[key as keyof TurnState] === value);
+    await until(() => device.turns.some(fits));
+    return device.turns.find(({ id: other }) => other === id)!;
+  }
+  return { topic, turns, device, serve, sees };
+}
+
+/** Answers with the message. After the message "hang" it falls silent. */
+async function* echo(turn: Turn<string>): AsyncGenerator<string> {
+  yield turn.content;
+  if (turn.content === "hang" && !turn.signal.aborted) await once(turn.signal, "abort");
+}
+
+test("queued turns run one at a time, with their history", async (t) => {
+  const { turns, device, serve, sees } = await setUp(t);
+  let running = 0;
+  async function* answer(turn: Turn<string>) {
+    equal(++running, 1);
+    await sleep(10);
+    yield `${turn.content} after [${turn.history.map(({ id }) => id)}] for ${turn.headers.user}`;
+    running--;
+  }
+  serve(answer);
+  serve(answer);
+  for (const id of "abbca") await turns.send("c", id, { id, headers: { user: "ada" } });
+  await sees("c", { status: "completed" });
+  const texts = device.turns.map(({ text }) => text);
+  deepEqual(texts, ["a after [] for ada", "b after [a] for ada", "c after [a,b] for ada"]);
+  deepEqual(await turns.read("c"), device.turns);
+});
+
+test("a finished answer loads in one piece, and leaves nothing unread", async (t) => {
+  const { topic, turns, serve, sees } = await setUp(t);
+  const pieces = ["line\n", '"é', "\ud83d", "\ude00", "\u2028", ..."0123456789"];
+  serve(async function* (turn) {
+    for (const [index, piece] of pieces.entries()) {
+      yield piece;
+      await sees(turn.id, { text: pieces.slice(0, index + 1).join("") });
+    }
+  });
+  await client.send("c", "This is not a record, and is ignored.", { topic });
+  const done = await sees(await turns.send("c", "?"), { status: "completed", text: pieces.join("") });
+  for await (const event of turns.watch("c")) {
+    deepEqual(event, { type: "snapshot", turns: [done] });
+    break;
+  }
+  await until(async () => (await client.inspect("c", { topic })).groups.get("default")?.unread === 0);
+  equal((await client.read("c", { topic })).end.seq, 4);
+});
+
+test("a slow watcher gets the text before the end", async (t) => {
+  const { turns, serve, sees } = await setUp(t);
+  serve(echo);
+  const steps = [];
+  for await (const event of turns.watch("c")) {
+    if (event.type === "snapshot") await sees(await turns.send("c", "hello"), { status: "completed" });
+    if (event.type === "text") steps.push(event.text);
+    if (event.type === "turn") steps.push(event.turn.status);
+    if (steps.includes("completed")) break;
+  }
+  deepEqual(steps, ["queued", "running", "hello", "completed"]);
+});
+
+test("a stop cancels a silent handler, and keeps its text", async (t) => {
+  const { turns, device, serve, sees } = await setUp(t);
+  const steps: string[] = [];
+  serve(async function* (turn) {
+    steps.push(turn.id);
+    yield* echo(turn);
+    if (!turn.signal.aborted) return;
+    steps.push("cancelled");
+    yield "This comes too late.";
+  }, LONG);
+  for (const [id, content] of Object.entries({ running: "hang", queued: "never", next: "hello" }))
+    await turns.send("c", content, { id });
+  await sees("running", { text: "hang" });
+  await turns.stop("c", "queued");
+  await sees("queued", { status: "stopped" });
+  equal(device.turns[0]?.status, "running");
+  await turns.stop("c");
+  await sees("running", { status: "stopped", text: "hang" });
+  await sees("next", { status: "completed" });
+  deepEqual(steps, ["running", "cancelled", "next"]);
+});
+
+test("a handler that ignores its signal does not block the conversation", async (t) => {
+  const { turns, serve, sees } = await setUp(t);
+  serve(async function* (turn) {
+    yield turn.content;
+    if (turn.content === "hang") await new Promise(() => {});
+  });
+  await sees(await turns.send("c", "hang"), { text: "hang" });
+  await sees(await turns.send("c", "hello", { whenBusy: "interrupt" }), { status: "completed" });
+});
+
+test("a message can interrupt, or be rejected", async (t) => {
+  const { turns, device, serve, sees } = await setUp(t);
+  serve(echo);
+  const sends = [..."01234567"].map((id) => turns.send("c", "hang", { id, whenBusy: "reject" }));
+  const outcomes = await Promise.all(sends.map((send) => send.catch((error) => error)));
+  const [first, ...others] = outcomes.filter((outcome) => !(outcome instanceof Busy));
+  deepEqual(others, []);
+  equal(await turns.send("c", "hang", { id: first, whenBusy: "reject" }), first);
+  await sees(first, { text: "hang" });
+
+  await turns.send("c", "never", { id: "queued" });
+  await turns.send("c", "hang", { id: "urgent", whenBusy: "interrupt" });
+  await sees("urgent", { text: "hang" });
+  // A repeat of the message must not interrupt the turn that it began.
+  await turns.send("c", "hang", { id: "urgent", whenBusy: "interrupt" });
+  await turns.stop("c", "urgent");
+  await sees("urgent", { status: "stopped" });
+  await sees(await turns.send("c", "hello", { whenBusy: "reject" }), { status: "completed" });
+  deepEqual(
+    device.turns.map(({ status, text }) => `${status} ${text}`),
+    ["interrupted hang", "interrupted ", "stopped hang", "completed hello"],
+  );
+});
+
+test("a postponed turn waits without delaying other conversations", async (t) => {
+  const { topic, turns, device, serve, sees } = await setUp(t);
+  const starts: number[] = [];
+  async function* answer(turn: Turn<string>) {
+    starts.push(Date.now());
+    turn.resume();
+    yield `${turn.attempt} `;
+    if (turn.attempt === 1) throw new Postpone(Number(turn.content));
+  }
+  serve(answer, { concurrency: 1 });
+  await turns.send("other", "3600000");
+  await until(
+    async () => (await client.inspect("other", { topic })).groups.get("default")?.paused.suspendedUntilMs,
+  );
+  await sees(await turns.send("c", "500"), { status: "completed", text: "1 2 ", resumed: "continued" });
+  const [due] = device.events.flatMap((event) => (event.type === "turn" && event.turn.until) || []);
+  ok(starts.length === 3 && starts[1]! + 500 <= due! && due! <= starts[2]!, `${starts} and ${due}`);
+
+  await turns.stop("other");
+  const [stopped] = await turns.read("other");
+  deepEqual([stopped?.status, stopped?.text], ["stopped", "1 "]);
+});
+
+test("a failed turn keeps its text, and blocks nothing", async (t) => {
+  const { turns, serve, sees } = await setUp(t);
+  const errors: unknown[] = [];
+  async function* answer(turn: Turn<string>) {
+    yield "begun";
+    if (turn.id === "throws") throw new SyntaxError();
+    if (turn.id === "not text") yield 7 as unknown as string;
+    if (turn.id === "too long") yield "x".repeat(1_000_000);
+  }
+  serve(answer, { onError: (error) => errors.push((error as Error).name) });
+  const bad = ["throws", "not text", "too long"];
+  for (const id of [...bad, "good"]) await turns.send("c", "?", { id });
+  await sees("good", { status: "completed" });
+  for (const id of bad) await sees(id, { status: "failed", text: "begun", attempt: 1 });
+  deepEqual(errors, ["SyntaxError", "TypeError", "RangeError"]);
+});
+
+test("a silent handler keeps its turn beyond the deadline", async (t) => {
+  const { turns, device, serve, sees } = await setUp(t);
+  serve(async function* () {
+    // Heartbeats are 2 s apart, so three of them outlast the deadline of 4 s.
+    const before = device.events.length;
+    await until(() => device.events.slice(before).filter(({ type }) => type === "heartbeat").length >= 3);
+    yield "done";
+  });
+  equal((await sees(await turns.send("c", "?"), { status: "completed" })).attempt, 1);
+});
+
+for (const [resumed, text] of [["continued", "hang on"] as const, ["restarted", " on"] as const]) {
+  test(`a server that stops hands its turn over, and the answer is ${resumed}`, async (t) => {
+    const { turns, serve, sees } = await setUp(t);
+    const stop = serve(echo, LONG);
+    const id = await turns.send("c", "hang");
+    await sees(id, { text: "hang" });
+    serve(async function* (turn) {
+      equal(turn.textSoFar, "hang");
+      if (resumed === "continued") turn.resume();
+      yield " on";
+    });
+    await stop();
+    await sees(id, { status: "completed", text, resumed, attempt: 2 });
+  });
+}
+
+for (const status of ["stopped", "failed"] as const) {
+  test(`a turn without a server is ${status} by a stop or a skip, and is not run again`, async (t) => {
+    const { topic, turns, serve, sees } = await setUp(t);
+    const stop = serve(echo);
+    const id = await turns.send("c", "hang");
+    await sees(id, { text: "hang" });
+    await stop();
+    if (status === "stopped") await turns.stop("c");
+    else {
+      await using operator = await client.attach("c", { topic });
+      await operator.commit(await operator.next());
+    }
+    serve(echo);
+    await sees(id, { status, text: "hang", attempt: 1 });
+  });
+}
+
+for (const frozenBefore of ["its start", "a word", "its end"]) {
+  test(`a worker that is frozen before ${frozenBefore} changes nothing when it wakes`, async (t) => {
+    const { topic, turns, device, serve, sees } = await setUp(t);
+    let [isFrozen, hasWoken, mayFinish] = [false, false, false];
+    async function freeze(point: string) {
+      if (point !== frozenBefore) return;
+      isFrozen = true;
+      await until(() => hasWoken);
+    }
+    async function* old() {
+      await freeze("a word");
+      yield "old ";
+    }
+    const id = await turns.send("c", "?");
+    const pool = client.join({ topic });
+    const lent = (await pool.loans().next()).value!;
+    pool.close();
+    lent.release();
+    // The loan has ended, and the frozen worker has not heard of that.
+    const { channel, token, committed } = lent;
+    const { signal } = new AbortController();
+    const loan = { channel, token, committed, signal, async *[Symbol.asyncIterator]() {} } as unknown as Loan;
+    await using frozen = cluster.client();
+    const append = frozen.append.bind(frozen);
+    frozen.append = async (channel, body, options) => {
+      if (String(body).includes('"type":"end"')) await freeze("its end");
+      return append(channel, body, options);
+    };
+    const settings = { ...LONG, handler: old, onError: console.error };
+    const worker = new Worker(new Transcript(frozen, topic, "c"), loan, settings);
+    const late = freeze("its start").then(() => worker.run());
+    await until(() => isFrozen);
+
+    serve(async function* (turn) {
+      turn.resume();
+      yield "new ";
+      await until(() => mayFinish);
+      yield "end";
+    });
+    const kept = frozenBefore === "its end" ? "old " : "";
+    const { attempt } = await sees(id, { text: `${kept}new ` });
+    const lastOutput = async () => (await client.inspect(`c/${token}`, { topic: `${topic}.output` })).last;
+    const written = await lastOutput();
+    hasWoken = true;
+    await late;
+    deepEqual(await lastOutput(), written);
+    mayFinish = true;
+    await sees(id, { status: "completed", text: `${kept}new end`, attempt });
+    deepEqual(await turns.read("c"), device.turns);
+  });
+}
+
+test("a turn that is stopped just before its start is recorded never runs", async (t) => {
+  const { turns, device, serve, sees } = await setUp(t);
+  for (const id of ["first", "second"]) await turns.send("c", "hello", { id });
+  const append = client.append.bind(client);
+  t.mock.method(client, "append", async (...call: Parameters<typeof append>) => {
+    if (/"type":"start","id":"first"/.test(String(call[1]))) await turns.stop("c", "first");
+    return append(...call);
+  });
+  const answered: string[] = [];
+  serve((turn) => (answered.push(turn.id), echo(turn)));
+  await sees("second", { status: "completed" });
+  deepEqual([answered, device.turns[0]?.status], [["second"], "stopped"]);
+});
+
+test("a watcher outlasts a deletion", async (t) => {
+  const { topic, turns, device, serve, sees } = await setUp(t);
+  serve(echo);
+  await sees(await turns.send("c", "hang"), { text: "hang" });
+  await client.delete("c", { topic, force: true });
+  await until(() => !device.turns.length);
+  await sees(await turns.send("c", "again"), { status: "completed", text: "again" });
+  equal(device.turns.length, 1);
+});
+
+test("a topic that would trim transcripts is refused", async () => {
+  await rejects(Turns.open(client, { topic: "default" }), /set its history to never/);
+});
+
+test("the Fetch-style routes, and the browser's reader", async (t) => {
+  const { turns, serve } = await setUp(t);
+  serve(async function* (turn) {
+    yield `é${JSON.stringify(turn.headers)}`;
+    await once(turn.signal, "abort");
+  });
+  const authorize = (_: Request, conversation: string) => conversation.startsWith("ada/");
+  const handle = fetchHandler(turns, { prefix: "/chat", whenBusy: "reject", authorize });
+  let hasLostAnAnswer = false;
+  async function unreliableFetch(url: string, init: RequestInit): Promise<Response> {
+    const headers = { ...init.headers, traceparent: "00-1", cookie: "secret" };
+    const response = await handle(new Request(`http://app${url}`, { ...init, headers }));
+    if (init.method === "POST" && !hasLostAnAnswer) {
+      hasLostAnAnswer = true;
+      throw new TypeError("the connection has broken");
+    }
+    const byteByByte = new TransformStream<Uint8Array, Uint8Array>({
+      transform: (chunk, stream) => chunk.forEach((byte) => stream.enqueue(Uint8Array.of(byte))),
+    });
+    return new Response(response.body?.pipeThrough(byteByByte, { signal: init.signal! }), response);
+  }
+  const chat = new Conversation("/chat/ada%2F1", () => {}, { fetch: unreliableFetch });
+  t.after(() => chat.close());
+  await chat.send("?");
+  await until(() => chat.current?.text === 'é{"traceparent":"00-1"}');
+  await rejects(chat.send("?"), { status: 409 });
+  await chat.stop();
+  await until(() => chat.turns[0]?.status === "stopped");
+  deepEqual(await turns.read("ada/1"), chat.turns);
+
+  const refusal = new Promise((_, onError) => {
+    new Conversation("/chat/bo%2F1", () => {}, { fetch: unreliableFetch, onError });
+  });
+  await rejects(refusal, { status: 403, isFinal: true });
+  async function post(path: string, value: unknown, type = "application/json"): Promise<number> {
+    const init = { method: "POST", headers: { "Content-Type": type }, body: JSON.stringify(value) };
+    return (await handle(new Request(`http://app/chat/${path}`, init))).status;
+  }
+  equal(await post("ada/2/messages", { content: "?" }, "text/plain"), 415);
+  equal(await post("ada/2/messages", { content: "x".repeat(1 << 20) }), 413);
+  for (const body of [[1], { id: "a" }, { id: 7, content: "?" }])
+    equal(await post("ada/2/messages", body), 400);
+  for (const name of ["x".repeat(230), "%ff"])
+    equal(await post(`ada/${name}/messages`, { content: "?" }), 400);
+  deepEqual([await post("ada/2/events", {}), await post("ada/2/other", {})], [405, 404]);
+  match(await (await handle(new Request("http://app/chat/browser.js"))).text(), /export class Conversation/);
+});
+
+test("the Python client has the current copy of the browser's reader", () => {
+  const [compiled, copy] = ["typescript/dist", "python/src/runnel"].map(
+    (it) => `clients/${it}/turns/browser.js`,
+  );
+  const isCurrent = readFileSync(join(ROOT, compiled!)).equals(readFileSync(join(ROOT, copy!)));
+  ok(isCurrent, `run: cp ${compiled} ${copy}`);
+});
