@@ -114,6 +114,7 @@ When you add an entry, add one line for it under its subject.
 - [094](094-a-client-follows-the-members.md) How a client finds the cluster after the nodes that it knew have been replaced.
 - [110](110-commits-that-do-not-linger.md) The Python client sends each commit at once, and reads into one buffer.
 - [111](111-continuing-an-answer-exactly-once.md) How the chat example continues an answer exactly once when another server takes over.
+- [262](262-turns.md) Turns: a conversation is a short log, and each attempt's tokens go to a channel that the next worker closes. It replaces 111.
 - [113](113-the-typescript-clients-cost.md) Where the TypeScript client's CPU time goes.
 - [114](114-a-message-between-promises.md) The TypeScript client withholds a message if the hold is suspended while the message passes between promises.
 - [158](158-the-end-of-a-channel-in-the-clients.md) How the three clients tell an application that a closed channel has ended.
