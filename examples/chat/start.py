@@ -6,7 +6,6 @@ A process that is killed, by a button or by hand, is started again shortly. All 
 import argparse
 import asyncio
 import contextlib
-import math
 import os
 import signal
 import socket
@@ -16,16 +15,16 @@ import tempfile
 from pathlib import Path
 
 import aiohttp
-from agent import TOPIC
 from aiohttp import web
 from aiohttp.typedefs import Handler
 from balancer import Balancer
 
 import runnel
+from runnel.turns.fastapi import BROWSER_JS
 
 HERE = Path(__file__).parent
-# How long a process stays killed or frozen.
-OUTAGE_SECONDS = 4.0
+# How long a process stays killed or frozen. A frozen agent server loses its turn after four seconds.
+OUTAGE_SECONDS = 6.0
 
 
 class Process:
@@ -73,12 +72,17 @@ def front(processes: dict[str, Process], client: runnel.Client, balancer: Balanc
     async def page(_: web.Request) -> web.FileResponse:
         return web.FileResponse(HERE / "page/index.html")
 
+    async def browser_js(_: web.Request) -> web.FileResponse:
+        """The agent servers have this too, but the page should load even while both of them are down."""
+        return web.FileResponse(BROWSER_JS)
+
     async def status(request: web.Request) -> web.Response:
-        leader = None
+        leader = holder = None
         with contextlib.suppress(runnel.Error):
-            channel = await client.inspect(request.query["conversation"], topic=TOPIC, timeout=0.25)
-            leader = f"broker-{channel.location.leader}"
-        return web.json_response({"leader": leader, "states": {p.name: p.state for p in processes.values()}})
+            channel = await client.inspect(request.query["conversation"], topic="turns", timeout=0.25)
+            leader, holder = f"broker-{channel.location.leader}", channel.groups["default"].holder
+        states = {process.name: process.state for process in processes.values()}
+        return web.json_response({"leader": leader, "holder": holder, "states": states})
 
     async def harm(request: web.Request) -> web.Response:
         process = processes[request.match_info["name"]]
@@ -91,7 +95,8 @@ def front(processes: dict[str, Process], client: runnel.Client, balancer: Balanc
     app = web.Application(middlewares=[own_page_only])
     app.router.add_get("/", page)
     app.router.add_static("/page", HERE / "page")
-    app.router.add_get("/conversation", balancer.handle)
+    app.router.add_get("/chat/browser.js", browser_js)
+    app.router.add_route("*", "/chat/{rest:.*}", balancer.handle)
     app.router.add_get("/status", status)
     app.router.add_post("/{harm:kill|freeze}/{name}", harm)
     return app
@@ -119,10 +124,10 @@ async def main(port: int, folder: Path) -> None:
             stack.callback(processes[name].kill)
         client = await runnel.Client(timeout=60)
         stack.callback(client.abort)
-        # A conversation is kept whole until it has been idle for an hour.
-        await client.admin.create_topic(TOPIC, history=math.inf)
 
-        http = await stack.enter_async_context(aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)))
+        # Streams of events stay open, so there is no limit on their number or their duration.
+        http = aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0), timeout=aiohttp.ClientTimeout())
+        await stack.enter_async_context(http)
         runner = web.AppRunner(front(processes, client, Balancer(http, agents)), shutdown_timeout=0.1)
         await runner.setup()
         stack.push_async_callback(runner.cleanup)

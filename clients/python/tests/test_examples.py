@@ -48,17 +48,25 @@ async def page() -> AsyncIterator[Page]:
     with running_chat() as address:
         async with async_playwright() as playwright:
             browser = await playwright.chromium.launch(executable_path=chromium, args=QUIET)
-            page = await browser.new_page()
+            context = await browser.new_context()
+            page = await context.new_page()
             errors: list[Exception] = []
-            page.on("pageerror", lambda error: errors.append(error))
+            context.on("weberror", lambda error: errors.append(error.error))
             await page.goto(address)
             yield page
             await browser.close()
             assert not errors
 
 
+async def ask(page: Page, question: str) -> None:
+    await page.get_by_label("Your message").fill(question)
+    await page.get_by_role("button", name="Send").click()
+
+
 async def test_the_chat_goes_on_with_nothing_missing_or_doubled(page: Page) -> None:
     await expect(page.get_by_text("Stand-in model: it recites")).to_be_visible()
+    other = await page.context.new_page()
+    await other.goto(page.url)
     harms = {
         "Reload the page": None,
         "Kill the agent server": "#agents .active [value=kill]",
@@ -68,10 +76,11 @@ async def test_the_chat_goes_on_with_nothing_missing_or_doubled(page: Page) -> N
     expected = [ANSWERS[turn % len(ANSWERS)] for turn in range(len(harms))]
     for turn, (question, button) in enumerate(harms.items()):
         await expect(page.locator("li[data-state=up]")).to_have_count(5)
-        await expect(page.locator("li.active")).to_have_count(2)
-        await page.get_by_label("Your message").fill(question)
-        await page.get_by_role("button", name="Send").click()
-        answer = page.locator(".answer").nth(turn)
+        # Between turns no agent server is active, so the one that is active next is the one that answers.
+        await expect(page.locator("li.active")).to_have_count(1)
+        await ask(page, question)
+        row = page.locator("article").nth(turn)
+        answer = row.locator(".answer")
         await expect(answer).to_have_text(re.compile(r"(\S+ ){3}"))
         if button is None:
             await page.reload()
@@ -80,35 +89,25 @@ async def test_the_chat_goes_on_with_nothing_missing_or_doubled(page: Page) -> N
                 await page.click(button)
         assert await answer.text_content() != expected[turn], "the harm came too late to prove anything"
 
-        await expect(answer).to_have_class("answer done")
+        await expect(row).to_have_attribute("data-status", "completed")
         assert await answer.text_content() == expected[turn]
-        if "broker" not in question:
-            assert await answer.locator("span").count() >= 2, "no other hold took over"
+        if "agent" in question:
+            assert await row.locator(".note").text_content() == "completed, continued by another server"
 
     # Once as it was streamed, and once as the channel has it, with whatever the frozen server added.
-    for _ in range(2):
-        await expect(page.locator(".answer.done")).to_have_count(len(harms))
-        assert await page.locator(".answer").all_text_contents() == expected
-        assert await page.locator(".question").all_text_contents() == list(harms)
-        await page.reload()
+    for device, _ in itertools.product([page, other], range(2)):
+        await expect(device.locator("[data-status=completed]")).to_have_count(len(harms))
+        assert await device.locator(".answer").all_text_contents() == expected
+        assert await device.locator(".question").all_text_contents() == list(harms)
+        await device.reload()
 
-
-def test_a_displaced_agent_adds_nothing_to_the_transcript() -> None:
-    transcript = runpy.run_path(str(CHAT / "transcript.py"))["Transcript"]()
-    question = {"kind": "question", "id": "q", "text": "?"}
-    events = [
-        {"kind": "takeover", "token": 1},
-        question,
-        {"kind": "word", "id": "q", "token": 1, "text": "one"},
-        {"kind": "takeover", "token": 3},
-        {"kind": "word", "id": "q", "token": 1, "text": "late"},
-        {"kind": "takeover", "token": 2},
-        {"kind": "end", "id": "q", "token": 2},
-        question,
-        {"kind": "word", "id": "q", "token": 3, "text": "two"},
-    ]
-    assert [transcript.add(event) for event in events] == [True] * 4 + [False] * 4 + [True]
-    assert [turn.words for turn in transcript.unanswered()] == [["one", "two"]]
+    await ask(page, "Hit the rate limit, and be stopped from the other device")
+    await expect(other.locator(".answer").nth(len(harms))).to_have_text(re.compile(r"(\S+ ){3}"))
+    await other.get_by_role("button", name="Stop").click()
+    stopped = [await each.locator("[data-status=stopped] .answer").text_content() for each in (page, other)]
+    assert (
+        stopped[0] and stopped[0] == stopped[1] and ANSWERS[len(harms) % len(ANSWERS)].startswith(stopped[0])
+    )
 
 
 def test_the_pool_keeps_each_user_to_the_rate_limit(cluster: Cluster) -> None:
