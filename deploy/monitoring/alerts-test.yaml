@@ -1,17 +1,31 @@
 # For `promtool test rules`. Each case has a time at which its rule must be quiet, and one at which it must fire.
 rule_files: [alerts.yaml]
 tests:
-  - name: an election is no outage, but its absence is
+  - name: an election is no outage, but a shard that stays stopped is, even if the cause changes
     interval: 1m
     input_series:
-      - { series: 'runnel_leaderless_replicas{instance="a"}', values: 0 4 0 0 2 2 2 }
+      - { series: 'runnel_stopped_shards{job="runnel",instance="a",cause="unknown"}', values: 0 4 0 0 2 0 0 }
+      - { series: 'runnel_stopped_shards{job="runnel",instance="a",cause="down"}', values: 0 0 0 0 0 2 2 }
     alert_rule_test:
-      - { alertname: RunnelShardWithoutLeader, eval_time: 1m }
-      - alertname: RunnelShardWithoutLeader
+      - { alertname: RunnelShardsStopped, eval_time: 1m }
+      - alertname: RunnelShardsStopped
         eval_time: 5m
         exp_alerts:
-          - exp_labels: { severity: critical, instance: a }
-            exp_annotations: { summary: "a knows no leader for 2 of its shards" }
+          - exp_labels: { severity: critical, instance: a, job: runnel }
+            exp_annotations: { summary: "a finds that 2 shards take no sends or cannot deliver. Run `runnel cluster status`" }
+
+  - name: a node may take a moment to join, and asks one member after another
+    interval: 1m
+    input_series:
+      - { series: 'runnel_waiting_joiners{job="runnel",instance="a"}', values: 0 1 0 0 1 0 }
+      - { series: 'runnel_waiting_joiners{job="runnel",instance="b"}', values: 0 0 0 0 0 1 }
+    alert_rule_test:
+      - { alertname: RunnelNodeCannotJoin, eval_time: 1m }
+      - alertname: RunnelNodeCannotJoin
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: { severity: warning, job: runnel }
+            exp_annotations: { summary: "A node is waiting to join. Run `runnel cluster status`" }
 
   - name: a restart is no loss, and other jobs are not ours
     interval: 1m

@@ -3,12 +3,20 @@
 groups:
   - name: runnel
     rules:
-      - alert: RunnelShardWithoutLeader
-        expr: runnel_leaderless_replicas > 0
-        for: 1m
+      # The sum keeps the alert pending while the cause changes.
+      - alert: RunnelShardsStopped
+        expr: sum by (job, instance) (runnel_stopped_shards) > 0
+        for: 15s
         labels: { severity: critical }
         annotations:
-          summary: "{{ $labels.instance }} knows no leader for {{ $value }} of its shards"
+          summary: "{{ $labels.instance }} finds that {{ $value }} shards take no sends or cannot deliver. Run `runnel cluster status`"
+
+      - alert: RunnelNodeCannotJoin
+        expr: max by (job) (runnel_waiting_joiners) > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "A node is waiting to join. Run `runnel cluster status`"
 
       - alert: RunnelNodeDown
         expr: up{job="runnel"} == 0

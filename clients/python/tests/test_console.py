@@ -145,7 +145,7 @@ async def test_it_tells_of_lost_nodes_and_of_losing_its_own(page: Page) -> None:
         await expect(page).to_have_title("Healthy · Runnel")
         os.kill(nodes[2].pid, signal.SIGKILL)
         await expect(page).to_have_title("Degraded · Runnel")
-        await expect(page.get_by_text("Node 3: unreachable.")).to_be_visible()
+        await expect(page.get_by_text("Node 3 is down.")).to_be_visible()
         os.kill(nodes[1].pid, signal.SIGKILL)
         await expect(page).to_have_title(re.compile("shards down"))
         os.kill(nodes[0].pid, signal.SIGKILL)

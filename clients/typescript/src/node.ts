@@ -20,7 +20,7 @@ type NodeOptions = CallOptions & TlsOptions & TokenOptions;
 
 /** Asks the node at `address` for its state, its replicas and its counters. */
 export function nodeStatus(address: string, options: NodeOptions = {}): Promise<NodeStatus> {
-  return ask(address, { $case: "status", value: {} }, options);
+  return ask(address, { $case: "status", value: { probe: false } }, options);
 }
 
 /**

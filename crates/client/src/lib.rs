@@ -45,6 +45,7 @@
 #![deny(missing_docs)]
 
 mod channel;
+pub mod diagnosis;
 mod message;
 mod outcome;
 mod pool;
@@ -73,5 +74,6 @@ pub use outcome::{Failure, Outcome, Reply};
 pub use pool::{Lent, Pool};
 pub use protocol::Location;
 pub use runtime::{
-    Builder, Client, Event, Hold, Holder, Inbox, Lease, Listing, Loan, Pending, Worker, node_status, vouch,
+    Builder, Client, Event, Hold, Holder, Inbox, Lease, Listing, Loan, Pending, Report, Survey, Worker,
+    node_status, vouch,
 };

@@ -39,6 +39,8 @@ pub const SILENCE: Duration = millis(800);
 pub const QUORUM_LOST: Duration = millis(1_000);
 /// A node stops confirming writes when it has one this old that too few witnesses have recorded.
 pub const UNWITNESSED: Duration = millis(900);
+/// Status reports a step of a message's path as stalled once it has taken this long. That is longer than a failover.
+pub const STALL: Duration = millis(3_000);
 /// A connection that has been silent this long is closed.
 pub const CLIENT_SILENCE: Duration = millis(60_000);
 

@@ -8,11 +8,17 @@ import { plot } from "./plot.js";
 const TONES = ["bad", "warn", "calm", "good"];
 const SHARD_STATES = {
   leaderless: ["bad", "No leader"],
+  not_committing: ["bad", "Not committing"],
+  full: ["bad", "Refusing sends"],
+  not_delivering: ["bad", "Not delivering"],
+  overloaded: ["warn", "Overloaded"],
+  unseen: ["warn", "Not checked"],
+  unproven: ["warn", "Being checked"],
   degraded: ["warn", "Short of a replica"],
   moving: ["calm", "Moving"],
   whole: ["good", "Whole"],
 };
-const NAMED_NODES = 4;
+const LISTED_PROBLEMS = 8;
 const LISTED_SHARDS = 50;
 /** With more shards than this, their cells are too small for numbers. */
 const NUMBERED_SHARDS = 64;
@@ -21,7 +27,7 @@ const FEW_NODES = 12;
 
 function nodeState(node) {
   if (node.state === "unreachable") return ["bad", node.dead ? "Dead" : "Unreachable"];
-  if (node.refuses_sends) return ["bad", "Disk full"];
+  if (node.disk_full) return ["bad", "Disk full"];
   if (node.lacks_witnesses) return ["bad", "Short of witnesses"];
   if (node.state === "waiting") return ["warn", "Waiting"];
   if (node.state === "catching_up") return ["warn", "Catching up"];
@@ -31,26 +37,23 @@ function nodeState(node) {
 const shardState = (shard) => SHARD_STATES[shard.state];
 const shardName = (shard) => (shard.id ? `Shard ${shard.id}` : "Control group");
 const worstFirst = (things, state) => [...things].sort((a, b) => TONES.indexOf(state(a)[0]) - TONES.indexOf(state(b)[0]));
-const unwell = (nodes) => worstFirst(nodes, nodeState).filter((node) => ["bad", "warn"].includes(nodeState(node)[0]));
-const having = (shards, state) => shards.filter((shard) => shard.id && shard.state === state).length;
+const countShards = (shards, isCounted) => shards.filter((shard) => shard.id && isCounted(shard)).length;
 
-export function verdict({ nodes, shards }) {
-  const leaderless = having(shards, "leaderless");
-  if (leaderless) return ["bad", `${plural(leaderless, "shard")} down`];
-  if (nodes.some((node) => node.refuses_sends)) return ["bad", "Disk full"];
-  const isWhole = !unwell(nodes).length && shards.every((shard) => ["whole", "moving"].includes(shard.state));
-  return isWhole ? ["good", "Healthy"] : ["warn", "Degraded"];
+export function verdict({ healthy, shards }) {
+  const stopped = countShards(shards, (shard) => shardState(shard)[0] === "bad");
+  if (stopped) return ["bad", `${plural(stopped, "shard")} down`];
+  return healthy ? ["good", "Healthy"] : ["warn", "Degraded"];
 }
 
 function troubles(picture) {
-  const { shards } = picture;
-  const [leaderless, degraded, nodes] = [having(shards, "leaderless"), having(shards, "degraded"), unwell(picture.nodes)];
+  const { problems, shards } = picture;
+  const degraded = countShards(shards, (shard) => shard.state === "degraded");
+  const uncounted = countShards(shards, (shard) => ["leaderless", "unseen"].includes(shard.state));
   const lines = [
-    leaderless && [`No leader for ${leaderless} of ${plural(shards.length - 1, "shard")}.`, "Their channels take no sends, and are missing from the counts below."],
-    shards[0].state === "leaderless" && ["The control group has no leader.", "No topic or member can change, and nothing is healed."],
-    ...nodes.slice(0, NAMED_NODES).map((node) => [`Node ${node.id}: ${nodeState(node)[1].toLowerCase()}.`, node.detail]),
-    nodes.length > NAMED_NODES && [`${plural(nodes.length - NAMED_NODES, "more node")} in trouble.`, ""],
+    ...problems.slice(0, LISTED_PROBLEMS).map(({ summary, remedies }) => [summary, remedies.join(" ")]),
+    problems.length > LISTED_PROBLEMS && [`${plural(problems.length - LISTED_PROBLEMS, "more problem")}.`, "`runnel cluster status` lists them all."],
     degraded && [`${plural(degraded, "shard")} short of a replica.`, "They serve, but may not survive another failure."],
+    uncounted && ["", `The counts below leave out the channels of ${plural(uncounted, "shard")}.`],
   ].filter(Boolean);
   const paragraphs = lines.map(([what, more]) => h("p", h("b", what), " ", h("span.muted", more)));
   return h(`.card.troubles.${verdict(picture)[0]}`, { hidden: !lines.length && "" }, paragraphs);

@@ -14,7 +14,8 @@ use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;
-use runnel_client::{NodeStatus, ReplicaRole, ReplicaStatus};
+use runnel_client::diagnosis::{Cause, Diagnosis};
+use runnel_client::{Cluster, NodeStatus, ReplicaRole, ReplicaStatus};
 use runnel_proto::timing::BOUNDS;
 use runnel_proto::wire::{Timing, TopicCensus};
 
@@ -99,6 +100,7 @@ const CENSUS: &[(&str, Figure, &str)] = &[
 struct Scrape {
     state: &'static str,
     status: Option<Arc<NodeStatus>>,
+    cluster: Arc<Cluster>,
     /// Its size, and what is free.
     disk: Option<(f64, f64)>,
     stream_requests: BTreeMap<u16, u64>,
@@ -110,12 +112,16 @@ pub async fn scrape(
     Extension(tally): Extension<Tally>,
     Extension(roster): Extension<Arc<Roster>>,
 ) -> impl IntoResponse {
+    // The next scrape shows an idle shard whose probe has stalled.
+    config.vitals.probe_shards();
     let (state, status) = probes::look(&config.vitals).await;
+    let cluster = config.vitals.cluster();
     let disk = tokio::task::spawn_blocking(move || disk(&config.data)).await.ok().flatten();
     let (mut registry, mut page) = (Registry::default(), String::new());
     registry.register_collector(Box::new(Scrape {
         state,
         status,
+        cluster,
         disk,
         stream_requests: tally.by_status(),
         http: roster.figures(),
@@ -154,7 +160,9 @@ impl Collector for Scrape {
             page.gauge("disk_free_bytes", "What is free of it.", free)?;
         }
         page.stream_requests(&self.stream_requests)?;
-        self.status.as_ref().map_or(Ok(()), |status| page.status(status))
+        let Some(status) = &self.status else { return Ok(()) };
+        page.status(status)?;
+        page.diagnosis(&Diagnosis::from_one_node(&self.cluster, status))
     }
 }
 
@@ -185,6 +193,20 @@ impl Page<'_> {
         let backlog = "The age of a message that is pushed after waiting.";
         self.histogram("backlog_delivery", backlog, timings.backlog_delivery)?;
         self.histogram("sync", "Writing and syncing one batch of the log.", timings.sync)
+    }
+
+    fn diagnosis(&mut self, diagnosis: &Diagnosis) -> fmt::Result {
+        // The series for no known cause is always there, so that a healthy node shows a zero.
+        let mut stopped = BTreeMap::from([(Cause::Unknown.name(), 0.0)]);
+        for problem in &diagnosis.problems {
+            if let Some((_, shards)) = problem.shards.as_ref().filter(|(state, _)| state.is_stopped()) {
+                *stopped.entry(problem.main_cause().name()).or_default() += shards.len() as f64;
+            }
+        }
+        let help = "Shards that accept no sends or cannot deliver, as far as this node can tell.";
+        self.gauges("stopped_shards", help, "cause", stopped)?;
+        let joiners = diagnosis.problems.iter().filter(|problem| problem.main_cause() == Cause::Joining);
+        self.gauge("waiting_joiners", "Nodes that ask this one to let them join.", joiners.count() as f64)
     }
 
     fn stream_requests(&mut self, by_status: &BTreeMap<u16, u64>) -> fmt::Result {

@@ -51,7 +51,9 @@ pub async fn health(State(config): State<Arc<Config>>) -> (StatusCode, &'static 
     }
 }
 
+/// Speaks only for this node, so that a shard which is stuck cannot take every node out of a load balancer.
 pub async fn readiness(State(config): State<Arc<Config>>) -> (StatusCode, String) {
-    let (state, _) = look(&config.vitals).await;
-    (if state == "serving" { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE }, format!("{state}\n"))
+    let (state, status) = look(&config.vitals).await;
+    let is_ready = state != "stopping" && status.is_some_and(|status| status.is_ready);
+    (if is_ready { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE }, format!("{state}\n"))
 }

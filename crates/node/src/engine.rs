@@ -157,7 +157,7 @@ impl Engine<'_> {
                 housekeeping_due = now + HOUSEKEEPING;
                 membership.keep(&mut self.broker, self.network.has_links(), now)?;
                 self.keep_house()?;
-                vitals.beat(now, stop.load(Ordering::Relaxed), || self.broker.status());
+                vitals.beat(now, stop.load(Ordering::Relaxed), &mut self.broker);
             }
             self.disk.log().append(|buffer| {
                 self.broker.flush(buffer);

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use runnel_proto::wire::NodeStatus;
+use runnel_core::Broker;
+use runnel_proto::wire::{Cluster, NodeStatus};
 
 use crate::Sockets;
 
@@ -30,7 +31,9 @@ struct Signs {
     phase: Phase,
     turned_at: Option<Instant>,
     is_wanted: bool,
+    is_probe_wanted: bool,
     status: Option<(Instant, Arc<NodeStatus>)>,
+    cluster: Arc<Cluster>,
 }
 
 impl Vitals {
@@ -52,6 +55,16 @@ impl Vitals {
         status.map(|(_, status)| status)
     }
 
+    /// The cluster's description, as of the last status.
+    pub fn cluster(&self) -> Arc<Cluster> {
+        self.0.lock().cluster.clone()
+    }
+
+    /// Has the node's idle shards show that they still work. A later status has the result.
+    pub fn probe_shards(&self) {
+        self.0.lock().is_probe_wanted = true;
+    }
+
     /// What its open files are used for.
     pub fn sockets(&self) -> Arc<Sockets> {
         self.1.clone()
@@ -61,12 +74,18 @@ impl Vitals {
         *self.0.lock() = Signs::default();
     }
 
-    pub(crate) fn beat(&self, now: Instant, is_stopping: bool, status: impl FnOnce() -> NodeStatus) {
+    pub(crate) fn beat(&self, now: Instant, is_stopping: bool, broker: &mut Broker) {
         let mut signs = self.0.lock();
         signs.phase = if is_stopping { Phase::Stopping } else { Phase::Running };
         signs.turned_at = Some(now);
+        if std::mem::take(&mut signs.is_probe_wanted) {
+            broker.probe_shards();
+        }
         if std::mem::take(&mut signs.is_wanted) {
-            signs.status = Some((now, Arc::new(status())));
+            signs.status = Some((now, Arc::new(broker.status())));
+            if signs.cluster.version != broker.cluster().version {
+                signs.cluster = Arc::new(broker.cluster().clone());
+            }
         }
     }
 }

@@ -80,12 +80,17 @@ impl Shard {
 impl NodeStatus {
     /// Whether the node confirms no writes, because too few of its disk witnesses record them.
     pub fn lacks_witnesses(&self) -> bool {
-        self.counters.get("lacking_witnesses").is_some_and(|&count| count > 0)
+        self.shows("lacking_witnesses")
+    }
+
+    /// Whether one of the node's counters is above zero.
+    pub fn shows(&self, counter: &str) -> bool {
+        self.counters.get(counter).is_some_and(|&count| count > 0)
     }
 
     /// Whether the node has excused half of its disk witnesses, and so depends on the other half.
     pub fn has_excused_witnesses(&self) -> bool {
-        self.counters.get("excused_witnesses").is_some_and(|&count| count > 0)
+        self.shows("excused_witnesses")
     }
 }
 

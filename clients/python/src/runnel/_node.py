@@ -26,7 +26,7 @@ async def node_status(
     token: TokenOption = None,
 ) -> pb.NodeStatus:
     """Asks the node at `address` for its state, its replicas and its counters."""
-    return await _Question(Dialer(tls=Tls.of(tls, tls_name)), pb.Request(status=pb.Empty())).ask(
+    return await _Question(Dialer(tls=Tls.of(tls, tls_name)), pb.Request(status=pb.StatusRequest())).ask(
         address, timeout, token
     )
 

@@ -371,7 +371,7 @@ export interface Request {
     | { $case: "open"; value: Open }
     | { $case: "hello"; value: Hello }
     | { $case: "ping"; value: Empty }
-    | { $case: "status"; value: Empty }
+    | { $case: "status"; value: StatusRequest }
     | { $case: "vouch"; value: Empty }
     | { $case: "cluster"; value: Empty }
     | { $case: "salvage"; value: Salvage }
@@ -868,6 +868,10 @@ export interface Listing {
   next: Uint8Array;
 }
 
+export interface StatusRequest {
+  probe: boolean;
+}
+
 export interface NodeStatus {
   node: number;
   state: NodeStatus_State;
@@ -879,6 +883,9 @@ export interface NodeStatus {
   topics: TopicCensus[];
   timings: Timings | undefined;
   hasNothingPlanned: boolean;
+  peers: PeerStatus[];
+  joiners: Joiner[];
+  isReady: boolean;
 }
 
 export const NodeStatus_State = { SERVING: "SERVING", WAITING: "WAITING", CATCHING_UP: "CATCHING_UP" } as const;
@@ -925,6 +932,18 @@ export interface NodeStatus_CountersEntry {
   value: bigint;
 }
 
+export interface PeerStatus {
+  node: number;
+  isHeard: boolean;
+  isWaiting: boolean;
+  roundTrip: number;
+}
+
+export interface Joiner {
+  address: string;
+  remedy: string;
+}
+
 export interface TopicCensus {
   topic: string;
   channels: bigint;
@@ -966,6 +985,8 @@ export interface ReplicaStatus {
   lags: Lag[];
   coming: number[];
   going: number[];
+  service: ReplicaStatus_Service;
+  lacksRoom: boolean;
 }
 
 export const ReplicaStatus_Role = {
@@ -1013,6 +1034,98 @@ export function replicaStatus_RoleToNumber(object: ReplicaStatus_Role): number {
       return 2;
     case ReplicaStatus_Role.LEARNER:
       return 3;
+    default:
+      return 0;
+  }
+}
+
+export const ReplicaStatus_Service = {
+  UNREPORTED: "UNREPORTED",
+  SERVING: "SERVING",
+  UNPROVEN: "UNPROVEN",
+  NOT_COMMITTING: "NOT_COMMITTING",
+  NOT_APPLYING: "NOT_APPLYING",
+  NO_LEASE: "NO_LEASE",
+  NOT_READING: "NOT_READING",
+  NO_CLOCK: "NO_CLOCK",
+  NO_ROOM: "NO_ROOM",
+  SHEDDING: "SHEDDING",
+} as const;
+
+export type ReplicaStatus_Service = typeof ReplicaStatus_Service[keyof typeof ReplicaStatus_Service];
+
+export namespace ReplicaStatus_Service {
+  export type UNREPORTED = typeof ReplicaStatus_Service.UNREPORTED;
+  export type SERVING = typeof ReplicaStatus_Service.SERVING;
+  export type UNPROVEN = typeof ReplicaStatus_Service.UNPROVEN;
+  export type NOT_COMMITTING = typeof ReplicaStatus_Service.NOT_COMMITTING;
+  export type NOT_APPLYING = typeof ReplicaStatus_Service.NOT_APPLYING;
+  export type NO_LEASE = typeof ReplicaStatus_Service.NO_LEASE;
+  export type NOT_READING = typeof ReplicaStatus_Service.NOT_READING;
+  export type NO_CLOCK = typeof ReplicaStatus_Service.NO_CLOCK;
+  export type NO_ROOM = typeof ReplicaStatus_Service.NO_ROOM;
+  export type SHEDDING = typeof ReplicaStatus_Service.SHEDDING;
+}
+
+export function replicaStatus_ServiceFromJSON(object: any): ReplicaStatus_Service {
+  switch (object) {
+    case 0:
+    case "UNREPORTED":
+      return ReplicaStatus_Service.UNREPORTED;
+    case 1:
+    case "SERVING":
+      return ReplicaStatus_Service.SERVING;
+    case 2:
+    case "UNPROVEN":
+      return ReplicaStatus_Service.UNPROVEN;
+    case 3:
+    case "NOT_COMMITTING":
+      return ReplicaStatus_Service.NOT_COMMITTING;
+    case 4:
+    case "NOT_APPLYING":
+      return ReplicaStatus_Service.NOT_APPLYING;
+    case 5:
+    case "NO_LEASE":
+      return ReplicaStatus_Service.NO_LEASE;
+    case 6:
+    case "NOT_READING":
+      return ReplicaStatus_Service.NOT_READING;
+    case 7:
+    case "NO_CLOCK":
+      return ReplicaStatus_Service.NO_CLOCK;
+    case 8:
+    case "NO_ROOM":
+      return ReplicaStatus_Service.NO_ROOM;
+    case 9:
+    case "SHEDDING":
+      return ReplicaStatus_Service.SHEDDING;
+    default:
+      return ReplicaStatus_Service.UNREPORTED;
+  }
+}
+
+export function replicaStatus_ServiceToNumber(object: ReplicaStatus_Service): number {
+  switch (object) {
+    case ReplicaStatus_Service.UNREPORTED:
+      return 0;
+    case ReplicaStatus_Service.SERVING:
+      return 1;
+    case ReplicaStatus_Service.UNPROVEN:
+      return 2;
+    case ReplicaStatus_Service.NOT_COMMITTING:
+      return 3;
+    case ReplicaStatus_Service.NOT_APPLYING:
+      return 4;
+    case ReplicaStatus_Service.NO_LEASE:
+      return 5;
+    case ReplicaStatus_Service.NOT_READING:
+      return 6;
+    case ReplicaStatus_Service.NO_CLOCK:
+      return 7;
+    case ReplicaStatus_Service.NO_ROOM:
+      return 8;
+    case ReplicaStatus_Service.SHEDDING:
+      return 9;
     default:
       return 0;
   }
@@ -1138,7 +1251,7 @@ export const Request: MessageFns<Request> = {
         Empty.encode(message.kind.value, writer.uint32(42).fork()).join();
         break;
       case "status":
-        Empty.encode(message.kind.value, writer.uint32(50).fork()).join();
+        StatusRequest.encode(message.kind.value, writer.uint32(50).fork()).join();
         break;
       case "vouch":
         Empty.encode(message.kind.value, writer.uint32(58).fork()).join();
@@ -1220,7 +1333,7 @@ export const Request: MessageFns<Request> = {
               break;
             }
 
-            message.kind = { $case: "status", value: Empty.decode(reader, reader.uint32()) };
+            message.kind = { $case: "status", value: StatusRequest.decode(reader, reader.uint32()) };
             continue;
           }
           case 7: {
@@ -5404,6 +5517,52 @@ export const Listing: MessageFns<Listing> = {
   },
 };
 
+function createBaseStatusRequest(): StatusRequest {
+  return { probe: false };
+}
+
+export const StatusRequest: MessageFns<StatusRequest> = {
+  encode(message: StatusRequest, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.probe !== false) {
+      writer.uint32(8).bool(message.probe);
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): StatusRequest {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseStatusRequest();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 8) {
+              break;
+            }
+
+            message.probe = reader.bool();
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
 function createBaseNodeStatus(): NodeStatus {
   return {
     node: 0,
@@ -5416,6 +5575,9 @@ function createBaseNodeStatus(): NodeStatus {
     topics: [],
     timings: undefined,
     hasNothingPlanned: false,
+    peers: [],
+    joiners: [],
+    isReady: false,
   };
 }
 
@@ -5456,6 +5618,15 @@ export const NodeStatus: MessageFns<NodeStatus> = {
     }
     if (message.hasNothingPlanned !== false) {
       writer.uint32(120).bool(message.hasNothingPlanned);
+    }
+    for (const v of message.peers) {
+      PeerStatus.encode(v!, writer.uint32(1042).fork()).join();
+    }
+    for (const v of message.joiners) {
+      Joiner.encode(v!, writer.uint32(1050).fork()).join();
+    }
+    if (message.isReady !== false) {
+      writer.uint32(1056).bool(message.isReady);
     }
     return writer;
   },
@@ -5556,6 +5727,30 @@ export const NodeStatus: MessageFns<NodeStatus> = {
             message.hasNothingPlanned = reader.bool();
             continue;
           }
+          case 130: {
+            if (tag !== 1042) {
+              break;
+            }
+
+            message.peers.push(PeerStatus.decode(reader, reader.uint32()));
+            continue;
+          }
+          case 131: {
+            if (tag !== 1050) {
+              break;
+            }
+
+            message.joiners.push(Joiner.decode(reader, reader.uint32()));
+            continue;
+          }
+          case 132: {
+            if (tag !== 1056) {
+              break;
+            }
+
+            message.isReady = reader.bool();
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -5614,6 +5809,142 @@ export const NodeStatus_CountersEntry: MessageFns<NodeStatus_CountersEntry> = {
             }
 
             message.value = reader.uint64() as bigint;
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBasePeerStatus(): PeerStatus {
+  return { node: 0, isHeard: false, isWaiting: false, roundTrip: 0 };
+}
+
+export const PeerStatus: MessageFns<PeerStatus> = {
+  encode(message: PeerStatus, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.node !== 0) {
+      writer.uint32(8).uint32(message.node);
+    }
+    if (message.isHeard !== false) {
+      writer.uint32(16).bool(message.isHeard);
+    }
+    if (message.isWaiting !== false) {
+      writer.uint32(24).bool(message.isWaiting);
+    }
+    if (message.roundTrip !== 0) {
+      writer.uint32(32).uint32(message.roundTrip);
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): PeerStatus {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBasePeerStatus();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 8) {
+              break;
+            }
+
+            message.node = reader.uint32();
+            continue;
+          }
+          case 2: {
+            if (tag !== 16) {
+              break;
+            }
+
+            message.isHeard = reader.bool();
+            continue;
+          }
+          case 3: {
+            if (tag !== 24) {
+              break;
+            }
+
+            message.isWaiting = reader.bool();
+            continue;
+          }
+          case 4: {
+            if (tag !== 32) {
+              break;
+            }
+
+            message.roundTrip = reader.uint32();
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseJoiner(): Joiner {
+  return { address: "", remedy: "" };
+}
+
+export const Joiner: MessageFns<Joiner> = {
+  encode(message: Joiner, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.address !== "") {
+      writer.uint32(10).string(message.address);
+    }
+    if (message.remedy !== "") {
+      writer.uint32(18).string(message.remedy);
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): Joiner {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseJoiner();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 10) {
+              break;
+            }
+
+            message.address = reader.string();
+            continue;
+          }
+          case 2: {
+            if (tag !== 18) {
+              break;
+            }
+
+            message.remedy = reader.string();
             continue;
           }
         }
@@ -6009,6 +6340,8 @@ function createBaseReplicaStatus(): ReplicaStatus {
     lags: [],
     coming: [],
     going: [],
+    service: ReplicaStatus_Service.UNREPORTED,
+    lacksRoom: false,
   };
 }
 
@@ -6073,6 +6406,12 @@ export const ReplicaStatus: MessageFns<ReplicaStatus> = {
         writer.uint32(v);
       }
       writer.join();
+    }
+    if (message.service !== ReplicaStatus_Service.UNREPORTED) {
+      writer.uint32(1040).int32(replicaStatus_ServiceToNumber(message.service));
+    }
+    if (message.lacksRoom !== false) {
+      writer.uint32(1048).bool(message.lacksRoom);
     }
     return writer;
   },
@@ -6215,6 +6554,22 @@ export const ReplicaStatus: MessageFns<ReplicaStatus> = {
             }
 
             break;
+          }
+          case 130: {
+            if (tag !== 1040) {
+              break;
+            }
+
+            message.service = replicaStatus_ServiceFromJSON(reader.int32());
+            continue;
+          }
+          case 131: {
+            if (tag !== 1048) {
+              break;
+            }
+
+            message.lacksRoom = reader.bool();
+            continue;
           }
         }
         if ((tag & 7) === 4 || tag === 0) {

@@ -12,7 +12,9 @@ use bytes::{Bytes, BytesMut};
 use runnel_proto::frame::{self, Caller};
 use runnel_proto::wire::node_status::State;
 use runnel_proto::wire::replica_status::Role;
-use runnel_proto::wire::{Cluster, Empty, Event, Hello, NodeStatus, ReplicaStatus, Request, event, request};
+use runnel_proto::wire::{
+    Cluster, Event, Hello, NodeStatus, ReplicaStatus, Request, StatusRequest, event, request,
+};
 use runnel_proto::{NodeId, ShardId};
 
 use super::secured;
@@ -38,7 +40,7 @@ pub fn probe(address: SocketAddr) -> Result<Probed> {
     let hello = Hello { client, name: "probe".into(), ..Hello::default() };
     let mut writer = frame::Writer::default();
     writer.push(&Request { kind: Some(request::Kind::Hello(hello)) });
-    writer.push(&Request { kind: Some(request::Kind::Status(Empty {})) });
+    writer.push(&Request { kind: Some(request::Kind::Status(StatusRequest { probe: false })) });
     stream.write_all(&[&Caller::Client.preamble()[..], &writer.take()].concat())?;
 
     let (mut received, mut chunk, mut cluster) = (BytesMut::new(), [0; 16 << 10], None);

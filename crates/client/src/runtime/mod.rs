@@ -19,6 +19,7 @@ mod provider;
 mod shared;
 mod socket;
 mod stream;
+mod survey;
 mod waiters;
 
 pub use client::{Builder, Client};
@@ -29,3 +30,4 @@ pub use listing::Listing;
 pub use node::{node_status, vouch};
 pub use pending::Pending;
 pub use pool::{Loan, Worker};
+pub use survey::{Report, Survey};

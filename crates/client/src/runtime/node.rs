@@ -9,7 +9,9 @@ use std::pin::pin;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use runnel_proto::wire::{Empty, Event, Hello, NodeStatus, Request, Salvage, Welcome, event, request};
+use runnel_proto::wire::{
+    Empty, Event, Hello, NodeStatus, Request, Salvage, StatusRequest, Welcome, event, request,
+};
 use runnel_proto::{Code, Error, frame};
 use runnel_tls::Tls;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -39,7 +41,16 @@ pub async fn vouch(address: &str, deadline: Duration) -> Outcome<NodeStatus> {
 impl Builder {
     /// Asks the node at `address` for its state, its replicas and its counters.
     pub async fn node_status(&self, address: &str) -> Outcome<NodeStatus> {
-        ask(self, address, request::Kind::Status(Empty {})).await.map_err(|failure| match failure {
+        self.ask_status(address, StatusRequest { probe: false }).await
+    }
+
+    /// Like [`Builder::node_status`], and has the node's idle shards show that they work.
+    pub(super) async fn probe_node(&self, address: &str) -> Outcome<NodeStatus> {
+        self.ask_status(address, StatusRequest { probe: true }).await
+    }
+
+    async fn ask_status(&self, address: &str, request: StatusRequest) -> Outcome<NodeStatus> {
+        ask(self, address, request::Kind::Status(request)).await.map_err(|failure| match failure {
             // It changes nothing, so there is nothing to be unsure of.
             Failure::Unknown(error) | Failure::Refused(error) => Failure::Refused(error),
         })

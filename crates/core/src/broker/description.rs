@@ -35,6 +35,7 @@ impl Broker {
                 self.replicas.touch(ShardId(shard.id)).and_then(|replica| replica.leading(&mut self.host));
             leading.into_iter().for_each(|mut leading| leading.began_to_move());
         }
+        self.joiners.forget_members(&cluster);
         self.witnessing.follow(&cluster, self.host.node);
         let is_dead = cluster.member(self.host.node).is_some_and(|member| member.dead);
         let address = Note { cluster: Some(cluster), ..Note::default() }.append(self.host.next_space, log);

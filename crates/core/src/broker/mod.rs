@@ -10,6 +10,7 @@ mod checkpoint;
 mod description;
 mod disk;
 mod guard;
+mod health;
 mod hearsay;
 mod quiet;
 mod recovery;
@@ -47,6 +48,7 @@ use crate::state::Eviction;
 use crate::storage::{Job, Log, Mark};
 use crate::witness::Witnessing;
 use checkpoint::Checkpoints;
+use health::Joiners;
 use hearsay::Hearsay;
 use room::RoomKeeper;
 use slowness::Slowness;
@@ -138,6 +140,7 @@ pub struct Broker {
     witnessing: Witnessing,
     hearsay: Hearsay,
     steward: Steward,
+    joiners: Joiners,
     usages: Usages,
     tally: Tally,
     checkpoints: Checkpoints,

@@ -105,6 +105,7 @@ impl Broker {
             witnessing: Witnessing::new(recovered.mark, has_replicas, excuse, marks),
             hearsay: Default::default(),
             steward: Default::default(),
+            joiners: Default::default(),
             usages: Default::default(),
             replicas,
             tally: Default::default(),

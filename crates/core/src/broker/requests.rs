@@ -87,7 +87,12 @@ impl Broker {
         }
         match request.kind {
             Some(request::Kind::Ping(_)) => self.host.clients.send(id, event::Kind::Pong(Empty {})),
-            Some(request::Kind::Status(_)) => self.host.clients.send(id, event::Kind::Status(self.status())),
+            Some(request::Kind::Status(request)) => {
+                if request.probe {
+                    self.probe_shards();
+                }
+                self.host.clients.send(id, event::Kind::Status(self.status()));
+            }
             Some(request::Kind::Vouch(_)) => {
                 if !self.witnessing.awaited().is_empty() {
                     tracing::warn!("an operator has vouched for this node's disk");
@@ -236,6 +241,8 @@ impl Broker {
             ("holds", sum(|replica| replica.leader().map_or(0, |leader| leader.hold_count()))),
             ("follows", sum(|replica| replica.leader().map_or(0, |leader| leader.follow_count()))),
             ("disk_nearly_full", self.host.health.nearly_full.into()),
+            ("disk_slow", self.slowness.was_slow(self.host.now).into()),
+            ("disk_stalled", self.is_disk_stalled().into()),
             ("clock_error_seconds", self.host.clock.leap_millis().unsigned_abs().div_ceil(1_000)),
             ("lacking_witnesses", lacking.len() as u64),
             ("excused_witnesses", self.excused_witnesses() as u64),
@@ -255,6 +262,9 @@ impl Broker {
             cluster_version: self.host.cluster.version,
             replicas: self.replicas.iter().map(|replica| self.replica_status(replica)).collect(),
             has_nothing_planned: self.has_nothing_planned(),
+            peers: self.peer_statuses(),
+            joiners: self.joiners.recent(self.host.now),
+            is_ready: self.is_ready(),
             topics: self.host.cluster.topics.iter().map(|topic| self.census(topic, self.led())).collect(),
             counters: counters.map(|(name, count)| (name.to_owned(), count)).collect(),
         }
@@ -265,6 +275,7 @@ impl Broker {
         let topics = topics.map(|topic| self.census(topic, [replica].into_iter()));
         ReplicaStatus {
             unread_topics: topics.filter(|topic| topic.unread_channels > 0).collect(),
+            service: replica.service(&self.host).into(),
             ..replica.status()
         }
     }

@@ -34,6 +34,11 @@ impl Slowness {
         if waited >= HUNG || self.slow_ticks == SLOW_TICKS {
             self.until = now + DISTRUST;
         }
+        self.was_slow(now)
+    }
+
+    /// Whether the verdict that the disk is slow still stands.
+    pub fn was_slow(&self, now: Instant) -> bool {
         now < self.until
     }
 

@@ -37,6 +37,7 @@ impl Broker {
     /// A node wants to be a member. The request may be lost on its way to the control group's leader,
     /// so it must be repeated until the description shows it.
     pub fn handle_join(&mut self, address: String, zone: String) {
+        self.note_joiner(&address, String::new());
         self.apply(Applicant { address, zone, member: 0 });
     }
 
@@ -59,6 +60,7 @@ impl Broker {
     /// Like [`Self::handle_join`], but heeded only if it would be the one member that is no founder. Only the control group's
     /// leader can know that, so the request is not passed on.
     pub fn handle_first_join(&mut self, address: String, zone: String) {
+        self.note_joiner(&address, String::new());
         let has_only_founders = self.host.cluster.members.iter().all(|member| member.founding_disk != 0);
         if has_only_founders && self.steward.applicants.is_empty() && !self.is_describing() {
             self.applicant_arrived(Applicant { address, zone, member: 0 });

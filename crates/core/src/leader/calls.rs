@@ -220,7 +220,8 @@ impl Leading<'_> {
         if self.leader.ration.is_disk_full() {
             return self.shed(Code::DiskFull);
         }
-        if self.host.is_behind || self.host.load >= Load::High || self.has_large_backlog() {
+        if self.leader.is_overloaded(self.state, self.host) {
+            self.leader.evidence.send_shed(self.host.now);
             return self.shed(Code::Overloaded);
         }
         Ok(())
@@ -241,13 +242,8 @@ impl Leading<'_> {
     /// overload a node, for example to drain that node or to limit a topic.
     #[inline]
     pub(super) fn is_log_overloaded(&self) -> bool {
-        self.host.load == Load::Extreme && (self.leader.shard != ShardId::CONTROL || self.has_large_backlog())
-    }
-
-    /// Whether this shard alone has too many bytes that are accepted and not yet applied.
-    #[inline]
-    fn has_large_backlog(&self) -> bool {
-        self.state.pending_bytes() + self.leader.batches.bytes() > self.host.config.backlog_bytes / 4
+        self.host.load == Load::Extreme
+            && (self.leader.shard != ShardId::CONTROL || self.leader.has_large_backlog(self.state, self.host))
     }
 
     fn shed(&mut self, code: Code) -> Result<(), Error> {

@@ -25,6 +25,7 @@ mod ration;
 mod recent;
 mod recount;
 mod rights;
+mod service;
 mod sessions;
 mod stopwatch;
 mod sweep;
@@ -38,6 +39,7 @@ use runnel_proto::wire::{Answer, Call, Cluster, Route, Topic, answer, event};
 use runnel_proto::{Error, ShardId};
 
 pub use ration::shard_allowance;
+pub use service::Progress;
 pub use stopwatch::Lap;
 pub use watch::Watch;
 
@@ -45,7 +47,7 @@ use crate::census::Full;
 use crate::command::Command;
 use crate::config::{Instant, SLOW_BEAT, TICK};
 use crate::consensus::Consensus;
-use crate::host::{Host, drift};
+use crate::host::{Host, Load, drift};
 use crate::ids::{ConnectionId, LogTime, Map, ReplicaId, TopicId};
 use crate::state::State;
 use crate::storage::JobId;
@@ -58,6 +60,7 @@ use queries::Query;
 use ration::Ration;
 use recent::Recent;
 use recount::Recount;
+use service::Evidence;
 use sessions::Bindings;
 use stopwatch::Stopwatch;
 
@@ -104,7 +107,9 @@ pub struct Leader {
     deaths: Option<(u64, Instant)>,
     /// Outcomes that may not be told yet, each with the moment at which it was first put off.
     held_back: Vec<(Instant, Query)>,
-    reads: Map<JobId, pages::Reading>,
+    /// The reads that are with the disk, each with the moment at which it began.
+    reads: Map<JobId, (pages::Reading, Instant)>,
+    evidence: Evidence,
     active_at: Instant,
     proposed_at: Instant,
 }
@@ -148,6 +153,7 @@ impl Leader {
             deaths: None,
             held_back: Vec::new(),
             reads: Map::default(),
+            evidence: Evidence::default(),
             active_at: now,
             proposed_at: now,
         }
@@ -205,6 +211,18 @@ impl Leader {
             && self.holds.next_due(latest).is_none()
     }
 
+    /// Whether sends must be refused because the node or the shard is too far behind.
+    #[inline]
+    fn is_overloaded(&self, state: &State, host: &Host) -> bool {
+        host.is_behind || host.load >= Load::High || self.has_large_backlog(state, host)
+    }
+
+    /// Whether this shard alone has too many bytes that are accepted and not yet applied.
+    #[inline]
+    fn has_large_backlog(&self, state: &State, host: &Host) -> bool {
+        state.pending_bytes() + self.batches.bytes() > host.config.backlog_bytes / 4
+    }
+
     /// Sets how many bytes the shard may log in each heartbeat, or `None` unless a replica's disk is nearly full.
     /// If the shortage `may_pass` by itself, calls wait for that briefly.
     pub fn set_allowance(&mut self, allowance: Option<u32>, may_pass: bool, now: Instant) {
@@ -257,6 +275,7 @@ impl Leading<'_> {
 
     /// Probes the other voters, so that the lease is renewed in one round trip and not with the next heartbeats.
     fn ask_for_lease(&mut self) {
+        self.leader.evidence.lease_wanted(self.host.now);
         for &voter in &self.state.summary.voters {
             let node = ReplicaId(voter).node();
             if node != self.host.node {
@@ -269,6 +288,7 @@ impl Leading<'_> {
     pub fn extend_lease(&mut self, until: Instant) {
         self.leader.lease_until = self.leader.lease_until.max(until);
         if self.has_lease() {
+            self.leader.evidence.lease_held(self.host.now);
             self.wake_unleased();
         }
     }
@@ -313,6 +333,7 @@ impl Leading<'_> {
     }
 
     pub fn tick(&mut self) {
+        self.leader.evidence.clock_seen(self.host.clock.is_checked(self.host.now), self.host.now);
         if !self.leader.announced {
             return;
         }
@@ -321,7 +342,8 @@ impl Leading<'_> {
         // With slow disks, an entry commits only after the lease that it asked for has ended.
         let is_short = |until: Instant| until < self.host.now + 2 * TICK;
         let has_slow_entry = self.leader.in_flight.front().is_some_and(|&(_, until)| is_short(until));
-        if has_slow_entry && is_short(self.leader.lease_until) || !self.leader.holds.unleased.is_empty() {
+        let is_awaited = !self.leader.holds.unleased.is_empty() || self.leader.evidence.awaits_lease();
+        if has_slow_entry && is_short(self.leader.lease_until) || is_awaited {
             self.ask_for_lease();
         }
         self.take_put_off();

@@ -178,14 +178,14 @@ impl Leading<'_> {
     fn expect(&mut self, connection: ConnectionId, reading: Reading) -> JobId {
         let id = self.host.jobs.expect(self.leader.shard, Purpose::Client(connection));
         self.host.clients.read_started(connection);
-        self.leader.reads.insert(id, reading);
+        self.leader.reads.insert(id, (reading, self.host.now));
         id
     }
 
     /// Takes a read's result. If messages that are held were not there, the replica is damaged, and
     /// this gives what is needed to say so to a client that has no other replica to go to.
     pub fn read_done(&mut self, job: JobId, result: Result<Vec<wire::Message>, Missing>) -> Option<Stranded> {
-        match self.leader.reads.remove(&job)? {
+        match self.leader.reads.remove(&job)?.0 {
             Reading::Backlog(id, first) => {
                 self.backlog_read(job, id, first, result).then_some(Stranded::Hold(id))
             }
@@ -248,7 +248,8 @@ impl Leading<'_> {
     }
 
     pub fn list_done(&mut self, job: JobId, stored: &Records) {
-        let Some(Reading::Names { asker, topic, unread_by, limit, unsaved }) = self.leader.reads.remove(&job)
+        let Some((Reading::Names { asker, topic, unread_by, limit, unsaved }, _)) =
+            self.leader.reads.remove(&job)
         else {
             self.recount_page(job, stored);
             self.unread_page(job, stored);

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use raft::eraftpb::MessageType;
-use runnel_proto::wire::{Lag, ReplicaStatus, Route, replica_status::Role};
+use runnel_proto::wire::{Lag, ReplicaStatus, Route, replica_status::Role, replica_status::Service};
 use runnel_proto::{NodeId, ShardId};
 
 pub use recovery::Replay;
@@ -27,7 +27,7 @@ use crate::consensus::Consensus;
 use crate::counters::Counters;
 use crate::host::{Host, Load};
 use crate::ids::{ReplicaId, SpaceId};
-use crate::leader::{Lap, Leader, Leading, Watch};
+use crate::leader::{Lap, Leader, Leading, Progress, Watch};
 use crate::message::Address;
 use crate::notes::{Identity, LogEnd, Note};
 use crate::peer::{Kind, RaftMessage};
@@ -94,6 +94,7 @@ pub struct Replica {
     was_rebuilt: bool,
     /// When the replica last had a [`Chore`].
     chore_at: Instant,
+    progress: Progress,
 }
 
 /// Work on one shard's state that touches nothing else, so that any thread may do it: looking up the
@@ -142,6 +143,7 @@ impl Replica {
             is_rebuilt: false,
             was_rebuilt: false,
             chore_at: Instant::ZERO,
+            progress: Progress::default(),
         };
         replica.is_rebuilt = replica.is_voter();
         replica.lose_leader(host);
@@ -454,6 +456,9 @@ impl Replica {
         }
         self.tend_transfer(host);
         self.tend_log_only(host);
+        let has_batch = self.leader.as_ref().is_some_and(|leader| leader.batch_due().is_some());
+        let wanted_index = self.consensus.last_index() + u64::from(has_batch);
+        self.progress.sample(self.state.summary.index, wanted_index, host.now);
         let is_noted = self.noted == self.identity() && !self.consensus.is_noting();
         self.was_rebuilt |= self.is_rebuilt;
         self.is_rebuilt = self.is_voter() && (self.is_rebuilt || is_noted);
@@ -510,6 +515,25 @@ impl Replica {
         }
     }
 
+    /// Has an idle shard that this replica leads show that it still works.
+    pub fn probe(&mut self, host: &mut Host) {
+        if let Some(leader) = &mut self.leader {
+            Leading { leader, state: &mut self.state, host }.probe(&self.progress);
+        }
+    }
+
+    /// Whether the shard accepts and delivers messages, if this replica leads it.
+    pub fn service(&self, host: &Host) -> Service {
+        let stall = self.progress.stall(self.state.summary.index, self.consensus.committed(), host.now);
+        match (stall, &self.leader) {
+            _ if !self.consensus.leads() => Service::Unreported,
+            (Some(stall), _) => stall,
+            (None, Some(leader)) => leader.service(&self.progress, &self.state, host),
+            // It is handing over.
+            (None, None) => Service::Unproven,
+        }
+    }
+
     pub fn status(&self) -> ReplicaStatus {
         let role = match self.consensus.role() {
             _ if !self.is_voter() => Role::Learner,
@@ -537,6 +561,8 @@ impl Replica {
             voters: nodes(&self.state.summary.voters),
             coming: nodes(&self.state.summary.coming),
             going: nodes(&self.state.summary.going),
+            service: Service::Unreported.into(),
+            lacks_room: self.demand.waiting_since.is_some(),
         }
     }
 }

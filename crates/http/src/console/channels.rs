@@ -86,7 +86,7 @@ pub async fn search(
     let own = lookout.clone();
     let find = async move {
         let picture = own.picture().await?;
-        let all = &picture.health.cluster.shards;
+        let all = &picture.health.cluster().shards;
         let mut shards = all.iter().map(|shard| shard.id).filter(|&id| id >= named.shard.unwrap_or(0).max(1));
         let list = async |shard| {
             picture.health.leader(shard)?;
@@ -95,7 +95,7 @@ pub async fn search(
         };
         let step: Vec<u32> = shards
             .by_ref()
-            .take(MAX_STEP.min(STEP_PER_NODE * picture.health.cluster.members.len()))
+            .take(MAX_STEP.min(STEP_PER_NODE * picture.health.cluster().members.len()))
             .collect();
         let pages = join_all(step.into_iter().map(list)).await;
         let channels = pages.iter().flatten().flat_map(|(channels, _)| channels.iter().take(NAMES_PER_SHARD));

@@ -80,7 +80,7 @@ impl Lagging {
         let mut walks = HashMap::new();
         for (shard, census) in health.unread().filter(|(_, census)| census.oldest_unread_age >= LEAST_AGE) {
             for group in
-                health.cluster.topic(census.topic.as_bytes()).into_iter().flat_map(|topic| &topic.groups)
+                health.cluster().topic(census.topic.as_bytes()).into_iter().flat_map(|topic| &topic.groups)
             {
                 let place = Place { shard, topic: census.topic.clone(), group: group.name.clone() };
                 let new = Walk { age: 0, after: Bytes::new(), turn_at: None, has_ended: false };

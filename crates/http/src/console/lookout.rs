@@ -4,14 +4,13 @@
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use futures_util::future::join_all;
 use parking_lot::Mutex;
-use runnel_client::{Builder, Channel, Client, Cluster, Failure, ShardId};
+use runnel_client::{Builder, Channel, Client, Failure, ShardId};
 use serde_json::json;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
-use super::health::{Health, Report};
+use super::health::Health;
 use super::history::History;
 use super::lagging::Lagging;
 use super::pace::Pace;
@@ -24,6 +23,8 @@ const ROUND_PER_NODE: Duration = Duration::from_millis(10);
 /// A node that has not answered by then is shown as unreachable.
 const NODE_PATIENCE: Duration = Duration::from_secs(2);
 const CALL_PATIENCE: Duration = Duration::from_secs(5);
+/// The first survey may have to wait for a silent node, and then for a stalled probe.
+const FIRST_PICTURE_PATIENCE: Duration = Duration::from_secs(8);
 /// The rounds go on so long after a visit, for the plots to have no hole after a look at another tab.
 const LINGER: Duration = Duration::from_secs(300);
 /// Between two calls of the search for lagging channels, in the whole cluster.
@@ -86,25 +87,13 @@ impl Lookouts {
             let mut next = Instant::now() + Duration::from_secs(1);
             if let Ok(cluster) = lookout.client.ready().await {
                 next += ROUND_PER_NODE * cluster.members.len() as u32;
-                let reports = self.ask(&cluster).await;
-                lookout.show(Health::new(cluster, reports), &mut history);
+                let survey = Builder::clone(&self.builder).deadline(NODE_PATIENCE).survey(cluster).await;
+                lookout.show(Health(survey), &mut history);
             }
             tokio::time::sleep_until(next).await;
         }
         search.abort();
         *self.present.lock() = None;
-    }
-
-    async fn ask(&self, cluster: &Cluster) -> Vec<Report> {
-        let builder = Builder::clone(&self.builder).deadline(NODE_PATIENCE);
-        let asked = cluster.members.iter().map(async |member| {
-            let status = match builder.node_status(&member.address).await {
-                Ok(status) if status.node != member.id => Err(format!("node {} answers there", status.node)),
-                status => status.map_err(|failure| failure.error().message.clone()),
-            };
-            Report { at: Instant::now(), status }
-        });
-        join_all(asked).await
     }
 }
 
@@ -115,7 +104,7 @@ impl Lookout {
 
     pub async fn picture(&self) -> Result<Arc<Picture>, Problem> {
         let mut pictures = self.picture.subscribe();
-        let picture = timeout(CALL_PATIENCE, pictures.wait_for(Option::is_some)).await;
+        let picture = timeout(FIRST_PICTURE_PATIENCE, pictures.wait_for(Option::is_some)).await;
         let picture = picture.ok().and_then(Result::ok).and_then(|picture| picture.clone());
         picture.ok_or_else(|| {
             Problem::unavailable("this node is still starting, and no other answers; see its log")
@@ -133,7 +122,9 @@ impl Lookout {
         history.add(now, &health);
         let written = Written::of(&json!({
             "now": now,
-            "cluster": format!("{:016x}", health.cluster.id),
+            "cluster": format!("{:016x}", health.cluster().id),
+            "healthy": health.0.diagnosis.is_healthy(),
+            "problems": health.problems(),
             "nodes": health.nodes(|node| json!(history.latest_of(node))),
             "shards": health.shards(),
             "topics": health.topics(),

@@ -94,11 +94,11 @@ impl Network {
             broker.handle_join(address, zone);
         } else if Admission::of(cluster) == Admission::One {
             broker.handle_first_join(address, zone);
-        } else if let Some(remedy) = growth::remedy(cluster, &address)
-            && !self.never_founds
-            && self.complaints.is_due("a node asks to join", self.now)
-        {
-            tracing::warn!("{address} asks to join. {remedy}");
+        } else if let Some(remedy) = growth::remedy(cluster, &address) {
+            if !self.never_founds && self.complaints.is_due("a node asks to join", self.now) {
+                tracing::warn!("{address} asks to join. {remedy}");
+            }
+            broker.note_joiner(&address, remedy);
         }
     }
 

@@ -1,14 +1,14 @@
-//! `runnel cluster status`. It asks nodes directly and needs no leader, because it is wanted most when
-//! there is none.
+//! `runnel cluster status`, which prints a [`Survey`]. It needs no leader, because it is wanted most when there is none.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
 use futures_util::future::join_all;
+use runnel_client::diagnosis::{Cause, Diagnosis, Problem, ShardHealth, ShardState};
 use runnel_client::{
     Builder, Cluster, Code, Error, Failure, Member, NEVER, NodeId, NodeState, NodeStatus, Outcome,
-    ReplicaRole, Shard,
+    ReplicaRole, Shard, Survey,
 };
 use serde_json::{Value, json};
 
@@ -30,26 +30,12 @@ struct Node {
     status: Outcome<NodeStatus>,
 }
 
-/// A shard as its leader sees it.
-struct Placement<'a> {
-    shard: &'a Shard,
-    leader: Option<u32>,
-    /// The voters whose nodes answered and can confirm writes.
-    serving: Vec<u32>,
-    /// The voters whose nodes run but wait for disk witnesses, if the shard would have a majority with them and has
-    /// none without.
-    waiting: Vec<u32>,
-}
-
 pub async fn status(every_shard: bool, connection: &Connection) -> Result<()> {
-    let patience = connection.deadline.min(NODE_PATIENCE);
-    let mut cluster = connection.client()?.with_deadline(patience).ready().await.ok();
-    let asker = &connection.builder()?.deadline(patience);
-    let mut nodes = ask(cluster.as_deref(), &connection.servers, asker).await;
-    if let Some(newer) = newer_description(cluster.as_deref(), &nodes, asker).await {
-        nodes = ask(Some(&newer), &connection.servers, asker).await;
-        cluster = Some(newer);
-    }
+    let survey = survey(connection).await?.ok();
+    let nodes = match &survey {
+        Some(survey) => members(survey),
+        None => ask_servers(connection).await?,
+    };
     if nodes.iter().all(|node| node.status.is_err()) {
         if let Some(denial) =
             nodes.iter().filter_map(|node| node.status.as_ref().err()).find(|it| is_denial(it))
@@ -67,10 +53,11 @@ pub async fn status(every_shard: bool, connection: &Connection) -> Result<()> {
         return Err(Failure::Refused(Error::new(Code::Unavailable, message)).into());
     }
 
+    let cluster = survey.as_ref().map(|survey| &*survey.cluster);
+    let diagnosis = survey.as_ref().map(|survey| &survey.diagnosis);
     let all_shards = || cluster.iter().flat_map(|cluster| &cluster.shards);
-    let placements: Vec<Placement> = all_shards().map(|shard| Placement::find(shard, &nodes)).collect();
-    let healthy =
-        cluster.is_some() && nodes.iter().all(Node::is_serving) && placements.iter().all(Placement::is_whole);
+    let healths = || diagnosis.iter().flat_map(|diagnosis| &diagnosis.shards);
+    let problems = || diagnosis.iter().flat_map(|diagnosis| &diagnosis.problems);
     if connection.json {
         let moving = all_shards().filter(|shard| shard.is_moving());
         let moves =
@@ -79,109 +66,122 @@ pub async fn status(every_shard: bool, connection: &Connection) -> Result<()> {
             "cluster": cluster.as_ref().map(|cluster| format!("{:016x}", cluster.id)),
             "version": cluster.as_ref().map(|cluster| cluster.version),
             "heal_after": cluster.as_ref().map(|cluster| json::millis(cluster.heal_after)),
-            "healthy": healthy,
+            "healthy": diagnosis.is_some_and(Diagnosis::is_healthy),
+            "problems": problems().map(problem_json).collect::<Value>(),
             "at_rest": cluster.as_ref().is_some_and(|cluster| cluster.is_at_rest()),
             "nodes": nodes.iter().map(Node::json).collect::<Value>(),
-            "shards": placements.iter().map(Placement::json).collect::<Value>(),
+            "shards": all_shards().zip(healths()).map(shard_json).collect::<Value>(),
             "moves": moves.collect::<Value>(),
         });
         return say!("{report}");
     }
 
-    match &cluster {
-        Some(cluster) => say!("{}\n", summary(cluster, healthy, &placements))?,
+    match &survey {
+        Some(survey) => say!("{}\n", summary(&survey.cluster, &survey.diagnosis))?,
         None => say!("None of these nodes serves a cluster yet.\n")?,
     }
     let heads = ["NODE", "ADDRESS", "ZONE", "STATE", "REPLICAS", "LEADS", "DETAIL"];
     output::table(heads, nodes.iter().map(Node::row))?;
-    let is_shown =
-        |placement: &&Placement| every_shard || !placement.is_whole() || placement.shard.is_moving();
-    let shown: Vec<_> = placements.iter().filter(is_shown).collect();
+    let is_shown = |(shard, health): &(&Shard, &ShardHealth)| {
+        every_shard || !health.is_whole || health.state != ShardState::Serving || shard.is_moving()
+    };
+    let shown: Vec<_> = all_shards().zip(healths()).filter(is_shown).map(shard_row).collect();
     if !shown.is_empty() {
         say!("")?;
-        output::table(
-            ["SHARD", "LEADER", "NODES", "SERVING", "MOVING"],
-            shown.into_iter().map(Placement::row),
-        )?;
+        output::table(["SHARD", "STATE", "LEADER", "NODES", "SERVING", "MOVING"], shown)?;
     }
     Ok(())
 }
 
-/// Asks the members, or without a cluster the servers.
-async fn ask(cluster: Option<&Cluster>, servers: &[String], asker: &Builder) -> Vec<Node> {
-    let named: Vec<_> = match cluster {
-        Some(cluster) => cluster.members.iter().map(|member| (Some(member), &member.address)).collect(),
-        None => servers.iter().map(|address| (None, address)).collect(),
+/// Surveys the cluster as its newest description has it. The inner error says why no node gave a description.
+pub async fn survey(connection: &Connection) -> Result<Outcome<Survey>> {
+    let asker = asker(connection)?;
+    let cluster = match asker.clone().build().map_err(Failure::Refused)?.ready().await {
+        Ok(cluster) => cluster,
+        Err(failure) => return Ok(Err(failure)),
     };
-    let asked = named.into_iter().map(async |(member, address)| {
-        let status = match asker.node_status(address).await {
-            Ok(NodeStatus { node, .. }) if member.is_some_and(|member| member.id != node) => Err(
-                Failure::Refused(Error::new(Code::Unavailable, format!("node {node} answers at {address}"))),
-            ),
-            status => status,
-        };
-        let placed =
-            cluster.zip(member).map_or(0, |(cluster, member)| cluster.shards_on(NodeId(member.id)).count());
-        Node { address: address.clone(), member: member.cloned(), placed, status }
-    });
-    join_all(asked).await
+    let survey = asker.survey(cluster).await;
+    Ok(Ok(match newer_description(&survey, &asker).await {
+        Some(newer) => asker.survey(newer).await,
+        None => survey,
+    }))
+}
+
+fn asker(connection: &Connection) -> Result<Builder> {
+    Ok(connection.builder()?.deadline(connection.deadline.min(NODE_PATIENCE)))
 }
 
 /// The node that happened to answer first may have been cut off, or have only just come back.
-async fn newer_description(known: Option<&Cluster>, nodes: &[Node], asker: &Builder) -> Option<Arc<Cluster>> {
-    let versions =
-        nodes.iter().filter_map(|node| Some((node.status.as_ref().ok()?.cluster_version, &node.address)));
-    let (known, (_, address)) =
-        known.zip(versions.max()).filter(|(known, (version, _))| *version > known.version)?;
-    let client = asker.clone().servers([address]).build().ok()?;
+async fn newer_description(survey: &Survey, asker: &Builder) -> Option<Arc<Cluster>> {
+    let known = &survey.cluster;
+    let newest = survey.statuses().max_by_key(|status| status.cluster_version)?;
+    let member = known.member(NodeId(newest.node)).filter(|_| newest.cluster_version > known.version)?;
+    let client = asker.clone().servers([&member.address]).build().ok()?;
     client.ready().await.ok().filter(|newer| newer.id == known.id)
 }
 
-fn summary(cluster: &Cluster, healthy: bool, placements: &[Placement]) -> String {
-    let (control, shards) = placements.split_at(placements.len().min(1));
-    let has_control = control.iter().all(|control| control.leader.is_some());
-    let waiting = shards.iter().filter(|placement| !placement.waiting.is_empty());
-    let waiting: Vec<String> = waiting.map(|placement| placement.shard.id.to_string()).collect();
-    let state = match shards.iter().filter(|placement| placement.leader.is_none()).count() {
-        0 if healthy && cluster.members.len() == 1 => "is healthy, and keeps one copy of each message".into(),
-        0 if healthy => "is healthy".into(),
-        0 if !waiting.is_empty() => {
-            format!("takes no sends in {} of its {} shards", waiting.len(), shards.len())
-        }
-        0 => "is degraded, but every shard has a leader".into(),
-        leaderless => format!("has no leader for {leaderless} of its {} shards", shards.len()),
+fn members(Survey { cluster, reports, .. }: &Survey) -> Vec<Node> {
+    let members = cluster.members.iter().zip(reports).map(|(member, report)| Node {
+        address: member.address.clone(),
+        member: Some(member.clone()),
+        placed: cluster.shards_on(NodeId(member.id)).count(),
+        status: report.status.clone(),
+    });
+    members.collect()
+}
+
+/// Asks the nodes on the command line, for when none has given a description.
+async fn ask_servers(connection: &Connection) -> Result<Vec<Node>> {
+    let asker = asker(connection)?;
+    let asked = connection.servers.iter().map(async |address| Node {
+        address: address.clone(),
+        member: None,
+        placed: 0,
+        status: asker.node_status(address).await,
+    });
+    Ok(join_all(asked).await)
+}
+
+/// The verdict, and then each problem with its remedies.
+fn summary(cluster: &Cluster, diagnosis: &Diagnosis) -> String {
+    let shards = diagnosis.shards.get(1..).unwrap_or_default();
+    let stopped = shards.iter().filter(|shard| shard.state.is_stopped()).count();
+    let state = if stopped > 0 {
+        format!("does not serve {stopped} of its {} shards", shards.len())
+    } else if diagnosis.is_healthy() && cluster.members.len() == 1 {
+        "is healthy, and keeps one copy of each message".into()
+    } else if diagnosis.is_healthy() {
+        "is healthy".into()
+    } else if shards.iter().all(|shard| shard.state == ShardState::Serving) {
+        "is degraded, but every shard serves".into()
+    } else {
+        "is degraded".into()
     };
     let mut text = format!("Cluster {:016x} {state}.", cluster.id);
-    if !waiting.is_empty() {
-        text += &format!(
-            "\nThese shards have a majority running, but take no sends because their nodes wait for disk witnesses: {}. \
-             Each node's detail below says which node to bring back.",
-            waiting.join(", ")
-        );
+    for problem in &diagnosis.problems {
+        text += &format!("\n\n{}", printable(problem.summary.as_bytes()));
+        for remedy in &problem.remedies {
+            text += &format!("\n  {}", printable(remedy.as_bytes()));
+        }
     }
-    if !has_control {
-        text += "\nThe control group has no leader. Messages don't need one, but no topic or member can change, \
-                 and nothing is moved or healed.";
+
+    let moving = cluster.shards.iter().filter(|shard| shard.is_moving()).count();
+    let is_any_down = diagnosis.problems.iter().any(|problem| problem.causes.contains_key(&Cause::Down));
+    let healing = match cluster.heal_after {
+        NEVER => "Healing is turned off: a node that stays away keeps its replicas.".into(),
+        after => format!("A node that is away for {} is taken for dead.", units::duration(after)),
+    };
+    let notes =
+        [(moving > 0).then(|| format!("Shards being moved: {moving}.")), is_any_down.then_some(healing)];
+    for note in notes.into_iter().flatten() {
+        text += &format!("\n\n{note}");
     }
-    if let moving @ 1.. = cluster.shards.iter().filter(|shard| shard.is_moving()).count() {
-        text += &format!("\nShards being moved: {moving}.");
-    }
-    match cluster.heal_after {
-        _ if healthy => text,
-        NEVER => text + "\nHealing is turned off: a node that stays away keeps its replicas.",
-        after => format!("{text}\nA node that is away for {} is taken for dead.", units::duration(after)),
-    }
+    text
 }
 
 impl Node {
     fn id(&self) -> Option<u32> {
         self.member.as_ref().map(|member| member.id).or(self.status.as_ref().ok().map(|status| status.node))
-    }
-
-    fn is_serving(&self) -> bool {
-        self.status
-            .as_ref()
-            .is_ok_and(|status| status.state() == NodeState::Serving && !status.lacks_witnesses())
     }
 
     fn leads(&self) -> Option<usize> {
@@ -228,58 +228,40 @@ impl Node {
     }
 }
 
-impl<'a> Placement<'a> {
-    fn find(shard: &'a Shard, nodes: &[Node]) -> Placement<'a> {
-        let statuses = || nodes.iter().filter_map(|node| node.status.as_ref().ok());
-        // A deposed leader may not know it yet, so the highest term counts.
-        let leading = statuses()
-            .flat_map(|status| status.replicas.iter().map(|replica| (status.node, replica)))
-            .filter(|(_, replica)| replica.shard == shard.id && replica.role() == ReplicaRole::Leader)
-            .max_by_key(|(_, replica)| replica.term);
-        let voters = leading.map_or(&shard.nodes, |(_, replica)| &replica.voters);
-        let running = statuses().filter(|status| voters.contains(&status.node));
-        let (mut serving, mut waiting) = (Vec::new(), Vec::new());
-        for status in running {
-            match status.state() == NodeState::Waiting || status.lacks_witnesses() {
-                true => waiting.push(status.node),
-                false => serving.push(status.node),
-            }
-        }
-        let is_majority = |count: usize| 2 * count > voters.len();
-        if is_majority(serving.len()) || !is_majority(serving.len() + waiting.len()) {
-            waiting.clear();
-        }
-        Placement { shard, leader: leading.map(|(node, _)| node), serving, waiting }
-    }
+fn shard_row((shard, health): (&Shard, &ShardHealth)) -> [String; 6] {
+    let list = |nodes: &[u32]| nodes.iter().map(u32::to_string).collect::<Vec<_>>().join(",");
+    let ends = [("from", &shard.leaving), ("to", &shard.joining)];
+    let ends = ends.iter().filter(|(_, nodes)| !nodes.is_empty());
+    let moving: Vec<String> = ends.map(|(word, nodes)| format!("{word} {}", list(nodes))).collect();
+    [
+        if shard.id == 0 { "control".into() } else { shard.id.to_string() },
+        health.state.name().replace('_', " "),
+        health.leader.map_or("none".into(), |node| node.to_string()),
+        list(&shard.nodes),
+        list(&health.serving),
+        moving.join(" "),
+    ]
+}
 
-    /// A move adds a voter before it takes one away, so a planned one leaves a shard whole throughout.
-    fn is_whole(&self) -> bool {
-        let has_enough = match self.shard.is_moving() {
-            true => self.serving.len() >= self.shard.nodes.len(),
-            false => self.shard.nodes.iter().all(|node| self.serving.contains(node)),
-        };
-        self.leader.is_some() && has_enough
-    }
+fn shard_json((shard, health): (&Shard, &ShardHealth)) -> Value {
+    json!({
+        "shard": shard.id,
+        "state": health.state.name(),
+        "leader": health.leader,
+        "nodes": shard.nodes,
+        "serving": health.serving,
+        "waiting": health.waiting,
+    })
+}
 
-    fn row(&self) -> [String; 5] {
-        let list = |nodes: &[u32]| nodes.iter().map(u32::to_string).collect::<Vec<_>>().join(",");
-        let shard = if self.shard.id == 0 { "control".into() } else { self.shard.id.to_string() };
-        let leader = self.leader.map_or("none".into(), |node| node.to_string());
-        let ends = [("from", &self.shard.leaving), ("to", &self.shard.joining)];
-        let ends = ends.iter().filter(|(_, nodes)| !nodes.is_empty());
-        let moving: Vec<String> = ends.map(|(word, nodes)| format!("{word} {}", list(nodes))).collect();
-        [shard, leader, list(&self.shard.nodes), list(&self.serving), moving.join(" ")]
-    }
-
-    fn json(&self) -> Value {
-        json!({
-            "shard": self.shard.id,
-            "leader": self.leader,
-            "nodes": self.shard.nodes,
-            "serving": self.serving,
-            "waiting": self.waiting,
-        })
-    }
+fn problem_json(problem: &Problem) -> Value {
+    let causes = problem.causes.iter().map(|(cause, nodes)| json!({ "cause": cause.name(), "nodes": nodes }));
+    json!({
+        "shards": problem.shard_ids(),
+        "causes": causes.collect::<Value>(),
+        "summary": problem.summary,
+        "remedies": problem.remedies,
+    })
 }
 
 pub fn state_in_words(status: &NodeStatus) -> &'static str {

@@ -1,23 +1,23 @@
 //! `runnel cluster wait`: ends with status 0 only once any one node could be stopped at no cost.
 //!
-//! It asks the nodes directly, as `cluster status` does, and changes nothing.
+//! It takes the same survey as `cluster status`, and waits while that has a problem or anything is still moving.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
-use futures_util::future::join_all;
-use runnel_client::{Cluster, NodeState, NodeStatus, ReplicaRole, ReplicaStatus, Shard};
+use runnel_client::diagnosis::{Cause, Problem};
+use runnel_client::{Cluster, NodeId, NodeState, NodeStatus, ReplicaRole, ReplicaStatus, Shard};
 use serde_json::json;
 
 use super::connection::{Connection, is_denial};
+use super::status;
 use crate::output::{note, printable};
 
 /// Also how far a replica may be behind its leader. A quiet one hears of a commit with the next beat.
 const GAP: Duration = Duration::from_millis(250);
 /// How long the cluster must be seen at rest.
 const STEADY: Duration = Duration::from_millis(1_500);
-const NODE_PATIENCE: Duration = Duration::from_secs(3);
 /// How often it says what it is waiting for.
 const REMARK_GAP: Duration = Duration::from_secs(5);
 
@@ -68,26 +68,45 @@ pub async fn wait(Args { timeout }: Args, connection: &Connection) -> Result<()>
 
 /// The inner error says what is in the way, and may pass.
 async fn look(connection: &Connection) -> Result<Result<Look, String>> {
-    let cluster = match connection.client()?.with_deadline(NODE_PATIENCE).ready().await {
-        Ok(cluster) => cluster,
+    let survey = match status::survey(connection).await? {
+        Ok(survey) => survey,
         Err(failure) if is_denial(&failure) => return Err(failure.into()),
         Err(_) => return Ok(Err(format!("no node serves at {}", connection.servers.join(", ")))),
     };
-    let asker = connection.builder()?.deadline(NODE_PATIENCE);
-    let living = cluster.members.iter().filter(|member| !member.dead);
-    let statuses = join_all(living.map(async |member| {
-        let status = asker.node_status(&member.address).await;
-        status.map_err(|failure| (member, failure))
-    }));
-    match statuses.await.into_iter().collect::<Result<Vec<_>, _>>() {
-        Ok(statuses) => Ok(Look::new(&cluster, &statuses)),
-        Err((_, failure)) if is_denial(&failure) => Err(failure.into()),
-        Err((member, _)) => Ok(Err(format!("node {} at {} does not answer", member.id, member.address))),
+    let mut statuses = Vec::new();
+    let mut silent = None;
+    for (member, report) in survey.cluster.members.iter().zip(&survey.reports) {
+        match &report.status {
+            Err(failure) if is_denial(failure) => return Err(failure.clone().into()),
+            _ if member.dead => {}
+            Ok(status) => statuses.push(status),
+            Err(_) => _ = silent.get_or_insert(member),
+        }
     }
+    // A dead node is not waited for. If it still has replicas, the look says so.
+    let is_dead = |&node: &u32| survey.cluster.member(NodeId(node)).is_some_and(|member| member.dead);
+    let is_obstacle = |problem: &&Problem| {
+        let is_of_dead_nodes =
+            problem.causes.values().all(|nodes| !nodes.is_empty() && nodes.iter().all(is_dead));
+        problem.shards.is_some() || !is_of_dead_nodes
+    };
+    Ok(match (survey.diagnosis.problems.iter().find(is_obstacle), silent) {
+        (Some(problem), _) if problem.shards.is_some() || problem.main_cause() == Cause::DiskFull => {
+            Err(in_words(problem))
+        }
+        (_, Some(member)) => Err(format!("node {} at {} does not answer", member.id, member.address)),
+        (problem, None) => {
+            Look::new(&survey.cluster, &statuses).and_then(|look| problem.map(in_words).map_or(Ok(look), Err))
+        }
+    })
+}
+
+fn in_words(problem: &Problem) -> String {
+    printable(format!("{} {}", problem.summary, problem.remedies.join(" ")).as_bytes())
 }
 
 impl Look {
-    fn new(cluster: &Cluster, statuses: &[NodeStatus]) -> Result<Look, String> {
+    fn new(cluster: &Cluster, statuses: &[&NodeStatus]) -> Result<Look, String> {
         let moving = cluster.shards.iter().filter(|shard| shard.is_moving()).count();
         if moving > 0 {
             return Err(format!("{moving} shards are being moved"));

@@ -96,7 +96,7 @@ async fn each_flood_is_refused_by_the_name_of_its_limit() {
     let join = |member: u64| wire::Join { member, prefix: member.to_string().into(), room: 1 };
     flood(&mut session, SHARD, 200, |number| (number, call::Kind::Join(join(number))));
     assert!(refusals(&mut session, 200, "--max-questions") >= 100);
-    for question in [request::Kind::Status(Empty {}), request::Kind::Renew(token.clone())] {
+    for question in [request::Kind::Status(Default::default()), request::Kind::Renew(token.clone())] {
         let mut socket = open(SHARD).socket;
         (0..200).for_each(|_| socket.request(question.clone()));
         assert!(socket.expect_fatal(Code::Overloaded).message.contains("--max-questions"));

@@ -37,6 +37,14 @@ async fn a_nearly_full_disk_refuses_sends_but_not_commits_or_reads_and_recovers_
             sent.len()
         );
 
+        let says_so = async || {
+            let status = cluster.run("cluster status").await.ok();
+            ["does not serve", "refuse sends", "short of disk space", "Grow the disk"]
+                .iter()
+                .all(|it| status.contains(it))
+        };
+        until("status says why, and what to do", says_so).await;
+
         // Nothing has been freed yet, and all but sending works, a restart included.
         assert_eq!(positions(&client.read(channel, Start::Oldest, 1).await.unwrap().messages), sent[..1]);
         commit(&client, "small-talk", small_talk[1]).await;

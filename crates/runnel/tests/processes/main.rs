@@ -60,6 +60,7 @@ mod rights;
 mod scenarios;
 mod serve;
 mod sessions;
+mod status;
 mod stopping;
 mod stream_access;
 mod streams;

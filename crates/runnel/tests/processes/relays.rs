@@ -5,7 +5,7 @@ use std::net::{SocketAddr, TcpListener};
 use futures_util::future::try_join_all;
 use runnel_client::{Builder, Client, Code, NodeId, ShardId};
 use runnel_proto::frame::Caller;
-use runnel_proto::wire::{Empty, Hello, event, request};
+use runnel_proto::wire::{Hello, event, request};
 use runnel_tls::NODE_NAME;
 
 use crate::harness::balancer::{self, CLIENT_IP};
@@ -209,7 +209,7 @@ async fn a_relay_lends_a_client_no_rights() {
     let token = guarded.token("agent", &talk("mine/"));
     let mut socket = to_node_2(hello_with(&token));
     assert_eq!(welcomer(&mut socket), 2);
-    socket.request(request::Kind::Status(Empty {}));
+    socket.request(request::Kind::Status(Default::default()));
     socket.expect_fatal(Code::Forbidden);
 
     // What follows the `Hello` is a client's frames, so a node's preamble is nonsense there.

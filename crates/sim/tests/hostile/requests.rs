@@ -161,7 +161,8 @@ fn one_frame_of_small_questions_with_large_answers_ends_its_connection() {
     let (mut node, greedy) = (Node::new(), ConnectionId(1));
     node.connect(greedy, 1);
     let memory = allocation_counter::measure(|| {
-        (0..MAX_FRAME_BYTES / 4).for_each(|_| node.request(greedy, request::Kind::Status(Empty {})));
+        (0..MAX_FRAME_BYTES / 4)
+            .for_each(|_| node.request(greedy, request::Kind::Status(Default::default())));
     });
     assert!(memory.bytes_max < 2 * MAX_MEMORY, "{memory:?}");
     node.turn();

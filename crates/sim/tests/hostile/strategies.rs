@@ -178,14 +178,15 @@ pub fn request() -> impl Strategy<Value = request::Kind> {
         .prop_map(|(shard, member, channel, offer, leave)| {
             Kind::Pass(wire::Pass { shard: shard.unwrap_or(SHARD), member, channel, offer, leave })
         });
-    let plain = [Kind::Ping, Kind::Status, Kind::Vouch, Kind::Cluster].map(|kind| kind(Empty {}));
+    let plain = [Kind::Ping, Kind::Vouch, Kind::Cluster].map(|kind| kind(Empty {}));
+    let statuses = [false, true].map(|probe| Kind::Status(wire::StatusRequest { probe }));
     prop_oneof![
         180 => call().prop_map(Kind::Call).boxed(),
         15 => credit,
         8 => pass.boxed(),
         6 => open,
         3 => deferred.boxed(),
-        3 => select(plain.to_vec()),
+        3 => select([&plain[..], &statuses[..]].concat()),
         1 => Just(Kind::Hello(wire::Hello::default())),
     ]
 }

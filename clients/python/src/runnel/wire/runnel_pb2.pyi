@@ -135,13 +135,13 @@ class Request(_message.Message):
     open: Open
     hello: Hello
     ping: Empty
-    status: Empty
+    status: StatusRequest
     vouch: Empty
     cluster: Empty
     salvage: _cluster_pb2.Salvage
     renew: str
     deferred: Deferred
-    def __init__(self, call: _Optional[_Union[Call, _Mapping]] = ..., credit: _Optional[_Union[Credit, _Mapping]] = ..., open: _Optional[_Union[Open, _Mapping]] = ..., hello: _Optional[_Union[Hello, _Mapping]] = ..., ping: _Optional[_Union[Empty, _Mapping]] = ..., status: _Optional[_Union[Empty, _Mapping]] = ..., vouch: _Optional[_Union[Empty, _Mapping]] = ..., cluster: _Optional[_Union[Empty, _Mapping]] = ..., salvage: _Optional[_Union[_cluster_pb2.Salvage, _Mapping]] = ..., renew: _Optional[str] = ..., deferred: _Optional[_Union[Deferred, _Mapping]] = ..., **kwargs) -> None: ...
+    def __init__(self, call: _Optional[_Union[Call, _Mapping]] = ..., credit: _Optional[_Union[Credit, _Mapping]] = ..., open: _Optional[_Union[Open, _Mapping]] = ..., hello: _Optional[_Union[Hello, _Mapping]] = ..., ping: _Optional[_Union[Empty, _Mapping]] = ..., status: _Optional[_Union[StatusRequest, _Mapping]] = ..., vouch: _Optional[_Union[Empty, _Mapping]] = ..., cluster: _Optional[_Union[Empty, _Mapping]] = ..., salvage: _Optional[_Union[_cluster_pb2.Salvage, _Mapping]] = ..., renew: _Optional[str] = ..., deferred: _Optional[_Union[Deferred, _Mapping]] = ..., **kwargs) -> None: ...
 
 class Event(_message.Message):
     __slots__ = ("answer", "delivery", "interrupt", "opened", "closed", "route", "welcome", "cluster", "pong", "status", "fatal", "newest", "placed", "offer", "rejoin", "renewed", "finished", "invite")
@@ -774,8 +774,14 @@ class Listing(_message.Message):
     next: bytes
     def __init__(self, channels: _Optional[_Iterable[_Union[ChannelInfo, _Mapping]]] = ..., next: _Optional[bytes] = ...) -> None: ...
 
+class StatusRequest(_message.Message):
+    __slots__ = ("probe",)
+    PROBE_FIELD_NUMBER: _ClassVar[int]
+    probe: bool
+    def __init__(self, probe: bool = ...) -> None: ...
+
 class NodeStatus(_message.Message):
-    __slots__ = ("node", "state", "detail", "cluster_version", "replicas", "counters", "disk", "topics", "timings", "has_nothing_planned")
+    __slots__ = ("node", "state", "detail", "cluster_version", "replicas", "counters", "disk", "topics", "timings", "has_nothing_planned", "peers", "joiners", "is_ready")
     class State(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         SERVING: _ClassVar[NodeStatus.State]
@@ -801,6 +807,9 @@ class NodeStatus(_message.Message):
     TOPICS_FIELD_NUMBER: _ClassVar[int]
     TIMINGS_FIELD_NUMBER: _ClassVar[int]
     HAS_NOTHING_PLANNED_FIELD_NUMBER: _ClassVar[int]
+    PEERS_FIELD_NUMBER: _ClassVar[int]
+    JOINERS_FIELD_NUMBER: _ClassVar[int]
+    IS_READY_FIELD_NUMBER: _ClassVar[int]
     node: int
     state: NodeStatus.State
     detail: str
@@ -811,7 +820,30 @@ class NodeStatus(_message.Message):
     topics: _containers.RepeatedCompositeFieldContainer[TopicCensus]
     timings: Timings
     has_nothing_planned: bool
-    def __init__(self, node: _Optional[int] = ..., state: _Optional[_Union[NodeStatus.State, str]] = ..., detail: _Optional[str] = ..., cluster_version: _Optional[int] = ..., replicas: _Optional[_Iterable[_Union[ReplicaStatus, _Mapping]]] = ..., counters: _Optional[_Mapping[str, int]] = ..., disk: _Optional[int] = ..., topics: _Optional[_Iterable[_Union[TopicCensus, _Mapping]]] = ..., timings: _Optional[_Union[Timings, _Mapping]] = ..., has_nothing_planned: bool = ...) -> None: ...
+    peers: _containers.RepeatedCompositeFieldContainer[PeerStatus]
+    joiners: _containers.RepeatedCompositeFieldContainer[Joiner]
+    is_ready: bool
+    def __init__(self, node: _Optional[int] = ..., state: _Optional[_Union[NodeStatus.State, str]] = ..., detail: _Optional[str] = ..., cluster_version: _Optional[int] = ..., replicas: _Optional[_Iterable[_Union[ReplicaStatus, _Mapping]]] = ..., counters: _Optional[_Mapping[str, int]] = ..., disk: _Optional[int] = ..., topics: _Optional[_Iterable[_Union[TopicCensus, _Mapping]]] = ..., timings: _Optional[_Union[Timings, _Mapping]] = ..., has_nothing_planned: bool = ..., peers: _Optional[_Iterable[_Union[PeerStatus, _Mapping]]] = ..., joiners: _Optional[_Iterable[_Union[Joiner, _Mapping]]] = ..., is_ready: bool = ...) -> None: ...
+
+class PeerStatus(_message.Message):
+    __slots__ = ("node", "is_heard", "is_waiting", "round_trip")
+    NODE_FIELD_NUMBER: _ClassVar[int]
+    IS_HEARD_FIELD_NUMBER: _ClassVar[int]
+    IS_WAITING_FIELD_NUMBER: _ClassVar[int]
+    ROUND_TRIP_FIELD_NUMBER: _ClassVar[int]
+    node: int
+    is_heard: bool
+    is_waiting: bool
+    round_trip: int
+    def __init__(self, node: _Optional[int] = ..., is_heard: bool = ..., is_waiting: bool = ..., round_trip: _Optional[int] = ...) -> None: ...
+
+class Joiner(_message.Message):
+    __slots__ = ("address", "remedy")
+    ADDRESS_FIELD_NUMBER: _ClassVar[int]
+    REMEDY_FIELD_NUMBER: _ClassVar[int]
+    address: str
+    remedy: str
+    def __init__(self, address: _Optional[str] = ..., remedy: _Optional[str] = ...) -> None: ...
 
 class TopicCensus(_message.Message):
     __slots__ = ("topic", "channels", "unread_channels", "unread_bytes", "suspended_channels", "parked_channels", "oldest_unread_age", "is_incomplete")
@@ -862,7 +894,7 @@ class Lag(_message.Message):
     def __init__(self, node: _Optional[int] = ..., entries: _Optional[int] = ...) -> None: ...
 
 class ReplicaStatus(_message.Message):
-    __slots__ = ("shard", "role", "term", "leader", "last_index", "applied_index", "voters", "last_term", "unread_topics", "lags", "coming", "going")
+    __slots__ = ("shard", "role", "term", "leader", "last_index", "applied_index", "voters", "last_term", "unread_topics", "lags", "coming", "going", "service", "lacks_room")
     class Role(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         FOLLOWER: _ClassVar[ReplicaStatus.Role]
@@ -873,6 +905,28 @@ class ReplicaStatus(_message.Message):
     LEADER: ReplicaStatus.Role
     CANDIDATE: ReplicaStatus.Role
     LEARNER: ReplicaStatus.Role
+    class Service(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+        __slots__ = ()
+        UNREPORTED: _ClassVar[ReplicaStatus.Service]
+        SERVING: _ClassVar[ReplicaStatus.Service]
+        UNPROVEN: _ClassVar[ReplicaStatus.Service]
+        NOT_COMMITTING: _ClassVar[ReplicaStatus.Service]
+        NOT_APPLYING: _ClassVar[ReplicaStatus.Service]
+        NO_LEASE: _ClassVar[ReplicaStatus.Service]
+        NOT_READING: _ClassVar[ReplicaStatus.Service]
+        NO_CLOCK: _ClassVar[ReplicaStatus.Service]
+        NO_ROOM: _ClassVar[ReplicaStatus.Service]
+        SHEDDING: _ClassVar[ReplicaStatus.Service]
+    UNREPORTED: ReplicaStatus.Service
+    SERVING: ReplicaStatus.Service
+    UNPROVEN: ReplicaStatus.Service
+    NOT_COMMITTING: ReplicaStatus.Service
+    NOT_APPLYING: ReplicaStatus.Service
+    NO_LEASE: ReplicaStatus.Service
+    NOT_READING: ReplicaStatus.Service
+    NO_CLOCK: ReplicaStatus.Service
+    NO_ROOM: ReplicaStatus.Service
+    SHEDDING: ReplicaStatus.Service
     SHARD_FIELD_NUMBER: _ClassVar[int]
     ROLE_FIELD_NUMBER: _ClassVar[int]
     TERM_FIELD_NUMBER: _ClassVar[int]
@@ -885,6 +939,8 @@ class ReplicaStatus(_message.Message):
     LAGS_FIELD_NUMBER: _ClassVar[int]
     COMING_FIELD_NUMBER: _ClassVar[int]
     GOING_FIELD_NUMBER: _ClassVar[int]
+    SERVICE_FIELD_NUMBER: _ClassVar[int]
+    LACKS_ROOM_FIELD_NUMBER: _ClassVar[int]
     shard: int
     role: ReplicaStatus.Role
     term: int
@@ -897,7 +953,9 @@ class ReplicaStatus(_message.Message):
     lags: _containers.RepeatedCompositeFieldContainer[Lag]
     coming: _containers.RepeatedScalarFieldContainer[int]
     going: _containers.RepeatedScalarFieldContainer[int]
-    def __init__(self, shard: _Optional[int] = ..., role: _Optional[_Union[ReplicaStatus.Role, str]] = ..., term: _Optional[int] = ..., leader: _Optional[int] = ..., last_index: _Optional[int] = ..., applied_index: _Optional[int] = ..., voters: _Optional[_Iterable[int]] = ..., last_term: _Optional[int] = ..., unread_topics: _Optional[_Iterable[_Union[TopicCensus, _Mapping]]] = ..., lags: _Optional[_Iterable[_Union[Lag, _Mapping]]] = ..., coming: _Optional[_Iterable[int]] = ..., going: _Optional[_Iterable[int]] = ...) -> None: ...
+    service: ReplicaStatus.Service
+    lacks_room: bool
+    def __init__(self, shard: _Optional[int] = ..., role: _Optional[_Union[ReplicaStatus.Role, str]] = ..., term: _Optional[int] = ..., leader: _Optional[int] = ..., last_index: _Optional[int] = ..., applied_index: _Optional[int] = ..., voters: _Optional[_Iterable[int]] = ..., last_term: _Optional[int] = ..., unread_topics: _Optional[_Iterable[_Union[TopicCensus, _Mapping]]] = ..., lags: _Optional[_Iterable[_Union[Lag, _Mapping]]] = ..., coming: _Optional[_Iterable[int]] = ..., going: _Optional[_Iterable[int]] = ..., service: _Optional[_Union[ReplicaStatus.Service, str]] = ..., lacks_room: bool = ...) -> None: ...
 
 class Error(_message.Message):
     __slots__ = ("code", "message")

@@ -1,0 +1,120 @@
+//! The cases that the simulator cannot produce: unforeseen causes, and askers that reach only some nodes.
+
+use runnel_proto::wire::{Joiner, Member, PeerStatus};
+
+use super::*;
+
+/// Nodes 1 to 3 have the control group and shards 1 to 3. Nodes 4 to 6 have shard 4.
+fn cluster() -> Cluster {
+    let member = |id| Member { id, address: format!("host-{id}:7400"), ..Member::default() };
+    let shard =
+        |id| Shard { id, nodes: if id < 4 { vec![1, 2, 3] } else { vec![4, 5, 6] }, ..Shard::default() };
+    Cluster {
+        members: (1..=6).map(member).collect(),
+        shards: (0..=4).map(shard).collect(),
+        ..Cluster::default()
+    }
+}
+
+/// What the nodes say while all is well. Each shard's first node leads it.
+fn statuses() -> Vec<NodeStatus> {
+    let status = |node: u32| {
+        let replica = |shard: &Shard| {
+            let (role, service) = match shard.nodes[0] == node {
+                true => (Role::Leader, Service::Serving),
+                false => (Role::Follower, Service::Unreported),
+            };
+            ReplicaStatus {
+                shard: shard.id,
+                role: role.into(),
+                service: service.into(),
+                term: 1,
+                leader: shard.nodes[0],
+                voters: shard.nodes.clone(),
+                ..ReplicaStatus::default()
+            }
+        };
+        let peer = |node| PeerStatus { node, is_heard: true, ..PeerStatus::default() };
+        NodeStatus {
+            node,
+            replicas: cluster()
+                .shards
+                .iter()
+                .filter(|shard| shard.nodes.contains(&node))
+                .map(replica)
+                .collect(),
+            peers: (1..=6).filter(|&other| other != node).map(peer).collect(),
+            ..NodeStatus::default()
+        }
+    };
+    (1..=6).map(status).collect()
+}
+
+fn kill(statuses: &mut Vec<NodeStatus>, node: u32) {
+    statuses.retain(|status| status.node != node);
+    for peer in statuses.iter_mut().flat_map(|status| &mut status.peers) {
+        peer.is_heard &= peer.node != node;
+    }
+}
+
+fn summaries(diagnosis: &Diagnosis) -> Vec<&str> {
+    diagnosis.problems.iter().map(|problem| problem.summary.as_str()).collect()
+}
+
+#[test]
+fn a_stall_that_no_fault_explains_is_reported_and_is_not_blamed_on_a_node_that_is_down() {
+    let mut statuses = statuses();
+    assert!(Diagnosis::new(&cluster(), &statuses).is_healthy());
+
+    statuses[0].replicas[1..].iter_mut().for_each(|replica| replica.set_service(Service::NoLease));
+    let diagnosis = Diagnosis::new(&cluster(), &statuses);
+    assert_eq!(summaries(&diagnosis), ["Shards 1-3 cannot deliver, and no cause was found."]);
+    assert!(diagnosis.problems[0].remedies[0].contains("node 1 (host-1:7400)"));
+
+    kill(&mut statuses, 3);
+    let expected = "Shards 1-3 cannot deliver. Node 3 is down, but that does not explain it.";
+    assert_eq!(summaries(&Diagnosis::new(&cluster(), &statuses)), [expected]);
+}
+
+#[test]
+fn a_node_that_only_the_asker_cannot_reach_is_not_called_down_and_its_shards_are_not_called_healthy() {
+    let mut statuses = statuses();
+    statuses.remove(3);
+    let diagnosis = Diagnosis::new(&cluster(), &statuses);
+    let expected = "Shard 4 could not be checked, because node 4 cannot be reached from here.";
+    assert_eq!(summaries(&diagnosis), [expected]);
+    assert_eq!(diagnosis.shards[4].leader, Some(4));
+    assert!(!diagnosis.is_healthy() && !diagnosis.shards[4].state.is_stopped());
+}
+
+#[test]
+fn a_deposed_leader_does_not_speak_for_its_shard() {
+    let mut statuses = statuses();
+    statuses.remove(4);
+    (statuses[4].replicas[0].term, statuses[4].replicas[0].leader) = (2, 5);
+    let shard = &Diagnosis::new(&cluster(), &statuses).shards[4];
+    assert_eq!((shard.state, shard.leader), (ShardState::Unseen, Some(5)));
+}
+
+#[test]
+fn one_node_knows_of_a_shard_that_has_no_majority_without_having_a_replica_of_it() {
+    let mut statuses = statuses();
+    let state = |statuses: &[NodeStatus]| Diagnosis::from_one_node(&cluster(), &statuses[0]).shards[4].state;
+    kill(&mut statuses, 4);
+    assert_eq!(state(&statuses), ShardState::Unseen);
+    kill(&mut statuses, 5);
+    assert_eq!(state(&statuses), ShardState::Leaderless);
+}
+
+#[test]
+fn a_joiner_needs_no_remedy_if_any_member_passes_its_request_on() {
+    let mut statuses = statuses();
+    let joiner = |remedy: &str| vec![Joiner { address: "new:7400".into(), remedy: remedy.into() }];
+    statuses[0].joiners = joiner("Restart a founder");
+    let diagnosis = Diagnosis::new(&cluster(), &statuses);
+    assert_eq!(summaries(&diagnosis), ["The node at new:7400 is waiting to join."]);
+    assert_eq!(diagnosis.problems[0].remedies, ["Restart a founder."]);
+
+    statuses[1].joiners = joiner("");
+    assert!(Diagnosis::new(&cluster(), &statuses).problems[0].remedies[0].contains("within seconds"));
+}

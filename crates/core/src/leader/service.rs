@@ -1,0 +1,139 @@
+//! Whether a shard accepts and delivers messages, judged by what its leader has seen happen.
+//!
+//! A shard counts as serving only on evidence: it has recently applied an entry and held its lease, and no step of a
+//! message's path is stalled. So a failure that nobody foresaw shows as missing evidence, and never as health. Looking
+//! for the cause is left to whoever asks, since that takes the word of several nodes.
+//!
+//! An idle shard has no evidence, and writes nothing to get any unless someone [asks for a probe](Leading::probe).
+
+use std::time::Duration;
+
+use runnel_proto::ShardId;
+use runnel_proto::wire::replica_status::Service;
+
+use super::{Leader, Leading};
+use crate::config::{Instant, STALL};
+use crate::host::Host;
+use crate::state::State;
+
+/// Evidence that is older than this proves nothing.
+const EVIDENCE_LIFETIME: Duration = Duration::from_secs(6);
+/// A probe renews evidence of this age, so that someone who asks every second never sees it lapse.
+const PROBE_AFTER: Duration = Duration::from_secs(4);
+/// A refusal for overload is reported for this long, since an overloaded leader refuses in bursts.
+const SHEDDING_LINGERS: Duration = Duration::from_secs(1);
+
+/// How a replica's log is moving, sampled at each tick so that a message pays nothing for it.
+///
+/// This outlives a leadership, so that a shard which keeps changing its leader and commits nothing is seen to be stalled.
+#[derive(Default)]
+pub struct Progress {
+    applied_index: u64,
+    applied_at: Option<Instant>,
+    /// An entry that has not been applied, and since when it has waited.
+    awaited: Option<(u64, Instant)>,
+}
+
+impl Progress {
+    /// `wanted_index` is the last entry that the replica has, or is about to propose.
+    pub fn sample(&mut self, applied_index: u64, wanted_index: u64, now: Instant) {
+        if std::mem::replace(&mut self.applied_index, applied_index) != applied_index {
+            self.applied_at = Some(now);
+        }
+        // A new leader may have cut the awaited entry from the log.
+        let awaited = self.awaited.map(|(index, since)| (index.min(wanted_index), since));
+        let is_pending = |&(index, _): &(u64, Instant)| index > applied_index;
+        self.awaited = awaited.filter(is_pending).or(Some((wanted_index, now)).filter(is_pending));
+    }
+
+    /// What is stalled, if an entry has waited too long.
+    pub fn stall(&self, applied_index: u64, committed_index: u64, now: Instant) -> Option<Service> {
+        let (index, _) =
+            self.awaited.filter(|&(index, since)| index > applied_index && now >= since + STALL)?;
+        Some(if index > committed_index { Service::NotCommitting } else { Service::NotApplying })
+    }
+
+    fn has_applied_within(&self, span: Duration, state: &State, now: Instant) -> bool {
+        state.summary.index != self.applied_index || is_within(self.applied_at, span, now)
+    }
+}
+
+/// What one leader has seen of the steps that need more than the log.
+#[derive(Default)]
+pub struct Evidence {
+    lease_held_at: Option<Instant>,
+    lease_wanted_since: Option<Instant>,
+    clock_unchecked_since: Option<Instant>,
+    send_shed_at: Option<Instant>,
+}
+
+impl Evidence {
+    pub fn lease_wanted(&mut self, now: Instant) {
+        self.lease_wanted_since.get_or_insert(now);
+    }
+
+    #[inline]
+    pub fn lease_held(&mut self, now: Instant) {
+        (self.lease_held_at, self.lease_wanted_since) = (Some(now), None);
+    }
+
+    pub fn awaits_lease(&self) -> bool {
+        self.lease_wanted_since.is_some()
+    }
+
+    pub fn clock_seen(&mut self, is_checked: bool, now: Instant) {
+        self.clock_unchecked_since = (!is_checked).then(|| self.clock_unchecked_since.unwrap_or(now));
+    }
+
+    pub fn send_shed(&mut self, now: Instant) {
+        self.send_shed_at = Some(now);
+    }
+}
+
+fn is_within(moment: Option<Instant>, span: Duration, now: Instant) -> bool {
+    moment.is_some_and(|moment| now < moment + span)
+}
+
+impl Leader {
+    /// How the shard is doing, given that its log is not [stalled](Progress::stall).
+    pub fn service(&self, progress: &Progress, state: &State, host: &Host) -> Service {
+        let (evidence, now) = (&self.evidence, host.now);
+        let is_stalled = |since: Option<Instant>| since.is_some_and(|since| now >= since + STALL);
+        let is_shedding =
+            self.is_overloaded(state, host) || is_within(evidence.send_shed_at, SHEDDING_LINGERS, now);
+        let is_proven = self.is_established()
+            && progress.has_applied_within(EVIDENCE_LIFETIME, state, now)
+            && is_within(evidence.lease_held_at, EVIDENCE_LIFETIME, now);
+        if is_stalled(evidence.clock_unchecked_since) {
+            Service::NoClock
+        } else if is_stalled(evidence.lease_wanted_since) {
+            Service::NoLease
+        } else if is_stalled(self.reads.values().map(|&(_, began)| began).min()) {
+            Service::NotReading
+        } else if self.ration.is_disk_full() {
+            Service::NoRoom
+        } else if is_shedding && self.shard != ShardId::CONTROL {
+            Service::Shedding
+        } else if is_proven {
+            Service::Serving
+        } else {
+            Service::Unproven
+        }
+    }
+}
+
+impl Leading<'_> {
+    /// Proposes an empty entry and asks for the lease, unless there is recent evidence of each or some is on its way.
+    pub fn probe(&mut self, progress: &Progress) {
+        let now = self.host.now;
+        if !self.leader.announced || self.leader.ration.is_disk_full() {
+            return;
+        }
+        if !progress.has_applied_within(PROBE_AFTER, self.state, now) && self.state.pending_entries() == 0 {
+            self.leader.batches.hurry(now);
+        }
+        if !is_within(self.leader.evidence.lease_held_at, PROBE_AFTER, now) {
+            self.ask_for_lease();
+        }
+    }
+}
