@@ -99,15 +99,20 @@ class Node:
         task = asyncio.current_task()
         assert task is not None
         self.stage.tasks.append(task)
-        self.writer = writer
         with contextlib.closing(writer), contextlib.suppress(EOFError, ConnectionError):
             assert await reader.readexactly(8) == PREAMBLE
             while await self.reads.wait():
                 length = int.from_bytes(await reader.readexactly(4), "big")
                 assert length <= 4 << 20
                 for request in pb.ClientFrame.FromString(await reader.readexactly(length)).requests:
+                    # A scripted node relays nothing.
+                    if request.hello.relay_to:
+                        return
+                    if request.HasField("hello"):
+                        self.writer = writer
                     self._handle(request)
-        self.is_connected = self.writer is not writer
+        if self.hellos and self.writer is writer:
+            self.is_connected = False
 
     def _handle(self, request: pb.Request) -> None:
         if request.HasField("hello"):

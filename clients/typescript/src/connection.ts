@@ -26,6 +26,11 @@ export const SWEEP_MS = 250;
 const SUSPECT_SWEEPS = 4;
 /** 3 s: a connection is dead if it takes longer to welcome the client, or to react to a ping. */
 const DEAD_SWEEPS = 12;
+/**
+ * 1 s: a server that takes longer to welcome the client is dialled again meanwhile. It may be a load balancer
+ * that has picked a frozen node.
+ */
+const REDIAL_SWEEPS = 4;
 /** 5 s: a connection on which nothing was sent for this long is pinged. */
 const KEEP_ALIVE_SWEEPS = 20;
 
@@ -51,6 +56,8 @@ export interface Source {
 }
 
 export class Connection {
+  /** Whether the node at `address` is asked to relay the connection to `node`. */
+  isRelayed = false;
   isEstablished = false;
   isWelcomed = false;
   isClosed = false;
@@ -117,6 +124,24 @@ export class Connection {
     );
   }
 
+  /** Whether the node has welcomed the client, and has not left a ping unanswered for a whole sweep. */
+  isResponsive(): boolean {
+    return this.isWelcomed && !(this.#isPinged && this.#silentSweeps > 0);
+  }
+
+  /** Whether a second connection to the same address would be of no use for finding a node. */
+  occupiesAddress(): boolean {
+    return !this.isRelayed && (this.isWelcomed || this.#silentSweeps < REDIAL_SWEEPS);
+  }
+
+  /** Pings the node, unless a ping or the `Welcome` is already awaited. */
+  ping(): void {
+    if (!this.isWelcomed || this.#isPinged) return;
+    this.#isPinged = true;
+    this.#silentSweeps = this.#unusedSweeps = 0;
+    this.send({ $case: "ping", value: {} });
+  }
+
   /** Pings if it is time to, and closes if that has been in vain. */
   sweep(): void {
     const isAwaited = this.isAwaited;
@@ -128,11 +153,7 @@ export class Connection {
       return;
     }
     if (!isAwaited) this.#silentSweeps = 0;
-    if (this.#silentSweeps > SUSPECT_SWEEPS || this.#unusedSweeps >= KEEP_ALIVE_SWEEPS) {
-      this.#isPinged = true;
-      this.#silentSweeps = this.#unusedSweeps = 0;
-      this.send({ $case: "ping", value: {} });
-    }
+    if (this.#silentSweeps > SUSPECT_SWEEPS || this.#unusedSweeps >= KEEP_ALIVE_SWEEPS) this.ping();
   }
 
   #receive(bytes: Buffer): void {

@@ -198,7 +198,8 @@ export class Engine implements Owner {
     const token = this.#bearer.token;
     if (token === undefined) return;
     this.#shown.set(connection, { first: token, last: token });
-    const hello = this.settings.dialer.hello(this.nodes.description?.cluster, token);
+    const relayTo = connection.isRelayed ? connection.node : undefined;
+    const hello = this.settings.dialer.hello(this.nodes.description?.cluster, token, relayTo);
     connection.send({ $case: "hello", value: hello });
   }
 
@@ -394,6 +395,8 @@ export class Engine implements Owner {
       isStuck ||= !session.isOpen && session.isNeeded();
     }
     for (const connection of [...this.nodes.connections]) connection.sweep();
+    const waiting = [...this.#sessions.values()].filter((session) => session.isWaiting());
+    this.nodes.sweepRelays(waiting.map((session) => session.shard));
     this.#stuckSweeps = isStuck ? this.#stuckSweeps + 1 : 0;
     if (!this.nodes.isConnected() || this.#stuckSweeps >= STUCK_SWEEPS) {
       this.#stuckSweeps = 0;

@@ -16,7 +16,12 @@ import { Tls, type TlsOptions } from "./tls.js";
 import { Salvage } from "./wire/cluster.js";
 import type { NodeStatus } from "./wire/runnel.js";
 
-type NodeOptions = CallOptions & TlsOptions & TokenOptions;
+type NodeOptions = CallOptions &
+  TlsOptions &
+  TokenOptions & {
+    /** The id of the member to ask, if `address` is a load balancer's or another node's, which then relays. */
+    node?: number;
+  };
 
 /** Asks the node at `address` for its state, its replicas and its counters. */
 export function nodeStatus(address: string, options: NodeOptions = {}): Promise<NodeStatus> {
@@ -45,7 +50,11 @@ export async function salvage(
 }
 
 async function ask(address: string, question: RequestKind, options: NodeOptions): Promise<NodeStatus> {
-  limits.checkOptions(options, [...limits.CALL_OPTIONS, "tls", "tlsName", "token"]);
+  limits.checkOptions(options, [...limits.CALL_OPTIONS, "tls", "tlsName", "token", "node"]);
+  const { node } = options;
+  if (node !== undefined && !(Number.isInteger(node) && node > 0 && node < 2 ** 32)) {
+    throw new Refused("BAD_REQUEST", "`node` must be the id of a member");
+  }
   const token = await provide(sourceOf(options)).catch((cause: unknown) => {
     throw new Refused("UNAUTHENTICATED", `no access token was provided: ${cause}`, { cause });
   });
@@ -58,9 +67,12 @@ async function ask(address: string, question: RequestKind, options: NodeOptions)
     let isSent = false;
     const owner: Owner = {
       handleConnected() {
-        connection.send({ $case: "hello", value: dialer.hello(undefined, token) });
+        connection.send({ $case: "hello", value: dialer.hello(undefined, token, node) });
       },
       handleEvent(_, event) {
+        if (event.$case === "welcome" && node !== undefined && event.value.node !== node) {
+          return connection.close(`node ${event.value.node} answers, and knows no node ${node}`);
+        }
         // Only now, since a node takes little before it knows who is asking.
         if (event.$case === "welcome") {
           isSent = true;

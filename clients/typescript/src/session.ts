@@ -270,9 +270,14 @@ export class Session implements Source {
     this.#doubt = false;
     if (isNews) {
       this.#pause = FIRST_PAUSE_MS;
-      this.nodes.connectNow(leader);
+      this.nodes.connectToLeader(leader);
     }
     if (this.isOpen || !this.connection || this.connection !== this.nodes.welcomed(leader)) this.seek();
+  }
+
+  /** Whether the shard is needed, and is not open on a responsive connection. */
+  isWaiting(): boolean {
+    return this.isNeeded() && !(this.isOpen && this.connection?.isResponsive());
   }
 
   /** Starts the search for the leader, unless it is under way or over. */

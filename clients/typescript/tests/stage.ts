@@ -69,6 +69,8 @@ export class Node {
       const frames = splitter.push(bytes.subarray(skip));
       skip = Math.max(skip - bytes.length, 0);
       for (const { kind } of frames.flatMap((frame) => wire.ClientFrame.decode(frame).requests)) {
+        // A scripted node relays nothing.
+        if (kind?.$case === "hello" && kind.value.relayTo) return void socket.destroy();
         if (kind?.$case === "hello") {
           this.socket = socket;
           this.connections++;

@@ -37,7 +37,7 @@ pub const SLOW_LINKS: u64 = 8_000_000;
 /// The million seeds from this one on have streams too, and most of their wall clocks leap at once. Members don't change.
 pub const LEAPING: u64 = 9_000_000;
 /// The million seeds from this one on have streams too, and clients that are cut off from nodes and need relays.
-pub const UNREACHABLE: u64 = 11_000_000;
+pub const UNREACHABLE: u64 = 15_000_000;
 
 /// All that a seed did.
 #[derive(Debug, PartialEq)]

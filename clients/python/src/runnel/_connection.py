@@ -36,6 +36,9 @@ SWEEP = 0.25
 SUSPECT_SWEEPS = 4
 # 3 s: a connection is dead if it takes longer to welcome the client, or to react to a ping.
 DEAD_SWEEPS = 12
+# 1 s: a server that takes longer to welcome the client is dialled again meanwhile. It may be a load balancer
+# that has picked a frozen node.
+REDIAL_SWEEPS = 4
 # 5 s: a connection on which nothing was sent for this long is pinged.
 KEEP_ALIVE_SWEEPS = 20
 
@@ -73,8 +76,8 @@ class Dialer:
             lambda: protocol, *split_address(address), ssl=context, server_hostname=name
         )
 
-    def hello(self, cluster: Cluster | None, token: str) -> pb.Hello:
-        hello = pb.Hello(client=self.client, name=self.name, access_token=token)
+    def hello(self, cluster: Cluster | None, token: str, relay_to: int | None = None) -> pb.Hello:
+        hello = pb.Hello(client=self.client, name=self.name, access_token=token, relay_to=relay_to)
         if cluster is not None:
             hello.cluster_id, hello.cluster_version = cluster.id, cluster.version
         return hello
@@ -100,6 +103,8 @@ class Connection(asyncio.BufferedProtocol):
         self.address = address
         # Whom it is meant to reach, if anyone in particular. Once it is welcomed, whom it has reached.
         self.node = node
+        # Whether the node at `address` is asked to relay the connection to `node`.
+        self.is_relayed = False
         self.is_established = False
         # The access token that was in its `Hello`, and the one that it was given last.
         self.first_token: str | None = None
@@ -158,6 +163,20 @@ class Connection(asyncio.BufferedProtocol):
             with open(os.devnull, "rb") as null:
                 os.dup2(null.fileno(), socket.fileno(), inheritable=False)
 
+    def is_responsive(self) -> bool:
+        """Whether the node has welcomed the client, and has not left a ping unanswered for a whole sweep."""
+        return self.is_welcomed and not (self._is_pinged and self._silent_sweeps > 0)
+
+    def occupies_address(self) -> bool:
+        """Whether a second connection to the same address would be of no use for finding a node."""
+        return not self.is_relayed and (self.is_welcomed or self._silent_sweeps < REDIAL_SWEEPS)
+
+    def ping(self) -> None:
+        """Pings the node, unless a ping or the `Welcome` is already awaited."""
+        if self.is_welcomed and not self._is_pinged:
+            self._is_pinged, self._silent_sweeps, self._unused_sweeps = True, 0, 0
+            self.send(pb.Request(ping=pb.Empty()))
+
     def sweep(self) -> None:
         """Pings if it is time to, and closes if that has been in vain."""
         is_awaited, self.is_awaited = self.is_awaited, False
@@ -170,8 +189,7 @@ class Connection(asyncio.BufferedProtocol):
         if not is_awaited:
             self._silent_sweeps = 0
         if self._silent_sweeps > SUSPECT_SWEEPS or self._unused_sweeps >= KEEP_ALIVE_SWEEPS:
-            self._is_pinged, self._silent_sweeps, self._unused_sweeps = True, 0, 0
-            self.send(pb.Request(ping=pb.Empty()))
+            self.ping()
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         # Other event loops have transports that only look like asyncio's.

@@ -204,7 +204,8 @@ class Engine:
         description, token = self.nodes.description, self._bearer.token
         if token is not None:
             connection.first_token = connection.token = token
-            hello = self.settings.dialer.hello(description.cluster if description else None, token)
+            relay_to = connection.node if connection.is_relayed else None
+            hello = self.settings.dialer.hello(description.cluster if description else None, token, relay_to)
             connection.send(pb.Request(hello=hello))
 
     def handle_disconnected(self, connection: Connection, cause: Refused) -> None:
@@ -411,6 +412,7 @@ class Engine:
             is_stuck |= session.is_needed() and not session.is_open
         for connection in list(self.nodes.connections):
             connection.sweep()
+        self.nodes.sweep_relays([shard for shard, session in self._sessions.items() if session.is_waiting()])
         self._stuck_sweeps = self._stuck_sweeps + 1 if is_stuck else 0
         if not self.nodes.is_connected() or self._stuck_sweeps >= STUCK_SWEEPS:
             self._stuck_sweeps = 0

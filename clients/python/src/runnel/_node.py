@@ -1,6 +1,7 @@
 """Questions for one node about itself.
 
 Each takes a connection of its own and needs no leader, for they matter most when the cluster is unwell.
+With `node`, the question is for the member with that id, and whichever node is at `address` relays it.
 """
 
 from __future__ import annotations
@@ -20,20 +21,25 @@ from .wire.codes import Code
 async def node_status(
     address: str,
     *,
+    node: int | None = None,
     timeout: float = 10.0,
     tls: TlsOption = None,
     tls_name: str | None = None,
     token: TokenOption = None,
 ) -> pb.NodeStatus:
-    """Asks the node at `address` for its state, its replicas and its counters."""
+    """Asks the node at `address` for its state, its replicas and its counters.
+
+    Through a load balancer, give its address, and the id of the node to ask in `node`.
+    """
     return await _Question(Dialer(tls=Tls.of(tls, tls_name)), pb.Request(status=pb.StatusRequest())).ask(
-        address, timeout, token
+        address, node, timeout, token
     )
 
 
 async def vouch(
     address: str,
     *,
+    node: int | None = None,
     timeout: float = 10.0,
     tls: TlsOption = None,
     tls_name: str | None = None,
@@ -44,7 +50,7 @@ async def vouch(
     Vouching for a disk that was rolled back can lose acknowledged messages.
     """
     return await _Question(Dialer(tls=Tls.of(tls, tls_name)), pb.Request(vouch=pb.Empty())).ask(
-        address, timeout, token
+        address, node, timeout, token
     )
 
 
@@ -52,6 +58,7 @@ async def salvage(
     address: str,
     order: Salvage,
     *,
+    node: int | None = None,
     timeout: float = 10.0,
     tls: TlsOption = None,
     tls_name: str | None = None,
@@ -62,7 +69,7 @@ async def salvage(
     This can lose acknowledged messages. `runnel cluster salvage` works out such an order.
     """
     return await _Question(Dialer(tls=Tls.of(tls, tls_name)), pb.Request(salvage=order)).ask(
-        address, timeout, token
+        address, node, timeout, token
     )
 
 
@@ -73,13 +80,13 @@ class _Question:
         self._token = ""
         self._answer: asyncio.Future[pb.NodeStatus] = asyncio.get_running_loop().create_future()
 
-    async def ask(self, address: str, timeout: float, token: TokenOption) -> pb.NodeStatus:
+    async def ask(self, address: str, node: int | None, timeout: float, token: TokenOption) -> pb.NodeStatus:
         timeout = seconds(timeout)
         try:
             self._token = await asyncio.wait_for(provide(source_of(token)), timeout)
         except Exception as error:
             raise Refused(Code.UNAUTHENTICATED, f"no access token was provided: {error}") from error
-        connection = Connection(self, self._dialer, address, None)
+        connection = Connection(self, self._dialer, address, node)
         timer = self._answer.get_loop().call_later(
             timeout, connection.close, "no answer came by the deadline"
         )
@@ -90,10 +97,12 @@ class _Question:
             connection.close("the question has been answered")
 
     def handle_connected(self, connection: Connection) -> None:
-        connection.send(pb.Request(hello=self._dialer.hello(None, self._token)))
+        connection.send(pb.Request(hello=self._dialer.hello(None, self._token, connection.node)))
 
     def handle_event(self, connection: Connection, kind: str | None, event: pb.Event) -> None:
-        if kind == "welcome":
+        if kind == "welcome" and connection.node not in (None, event.welcome.node):
+            connection.close(f"node {event.welcome.node} answers, and knows no node {connection.node}")
+        elif kind == "welcome":
             # Only now, since a node takes little before it knows who is asking.
             self._is_sent = True
             connection.send(self._request)

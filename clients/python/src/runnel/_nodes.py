@@ -3,6 +3,9 @@
 A node is known by what its `Welcome` says, not by the address that reached it. When no node is connected,
 or those that are lead nowhere, the configured servers and the other members are tried in turn. So the
 client finds a cluster whose nodes have all been replaced, if any address that it knows still answers.
+
+A node that cannot be reached at its own address is reached through a relay, which is any other node. The
+direct path is dialled as if there were no relays, and wins whenever it works.
 """
 
 from __future__ import annotations
@@ -13,10 +16,11 @@ import logging
 import random
 import zlib
 from bisect import bisect_right
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from ._connection import Connection, Dialer, Owner
 from ._errors import Refused
+from ._fallback import Fallback
 from .wire import runnel_pb2 as pb
 from .wire.cluster_pb2 import Cluster
 from .wire.codes import Code
@@ -24,6 +28,8 @@ from .wire.codes import Code
 # The pause before connecting again. It doubles with each failure in a row, up to the longest.
 FIRST_BACKOFF = 0.02
 LONGEST_BACKOFF = 1.0
+# The longest pause before the direct path is tried again, while a relay works.
+RELAYED_BACKOFF = 10.0
 CONTROL_SHARD = 0
 REMOVED = "it has been removed from the cluster"
 
@@ -55,7 +61,11 @@ class Description:
 
 @dataclass
 class _Peer:
+    # The direct connection, which may still await its `Welcome`.
     connection: Connection | None = None
+    # The relayed connection that the node has welcomed. There is none while it has welcomed a direct one.
+    relayed: Connection | None = None
+    fallback: Fallback = field(default_factory=Fallback)
     retry: asyncio.TimerHandle | None = None
     backoff: float = FIRST_BACKOFF
 
@@ -77,6 +87,8 @@ class Nodes:
         # Its own, so that an application's seed does not make all clients come back in step.
         self._random = random.Random()
         self._turn = self._random.randrange(len(servers))
+        # Where this client begins among the relays, so that clients spread over them.
+        self._first_relay = self._random.randrange(1 << 16)
         # A server that fails is followed by the next at once, until each has had a try.
         self._untried = len(servers)
         # Why the latest connection ended, to explain calls that find no node.
@@ -90,7 +102,9 @@ class Nodes:
 
     def welcomed(self, node: int) -> Connection | None:
         peer = self._peers.get(node)
-        return peer.connection if peer and peer.connection and peer.connection.is_welcomed else None
+        if peer is None:
+            return None
+        return peer.connection if peer.connection and peer.connection.is_welcomed else peer.relayed
 
     def is_connected(self) -> bool:
         return any(connection.is_welcomed for connection in self.connections)
@@ -110,11 +124,35 @@ class Nodes:
             else:
                 del self._peers[node]
 
+    def connect_to_leader(self, node: int) -> None:
+        """A node has become a leader. Connects to it without delay, by every path that may work."""
+        if not self.welcomed(node):
+            self.connect_now(node)
+            if node in self._peers and self._peers[node].fallback.hurry_if_indirect():
+                self._relay_at_once(node)
+
+    def sweep_relays(self, waiting_shards: list[int]) -> None:
+        """Tries relays for the nodes that have no responsive connection, and most often for these shards'."""
+        shards = self.description.nodes if self.description else {}
+        urgent = {node for shard in waiting_shards for node in shards.get(shard, [])}
+        urgent |= {self.leaders[shard][1] for shard in waiting_shards if shard in self.leaders}
+        for node, peer in self._peers.items():
+            present = self.welcomed(node)
+            if not peer.fallback.sweep(present is not None and present.is_responsive(), node in urgent):
+                continue
+            if present:
+                # Whatever has silenced this connection may have silenced others, which are then no relays.
+                for connection in self.connections:
+                    connection.ping()
+            # While no node at all is connected, `explore` looks for one.
+            if (not present or peer.fallback.may_replace()) and self.is_connected():
+                self._relay(node)
+
     def explore(self) -> None:
         """Tries the next of the configured servers, and of the members that are not wanted anyway."""
         members = self.description.addresses if self.description else {}
         addresses = self._servers + [address for node, address in members.items() if node not in self._peers]
-        in_use = {connection.address for connection in self.connections}
+        in_use = {connection.address for connection in self.connections if connection.occupies_address()}
         self._untried = max(self._untried - 1, 0)
         for _ in addresses:
             self._turn = (self._turn + 1) % len(addresses)
@@ -127,10 +165,10 @@ class Nodes:
         if self.description and self.description.cluster.version >= cluster.version:
             return False
         self.description = description = Description(cluster)
-        for peer in [self._peers.pop(node) for node in list(self._peers) if description.has_removed(node)]:
-            peer.end_backoff()
-            if peer.connection is not None:
-                peer.connection.close(REMOVED)
+        for node in [node for node in self._peers if description.has_removed(node)]:
+            self._peers.pop(node).end_backoff()
+            for connection in self._connections_to(node):
+                connection.close(REMOVED)
         return True
 
     def ask_for_newest(self) -> bool:
@@ -165,10 +203,11 @@ class Nodes:
             return
         del self.connections[connection]
         whom = connection.address if connection.node is None else f"node {connection.node}"
+        whom += f" through {connection.address}" if connection.is_relayed else ""
         self._trouble = f"{whom}: {cause.message if cause.code == Code.UNAVAILABLE else cause}"
         log.debug("no connection to %s", self._trouble)
         if connection.node in self._peers:
-            self._back_off(connection.node)
+            self._replace(connection, connection.node)
         elif connection.node is None and self._untried and not self.is_connected():
             self.explore()
 
@@ -181,18 +220,73 @@ class Nodes:
         for connection in connections:
             connection.close("the client has been closed")
 
+    def _replace(self, lost: Connection, node: int) -> None:
+        peer = self._peers[node]
+        if lost is peer.connection:
+            self._back_off(node)
+        elif lost is peer.relayed:
+            peer.relayed = None
+            self.connect_now(node)
+        if lost.is_welcomed:
+            peer.fallback.handle_loss(was_direct=lost.address == self._address_of(node))
+        self._relay_at_once(node)
+
     def _adopt(self, connection: Connection, node: int) -> None:
-        if self.welcomed(node):
-            return connection.close("that node is connected already")
-        meant, connection.node, connection.is_welcomed = connection.node, node, True
-        if meant is not None and meant != node:
+        meant, was_relayed, present = connection.node, connection.is_relayed, self.welcomed(node)
+        # A node that does not know the target answers for itself.
+        is_relayed = was_relayed and meant == node
+        is_direct = not was_relayed and meant == node
+        peer = self._peers.setdefault(node, _Peer())
+        if present:
+            replaces_silent = is_relayed and not present.is_responsive() and peer.fallback.may_replace()
+            if not (is_direct or replaces_silent):
+                return connection.close("that node is connected already")
+        # A direct attempt goes on beside a relayed connection. Every other connection to the node ends.
+        others = [
+            other
+            for other in self._connections_to(node)
+            if other is not connection and (not is_relayed or other.is_relayed or other.is_welcomed)
+        ]
+        connection.node, connection.is_welcomed, connection.is_relayed = node, True, is_relayed
+        if meant is not None and meant != node and not was_relayed:
             self._back_off(meant)
-        earlier = self._peers.get(node, _Peer())
-        earlier.end_backoff()
-        self._peers[node] = _Peer(connection)
-        if earlier.connection not in (None, connection):
-            del self.connections[earlier.connection]
-            earlier.connection.close("another connection was faster")
+        peer.fallback.handle_welcome(has_replaced_silent=is_relayed and present is not None)
+        if is_relayed:
+            peer.relayed = connection
+            if present and present is peer.connection:
+                self._back_off(node)
+        else:
+            peer.end_backoff()
+            peer.connection, peer.relayed, peer.backoff = connection, None, FIRST_BACKOFF
+        for other in others:
+            del self.connections[other]
+            other.close("another connection has replaced it")
+
+    def _relay_at_once(self, node: int) -> None:
+        """Tries a relay without waiting for a sweep, if the node is not expected to be reached directly."""
+        is_under_way = any(other.is_welcomed or other.is_relayed for other in self._connections_to(node))
+        peer = self._peers.get(node)
+        if peer and not is_under_way and self.is_connected() and peer.fallback.take_immediate_attempt():
+            self._relay(node)
+
+    def _relay(self, node: int) -> None:
+        """Asks the next relay for a connection to a node.
+
+        Relays are sought at the addresses that work at present, and only if there are none at the configured
+        servers. A load balancer's address counts like any other.
+        """
+        own, fallback = {self._address_of(node)}, self._peers[node].fallback
+        working = {connection.address for connection in self.connections if connection.is_responsive()}
+        if addresses := sorted(working - own or set(self._servers) - own):
+            fallback.turn += 1
+            address = addresses[(self._first_relay + fallback.turn) % len(addresses)]
+            self._connect(address, node).is_relayed = True
+
+    def _address_of(self, node: int) -> str | None:
+        return self.description.addresses.get(node) if self.description else None
+
+    def _connections_to(self, node: int) -> list[Connection]:
+        return [connection for connection in self.connections if connection.node == node]
 
     def _connect(self, address: str, node: int | None) -> Connection:
         connection = Connection(self._owner, self._dialer, address, node)
@@ -201,6 +295,7 @@ class Nodes:
 
     def _back_off(self, node: int) -> None:
         peer = self._peers[node]
-        pause = self._random.uniform(peer.backoff / 2, peer.backoff)
+        longest = RELAYED_BACKOFF if peer.relayed else peer.backoff
+        pause = self._random.uniform(longest / 2, longest)
         peer.connection, peer.backoff = None, min(2 * peer.backoff, LONGEST_BACKOFF)
         peer.retry = asyncio.get_running_loop().call_later(pause, self.connect_now, node)

@@ -252,9 +252,13 @@ class Session:
         self._doubt = False
         if is_news:
             self._pause = FIRST_PAUSE
-            self._nodes.connect_now(leader)
+            self._nodes.connect_to_leader(leader)
         if self.is_open or self.connection is None or self.connection is not self._nodes.welcomed(leader):
             self.seek()
+
+    def is_waiting(self) -> bool:
+        """Whether the shard is needed, and is not open on a responsive connection."""
+        return self.is_needed() and not (self.is_open and self.connection and self.connection.is_responsive())
 
     def seek_if_idle(self) -> None:
         """Starts the search for the leader, unless it is under way or over."""
