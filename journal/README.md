@@ -123,6 +123,8 @@ When you add an entry, add one line for it under its subject.
 - [174](174-pipelined-sends-without-holes.md) A send names the unanswered send before it, and the clients wait out an overload behind a window.
 - [270](270-packages-and-test-clusters.md) What the packages are called and contain, and how a test fixture owns its cluster.
 - [271](271-python-from-threads.md) Python's blocking client runs the asyncio client on a thread, and calls from other threads are handed to its loop.
+- [272](272-a-resumable-stream-on-one-channel.md) The replacement for `resumable-stream`, whose readers close a stream when its writer has died.
+- [273](273-tasks-and-transcripts-as-records.md) How the adapters store A2A tasks and Claude transcripts, and why a cancel needs no version.
 
 ## Streams and HTTP
 

@@ -21,6 +21,8 @@ PAGES = [ROOT / "README.md", *ROOT.glob("docs/*.md"), *ROOT.glob("clients/python
 PAGES += ROOT.glob("examples/*/*.md")
 # The code on this page is a file of tests, which packaging/test runs.
 PAGES.remove(ROOT / "docs/installing.md")
+# The code on this page needs other frameworks, so test-adapters runs it.
+PAGES.remove(ROOT / "docs/adapters.md")
 BLOCKS = [
     pytest.param(block, id=f"{page.relative_to(ROOT)}-{number}")
     for page in PAGES

@@ -1,0 +1,230 @@
+"""The task store and event stream for `a2a-sdk`, alone and under three replicas of an agent."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import uuid
+from collections.abc import AsyncIterator
+
+import httpx
+import pytest
+from a2a.client import ClientConfig, ClientFactory
+from a2a.server.cluster import ConcurrentTaskModificationError, TaskVersion
+from a2a.server.context import ServerCallContext
+from a2a.server.tasks.task_manager import TaskManager
+from a2a.types import (
+    Artifact,
+    CancelTaskRequest,
+    GetTaskRequest,
+    ListTasksRequest,
+    Message,
+    Part,
+    Role,
+    SendMessageRequest,
+    StreamResponse,
+    SubscribeToTaskRequest,
+    Task,
+    TaskArtifactUpdateEvent,
+    TaskState,
+    TaskStatus,
+    TaskStatusUpdateEvent,
+)
+from a2a_replica import agent_card
+from conftest import PATIENCE, Spawn, kill_leader, until
+
+import runnel
+from runnel.adapters.a2a import RunnelTaskEventStream, RunnelTaskStore
+from runnel.testing import LocalCluster
+
+CONTEXT = ServerCallContext()
+WORKING, COMPLETED = TaskState.TASK_STATE_WORKING, TaskState.TASK_STATE_COMPLETED
+CANCELED = TaskState.TASK_STATE_CANCELED
+# An answer this long is still being written whenever a test strikes.
+ENDLESS = 1_000_000
+
+
+@pytest.fixture
+def store(client: runnel.Client) -> RunnelTaskStore:
+    return RunnelTaskStore(client, prefix=uuid.uuid4().hex)
+
+
+def task(state: TaskState, text: str = "", task_id: str = "task") -> Task:
+    artifacts = [Artifact(artifact_id="answer", parts=[Part(text=text)])]
+    return Task(id=task_id, context_id="chat", status=TaskStatus(state=state), artifacts=artifacts)
+
+
+def message(text: str) -> Message:
+    return Message(message_id=uuid.uuid4().hex, role=Role.ROLE_USER, parts=[Part(text=text)])
+
+
+def status_event(state: TaskState, text: str = "") -> TaskStatusUpdateEvent:
+    status = TaskStatus(state=state, message=message(text) if text else None)
+    return TaskStatusUpdateEvent(task_id="task", context_id="chat", status=status)
+
+
+def token_event(text: str, append: bool = True) -> TaskArtifactUpdateEvent:
+    artifact = Artifact(artifact_id="answer", parts=[Part(text=text)])
+    return TaskArtifactUpdateEvent(task_id="task", context_id="chat", artifact=artifact, append=append)
+
+
+async def save(store: RunnelTaskStore, task: Task, version: TaskVersion = TaskVersion.MISSING) -> TaskVersion:
+    return await store.save(task, event=task, prev=None, prev_version=version, context=CONTEXT)
+
+
+@pytest.mark.parametrize("size", [1, 700_000])
+async def test_of_several_saves_from_one_version_exactly_one_wins(store: RunnelTaskStore, size: int) -> None:
+    version = TaskVersion.MISSING
+    for _ in range(2):
+        rivals = [task(WORKING, str(number) * size) for number in range(3)]
+        outcomes = await asyncio.gather(
+            *(save(store, each, version) for each in rivals), return_exceptions=True
+        )
+        (winner,) = [
+            n for n, each in enumerate(outcomes) if not isinstance(each, ConcurrentTaskModificationError)
+        ]
+        assert outcomes[winner].is_after(version)
+        stored, version = await store.get("task", CONTEXT), outcomes[winner]
+        assert (stored.task, stored.version) == (rivals[winner], version)
+
+
+async def test_a_cancel_needs_no_version_but_does_not_change_a_terminal_or_absent_task(
+    store: RunnelTaskStore,
+) -> None:
+    with pytest.raises(ConcurrentTaskModificationError):
+        await save(store, task(CANCELED))
+    stale = await save(store, task(WORKING))
+    latest = await save(store, task(WORKING, "more"), stale)
+    cancelled = await save(store, large := task(CANCELED, "x" * 700_000), stale)
+    assert (await store.get("task", CONTEXT)).task == large
+    for late, version in [(task(COMPLETED), latest), (task(CANCELED), cancelled), (task(WORKING), cancelled)]:
+        with pytest.raises(ConcurrentTaskModificationError):
+            await save(store, late, version)
+
+
+async def test_a_version_from_before_a_deletion_is_stale(store: RunnelTaskStore) -> None:
+    old = await save(store, task(WORKING))
+    await store.delete("task", CONTEXT)
+    await store.delete("task", CONTEXT)
+    assert await store.get("task", CONTEXT) is None
+    for _ in range(2):
+        with pytest.raises(ConcurrentTaskModificationError):
+            await save(store, task(WORKING), old)
+        with contextlib.suppress(ConcurrentTaskModificationError):
+            assert (await save(store, task(WORKING))).is_after(old)
+
+
+async def test_events_rebuild_the_task_exactly_and_cost_no_snapshot_each(
+    client: runnel.Client, store: RunnelTaskStore
+) -> None:
+    manager = TaskManager(store, CONTEXT, "task", "chat", None)
+    events = [status_event(WORKING, "x" * 1000), token_event("start", append=False)]
+    events += [
+        status_event(WORKING, "thinking") if n % 50 == 0 else token_event(f" word{n}") for n in range(300)
+    ]
+    events += [token_event("again", append=False), status_event(COMPLETED)]
+    for number, event in enumerate(events):
+        if number == 100:
+            # The SDK adds a user's message in place, with no event and no save.
+            manager.update_with_message(message("a second question"), await manager.get_task())
+        expected = await manager.save_task_event(event)
+        assert (await store.get("task", CONTEXT)).task == expected
+
+    stream = RunnelTaskEventStream(store)
+    pushed = [each async for each in stream.subscribe("task", after=TaskVersion.MISSING, context=CONTEXT)]
+    assert [each.event for each in pushed] == events
+    resumed = stream.subscribe("task", after=pushed[9].version, context=CONTEXT)
+    assert [each.event async for each in resumed] == events[10:]
+    stored = [
+        len(each.body) async for each in client.replay(store._log("task", CONTEXT).channel, topic="streams")
+    ]
+    assert sum(stored) < 4 * sum(event.ByteSize() for event in events)
+
+
+async def test_owners_see_only_their_own_tasks(client: runnel.Client) -> None:
+    store = RunnelTaskStore(client, prefix="owners", owner_resolver=lambda context: context.state["owner"])
+    ada, bo = ServerCallContext(state={"owner": "ada"}), ServerCallContext(state={"owner": "ada/bo"})
+    names = ["a", "b", "bo/c", "é" * 300]
+    for name, state in zip(names, [WORKING, COMPLETED, WORKING, WORKING], strict=True):
+        each = task(state, task_id=name)
+        await store.save(each, event=each, prev_version=TaskVersion.MISSING, context=ada)
+
+    first = await store.list(ListTasksRequest(status=WORKING, page_size=2), ada)
+    rest = await store.list(ListTasksRequest(status=WORKING, page_token=first.next_page_token), ada)
+    assert sorted(each.id for each in [*first.tasks, *rest.tasks]) == ["a", "bo/c", "é" * 300]
+    assert not (await store.list(ListTasksRequest(), bo)).tasks
+    assert await store.get("c", bo) is None and await store.get("a", bo) is None
+    stream = RunnelTaskEventStream(store).subscribe("a", after=TaskVersion.MISSING, context=bo)
+    assert not [each async for each in stream]
+
+
+class Watcher:
+    """What one caller sees of a task. Its `reading` fails if a number is missing or repeated."""
+
+    def __init__(self, responses: AsyncIterator[StreamResponse]) -> None:
+        self.task_id, self.count, self.state = "", 0, TaskState.TASK_STATE_UNSPECIFIED
+        self.reading = asyncio.create_task(self._read(responses))
+
+    async def reaches(self, count: int) -> None:
+        await until(lambda: self.count >= count or self.reading.done())
+        assert self.count >= count, self.reading.result()
+
+    async def _read(self, responses: AsyncIterator[StreamResponse]) -> None:
+        async for response in responses:
+            if response.HasField("task"):
+                self.task_id, self.state = response.task.id, response.task.status.state
+                self.count = count_of(response.task)
+            elif response.HasField("status_update"):
+                self.state = response.status_update.status.state
+            else:
+                self.count += 1
+                assert [part.text for part in response.artifact_update.artifact.parts] == [str(self.count)]
+
+
+def count_of(task: Task) -> int:
+    numbers = [int(part.text) for artifact in task.artifacts for part in artifact.parts]
+    assert numbers == list(range(1, len(numbers) + 1))
+    return len(numbers)
+
+
+async def test_three_replicas_share_tasks_through_the_deaths_of_a_broker_and_a_replica(
+    fresh_runnel_cluster: LocalCluster, spawn: Spawn
+) -> None:
+    processes = [await spawn("a2a_replica.py") for _ in range(3)]
+    urls = [(await process.stdout.readline()).decode().strip() for process in processes]
+    async with httpx.AsyncClient(timeout=PATIENCE, trust_env=False) as http:
+        factory = ClientFactory(ClientConfig(httpx_client=http))
+        a, b, c = [factory.create(agent_card(url)) for url in urls]
+
+        # Replica A runs a task, B streams it through a failover, and C cancels it.
+        asker = Watcher(a.send_message(SendMessageRequest(message=message(str(ENDLESS)))))
+        await asker.reaches(5)
+        watcher = Watcher(b.subscribe(SubscribeToTaskRequest(id=asker.task_id)))
+        await watcher.reaches(10)
+        await kill_leader(fresh_runnel_cluster, "a2a/")
+        await watcher.reaches(count_of(await c.get_task(GetTaskRequest(id=asker.task_id))) + 10)
+        assert (await c.cancel_task(CancelTaskRequest(id=asker.task_id))).status.state == CANCELED
+        await asyncio.gather(asker.reading, watcher.reading)
+        assert (asker.state, watcher.state) == (CANCELED, CANCELED)
+        assert await asyncio.wait_for(processes[0].stdout.readline(), PATIENCE) == b"cancelled\n"
+
+        # Replica A dies during a task. All that its caller saw is kept, and C can end the task.
+        asker = Watcher(a.send_message(SendMessageRequest(message=message(str(ENDLESS)))))
+        await asker.reaches(5)
+        watcher = Watcher(b.subscribe(SubscribeToTaskRequest(id=asker.task_id)))
+        await watcher.reaches(10)
+        processes[0].kill()
+        await asyncio.wait([asker.reading])
+        assert not isinstance(asker.reading.exception(), AssertionError)
+        await watcher.reaches(asker.count)
+        orphan = await c.get_task(GetTaskRequest(id=asker.task_id))
+        assert orphan.status.state == WORKING and count_of(orphan) >= asker.count
+        await c.cancel_task(CancelTaskRequest(id=orphan.id))
+        await watcher.reading
+        assert watcher.state == CANCELED
+
+        finished = Watcher(c.send_message(SendMessageRequest(message=message("3"))))
+        await finished.reading
+        assert count_of(await b.get_task(GetTaskRequest(id=finished.task_id))) == 3
+        listed = await b.list_tasks(ListTasksRequest())
+        assert sorted(each.status.state for each in listed.tasks) == sorted([CANCELED, CANCELED, COMPLETED])

@@ -1,0 +1,110 @@
+"""The `SessionStore` for `claude-agent-sdk`."""
+
+from __future__ import annotations
+
+import asyncio
+import uuid
+
+import claude_agent_sdk as sdk
+from claude_agent_sdk.testing import run_session_store_conformance
+from claude_writer import KEY, entry
+from conftest import PATIENCE, Spawn, kill_leader
+
+import runnel
+from runnel.adapters.claude import RunnelSessionStore
+from runnel.testing import LocalCluster
+
+
+def empty_store(client: runnel.Client) -> RunnelSessionStore:
+    return RunnelSessionStore(client, prefix=uuid.uuid4().hex)
+
+
+async def test_it_passes_the_sdk_s_conformance_suite_with_nothing_skipped(client: runnel.Client) -> None:
+    # The suite silently skips the contracts of a method that the store does not define.
+    assert {"list_sessions", "list_session_summaries", "delete", "list_subkeys"} <= set(
+        vars(RunnelSessionStore)
+    )
+    await run_session_store_conformance(lambda: empty_store(client))
+
+
+async def test_the_sdk_lists_reads_and_renames_a_stored_session(client: runnel.Client) -> None:
+    store, session, folder = empty_store(client), str(uuid.uuid4()), "/" + "long/" * 60
+    key = {"project_key": sdk.project_key_for_directory(folder), "session_id": session}
+    question = {"type": "user", "uuid": str(uuid.uuid4()), "sessionId": session, "parentUuid": None}
+    question["message"] = {"role": "user", "content": "Hello there"}
+    # The SDK repeats a batch when the outcome of its append is unknown.
+    await store.append(key, [question])
+    await store.append(key, [question])
+    assert await store.load(key) == [question]
+
+    await sdk.rename_session_via_store(store, session, "Greetings", folder)
+    (info,) = await sdk.list_sessions_from_store(store, folder)
+    assert (info.session_id, info.custom_title, info.first_prompt) == (session, "Greetings", "Hello there")
+    assert len(await sdk.get_session_messages_from_store(store, session, folder)) == 1
+
+
+async def test_racing_appends_all_arrive_and_each_store_s_keep_their_order(client: runnel.Client) -> None:
+    stores = [RunnelSessionStore(client, prefix="race") for _ in range(3)]
+    await asyncio.gather(
+        *(
+            store.append(KEY, [{**entry(number), "writer": writer}])
+            for number in range(7)
+            for writer, store in enumerate(stores)
+        )
+    )
+    loaded = await stores[0].load(KEY)
+    for writer in range(3):
+        own = [each for each in loaded if each["writer"] == writer]
+        assert own == [{**entry(number), "writer": writer} for number in range(7)]
+
+
+async def test_the_parts_that_a_dead_writer_left_are_skipped(client: runnel.Client) -> None:
+    store = empty_store(client)
+
+    async def leave_parts() -> None:
+        first = await client.send(store._channel(KEY), "{", headers={"more": ""}, topic="streams")
+        await client.send(
+            store._channel(KEY), '"', headers={"more": "", "first": str(first.seq)}, topic="streams"
+        )
+
+    await leave_parts()
+    assert await store.load(KEY) is None
+    await store.append(KEY, [entry(0)])
+    await leave_parts()
+    assert (await store.list_session_summaries("project"))[0]["data"]["custom_title"] == "0"
+    await store.append(KEY, [entry(1)])
+    assert await store.load(KEY) == [entry(0), entry(1)]
+
+
+async def test_a_session_outlives_a_broker_and_its_server(
+    fresh_runnel_cluster: LocalCluster, spawn: Spawn
+) -> None:
+    async def wait_for(writer: asyncio.subprocess.Process, number: int) -> None:
+        while int(await asyncio.wait_for(writer.stdout.readline(), PATIENCE)) < number:
+            pass
+
+    async def stored() -> int:
+        return len(await store.load(KEY))
+
+    async def kill(writer: asyncio.subprocess.Process, acknowledged: int) -> int:
+        """Gives the last number that the writer had printed."""
+        writer.kill()
+        printed, _ = await writer.communicate()
+        return max([acknowledged, *map(int, printed.split())])
+
+    async with runnel.Client(fresh_runnel_cluster.servers, timeout=PATIENCE) as client:
+        store = RunnelSessionStore(client)
+        first = await spawn("claude_writer.py")
+        await wait_for(first, 3)
+        await kill_leader(fresh_runnel_cluster, "claude/")
+        await wait_for(first, goal := await stored() + 6)
+        acknowledged = await kill(first, goal)
+        assert await stored() > acknowledged
+
+        second = await spawn("claude_writer.py")
+        await wait_for(second, goal := acknowledged + 6)
+        acknowledged = await kill(second, goal)
+
+        loaded = await store.load(KEY)
+        assert len(loaded) > acknowledged
+        assert loaded == [entry(number) for number in range(len(loaded))]

@@ -1,0 +1,1 @@
+"""Backends for other projects' agent frameworks. Each module needs its framework to be installed."""

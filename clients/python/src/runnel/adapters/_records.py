@@ -1,0 +1,184 @@
+"""A channel as a list of records, each of which may be larger than a message.
+
+A large record is split into parts. Every part but the last has the header `more`, and every part but the
+first has the header `first`, which is the `seq` of the first part. A record exists only once its last part
+does, so a writer that dies half way leaves parts that readers skip. A record's position is its last part's.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import hashlib
+import random
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
+from dataclasses import dataclass
+from typing import Literal, TypeVar
+
+from .._client import Client
+from .._errors import Refused
+from .._limits import Duration
+from .._values import ChannelInfo, Message, Position
+from ..wire.codes import Code
+
+T = TypeVar("T")
+Item = TypeVar("Item")
+
+# This leaves room for the headers below the limit of 1 MiB on a message.
+PART_BYTES = 1_000_000
+# How many channels a listing reads at once.
+CONCURRENT_READS = 32
+# A writer that has lost a race pauses for up to this many seconds, so that two cannot keep colliding.
+MAX_RACE_PAUSE = 0.05
+# The refusals of a read which say that the channel is gone, or has been deleted and made again.
+GONE = (Code.NO_SUCH_CHANNEL, Code.NOT_HELD)
+
+
+@dataclass(frozen=True)
+class Record:
+    position: Position
+    data: bytes
+
+
+@dataclass(frozen=True)
+class RecordLog:
+    """One channel's records. The channel's topic must have no groups, and keep its history for ever."""
+
+    client: Client
+    topic: str
+    channel: str
+    # Applies to a channel that an append creates.
+    expires: Duration | None = None
+
+    async def append(self, data: bytes, after: Position | Literal["any"], *, close: bool = False) -> Position:
+        """Adds a record if the channel ends at `after`, and otherwise raises `ConditionFailed`.
+
+        With "any", the channel need only exist.
+        """
+        headers: dict[str, str] = {}
+        offsets = range(0, max(len(data), 1), PART_BYTES)
+        for offset in offsets:
+            is_last = offset == offsets[-1]
+            part = (data[offset : offset + PART_BYTES], headers if is_last else {**headers, "more": ""})
+            end = await self._append_part(part, after, close and is_last)
+            headers.setdefault("first", str(end.seq))
+            after = "any" if after == "any" else end
+        return end
+
+    async def last(self) -> tuple[Record | None, Position]:
+        """The last record, and the channel's last position, which is `Position()` if it is absent."""
+        count = 1
+        while True:
+            try:
+                replay = self.client.replay(self.channel, last=count, topic=self.topic)
+                messages = [message async for message in replay]
+                end = messages[-1].position if messages else Position()
+                for message in reversed(messages):
+                    if record := await self._record_ending_with(message):
+                        return record, end
+            except Refused as error:
+                if error.code not in GONE:
+                    raise
+                return None, Position()
+            if len(messages) < count:
+                return None, end
+            # The channel ends with the parts of an unfinished record.
+            count *= 2
+
+    async def replay(self, start: Position | None = None) -> list[Record]:
+        """The records from `start` to the end. There are none if the channel is gone."""
+        try:
+            messages = self.client.replay(self.channel, start, topic=self.topic)
+            return [record async for record in self._records(messages)]
+        except Refused as error:
+            if error.code not in GONE:
+                raise
+            return []
+
+    async def tail(self, after: Position | None) -> AsyncIterator[Record]:
+        """Yields the records after a position as they come, until the channel is closed or gone."""
+        try:
+            async for record in self._records(self.client.tail(self.channel, after, topic=self.topic)):
+                yield record
+        except Refused as error:
+            if error.code not in GONE:
+                raise
+
+    async def delete(self) -> None:
+        """Removes the channel, if there is one."""
+        try:
+            await self.client.delete(self.channel, topic=self.topic)
+        except Refused as error:
+            if error.code not in GONE:
+                raise
+
+    async def _append_part(
+        self, part: tuple[bytes, dict[str, str]], after: Position | Literal["any"], close: bool
+    ) -> Position:
+        while True:
+            try:
+                appended = await self.client.append(
+                    self.channel,
+                    [part],
+                    mode="existing" if after == "any" else "any",
+                    expected_last=after,
+                    close=close,
+                    expires=self.expires,
+                    topic=self.topic,
+                )
+                return appended.end
+            except Refused as error:
+                # The refused append was an unrelated request's, and says nothing about this one's condition.
+                if error.code != Code.EARLIER_SEND_REFUSED:
+                    raise
+                await asyncio.sleep(0)
+
+    async def _records(self, messages: AsyncIterator[Message]) -> AsyncIterator[Record]:
+        async for message in messages:
+            if record := await self._record_ending_with(message):
+                yield record
+
+    async def _record_ending_with(self, last: Message) -> Record | None:
+        """Reads a large record's earlier parts again, since a reader may have started among them."""
+        headers = dict(last.headers)
+        if "more" in headers:
+            return None
+        if "first" not in headers:
+            return Record(last.position, last.body)
+        first = Position(last.position.life, int(headers["first"]))
+        parts = []
+        async for part in self.client.replay(self.channel, first, topic=self.topic):
+            if part.position == first or dict(part.headers).get("first") == headers["first"]:
+                parts.append(part.body)
+            if part.position == last.position:
+                break
+        return Record(last.position, b"".join(parts))
+
+
+def digest(text: str) -> str:
+    """A part of a channel's name that has a fixed length, for text that may be long or hold any character."""
+    return hashlib.sha256(text.encode(errors="surrogatepass")).hexdigest()[:32]
+
+
+async def pause_after_race() -> None:
+    await asyncio.sleep(random.uniform(0, MAX_RACE_PAUSE))
+
+
+async def list_channels(client: Client, topic: str, prefix: str) -> list[ChannelInfo]:
+    """Lists all shards at once, which takes one round trip where `Client.channels` takes one for each."""
+
+    async def list_shard(shard: int) -> list[ChannelInfo]:
+        return [channel async for channel in client.channels(prefix, topic=topic, shard=shard)]
+
+    shards = [shard.id for shard in (await client.ready()).shards[1:]]
+    return [channel for page in await asyncio.gather(*map(list_shard, shards)) for channel in page]
+
+
+async def read_each(read: Callable[[Item], Awaitable[T]], items: Iterable[Item]) -> list[T]:
+    """Calls `read` for every item, with at most `CONCURRENT_READS` of the calls at once."""
+    room = asyncio.Semaphore(CONCURRENT_READS)
+
+    async def read_one(item: Item) -> T:
+        async with room:
+            return await read(item)
+
+    return await asyncio.gather(*map(read_one, items))

@@ -1,0 +1,291 @@
+"""The backends that let `a2a-sdk` run on several replicas: a versioned task store, and its event stream.
+
+Each task is one channel, with one record for each save. The record's position is the task's version, and a
+save is an append that requires that position. The record holds the event that caused the save, so subscribers
+on other replicas are pushed exactly the events that were stored. A terminal state closes the channel.
+
+Most records hold only their event. A record also holds a snapshot of the task when its event does not explain
+the change, or when the events since the last snapshot outweigh it.
+"""
+
+from __future__ import annotations
+
+import struct
+from collections import OrderedDict
+from collections.abc import AsyncGenerator
+from dataclasses import dataclass
+
+from a2a.server.cluster import (
+    ConcurrentTaskModificationError,
+    StoredTask,
+    TaskEventStream,
+    TaskVersion,
+    VersionedEvent,
+    VersionedTaskStore,
+)
+from a2a.server.context import ServerCallContext
+from a2a.server.events.event_queue import Event
+from a2a.server.owner_resolver import OwnerResolver, resolve_user_scope
+from a2a.server.tasks import InMemoryTaskStore
+from a2a.types.a2a_pb2 import (
+    ListTasksRequest,
+    ListTasksResponse,
+    StreamResponse,
+    Task,
+    TaskArtifactUpdateEvent,
+    TaskState,
+    TaskStatusUpdateEvent,
+)
+from a2a.utils.constants import TERMINAL_TASK_STATES
+from a2a.utils.proto_utils import to_stream_response
+
+from .._client import Client
+from .._errors import ConditionFailed, Refused
+from .._limits import Duration
+from .._values import Position
+from ..wire.codes import Code
+from ._records import Record, RecordLog, digest, list_channels, pause_after_race, read_each
+
+__all__ = ["RunnelTaskEventStream", "RunnelTaskStore"]
+
+# How many running tasks a store remembers. Saving one that it has forgotten costs a snapshot.
+MAX_REMEMBERED_TASKS = 10_000
+# A record starts with the `seq` of the latest snapshot, or 0 if it holds one itself, and its event's size.
+# The event and the snapshot follow.
+_RECORD_HEADER = struct.Struct(">QI")
+
+
+@dataclass(frozen=True)
+class _Saved:
+    """A task as this store last saved it, which the next event is checked against.
+
+    The `prev` that the SDK passes to `save` will not do, because the SDK sometimes changes it in place.
+    """
+
+    position: Position
+    task: Task
+    snapshot_seq: int
+    # How many more bytes of events may follow before the next snapshot.
+    allowance: int
+
+
+class RunnelTaskStore(VersionedTaskStore):
+    """Keeps tasks in Runnel. Give it to `DefaultRequestHandler`, together with a `RunnelTaskEventStream`.
+
+    Args:
+        prefix: The start of the channels' names. Stores with different prefixes do not see each other.
+        topic: A topic that has no groups, and keeps its history for ever.
+        expires: A task is deleted after so many seconds without a save or a new subscriber. By default it
+            is kept.
+        owner_resolver: Says whose tasks a request may see, as for the SDK's own stores.
+    """
+
+    def __init__(
+        self,
+        client: Client,
+        *,
+        prefix: str = "a2a",
+        topic: str = "streams",
+        expires: Duration | None = None,
+        owner_resolver: OwnerResolver = resolve_user_scope,
+    ) -> None:
+        self._client, self._prefix, self._topic, self._expires = client, prefix, topic, expires
+        self._owner_resolver = owner_resolver
+        self._saved: OrderedDict[str, _Saved] = OrderedDict()
+
+    async def save(
+        self,
+        task: Task,
+        *,
+        event: Event | None = None,
+        prev: Task | None = None,
+        prev_version: TaskVersion,
+        context: ServerCallContext,
+    ) -> TaskVersion:
+        """Stores the task and its event in one step. A task in a terminal state never changes again."""
+        log, expected = self._log(task.id, context), _position_of(prev_version)
+        task, saved = _copy(task), self._saved.pop(log.channel, None)
+        if task.status.state == TaskState.TASK_STATE_CANCELED:
+            return _version_of(await _cancel(log, task, event))
+
+        is_terminal = task.status.state in TERMINAL_TASK_STATES
+        record = _encode(event, snapshot_seq=saved.snapshot_seq) if saved else b""
+        if (
+            saved is None
+            or saved.position != expected
+            or not _can_do_without_snapshot(saved, record, event, task)
+        ):
+            saved, record = None, _encode(event, snapshot=task)
+        position = await _append_after(log, expected, record, task.id, close=is_terminal)
+
+        if not is_terminal:
+            if saved is None:
+                self._saved[log.channel] = _Saved(position, task, position.seq, len(record))
+            else:
+                self._saved[log.channel] = _Saved(
+                    position, task, saved.snapshot_seq, saved.allowance - len(record)
+                )
+            if len(self._saved) > MAX_REMEMBERED_TASKS:
+                self._saved.popitem(last=False)
+        return _version_of(position)
+
+    async def get(self, task_id: str, context: ServerCallContext) -> StoredTask | None:
+        return await _load(self._log(task_id, context))
+
+    async def list(self, params: ListTasksRequest, context: ServerCallContext) -> ListTasksResponse:
+        """Reads all of the owner's tasks, and lets the SDK's own store filter, sort and page them."""
+        channels = await list_channels(self._client, self._topic, self._owner_prefix(context))
+        logs = [RecordLog(self._client, self._topic, channel.name) for channel in channels]
+        memory = InMemoryTaskStore(self._owner_resolver, use_copying=False)
+        for stored in await read_each(_load, logs):
+            if stored is not None:
+                await memory.save(stored.task, context)
+        return await memory.list(params, context)
+
+    async def delete(self, task_id: str, context: ServerCallContext) -> None:
+        log = self._log(task_id, context)
+        self._saved.pop(log.channel, None)
+        await log.delete()
+
+    def _owner_prefix(self, context: ServerCallContext) -> str:
+        return f"{self._prefix}/{digest(self._owner_resolver(context))}/"
+
+    def _log(self, task_id: str, context: ServerCallContext) -> RecordLog:
+        # The SDK's ids are UUIDs, which an operator can search for. A request may name a task by any text.
+        is_plain = task_id.isascii() and task_id.isprintable() and len(task_id) <= 100
+        name = self._owner_prefix(context) + (task_id if is_plain else f"§{digest(task_id)}")
+        return RecordLog(self._client, self._topic, name, self._expires)
+
+
+class RunnelTaskEventStream(TaskEventStream):
+    """Pushes the events that a `RunnelTaskStore` has saved, on any replica, to subscribers on this one."""
+
+    def __init__(self, store: RunnelTaskStore) -> None:
+        self._store = store
+
+    async def publish(
+        self, task_id: str, event: VersionedEvent, context: ServerCallContext | None = None
+    ) -> None:
+        """Does nothing, because `save` has stored the event together with the task."""
+
+    async def subscribe(
+        self, task_id: str, *, after: TaskVersion, context: ServerCallContext | None = None
+    ) -> AsyncGenerator[VersionedEvent, None]:
+        """Yields each event after a version, and ends when the task is terminal or is not in the store."""
+        log = self._store._log(task_id, context or ServerCallContext())
+        async for record in log.tail(None if after.is_missing else _position_of(after)):
+            if (event := _decode(record)[1]) is not None:
+                yield VersionedEvent(event, _version_of(record.position))
+
+    async def destroy(self, task_id: str, context: ServerCallContext | None = None) -> None:
+        """Does nothing, because the events are also the stored task."""
+
+
+async def _append_after(
+    log: RecordLog, expected: Position, record: bytes, task_id: str, close: bool
+) -> Position:
+    """Appends the record if the channel's last record is at `expected`."""
+    end = expected
+    while True:
+        try:
+            return await log.append(record, end, close=close)
+        except ConditionFailed:
+            # If only the parts of an unfinished record are in the way, the version has not changed.
+            last, end = await log.last()
+            if (last.position if last else Position()) != expected or await _is_closed(log):
+                raise ConcurrentTaskModificationError(task_id) from None
+            await pause_after_race()
+
+
+async def _is_closed(log: RecordLog) -> bool:
+    return (await log.client.inspect(log.channel, topic=log.topic)).form.closed
+
+
+async def _cancel(log: RecordLog, task: Task, event: Event | None) -> Position:
+    """Overwrites any task that is not terminal. Requiring a version would let a busy agent win every race."""
+    try:
+        return await log.append(_encode(event, snapshot=task), "any", close=True)
+    except Refused as error:
+        if error.code in (Code.CHANNEL_CLOSED, Code.NO_SUCH_CHANNEL):
+            raise ConcurrentTaskModificationError(task.id) from None
+        raise
+
+
+async def _load(log: RecordLog) -> StoredTask | None:
+    last, _ = await log.last()
+    if last is None:
+        return None
+    snapshot_seq = _decode(last)[0]
+    records = await log.replay(Position(last.position.life, snapshot_seq)) if snapshot_seq else [last]
+    task = Task()
+    for record in records:
+        _, event, snapshot = _decode(record)
+        if snapshot is not None:
+            task = snapshot
+        else:
+            _apply(task, event)
+    return StoredTask(task, _version_of(records[-1].position)) if records else None
+
+
+def _can_do_without_snapshot(saved: _Saved, record: bytes, event: Event | None, task: Task) -> bool:
+    """Whether a record of the event alone will give readers exactly `task`. This uses up `saved.task`."""
+    if len(record) > saved.allowance:
+        return False
+    _apply(saved.task, event)
+    return saved.task == task
+
+
+def _apply(task: Task, event: Event | None) -> None:
+    """Changes a task as the SDK does for an event.
+
+    This is part of the stored format, so it must not follow later changes in the SDK. Where the two differ,
+    `save` notices, and stores a snapshot.
+    """
+    if isinstance(event, TaskStatusUpdateEvent):
+        if task.status.HasField("message"):
+            task.history.append(task.status.message)
+        if event.metadata:
+            task.metadata.MergeFrom(event.metadata)
+        task.status.CopyFrom(event.status)
+    elif isinstance(event, TaskArtifactUpdateEvent):
+        artifact = next(
+            (each for each in task.artifacts if each.artifact_id == event.artifact.artifact_id), None
+        )
+        if artifact is None:
+            task.artifacts.append(event.artifact)
+        elif event.append:
+            artifact.parts.extend(event.artifact.parts)
+            artifact.metadata.update(dict(event.artifact.metadata.items()))
+        else:
+            artifact.CopyFrom(event.artifact)
+
+
+def _encode(event: Event | None, *, snapshot: Task | None = None, snapshot_seq: int = 0) -> bytes:
+    event_bytes: bytes = b"" if event is None else to_stream_response(event).SerializeToString()
+    task_bytes: bytes = b"" if snapshot is None else snapshot.SerializeToString()
+    return _RECORD_HEADER.pack(snapshot_seq, len(event_bytes)) + event_bytes + task_bytes
+
+
+def _decode(record: Record) -> tuple[int, Event | None, Task | None]:
+    """Gives a record's `snapshot_seq`, event and snapshot."""
+    snapshot_seq, event_size = _RECORD_HEADER.unpack_from(record.data)
+    body = record.data[_RECORD_HEADER.size :]
+    response = StreamResponse.FromString(body[:event_size])
+    event = getattr(response, kind) if (kind := response.WhichOneof("payload")) else None
+    return snapshot_seq, event, None if snapshot_seq else Task.FromString(body[event_size:])
+
+
+def _copy(task: Task) -> Task:
+    copy = Task()
+    copy.CopyFrom(task)
+    return copy
+
+
+def _version_of(position: Position) -> TaskVersion:
+    """The SDK compares versions as text, and the text of a position sorts as the position does."""
+    return TaskVersion(str(position))
+
+
+def _position_of(version: TaskVersion) -> Position:
+    # The SDK has no public way to read a version, and its own stores read this attribute too.
+    return Position() if version.is_missing else Position.parse(str(version._value))

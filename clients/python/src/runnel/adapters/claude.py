@@ -1,0 +1,134 @@
+"""A `SessionStore` for `claude-agent-sdk`, so that any server can resume any session.
+
+Each transcript is one channel, and each batch of entries is one record. A main transcript's records also hold
+the session's summary so far, which a listing finds by reading only the last of them.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import json
+import weakref
+from urllib.parse import quote, unquote
+
+from claude_agent_sdk import (
+    SessionKey,
+    SessionListSubkeysKey,
+    SessionStore,
+    SessionStoreEntry,
+    SessionStoreListEntry,
+    SessionSummaryEntry,
+    fold_session_summary,
+)
+
+from .._client import Client
+from .._errors import ConditionFailed
+from .._limits import Duration
+from .._values import ChannelInfo
+from ..wire.codes import Code
+from ._records import Record, RecordLog, digest, list_channels, pause_after_race, read_each
+
+__all__ = ["RunnelSessionStore"]
+
+
+class RunnelSessionStore(SessionStore):
+    """Keeps transcripts in Runnel. Give it to `ClaudeAgentOptions` as `session_store`.
+
+    Args:
+        prefix: The start of the channels' names. Stores with different prefixes do not see each other.
+        topic: A topic that has no groups, and keeps its history for ever.
+        expires: A transcript is deleted after so many seconds without an append. By default it is kept.
+    """
+
+    def __init__(
+        self,
+        client: Client,
+        *,
+        prefix: str = "claude",
+        topic: str = "streams",
+        expires: Duration | None = None,
+    ) -> None:
+        self._client, self._prefix, self._topic, self._expires = client, prefix, topic, expires
+        # The SDK requires that one process's appends keep their order, and an asyncio lock is fair.
+        self._locks: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
+
+    async def append(self, key: SessionKey, entries: list[SessionStoreEntry]) -> None:
+        """Stores a batch whole or not at all, and returns once it is synced on 2 of 3 replicas."""
+        if not entries:
+            return
+        log = self._log(self._channel(key))
+        async with self._locks.setdefault(log.channel, asyncio.Lock()):
+            while True:
+                last, end = await log.last()
+                summary = None
+                if key.get("subpath") is None:
+                    previous = _summary(key["session_id"], last, 0) if last else None
+                    summary = fold_session_summary(previous, key, entries)["data"]
+                try:
+                    await log.append(json.dumps({"entries": entries, "summary": summary}).encode(), end)
+                    return
+                except ConditionFailed as error:
+                    if error.code != Code.WRONG_POSITION:
+                        raise
+                await pause_after_race()
+
+    async def load(self, key: SessionKey) -> list[SessionStoreEntry] | None:
+        """Gives each `uuid` once, because the SDK repeats a batch whose append has raised an error."""
+        entries: list[SessionStoreEntry] = []
+        seen: set[str] = set()
+        for record in await self._log(self._channel(key)).replay():
+            for entry in json.loads(record.data)["entries"]:
+                if isinstance(uuid := entry.get("uuid"), str):
+                    if uuid in seen:
+                        continue
+                    seen.add(uuid)
+                entries.append(entry)
+        return entries or None
+
+    async def list_sessions(self, project_key: str) -> list[SessionStoreListEntry]:
+        channels = await self._list(self._sessions_prefix(project_key))
+        return [{"session_id": _last_segment(each), "mtime": each.active_at_ms} for each in channels]
+
+    async def list_session_summaries(self, project_key: str) -> list[SessionSummaryEntry]:
+        async def read(channel: ChannelInfo) -> SessionSummaryEntry | None:
+            last, _ = await self._log(channel.name).last()
+            return _summary(_last_segment(channel), last, channel.active_at_ms) if last else None
+
+        summaries = await read_each(read, await self._list(self._sessions_prefix(project_key)))
+        return [summary for summary in summaries if summary is not None]
+
+    async def list_subkeys(self, key: SessionListSubkeysKey) -> list[str]:
+        return [_last_segment(channel) for channel in await self._list(self._subkeys_prefix(key))]
+
+    async def delete(self, key: SessionKey) -> None:
+        """Deletes the main transcript last, so that a deletion that is interrupted leaves no orphans."""
+        if key.get("subpath") is None:
+            subagents = await self._list(self._subkeys_prefix(key))
+            await read_each(lambda channel: self._log(channel.name).delete(), subagents)
+        await self._log(self._channel(key)).delete()
+
+    def _channel(self, key: SessionKey) -> str:
+        if (subpath := key.get("subpath")) is None:
+            return self._sessions_prefix(key["project_key"]) + quote(key["session_id"], safe="")
+        return self._subkeys_prefix(key) + quote(subpath, safe="")
+
+    def _sessions_prefix(self, project_key: str) -> str:
+        # A project's key alone can nearly fill the 255 bytes of a name.
+        return f"{self._prefix}/{digest(project_key)}/main/"
+
+    def _subkeys_prefix(self, key: SessionKey | SessionListSubkeysKey) -> str:
+        return f"{self._prefix}/{digest(key['project_key'])}/sub/{quote(key['session_id'], safe='')}/"
+
+    def _log(self, channel: str) -> RecordLog:
+        return RecordLog(self._client, self._topic, channel, self._expires)
+
+    async def _list(self, prefix: str) -> list[ChannelInfo]:
+        return await list_channels(self._client, self._topic, prefix)
+
+
+def _summary(session_id: str, last: Record, mtime: int) -> SessionSummaryEntry:
+    return {"session_id": session_id, "mtime": mtime, "data": json.loads(last.data)["summary"]}
+
+
+def _last_segment(channel: ChannelInfo) -> str:
+    return unquote(channel.name.rpartition("/")[2])

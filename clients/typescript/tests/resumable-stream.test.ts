@@ -1,0 +1,154 @@
+/** The replacement for `resumable-stream`. examples/ai-sdk takes it through the deaths of a broker and a server. */
+
+import { deepEqual, equal, ok, rejects } from "node:assert/strict";
+import { once } from "node:events";
+import { after, test } from "node:test";
+
+import { connect } from "../dist/index.js";
+import { createResumableStreamContext } from "../dist/resumable-stream.js";
+import { LocalCluster } from "../dist/testing.js";
+import { PATIENCE_MS, PROGRAM, until } from "./cluster.js";
+
+const cluster = await LocalCluster.start({ program: PROGRAM });
+const client = await connect(cluster.servers, { timeout: PATIENCE_MS });
+after(async () => {
+  await client.close();
+  await cluster.stop();
+});
+const streams = createResumableStreamContext({ client, abandonAfter: 30_000 });
+
+/** A model that says what the test tells it to. */
+class Model {
+  controller!: ReadableStreamDefaultController<string>;
+  signal: AbortSignal | undefined;
+  isCancelled = false;
+
+  readonly make = (signal: AbortSignal) => {
+    this.signal = signal;
+    return new ReadableStream<string>({
+      start: (controller) => void (this.controller = controller),
+      cancel: () => void (this.isCancelled = true),
+    });
+  };
+
+  finish(...chunks: string[]): void {
+    for (const chunk of chunks) this.controller.enqueue(chunk);
+    this.controller.close();
+  }
+
+  async aborted(): Promise<void> {
+    if (!this.signal!.aborted) await once(this.signal!, "abort");
+  }
+}
+
+async function textOf(stream: ReadableStream<string> | null | undefined): Promise<string> {
+  let text = "";
+  for await (const piece of stream!) text += piece;
+  return text;
+}
+
+/** Makes the model say something, and waits until that has been stored. */
+async function say(model: Model, stream: ReadableStream<string>, text: string): Promise<void> {
+  model.controller.enqueue(text);
+  const reader = stream.getReader();
+  equal((await reader.read()).value, text);
+  reader.releaseLock();
+}
+
+test("of several servers that start one stream, one writes it and all get its text", async () => {
+  equal(await streams.hasExistingStream("race"), null);
+  equal(await streams.resumeExistingStream("race"), undefined);
+  const models = [new Model(), new Model(), new Model()];
+  const readers = await Promise.all(models.map((model) => streams.resumableStream("race", model.make)));
+  const skipping = await streams.resumeExistingStream("race", 6);
+  equal(await streams.hasExistingStream("race"), true);
+
+  const writers = models.filter((model) => model.signal);
+  equal(writers.length, 1);
+  writers[0]!.finish("one ", "two ", "three");
+  deepEqual(await Promise.all(readers.map(textOf)), Array(3).fill("one two three"));
+  equal(await textOf(skipping), "o three");
+  equal(await streams.hasExistingStream("race"), "DONE");
+  equal(await streams.resumeExistingStream("race"), null);
+  equal(await streams.resumableStream("race", new Model().make), null);
+  equal((await client.inspect("resumable-stream/race", { topic: "streams" })).form.ttl, 86_400_000);
+});
+
+test("a stream is written to its end after its first reader has gone, and waitUntil covers that", async () => {
+  const [model, waits] = [new Model(), [] as Promise<unknown>[]];
+  const context = createResumableStreamContext({
+    client,
+    abandonAfter: 30_000,
+    waitUntil: (each) => waits.push(each),
+  });
+  const first = await context.createNewResumableStream("left", model.make);
+  await say(model, first, "before ");
+  await first.cancel();
+  const second = await context.resumeExistingStream("left");
+  model.finish("after");
+  await Promise.all(waits);
+  equal(await context.hasExistingStream("left"), "DONE");
+  equal(await textOf(second), "before after");
+});
+
+test("text of any size arrives whole, even if a chunk ends inside a character", async () => {
+  const model = new Model();
+  const stream = await streams.createNewResumableStream("large", model.make);
+  model.controller.enqueue("a\ud83d");
+  const reader = stream.getReader();
+  equal((await reader.read()).value, "a");
+  reader.releaseLock();
+  const large = "😀€".repeat(400_000);
+  model.finish("\ude00", large);
+  ok((await textOf(stream)) === `😀${large}`);
+});
+
+test("a stop reaches a silent model, and readers end normally", async () => {
+  equal(await streams.stopStream("stop"), false);
+  const model = new Model();
+  const stream = await streams.createNewResumableStream("stop", model.make);
+  await say(model, stream, "so far");
+  const other = await streams.resumeExistingStream("stop");
+  equal(await streams.stopStream("stop"), true);
+  await model.aborted();
+  ok(model.isCancelled);
+  deepEqual([await textOf(stream), await textOf(other)], ["", "so far"]);
+  equal(await streams.stopStream("stop"), false);
+});
+
+test("a source that fails gives its readers the text so far, and then an error", async (t) => {
+  t.mock.method(console, "error", () => {});
+  const model = new Model();
+  const stream = await streams.createNewResumableStream("fails", model.make);
+  await say(model, stream, "so far");
+  const other = (await streams.resumeExistingStream("fails"))!.getReader();
+  model.controller.error(new Error("the model is down"));
+  await rejects(textOf(stream), { reason: "failed" });
+  equal((await other.read()).value, "so far");
+  await rejects(other.read(), { reason: "failed" });
+});
+
+test("a new stream with the same id ends the old one, whose writer adds nothing to it", async () => {
+  const [old, model] = [new Model(), new Model()];
+  const oldStream = await streams.createNewResumableStream("again", old.make);
+  await say(old, oldStream, "old");
+  const replacing = streams.createNewResumableStream("again", model.make);
+  old.controller.enqueue(" and late");
+  const stream = await replacing;
+  await old.aborted();
+  await rejects(textOf(oldStream), { reason: "deleted" });
+  model.finish("new");
+  equal(await textOf(stream), "new");
+});
+
+test("a writer whose model is silent sends heartbeats, which readers do not see", async () => {
+  const model = new Model();
+  const context = createResumableStreamContext({ client, abandonAfter: 12_000 });
+  const stream = await context.createNewResumableStream("silent", model.make);
+  await until(
+    async () => (await client.inspect("resumable-stream/silent", { topic: "streams" })).last!.seq > 1,
+  );
+  await say(model, stream, "at last");
+  model.finish();
+  equal(await textOf(stream), "");
+});
