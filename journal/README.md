@@ -41,6 +41,8 @@ When you add an entry, add one line for it under its subject.
 - [210](210-excusing-absent-witnesses.md) A node excuses its absent disk witnesses by itself, so that it can restart while another node or a zone is down.
 - [211](211-a-majority-without-witnesses.md) Why a shard whose majority lacks disk witnesses must wait, and how status names it.
 - [212](212-founding-on-an-order.md) `runnel cluster init` founds a cluster, which can then grow with no restart.
+- [250](250-repairing-in-place.md) A damaged replica keeps its vote and its recent log, and is repaired from any good replica while another node is down.
+- [251](251-a-summary-in-pieces.md) A transfer sends a shard's summary in pieces, so that no number of group changes makes it too large.
 
 ## Storage
 

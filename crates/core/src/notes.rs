@@ -34,6 +34,12 @@ pub struct Note {
     /// The witnesses that this node has excused, if that has changed.
     #[prost(message, optional, tag = "80")]
     pub excuse: Option<ExcuseNote>,
+    /// Checkpoints that have just been taken or received. The index has the same facts, but it may be damaged.
+    #[prost(message, repeated, tag = "120")]
+    pub checkpoints: Vec<CheckpointNote>,
+    /// In the note that ends a checkpoint, the address from which recovery must read the log.
+    #[prost(uint64, optional, tag = "121")]
+    pub replay_from: Option<u64>,
 }
 
 /// The durable part of a node's excuse for its absent disk witnesses.
@@ -84,9 +90,6 @@ pub struct Identity {
     pub term: u64,
     #[prost(uint64, tag = "5")]
     pub vote: u64,
-    /// The space of a damaged predecessor, or 0.
-    #[prost(uint32, tag = "6")]
-    pub retired: u32,
     /// The index has a checkpoint of the space.
     #[prost(bool, tag = "7")]
     pub is_saved: bool,
@@ -99,6 +102,19 @@ pub struct Identity {
     /// It has begun a new log after the entry that `discarded` names, and applies none of it.
     #[prost(bool, tag = "140")]
     pub is_log_only: bool,
+    /// It is damaged, and must not vote or answer before it has a good copy.
+    #[prost(bool, tag = "120")]
+    pub is_repairing: bool,
+}
+
+/// Where a space's checkpoint stands in its replica's log.
+#[derive(Clone, Copy, PartialEq, Eq, Message)]
+pub struct CheckpointNote {
+    #[prost(uint32, tag = "1")]
+    pub space: u32,
+    /// The last entry that the checkpoint reflects.
+    #[prost(message, required, tag = "2")]
+    pub last_applied: LogEnd,
 }
 
 /// The last entry of a log. Of two logs, the one with the greater end is the more up to date in an election.
@@ -129,6 +145,12 @@ pub struct Witnessed {
 /// False for a note that is of another release. It has passed its checksum, so it is not damaged.
 pub fn is_readable(logged: &Logged) -> bool {
     !matches!(logged, Logged::Note(note) if Note::decode(&note[..]).is_err())
+}
+
+/// Where recovery must begin to read, if this is the note that ends a checkpoint.
+pub fn replay_start(logged: &Logged) -> Option<Address> {
+    let Logged::Note(note) = logged else { return None };
+    Note::decode(&note[..]).ok()?.replay_from.map(Address)
 }
 
 impl Note {

@@ -278,6 +278,12 @@ pub struct Report {
     /// The shortest time in which it could hear back from a majority of the voters, if it knows.
     #[prost(uint32, optional, tag = "91")]
     pub quorum_round_trip_millis: Option<u32>,
+    /// If it is damaged, the last entry that it has applied. A checkpoint that repairs it must be at least as new.
+    #[prost(message, optional, tag = "120")]
+    pub damaged_at: Option<LogEnd>,
+    /// If it has a checkpoint that would repair the receiver's replica, about how large that is.
+    #[prost(uint64, optional, tag = "121")]
+    pub offered_bytes: Option<u64>,
 }
 
 /// What a leader tells the receiver's replica.

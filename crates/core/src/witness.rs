@@ -82,6 +82,8 @@ pub struct Witnessing {
     blank: bool,
     /// An operator has vouched for the disk in this run.
     is_vouched_for: bool,
+    /// This process served with the disk before this start, and has seen that it has lost nothing since.
+    is_proven: bool,
     at_start: Mark,
     highest_heard: Mark,
     /// What the next batch of the log carries. Its `run` rises when the disk is found trustworthy.
@@ -145,6 +147,7 @@ impl Witnessing {
             excuse,
             must_note_excuse: false,
             is_vouched_for: false,
+            is_proven: false,
             at_start,
             highest_heard: at_start,
             mark: at_start,
@@ -214,7 +217,7 @@ impl Witnessing {
         let mut awaited = BTreeSet::new();
         let no_excuse = Excuse::default();
         let excuse = if self.excuse.stage == Stage::Granted { &self.excuse } else { &no_excuse };
-        for set in self.sets.iter().filter(|_| !self.has_begun()) {
+        for set in self.sets.iter().filter(|_| !self.has_begun() && !self.is_proven) {
             let below = |least| set.iter().filter(move |node| self.answers.get(node).copied() < Some(least));
             // That is a loss of power with one bad disk, which needs no operator.
             let is_cold_start = below(Answer::Forgetful).count() == 0 && below(Answer::Sound).count() == 1;
@@ -224,6 +227,12 @@ impl Witnessing {
             }
         }
         awaited.into_iter().collect()
+    }
+
+    /// Takes the process's own memory of the disk's last mark, which stands in for the witnesses' answers.
+    pub fn succeed(&mut self, proven: Mark) -> Result<(), String> {
+        self.is_proven = self.at_start >= proven;
+        if self.is_proven { Ok(()) } else { Err("the log lacks writes that this process had synced".into()) }
     }
 
     pub fn has_answered(&self, node: NodeId) -> bool {
@@ -477,6 +486,18 @@ mod tests {
     use runnel_proto::wire::Member;
 
     use super::*;
+
+    #[test]
+    fn a_process_that_remembers_its_last_mark_needs_no_answers_unless_the_log_ends_earlier() {
+        let cluster = crate::control::found(1, vec![Member::default(); 3], 1);
+        for (writes, is_current) in [(8, true), (9, true), (10, false)] {
+            let mut witnessing =
+                Witnessing::new(Mark { run: 1, writes: 9 }, true, Excuse::default(), BTreeMap::new());
+            witnessing.follow(&cluster, NodeId(1));
+            assert_eq!(witnessing.succeed(Mark { run: 1, writes }).is_ok(), is_current);
+            assert_eq!(witnessing.awaited().is_empty(), is_current);
+        }
+    }
 
     #[test]
     fn a_running_node_that_is_taken_for_dead_begins_a_run_above_all_that_its_new_witnesses_have_missed() {

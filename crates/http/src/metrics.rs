@@ -48,7 +48,7 @@ const COUNTERS: &[(&str, &str)] = &[
     ("elections", "Elections won, other than by a handover."),
     ("handovers", "Leaderships offered to another replica."),
     ("transfers", "Shards received whole."),
-    ("damaged_replicas", "Replicas given up because damage was found in them."),
+    ("damaged_replicas", "Replicas in which damage was found."),
     ("copies_discarded", "Outdated copies of shards discarded to make room for a transfer."),
     ("log_offers_taken", "Batches of entries that a candidate took from a replica which has only its log."),
     ("clock_leaps", "Times that this node's wall clock has leapt away from the cluster's time."),
@@ -68,6 +68,11 @@ const SIZES: &[(&str, &str, &str)] = &[
     ("holds", "holds", "Channels that have a holder, for each group."),
     ("follows", "follows", "Reads that are waiting for a message, or for their turn."),
     ("disk_nearly_full", "disk_nearly_full", "1 while the disk is nearly full."),
+    (
+        "repairing_replicas",
+        "repairing_replicas",
+        "Damaged replicas that wait for a good copy, or are pulling one.",
+    ),
     ("replicas_without_room", "replicas_without_room", "Replicas that have no room on the disk to catch up."),
     ("clock_error_seconds", "clock_error_seconds", "How far the wall clock has leapt, rounded up, or 0."),
     (

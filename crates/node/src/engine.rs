@@ -98,7 +98,10 @@ pub fn run(
         now: clock.elapsed(),
         boot: clock.boot(),
     };
-    let broker = Broker::start(start, recovered).map_err(runnel_store::Error::Damaged)?;
+    let mut broker = Broker::start(start, recovered).map_err(Error::Distrusted)?;
+    if let Some(proven) = membership.proven_mark {
+        broker.succeed(proven);
+    }
     tracing::info!(node = node.0, address = config.address(), took = ?clock.elapsed(), "recovered");
 
     let poll = Poll::new()?;
@@ -123,13 +126,16 @@ pub fn run(
             move |result, took| syncer.post(News::Synced(result, took)),
         )?;
         let was_whole = false;
-        let engine = Engine { broker, network, disk, sentry, store, folder, poll, mailbox, news, was_whole };
-        folder.waiting_for_room(|| engine.run(membership, &config.vitals, stop))
+        let mut engine =
+            Engine { broker, network, disk, sentry, store, folder, poll, mailbox, news, was_whole };
+        let ended = folder.waiting_for_room(|| engine.run(membership, &config.vitals, stop));
+        membership.proven_mark = engine.broker.proven_mark();
+        ended
     })
 }
 
 impl Engine<'_> {
-    fn run(mut self, membership: &mut Membership, vitals: &Vitals, stop: &AtomicBool) -> Result<(), Error> {
+    fn run(&mut self, membership: &mut Membership, vitals: &Vitals, stop: &AtomicBool) -> Result<(), Error> {
         let (mut events, crew) = (Events::with_capacity(1_024), Crew::start()?);
         let mut housekeeping_due = Instant::now();
         let (mailbox, mut pace) = (self.mailbox.clone(), Pace::new());
@@ -162,7 +168,7 @@ impl Engine<'_> {
             self.disk.log().append(|buffer| {
                 self.broker.flush(buffer);
                 match self.broker.distrust() {
-                    Some(why) => Err(runnel_store::Error::Damaged(why.to_owned())),
+                    Some(why) => Err(Error::Distrusted(why.to_owned())),
                     None => Ok(self.broker.mark()),
                 }
             })?;

@@ -34,6 +34,7 @@ use std::net::TcpListener;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
+use runnel_core::storage::Mark;
 use runnel_proto::NodeId;
 use runnel_proto::wire::Cluster;
 use runnel_store::{Folder, Identity};
@@ -83,6 +84,9 @@ pub enum Error {
         "{0}. With fewer than three nodes holding its shards it can't be rebuilt, and nothing has been changed: restore the folder from a backup"
     )]
     NoRebuild(String),
+    /// The broker has found that the disk is an old one, or contradicts itself, so none of it may be kept.
+    #[error("{0}")]
+    Distrusted(String),
     /// The disk has failed, or the folder can't be used.
     #[error(transparent)]
     Store(#[from] runnel_store::Error),
@@ -110,22 +114,33 @@ pub fn run(config: Config, stop: Arc<AtomicBool>) -> Result<(), Error> {
     socket2::SockRef::from(&listener).listen(4_096)?;
     listener.set_nonblocking(true)?;
 
-    let mut process = Process { config: &config, listener, folder, stop: &stop, known: None, is_new: false };
+    let mut process = Process {
+        config: &config,
+        listener,
+        folder,
+        stop: &stop,
+        known: None,
+        is_new: false,
+        proven_mark: None,
+    };
     loop {
         let ended = process.serve();
         config.vitals.start();
         match ended {
-            Err(Error::Store(runnel_store::Error::Damaged(why))) => {
-                if !process.prepare_to_rebuild(why)? {
-                    return Ok(());
-                }
+            Err(Error::Store(runnel_store::Error::Damaged(ref why)) | Error::Distrusted(ref why))
+                if !process.prepare_to_rebuild(why.clone())? =>
+            {
+                return Ok(());
             }
+            Err(Error::Store(runnel_store::Error::Damaged(_))) if process.keep_recent_log()? => continue,
+            Err(Error::Store(runnel_store::Error::Damaged(_)) | Error::Distrusted(_)) => {}
             // The node that let it in had not heard that the last one at this address was removed.
             Err(Error::Removed(node)) if process.is_new && !config.join.is_empty() => {
                 tracing::info!("node {node}, which had this address, has been removed; joining as a new one");
             }
             ended => return ended,
         }
+        process.proven_mark = None;
         process.folder.set_aside()?;
     }
 }
@@ -140,6 +155,8 @@ struct Process<'a> {
     known: Option<Cluster>,
     /// This process found the node's id, and has not served under it.
     is_new: bool,
+    /// How far the log had got when the last broker of this process ended, if that was serving.
+    proven_mark: Option<Mark>,
 }
 
 impl Process<'_> {
@@ -165,6 +182,7 @@ impl Process<'_> {
         let (to_remember, changes) = crossbeam_channel::unbounded();
         let mut membership =
             Membership::new(self.config, node, listener.local_addr()?.ip(), latest, to_remember);
+        membership.proven_mark = self.proven_mark;
         let remember = || {
             for change in &changes {
                 let latest = changes.try_iter().last().or(Some(change));
@@ -185,6 +203,7 @@ impl Process<'_> {
                 self.stop,
             );
             self.is_new &= !membership.has_served;
+            self.proven_mark = membership.proven_mark;
             self.known = Some(membership.end());
             ended
         })
@@ -237,6 +256,23 @@ impl Process<'_> {
             "this disk can't be trusted: {why}. Setting its data aside, and rebuilding from other nodes"
         );
         Ok(true)
+    }
+
+    /// Sets aside all but the recent log, which has the replicas' votes and newest entries. False if that is damaged too.
+    fn keep_recent_log(&self) -> Result<bool, Error> {
+        match self.folder.set_checkpoints_aside(runnel_store::Options::default()) {
+            Ok(()) => {
+                tracing::warn!(
+                    "the recent log is intact, so every replica keeps its vote and will be repaired"
+                );
+                Ok(true)
+            }
+            Err(runnel_store::Error::Damaged(why)) => {
+                tracing::error!("the recent log can't be kept, so every replica starts again empty: {why}");
+                Ok(false)
+            }
+            Err(error) => Err(error.into()),
+        }
     }
 
     fn find_cluster(&self, aim: Aim, disk: u64) -> Result<Option<Cluster>, Error> {

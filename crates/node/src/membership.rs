@@ -10,6 +10,7 @@ use crossbeam_channel::{Receiver, Sender};
 use runnel_core::Broker;
 use runnel_core::control::REPLICAS;
 use runnel_core::peer::{Item, Kind};
+use runnel_core::storage::Mark;
 use runnel_proto::NodeId;
 use runnel_proto::wire::node_status::State;
 use runnel_proto::wire::{Cluster, Shard};
@@ -30,6 +31,8 @@ pub struct Membership<'a> {
     /// To the thread that writes the identity.
     to_remember: Sender<Cluster>,
     pub has_served: bool,
+    /// The [`Broker::proven_mark`] of the broker that ended last, for the one that starts next.
+    pub proven_mark: Option<Mark>,
     in_touch_at: Instant,
     zone_asked_at: Instant,
     /// The answer to the question that is under way, and how many there have been.
@@ -54,6 +57,7 @@ impl<'a> Membership<'a> {
             latest,
             to_remember,
             has_served,
+            proven_mark: None,
             in_touch_at,
             zone_asked_at,
             asking,

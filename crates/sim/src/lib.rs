@@ -25,6 +25,7 @@ mod operator;
 mod outage;
 mod pools;
 mod record;
+mod repairs;
 mod rest;
 mod run;
 mod service;
@@ -37,8 +38,8 @@ pub use coverage::Coverage;
 pub use crowding::Crowd;
 pub use record::{EPOCH, Subject};
 pub use run::{
-    CHANGING, CROWDED, Campaign, Failure, LEAPING, POOLED, RESTORING, SECOND_FAULTS, SLOW_LINKS, STREAMING,
-    Transcript, UNREACHABLE, simulate, simulate_all,
+    CHANGING, CROWDED, Campaign, DAMAGING, Failure, LEAPING, POOLED, RESTORING, SECOND_FAULTS, SLOW_LINKS,
+    STREAMING, Transcript, UNREACHABLE, simulate, simulate_all,
 };
 pub use service::ServiceWatch;
 pub use setup::Setup;

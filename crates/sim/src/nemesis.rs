@@ -51,6 +51,7 @@ pub enum Fault {
     Wipe,
     RollBack,
     Damage,
+    BadSector,
 }
 
 impl Fault {
@@ -181,6 +182,12 @@ impl Nemesis {
         self.faults.extend(vec![Fault::Unreachable; self.faults.len() / 3 + 1]);
     }
 
+    /// Adds much damage to the faults, bad sectors too, and nodes that are down meanwhile.
+    pub fn add_damage(&mut self) {
+        let count = self.faults.len() / 4 + 1;
+        self.faults.extend([Fault::Damage, Fault::BadSector, Fault::Kill, Fault::PowerLoss].repeat(count));
+    }
+
     pub fn carry_out(&mut self, plot: Plot, world: &mut World) {
         match plot {
             Plot::Strike => {
@@ -278,7 +285,8 @@ impl Nemesis {
             | Fault::Trap
             | Fault::FillDisk
                 if world.must_keep_witnesses() => {}
-            Fault::Wipe | Fault::RollBack | Fault::Damage if !self.stopping.is_empty() => {}
+            Fault::Wipe | Fault::RollBack | Fault::Damage | Fault::BadSector if !self.stopping.is_empty() => {
+            }
             Fault::Kill => {
                 world.kill(node);
                 self.undo(Plot::Start(node), world);
@@ -359,7 +367,7 @@ impl Nemesis {
             }
             Fault::StepClock => self.step_clock(node, world),
             Fault::LeapClocks => self.leap_clocks(other, world),
-            Fault::Wipe | Fault::RollBack | Fault::Damage => self.harm(fault, node, world),
+            Fault::Wipe | Fault::RollBack | Fault::Damage | Fault::BadSector => self.harm(fault, node, world),
         }
     }
 
@@ -456,6 +464,7 @@ impl Nemesis {
                 let others = if self.leaps.is_some() { Vec::new() } else { world.node_ids() };
                 std::iter::once(node).chain(others).find(|&node| world.roll_back(node))
             }
+            Fault::BadSector => world.damage(node, Damage::BadSector).then_some(node),
             _ => world.damage(node, damage).then_some(node),
         };
         harmed.into_iter().for_each(|node| self.undo(Plot::Start(node), world));

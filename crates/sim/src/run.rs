@@ -38,6 +38,8 @@ pub const SLOW_LINKS: u64 = 8_000_000;
 pub const LEAPING: u64 = 9_000_000;
 /// The million seeds from this one on have streams too, and clients that are cut off from nodes and need relays.
 pub const UNREACHABLE: u64 = 15_000_000;
+/// The million seeds from this one on have streams too, and much damage. They end with damage while a node is down.
+pub const DAMAGING: u64 = 13_000_000;
 
 /// All that a seed did.
 #[derive(Debug, PartialEq)]
@@ -123,6 +125,10 @@ pub fn simulate(seed: u64) -> Transcript {
     if (UNREACHABLE..UNREACHABLE + 1_000_000).contains(&seed) {
         nemesis.add_unreachable_nodes();
     }
+    let has_damage = (DAMAGING..DAMAGING + 1_000_000).contains(&seed);
+    if has_damage {
+        nemesis.add_damage();
+    }
     let mut storm_ends = world.now() + millis(chance.within(3_000..14_000));
     let mut operator = is_changing.then(|| Operator::draw(chance.fork(), &mut world));
     if is_changing {
@@ -181,6 +187,13 @@ pub fn simulate(seed: u64) -> Transcript {
     if outage.one_in(4) && world.can_endure_a_fault() {
         world.await_whole();
         workload.subjects.extend(world.assert_restarts_in_an_outage(&mut outage));
+        if is_changing {
+            world.await_rest();
+        }
+    }
+    if has_damage && world.can_endure_a_fault() {
+        world.await_whole();
+        workload.subjects.extend(world.assert_repairs_in_an_outage(&mut chance));
         if is_changing {
             world.await_rest();
         }

@@ -6,11 +6,13 @@ use std::path::PathBuf;
 use runnel_core::ids::SpaceId;
 use runnel_core::storage::Done;
 use runnel_proto::versions::DISK_FORMAT;
+use rustix::io::Errno;
 
 /// After any of these the store must not be used again.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    /// Nothing on this disk can be trusted. The node sets it aside and catches up from its peers.
+    /// The damage is not confined to one space. The node keeps its recent log if that is intact, sets the rest
+    /// aside, and gets it again from its peers.
     #[error("the data folder is damaged: {0}")]
     Damaged(String),
     /// The system refused, or a sync failed. The node stops.
@@ -53,14 +55,14 @@ pub enum Error {
 }
 
 impl Error {
-    /// For a read of bytes that are known to have been durable: their absence is damage.
+    /// For a read of bytes that are known to have been durable: it is damage if they are absent or unreadable.
     pub(crate) fn reading(what: impl std::fmt::Display, error: io::Error) -> Error {
         use io::ErrorKind::{InvalidData, InvalidInput, NotFound, UnexpectedEof};
-        match error.kind() {
-            NotFound | UnexpectedEof | InvalidData | InvalidInput => {
-                Error::Damaged(format!("{what}: {error}"))
-            }
-            _ => Error::Io(error),
+        let is_absent = matches!(error.kind(), NotFound | UnexpectedEof | InvalidData | InvalidInput);
+        if is_absent || is_bad_sector(&error) {
+            Error::Damaged(format!("{what}: {error}"))
+        } else {
+            Error::Io(error)
         }
     }
 
@@ -68,6 +70,11 @@ impl Error {
     pub(crate) fn malformed(what: &str) -> Error {
         Error::Damaged(format!("the index holds a malformed {what}"))
     }
+}
+
+/// Whether a read has failed because the device could not give the bytes, or the file system found them corrupt.
+pub(crate) fn is_bad_sector(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG))
 }
 
 /// A failure that may be confined to one space.

@@ -15,8 +15,9 @@ use runnel_proto::wire::Cluster;
 
 use crate::disk::{Directory, free_bytes, sync_directory};
 use crate::error::Error;
-use crate::index::Lsm;
+use crate::index::{Index, Lsm};
 use crate::options::Options;
+use crate::rescue::Rescue;
 use crate::reserve::{RESERVE_FILE, Reserve};
 use crate::store::{Opened, Store};
 
@@ -122,7 +123,8 @@ impl Folder {
 
     /// Whose the folder is, or `None` if it is blank.
     pub fn identity(&self) -> Result<Option<Identity>, Error> {
-        match if_present(fs::read(self.path.join(IDENTITY)))? {
+        let bytes = if_present(fs::read(self.path.join(IDENTITY)));
+        match bytes.map_err(|error| Error::reading("the identity file", error))? {
             Some(bytes) => Identity::from_file(&bytes).map(Some),
             None if self.holds_files(LOG)? || self.holds_files(INDEX)? => {
                 Err(Error::Damaged("it holds data but no identity file".into()))
@@ -177,11 +179,39 @@ impl Folder {
         sync_directory(&moving)?;
         sync_directory(&self.path)?;
 
-        let earlier = names(&aside)?.iter().filter_map(|name| name.parse::<u32>().ok()).max();
-        let place = aside.join((u64::from(earlier.unwrap_or(0)) + 1).to_string());
+        let place = next_place(&aside)?;
         fs::rename(moving, &place)?;
         sync_directory(&aside)?;
         Ok(place)
+    }
+
+    /// Moves the index and the older segments to `set-aside/N`, and keeps the identity and the recent log. It fails as
+    /// damaged, and changes nothing, unless those are intact. Every part of the store must have been dropped first.
+    pub fn set_checkpoints_aside(&self, options: Options) -> Result<(), Error> {
+        self.identity()?;
+        let (log, index) = (self.path.join(LOG), self.path.join(INDEX));
+        let open_index = || Lsm::open(&index, options.index_cache_bytes);
+        let old_index = open_index().ok();
+        let disk = Directory(log.clone(), self.reserve.clone());
+        let rescue = Rescue::plan(&disk, old_index.as_ref().map(|index| index as &dyn Index))?;
+        drop(old_index);
+
+        let aside = self.path.join(SET_ASIDE);
+        fs::create_dir_all(&aside)?;
+        let place = next_place(&aside)?;
+        fs::create_dir_all(place.join(LOG))?;
+        for directory in [&place, &aside, &self.path] {
+            sync_directory(directory)?;
+        }
+        for name in names(&log)?.into_iter().filter(|name| rescue.gives_up(name)) {
+            fs::rename(log.join(&name), place.join(LOG).join(&name))?;
+        }
+        if_present(fs::rename(&index, place.join(INDEX)))?;
+        fs::create_dir(&index)?;
+        for directory in [&place.join(LOG), &place, &log, &self.path] {
+            sync_directory(directory)?;
+        }
+        rescue.finish(&open_index()?)
     }
 
     /// Deletes all that has been set aside, once the node has caught up without it.
@@ -189,6 +219,12 @@ impl Folder {
         if_present(fs::remove_dir_all(self.path.join(SET_ASIDE)))?;
         Ok(())
     }
+}
+
+/// The first unused number in the folder of what has been set aside, as a path.
+fn next_place(aside: &Path) -> io::Result<PathBuf> {
+    let earlier = names(aside)?.iter().filter_map(|name| name.parse::<u32>().ok()).max();
+    Ok(aside.join((u64::from(earlier.unwrap_or(0)) + 1).to_string()))
 }
 
 /// Makes the path to a blank data folder durable. Any directory on it may have just been created, by this
@@ -224,9 +260,11 @@ fn refuse_foreign(path: &Path) -> Result<(), Error> {
 
 /// Nothing may be touched in a folder of another format, not even its lock or an unfinished move.
 fn refuse_other_format(path: &Path) -> Result<(), Error> {
-    match if_present(fs::read(path.join(IDENTITY)))?.map(|bytes| Identity::from_file(&bytes)) {
-        None | Some(Ok(_) | Err(Error::Damaged(_))) => Ok(()),
-        Some(Err(error)) => Err(error),
+    let bytes = fs::read(path.join(IDENTITY)).map_err(|error| Error::reading("the identity file", error));
+    // A file that is missing counts as damage too.
+    match bytes.and_then(|bytes| Identity::from_file(&bytes)) {
+        Ok(_) | Err(Error::Damaged(_)) => Ok(()),
+        Err(error) => Err(error),
     }
 }
 

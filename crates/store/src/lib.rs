@@ -22,6 +22,7 @@ mod options;
 mod parts;
 mod read;
 mod reclaim;
+mod rescue;
 mod reserve;
 mod scrub;
 mod segments;

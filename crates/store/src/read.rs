@@ -61,7 +61,9 @@ pub fn entries(
     let mut entries = Vec::with_capacity(wanted.len());
     for (header, location) in wanted {
         let with_trailer = Location { length: location.length + ENTRY_TRAILER_BYTES, ..*location };
-        let Some(bytes) = parts.segments.read(with_trailer)? else { return Ok(Err(Missing::Gone)) };
+        let Some(bytes) = parts.segments.read(header.space, with_trailer)? else {
+            return Ok(Err(Missing::Gone));
+        };
         let damaged = |_| damage(header.space, format!("entry {}", header.index), *location);
         entries.push(strip_entry_trailer(header, bytes).map_err(damaged)?);
     }
@@ -107,7 +109,7 @@ impl Verified {
     /// Reads a message of a space. `None` if its segment has gone.
     pub fn read(parts: &Parts, space: SpaceId, location: Location) -> Result<Option<Verified>, Fault> {
         parts.counters.segment_reads.add(1);
-        let Some(bytes) = parts.segments.read(location)? else { return Ok(None) };
+        let Some(bytes) = parts.segments.read(space, location)? else { return Ok(None) };
         Stored::verify(&bytes).map_err(|_| damage(space, "a message".into(), location))?;
         Ok(Some(Verified(bytes.into())))
     }

@@ -4,17 +4,18 @@
 //! takes no lock against reclaiming: it checks afterwards that the segment is still there, and if
 //! not throws away what it got, since the file may have been recycled meanwhile.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::ops::RangeBounds;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use runnel_core::ids::SpaceId;
 use runnel_core::message::{Address, Location};
 use runnel_proto::id;
 
 use crate::disk::{Disk, File};
-use crate::error::Error;
+use crate::error::{Error, Fault, is_bad_sector};
 
 /// The most segments that are open for reading at once.
 const MAX_OPEN_FILES: usize = 128;
@@ -73,11 +74,16 @@ struct State {
     lengths: BTreeMap<SegmentId, u32>,
     /// The most recently opened first.
     open: VecDeque<(SegmentId, Arc<dyn File>)>,
+    /// Those in which a read has met a bad sector.
+    unreadable: BTreeSet<SegmentId>,
 }
 
 impl Segments {
     pub fn new(disk: Arc<dyn Disk>, lengths: BTreeMap<SegmentId, u32>) -> Segments {
-        Segments { disk, state: Mutex::new(State { lengths, open: VecDeque::new() }) }
+        Segments {
+            disk,
+            state: Mutex::new(State { lengths, open: VecDeque::new(), unreadable: BTreeSet::new() }),
+        }
     }
 
     /// Notes that a segment is durable up to an address.
@@ -85,11 +91,12 @@ impl Segments {
         self.state.lock().lengths.insert(SegmentId::of(end), offset_of(end));
     }
 
-    /// Ends all reading of a segment, so that its file may go. Gives its length.
-    pub fn forget(&self, segment: SegmentId) -> u32 {
+    /// Ends all reading of a segment, so that its file may go. Gives its length, unless it has a bad sector.
+    pub fn forget(&self, segment: SegmentId) -> Option<u32> {
         let mut state = self.state.lock();
         state.open.retain(|(open, _)| *open != segment);
-        state.lengths.remove(&segment).unwrap_or(0)
+        let is_readable = !state.unreadable.remove(&segment);
+        state.lengths.remove(&segment).filter(|_| is_readable)
     }
 
     /// How many bytes are durable in each of some segments.
@@ -103,8 +110,8 @@ impl Segments {
         length.map_err(|error| Error::reading(segment.file_name(), error))
     }
 
-    /// Some bytes, unchecked, or `None` if their segment has gone.
-    pub fn read(&self, location: Location) -> Result<Option<Vec<u8>>, Error> {
+    /// Some bytes of a space, unchecked, or `None` if their segment has gone. A bad sector damages only that space.
+    pub fn read(&self, space: SpaceId, location: Location) -> Result<Option<Vec<u8>>, Fault> {
         let (segment, offset) = (SegmentId::of(location.address), offset_of(location.address));
         let length = || self.state.lock().lengths.get(&segment).copied();
         let Some(durable) = length() else { return Ok(None) };
@@ -112,14 +119,25 @@ impl Segments {
             return Err(Error::Damaged(format!(
                 "{location:?} lies beyond the end of {}",
                 segment.file_name()
-            )));
+            ))
+            .into());
         }
         let mut bytes = vec![0; location.length as usize];
         let result = self.file(segment).and_then(|file| file.read_at(&mut bytes, offset.into()));
         if length().is_none() {
             return Ok(None);
         }
-        result.map(|()| Some(bytes)).map_err(|error| Error::reading(segment.file_name(), error))
+        match result {
+            Ok(()) => Ok(Some(bytes)),
+            Err(error) if is_bad_sector(&error) => {
+                self.state.lock().unreadable.insert(segment);
+                Err(Fault::Space(
+                    space,
+                    format!("{} can't be read at {offset}: {error}", segment.file_name()),
+                ))
+            }
+            Err(error) => Err(Error::reading(segment.file_name(), error).into()),
+        }
     }
 
     fn file(&self, segment: SegmentId) -> io::Result<Arc<dyn File>> {

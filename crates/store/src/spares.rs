@@ -56,9 +56,10 @@ impl Spares {
         Ok(file)
     }
 
-    /// Recycles or removes the file of a segment that is no longer needed.
-    pub fn take_back(&self, segment: SegmentId, length: u32) -> io::Result<()> {
-        let fits = length.abs_diff(self.segment_bytes) <= self.segment_bytes / 4;
+    /// Recycles or removes the file of a segment that is no longer needed. Without a `length` the file has a bad
+    /// sector, and is never recycled.
+    pub fn take_back(&self, segment: SegmentId, length: Option<u32>) -> io::Result<()> {
+        let fits = length.is_some_and(|length| length.abs_diff(self.segment_bytes) <= self.segment_bytes / 4);
         if !fits || self.paused.load(Relaxed) || self.ready.lock().len() >= MAX_READY {
             return self.disk.remove(&segment.file_name());
         }

@@ -987,6 +987,7 @@ export interface ReplicaStatus {
   going: number[];
   service: ReplicaStatus_Service;
   lacksRoom: boolean;
+  repair: ReplicaStatus_Repair;
 }
 
 export const ReplicaStatus_Role = {
@@ -1126,6 +1127,45 @@ export function replicaStatus_ServiceToNumber(object: ReplicaStatus_Service): nu
       return 8;
     case ReplicaStatus_Service.SHEDDING:
       return 9;
+    default:
+      return 0;
+  }
+}
+
+export const ReplicaStatus_Repair = { NONE: "NONE", COPYING: "COPYING", WAITING: "WAITING" } as const;
+
+export type ReplicaStatus_Repair = typeof ReplicaStatus_Repair[keyof typeof ReplicaStatus_Repair];
+
+export namespace ReplicaStatus_Repair {
+  export type NONE = typeof ReplicaStatus_Repair.NONE;
+  export type COPYING = typeof ReplicaStatus_Repair.COPYING;
+  export type WAITING = typeof ReplicaStatus_Repair.WAITING;
+}
+
+export function replicaStatus_RepairFromJSON(object: any): ReplicaStatus_Repair {
+  switch (object) {
+    case 0:
+    case "NONE":
+      return ReplicaStatus_Repair.NONE;
+    case 1:
+    case "COPYING":
+      return ReplicaStatus_Repair.COPYING;
+    case 2:
+    case "WAITING":
+      return ReplicaStatus_Repair.WAITING;
+    default:
+      return ReplicaStatus_Repair.NONE;
+  }
+}
+
+export function replicaStatus_RepairToNumber(object: ReplicaStatus_Repair): number {
+  switch (object) {
+    case ReplicaStatus_Repair.NONE:
+      return 0;
+    case ReplicaStatus_Repair.COPYING:
+      return 1;
+    case ReplicaStatus_Repair.WAITING:
+      return 2;
     default:
       return 0;
   }
@@ -6342,6 +6382,7 @@ function createBaseReplicaStatus(): ReplicaStatus {
     going: [],
     service: ReplicaStatus_Service.UNREPORTED,
     lacksRoom: false,
+    repair: ReplicaStatus_Repair.NONE,
   };
 }
 
@@ -6412,6 +6453,9 @@ export const ReplicaStatus: MessageFns<ReplicaStatus> = {
     }
     if (message.lacksRoom !== false) {
       writer.uint32(1048).bool(message.lacksRoom);
+    }
+    if (message.repair !== ReplicaStatus_Repair.NONE) {
+      writer.uint32(960).int32(replicaStatus_RepairToNumber(message.repair));
     }
     return writer;
   },
@@ -6569,6 +6613,14 @@ export const ReplicaStatus: MessageFns<ReplicaStatus> = {
             }
 
             message.lacksRoom = reader.bool();
+            continue;
+          }
+          case 120: {
+            if (tag !== 960) {
+              break;
+            }
+
+            message.repair = replicaStatus_RepairFromJSON(reader.int32());
             continue;
           }
         }

@@ -9,7 +9,7 @@ use super::tally::{Tallied, Tally};
 use crate::config::{CALL_BYTES, Instant};
 use crate::counters::Counters;
 use crate::message::Address;
-use crate::notes::{Note, Witnessed};
+use crate::notes::{CheckpointNote, Note, Witnessed};
 use crate::replica::Replica;
 use crate::storage::{Checkpoint, Job, Log, RoomWanted};
 
@@ -34,6 +34,8 @@ pub struct Checkpoints {
     pub replayed_bytes: u64,
     /// A replica has been deleted or testimony outdone, and only a checkpoint lets the store drop either.
     pub has_garbage: bool,
+    /// Where each replica stood when the checkpoint that is being collected came to it.
+    collected: Vec<CheckpointNote>,
 }
 
 impl Checkpoints {
@@ -71,6 +73,7 @@ impl Broker {
         let is_old = self.host.now >= began_at + age || began == Address(0);
         self.checkpoints.work_since(tally, &self.host.counters)
             >= config.checkpoint_bytes * u64::from(percent) / 100
+            || self.host.is_checkpoint_wanted
             || is_old
                 && (self.checkpoints.has_garbage
                     || self.replicas.iter().any(|replica| replica.state.has_changes()))
@@ -92,6 +95,7 @@ impl Broker {
             clock: self.saved_clock(),
             ..Note::default()
         };
+        self.host.is_checkpoint_wanted = false;
         let replay_from = everything.append(self.host.next_space, log);
         let (_, stale, _) = std::mem::replace(
             &mut self.checkpoints.began,
@@ -108,6 +112,7 @@ impl Broker {
             if let Some(unapplied) = replica.unapplied_from(stale, &mut self.host, log) {
                 checkpoint.replay_from = checkpoint.replay_from.min(unapplied);
             }
+            self.checkpoints.collected.push(replica.checkpoint_note());
             if replica.state.has_changes() {
                 checkpoint.changes.push(replica.state.take_changes());
                 self.checkpoints.phase = Phase::Collecting(checkpoint, at + 1, stale);
@@ -122,7 +127,12 @@ impl Broker {
         checkpoint.room_wanted = self.room_keeper.wanted;
         checkpoint.next_space = self.host.next_space;
         // Once this is durable, so is every entry that the changes reflect and every note on a space.
-        checkpoint.log_reaches = Note::default().append(self.host.next_space, log);
+        let last_note = Note {
+            checkpoints: std::mem::take(&mut self.checkpoints.collected),
+            replay_from: Some(checkpoint.replay_from.0),
+            ..Note::default()
+        };
+        checkpoint.log_reaches = last_note.append(self.host.next_space, log);
         self.host.jobs.push_after(checkpoint.log_reaches, Job::Checkpoint(checkpoint));
         self.checkpoints.phase = Phase::Saving;
     }

@@ -25,8 +25,7 @@ impl Broker {
             }
             Done::Damaged(space, why) => {
                 if let Some(replica) = self.shard_of(space).and_then(|shard| self.replicas.touch(shard)) {
-                    replica.found_damage(&why);
-                    replica.replace_if_damaged(&mut self.host);
+                    replica.found_damage(&why, &mut self.host);
                 }
             }
             Done::Read(job, result) => {
@@ -34,13 +33,11 @@ impl Broker {
                 let Some(replica) = self.replicas.touch(shard) else { return };
                 let stranded =
                     replica.leading(&mut self.host).and_then(|mut leading| leading.read_done(job, result));
-                match stranded {
-                    None => {}
-                    Some(_) if replica.found_damage("a message that is held can't be read") => {
-                        replica.replace_if_damaged(&mut self.host)
-                    }
-                    Some(stranded) => {
-                        replica.leading(&mut self.host).expect("it led just now").give_up(stranded)
+                if let Some(stranded) = stranded {
+                    replica.found_damage("a message that is held can't be read", &mut self.host);
+                    // A replica that can be repaired has resigned, which sends its clients to the next leader.
+                    if let Some(mut leading) = replica.leading(&mut self.host) {
+                        leading.give_up(stranded);
                     }
                 }
             }

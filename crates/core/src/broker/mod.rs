@@ -353,13 +353,15 @@ impl Broker {
         let retained = (config.retained_entries / replicas().count().max(1)) as u64;
         self.host.leaders = replicas().filter(|replica| replica.leader().is_some()).count();
         self.host.pulls = replicas().filter(|replica| replica.is_pulling()).count();
+        let repairing = replicas().filter(|replica| replica.is_repairing());
+        self.host.is_repair_backlog_full =
+            repairing.map(|replica| replica.state.pending_bytes()).sum::<u64>() > config.backlog_bytes;
         self.replicas.touch_all(|replica| {
             replica.state.table.eviction = eviction;
             if is_beat {
                 self.host.counters.evictions += replica.state.table.age();
                 replica.send_deferred();
             }
-            replica.replace_if_damaged(&mut self.host);
             replica.tick(&mut self.host, retained);
         });
         for replica in self.replicas.iter() {
@@ -416,6 +418,19 @@ impl Broker {
     /// and the driver must set the data aside and start again with an empty disk.
     pub fn distrust(&self) -> Option<&str> {
         self.host.distrust.as_deref()
+    }
+
+    /// How far its disk has got, if it is serving and so knows that this disk is the node's latest.
+    pub fn proven_mark(&self) -> Option<Mark> {
+        self.host.health.serving.then_some(self.host.peers.mark)
+    }
+
+    /// Takes the [`Broker::proven_mark`] of the broker that this same process ran until a moment ago, on the same log.
+    /// The process is then a witness to its own disk, so the start need not wait for a node that is down.
+    pub fn succeed(&mut self, proven: Mark) {
+        if let Err(why) = self.witnessing.succeed(proven) {
+            self.host.distrust = Some(why);
+        }
     }
 
     /// Names an entry that only another release can read, if there is one. The driver must then stop the

@@ -63,6 +63,10 @@ impl Broker {
                     if !note.entrusted.is_empty() {
                         entrusted = note.entrusted;
                     }
+                    for noted in note.checkpoints {
+                        replays.entry(SpaceId(noted.space)).or_default().checkpoint =
+                            Some(noted.last_applied);
+                    }
                     saved_clock = note.clock.or(saved_clock);
                     excuse = note.excuse.map_or(excuse, Excuse::from_note);
                     if let Some(cluster) = &note.cluster {

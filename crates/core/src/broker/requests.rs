@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use runnel_proto::grants::Grants;
+use runnel_proto::wire::replica_status::Repair;
 use runnel_proto::wire::{
     Empty, Hello, NodeStatus, ReplicaStatus, Request, Route, Welcome, event, node_status, request,
 };
@@ -201,8 +202,11 @@ impl Broker {
         let (behind, without_room) = (self.unbuilt_replicas(), self.replicas_without_room());
         let unknown = self.unknown_nodes().next().map_or(0, |node| node.0);
         let lacking = self.witnessing.lacking(self.host.now);
+        let is_waiting = |replica: &&Replica| replica.repair_status() == Repair::Waiting;
+        let unrepairable: Vec<ShardId> = self.replicas.iter().filter(is_waiting).map(|it| it.shard).collect();
         let (state, detail) = match behind {
             _ if !self.host.health.serving => (node_status::State::Waiting, self.why_waiting()),
+            _ if !unrepairable.is_empty() => (node_status::State::CatchingUp, why_unrepaired(&unrepairable)),
             0 if unknown != 0 => (
                 node_status::State::CatchingUp,
                 format!(
@@ -246,6 +250,7 @@ impl Broker {
             ("clock_error_seconds", self.host.clock.leap_millis().unsigned_abs().div_ceil(1_000)),
             ("lacking_witnesses", lacking.len() as u64),
             ("excused_witnesses", self.excused_witnesses() as u64),
+            ("repairing_replicas", sum(|replica| replica.is_repairing().into())),
             ("replicas_without_room", without_room as u64),
             ("refused_tokens", self.host.clients.refused_tokens),
             ("forbidden", self.host.clients.forbidden),
@@ -325,4 +330,14 @@ impl Broker {
             address(self.host.node),
         )
     }
+}
+
+/// The detail of a node whose damaged replicas of these shards have been offered no good copy.
+fn why_unrepaired(shards: &[ShardId]) -> String {
+    let shards: Vec<String> = shards.iter().map(ShardId::to_string).collect();
+    format!(
+        "its replicas of these shards are damaged, and no node within reach has a good copy of all that they had: {}; \
+         start the nodes that are down",
+        shards.join(", ")
+    )
 }

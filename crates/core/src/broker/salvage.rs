@@ -41,8 +41,10 @@ impl Broker {
             // A log that knows of no description may have lost the group that was made here.
             let is_source = disk == self.disk && noted != 0;
             // Any other replica may hold entries that the source lacks, and that now count for nothing.
-            // A source that has discarded its copy starts the shard from nothing, as an empty replica does.
-            let is_kept = |replica: &Replica| is_source && shard != ShardId::CONTROL && replica.has_copy();
+            // A source that has discarded or lost its copy starts the shard from nothing, as an empty replica does.
+            let is_kept = |replica: &Replica| {
+                is_source && shard != ShardId::CONTROL && replica.has_copy() && !replica.has_lost_checkpoint()
+            };
             if self.replicas.get(shard).is_some_and(|replica| !is_kept(replica)) {
                 self.delete_replica(shard, log);
             }

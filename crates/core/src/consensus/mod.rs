@@ -111,6 +111,19 @@ impl Consensus {
         }
     }
 
+    /// This member with a log that begins at a checkpoint from another replica. Any entries that it has after that
+    /// checkpoint are kept, because it may have confirmed them. They must be in memory, and are written again.
+    pub fn after_transfer(&self, vote: Vote, summary: &Summary) -> Consensus {
+        let Summary { index, term, .. } = *summary;
+        let mut new = Consensus::new(self.id(), EntryLog::after(index, term), vote, index, summary);
+        if self.has_entry(index, term) {
+            let later = self.raft.raft_log.entries(index + 1, None, raft::GetEntriesContext::empty(false));
+            new.raft.raft_log.append(&later.expect("entries that are not applied are in memory"));
+            new.commit_to(self.committed());
+        }
+        new
+    }
+
     pub fn id(&self) -> ReplicaId {
         ReplicaId(self.raft.id)
     }

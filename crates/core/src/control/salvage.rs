@@ -7,7 +7,7 @@
 //! The lost nodes may have given out numbers that nobody else has seen. Each salvage therefore begins a
 //! generation, whose versions, terms, lives, tokens and sessions lie above all of the one before.
 
-use runnel_proto::wire::replica_status::Role;
+use runnel_proto::wire::replica_status::{Repair, Role};
 use runnel_proto::wire::{Cluster, NodeStatus, ReplicaStatus, Salvage, Shard, Source};
 use runnel_proto::{Code, Error, NodeId};
 
@@ -67,12 +67,18 @@ fn loss(shard: &Shard, survivors: &[NodeStatus]) -> Option<(u32, Option<Source>)
         .filter_map(|status| Some((status, status.replicas.iter().find(|of| of.shard == shard.id)?)))
         .filter(|(_, replica)| replica.last_index > 0)
         .collect();
-    let Some((holder, best)) = replicas.iter().max_by_key(|(_, of)| (of.last_term, of.last_index)) else {
+    // A replica that has lost its checkpoint knows no voters, and has nothing to go on from.
+    let sources = replicas.iter().filter(|(_, of)| of.repair() == Repair::None || !of.voters.is_empty());
+    let rank = |of: &ReplicaStatus| (of.repair() == Repair::None, of.last_term, of.last_index);
+    let Some((holder, best)) = sources.max_by_key(|(_, of)| rank(of)) else {
         return Some((shard.id, None));
     };
-    let votes = |node: NodeId| {
-        replicas.iter().any(|(status, of)| status.node == node.0 && of.role() != Role::Learner)
+    let will_vote = |of: &ReplicaStatus| match of.repair() {
+        Repair::None => of.role() != Role::Learner,
+        Repair::Copying => true,
+        Repair::Waiting => false,
     };
+    let votes = |node: NodeId| replicas.iter().any(|(status, of)| status.node == node.0 && will_vote(of));
     let source = Source { shard: shard.id, node: holder.node, disk: holder.disk };
     (!best.has_majority(votes)).then_some((shard.id, Some(source)))
 }

@@ -91,6 +91,10 @@ pub struct Host {
     /// When a replica may next hand over its leadership, and how many are pulling a shard.
     pub next_handover_at: Instant,
     pub pulls: usize,
+    /// A damaged replica on another node is waiting for this node's next checkpoint.
+    pub is_checkpoint_wanted: bool,
+    /// This node's damaged replicas have as many unapplied entries as may wait in memory for their repair.
+    pub is_repair_backlog_full: bool,
     /// When the chunks of planned moves that have come so far would have come at the permitted rate.
     moves_paid_at: Instant,
     seed: u64,
@@ -125,6 +129,8 @@ impl Host {
             is_stopping: false,
             next_handover_at: Instant::ZERO,
             pulls: 0,
+            is_checkpoint_wanted: false,
+            is_repair_backlog_full: false,
             moves_paid_at: Instant::ZERO,
             seed,
         }

@@ -140,7 +140,7 @@ impl Replica {
             tracing::info!(shard = self.shard.0, ?silence, "the leader has fallen silent");
             self.lose_leader(host);
         }
-        if self.vigil.has_leader() {
+        if self.vigil.has_leader() || self.is_repairing() {
             return;
         }
         self.answer_pre_vote_request(host);
@@ -148,7 +148,6 @@ impl Replica {
             || host.now < self.vigil.campaign_at
             // The sync that is under way has the replica advanced, and the campaign begins then.
             || !self.consensus.is_log_durable()
-            || self.damaged && self.state.summary.voters.len() > 1
         {
             return;
         }
@@ -198,6 +197,7 @@ impl Replica {
             }
             _ => {}
         }
+        self.repair_reported(from, &report, host);
         self.track_role(host);
         if self.consensus.leads() {
             self.follower_reported(from, report, moment, host);

@@ -13,6 +13,7 @@ use crate::config::{BEAT, Instant, QUORUM_LOST, SILENCE};
 use crate::consensus::{APPEND_BYTES, Follower};
 use crate::host::{Extremes, Fetch, Host, Purpose};
 use crate::ids::ReplicaId;
+use crate::notes::LogEnd;
 use crate::peer::{Lead, Report};
 use crate::storage::{Job, Missing};
 
@@ -58,6 +59,14 @@ struct Heard {
     takes_no_entries: bool,
     waits_for_room: bool,
     has_no_copy: bool,
+    is_damaged: bool,
+}
+
+impl Heard {
+    /// A follower without one may have every entry, but it can neither lead nor stand in for another voter.
+    fn has_good_copy(&self) -> bool {
+        !self.has_no_copy && !self.is_damaged
+    }
 }
 
 #[derive(Default)]
@@ -135,7 +144,7 @@ impl Followers {
     pub fn copy_reaches(&self, follower: &Follower) -> Option<u64> {
         let heard = self.heard.get(&follower.id.node()).filter(|heard| heard.replica == follower.id)?;
         let reaches = follower.matched.min(heard.last_index);
-        if heard.has_no_copy { Some(0) } else { Some(reaches).filter(|&index| index > 0) }
+        if !heard.has_good_copy() { Some(0) } else { Some(reaches).filter(|&index| index > 0) }
     }
 
     /// For how long a follower has confirmed nothing although it had entries to confirm.
@@ -145,7 +154,7 @@ impl Followers {
     }
 
     pub fn keeps_up(&self, replica: ReplicaId, now: Instant) -> bool {
-        self.of(replica, now).is_some_and(|heard| heard.keeps_up && !heard.has_no_copy)
+        self.of(replica, now).is_some_and(|heard| heard.keeps_up && heard.has_good_copy())
     }
 
     pub fn members_known_at(&self, replica: ReplicaId) -> u64 {
@@ -200,6 +209,8 @@ impl Replica {
             takes_no_entries: self.takes_no_entries(),
             waits_for_room: self.demand.waiting_since.is_some(),
             has_no_copy: !self.has_copy(),
+            damaged_at: self.repair.is_damaged.then(|| LogEnd::of(&self.state.summary)),
+            offered_bytes: self.offer_to(node, host),
         }
     }
 
@@ -246,7 +257,7 @@ impl Replica {
         (heard.at, heard.members_known_at) = (host.now, report.members_known_at);
         (heard.last_index, heard.takes_no_entries, heard.waits_for_room) =
             (report.last_index, report.takes_no_entries, report.waits_for_room);
-        heard.has_no_copy = report.has_no_copy;
+        (heard.has_no_copy, heard.is_damaged) = (report.has_no_copy, report.damaged_at.is_some());
         if let Some(moment) = moment.filter(|_| report.term == self.consensus.term()) {
             heard.confirmed = heard.confirmed.max(moment);
         }
@@ -333,6 +344,9 @@ impl Replica {
             }
         }
         self.watch_disks(host);
+        if self.is_repairing() {
+            return self.hand_over_for_repair(&followers, host);
+        }
         let Some(leader) = &mut self.leader else { return };
         // Until the fence has passed, a member that is removed might be an earlier leader still at work.
         if !leader.is_established() {
@@ -354,6 +368,27 @@ impl Replica {
             host.next_handover_at = now + HANDOVER_GAP;
             self.track_role(host);
             self.consensus.hand_over(successor);
+        }
+    }
+
+    /// Hands the shard to the undamaged voter that has the most entries. A damaged leader does not simply step down,
+    /// because that voter may still lack entries which the repair needs.
+    fn hand_over_for_repair(&mut self, followers: &[Follower], host: &mut Host) {
+        let is_there =
+            |node| host.peers.all.get(&node).is_some_and(|peer| peer.heard_within(host.now, 3 * BEAT));
+        let candidates = followers.iter().filter(|follower| {
+            let node = follower.id.node();
+            self.state.summary.voters.contains(&follower.id.0)
+                && is_there(node)
+                && self.followers.heard.get(&node).is_some_and(Heard::has_good_copy)
+        });
+        if let Some(successor) = candidates.max_by_key(|follower| (follower.matched, follower.id))
+            && self.followers.handing_over_until.is_none()
+        {
+            host.counters.handovers += 1;
+            self.followers.handing_over_until =
+                Some(host.now + HANDOVER_PATIENCE + 2 * self.link_delay(host));
+            self.consensus.hand_over(successor.id);
         }
     }
 
@@ -386,7 +421,7 @@ impl Replica {
         let has_room = |node: NodeId| host.peers.all.get(&node).is_some_and(|peer| !peer.health.nearly_full);
         let placed = host.cluster.shard(self.shard)?;
         let is_placed = |node: NodeId| placed.nodes.contains(&node.0);
-        let (is_unwell, is_full) = (host.health.reluctant || self.damaged, host.health.nearly_full);
+        let (is_unwell, is_full) = (host.health.reluctant, host.health.nearly_full);
         let first = |must_go, is_eligible: &dyn Fn(NodeId) -> bool| {
             self.first_fit(followers, must_go, is_eligible, host)
         };

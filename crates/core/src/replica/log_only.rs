@@ -25,7 +25,6 @@ use crate::config::CALL_BYTES;
 use crate::consensus::EntryLog;
 use crate::host::Host;
 use crate::ids::ReplicaId;
-use crate::notes::LogEnd;
 use crate::peer::{Kind, RaftMessage};
 use crate::state::State;
 
@@ -36,7 +35,7 @@ const STOPPED_PATIENCE: Duration = Duration::from_secs(5);
 impl Replica {
     /// Whether the replica has no copy of the shard, and keeps only the entries after the one that `discarded` names.
     pub fn is_log_only(&self) -> bool {
-        self.state.is_placeholder()
+        self.state.is_placeholder() && !self.has_copy()
     }
 
     /// About how much memory and disk the entries of a log-only replica take. It is 0 for any other replica.
@@ -99,24 +98,5 @@ impl Replica {
                 "took the newest entries from a replica that has only its log"
             );
         }
-    }
-
-    /// Takes the entries of a log-only replica that follow a checkpoint which has just been received, and adds them to
-    /// the checkpoint's `state` and `log`. Gives the index up to which they are known to be committed.
-    pub(super) fn move_entries_to(&mut self, state: &mut State, log: &mut EntryLog) -> u64 {
-        let (checkpoint, mut commit) = (LogEnd::of(&state.summary), state.summary.index);
-        let mut entries = std::mem::take(self.state.pending_mut()).into_iter();
-        // Entries that do not follow the checkpoint's own last entry can never be committed.
-        let follow = self.discarded == Some(checkpoint)
-            || entries
-                .any(|entry| (entry.header.term, entry.header.index) == (checkpoint.term, checkpoint.index));
-        for mut entry in entries.filter(|_| follow) {
-            entry.header.space = state.space;
-            commit = commit.max(entry.header.commit);
-            log.push(entry.header, entry.address, entry.data.clone());
-            state.append(entry.header, entry.address, entry.data);
-        }
-        self.must_rewrite_entries = true;
-        commit
     }
 }

@@ -31,7 +31,8 @@ impl Replica {
 
     /// Makes this replica the shard's only member, with all that it has, in `term` or a later one.
     pub fn salvage(&mut self, term: u64, host: &mut Host, log: &mut impl Log) {
-        self.transfer = Default::default();
+        // Any damage is found again, and then there is no other replica to repair it from.
+        (self.transfer, self.repair) = Default::default();
         self.consensus.salvage(term);
         self.track_role(host);
         self.lose_leader(host);

@@ -10,6 +10,7 @@ mod lease;
 mod log_only;
 mod members;
 mod recovery;
+mod repair;
 mod room;
 mod transfer;
 
@@ -37,6 +38,7 @@ use crate::summary::Summary;
 use election::{PreVoteRequest, Vigil};
 use followers::Followers;
 use lease::Leases;
+use repair::Repair;
 use room::Demand;
 use transfer::Transfer;
 
@@ -64,10 +66,7 @@ pub struct Replica {
     leader: Option<Leader>,
     /// What the log says of this replica, which is written again when it no longer holds.
     noted: Identity,
-    /// A damaged copy, which is kept until this one has taken its place as a voter.
-    retired: SpaceId,
-    /// Damage has been found, and the replica has not been given up yet.
-    damaged: bool,
+    repair: Repair,
     vigil: Vigil,
     /// The last request for a pre-vote, if it came while this replica still trusted its leader.
     pre_vote_request: Option<PreVoteRequest>,
@@ -78,8 +77,6 @@ pub struct Replica {
     /// Where the log ended when the replica discarded its copy of the shard, until a transfer has replaced that.
     /// If the replica is log-only, this is the entry after which its new log begins.
     discarded: Option<LogEnd>,
-    /// The unapplied entries have moved to another space, in which the node's log does not have them yet.
-    must_rewrite_entries: bool,
     /// Every member has the entries up to here.
     everywhere: u64,
     /// How many entries' places it may keep in memory, for members that lag.
@@ -101,7 +98,8 @@ pub struct Replica {
 /// records of new entries and, on a follower, applying the committed ones.
 pub struct Chore<'a> {
     state: &'a mut State,
-    apply_to: u64,
+    /// `None` for a replica that is being repaired, whose records must not be looked up either.
+    apply_to: Option<u64>,
     pub(crate) counters: Counters,
 }
 
@@ -113,8 +111,10 @@ impl Chore<'_> {
 
     /// Does the work.
     pub fn run(&mut self) {
-        self.state.prepare();
-        self.state.apply_unwatched(self.apply_to, &mut self.counters);
+        if let Some(apply_to) = self.apply_to {
+            self.state.prepare();
+            self.state.apply_unwatched(apply_to, &mut self.counters);
+        }
     }
 }
 
@@ -126,8 +126,7 @@ impl Replica {
             state,
             leader: None,
             noted: Identity::default(),
-            retired: SpaceId(0),
-            damaged: false,
+            repair: Repair::default(),
             vigil: Vigil::default(),
             pre_vote_request: None,
             leases: Leases::new(host.now),
@@ -135,7 +134,6 @@ impl Replica {
             transfer: Transfer::default(),
             demand: Demand::default(),
             discarded: None,
-            must_rewrite_entries: false,
             everywhere: 0,
             retained: u64::MAX,
             members_changed_at: 0,
@@ -213,6 +211,7 @@ impl Replica {
         let candidate_end = LogEnd { term: message.log_term, index: message.index };
         match kind {
             MsgAppend if self.takes_no_entries() => return,
+            MsgRequestVote | MsgRequestPreVote | MsgTimeoutNow if self.is_repairing() => return,
             // The candidate may lack an entry that this replica confirmed before it discarded its log.
             MsgRequestVote | MsgRequestPreVote if Some(candidate_end) < self.discarded => return,
             // The leader sends them again when this replica makes no progress.
@@ -226,7 +225,7 @@ impl Replica {
             }
             _ => {}
         }
-        if self.is_log_only() {
+        if self.is_log_only() || self.is_repairing() {
             // These entries may stay for hours, and each would keep the whole buffer that it arrived in.
             for entry in message.entries.iter_mut() {
                 entry.data = Bytes::copy_from_slice(&entry.data);
@@ -254,7 +253,9 @@ impl Replica {
 
     /// Makes or drops the leader's soft state to match what Raft says.
     fn track_role(&mut self, host: &mut Host) {
-        let leads = self.consensus.leads() && !self.followers.is_handing_over(self.consensus.term());
+        let leads = self.consensus.leads()
+            && !self.followers.is_handing_over(self.consensus.term())
+            && !self.is_repairing();
         if self.leader.as_ref().is_some_and(|leader| !leads || leader.term() != self.consensus.term()) {
             self.resign(host);
         }
@@ -373,6 +374,7 @@ impl Replica {
     /// The part of its turn that no message waits for.
     pub fn chore(&mut self) -> Chore<'_> {
         let apply_to = if self.consensus.leads() { 0 } else { self.consensus.committed() };
+        let apply_to = (!self.is_repairing()).then_some(apply_to);
         Chore { state: &mut self.state, apply_to, counters: Counters::default() }
     }
 
@@ -388,13 +390,14 @@ impl Replica {
     }
 
     fn write(&mut self, host: &mut Host, log: &mut impl Log) {
-        // The note that names the new space comes last, because it gives up the old space and the entries in it.
-        if std::mem::take(&mut self.must_rewrite_entries) {
-            self.rewrite_unapplied(log);
-        }
+        // A note that names a new space and the entries that move there are in one batch, so no crash parts them.
         let identity = self.identity();
-        let noted = (std::mem::replace(&mut self.noted, identity) != identity)
-            .then(|| Note { replicas: vec![identity], ..Note::default() }.append(host.next_space, log));
+        let before = std::mem::replace(&mut self.noted, identity);
+        let noted = (before != identity).then(|| {
+            let checkpoints =
+                Vec::from_iter((before.space != identity.space).then(|| self.checkpoint_note()));
+            Note { replicas: vec![identity], checkpoints, ..Note::default() }.append(host.next_space, log)
+        });
         let state = &mut self.state;
         self.consensus.write(state.space, noted, log, |header, address, data| {
             host.counters.entries += 1;
@@ -403,6 +406,9 @@ impl Replica {
     }
 
     fn apply(&mut self, host: &mut Host) {
+        if self.is_repairing() {
+            return;
+        }
         let committed = self.consensus.committed();
         if let Some(mut leading) = self.leading(host) {
             leading.committed(committed);
@@ -461,13 +467,11 @@ impl Replica {
         self.progress.sample(self.state.summary.index, wanted_index, host.now);
         let is_noted = self.noted == self.identity() && !self.consensus.is_noting();
         self.was_rebuilt |= self.is_rebuilt;
-        self.is_rebuilt = self.is_voter() && (self.is_rebuilt || is_noted);
+        self.is_rebuilt = self.is_voter() && !self.is_repairing() && (self.is_rebuilt || is_noted);
         if is_noted {
             self.members_known_at = self.state.summary.members_changed_at;
         }
-        if self.is_rebuilt && !self.damaged {
-            self.retired = SpaceId(0);
-        }
+        self.repair.is_backlog_full = self.is_repairing() && host.is_repair_backlog_full;
         if let Some(mut leading) = self.leading(host) {
             leading.tick();
         }
@@ -482,7 +486,7 @@ impl Replica {
     /// Whether [`Replica::tick`] has nothing to do before `until`, unless something happens.
     pub fn is_quiet(&self, host: &Host, until: Instant) -> bool {
         let is_settled = self.is_rebuilt
-            && !self.damaged
+            && !self.repair.is_damaged
             && !self.has_unapplied()
             && self.transfer.is_absent()
             && self.members_known_at == self.state.summary.members_changed_at;
@@ -495,7 +499,7 @@ impl Replica {
 
     /// The spaces that the store must keep for this replica.
     pub fn spaces(&self) -> impl Iterator<Item = SpaceId> + use<> {
-        [self.state.space, self.retired, self.transfer.space()].into_iter().filter(|space| space.0 != 0)
+        [self.state.space, self.transfer.space()].into_iter().filter(|space| space.0 != 0)
     }
 
     /// Says where the entries begin that are not applied. If that is before `stale`, the shard is
@@ -537,6 +541,7 @@ impl Replica {
     pub fn status(&self) -> ReplicaStatus {
         let role = match self.consensus.role() {
             _ if !self.is_voter() => Role::Learner,
+            _ if self.is_repairing() => Role::Follower,
             raft::StateRole::Leader => Role::Leader,
             raft::StateRole::Follower => Role::Follower,
             raft::StateRole::Candidate | raft::StateRole::PreCandidate => Role::Candidate,
@@ -563,6 +568,7 @@ impl Replica {
             going: nodes(&self.state.summary.going),
             service: Service::Unreported.into(),
             lacks_room: self.demand.waiting_since.is_some(),
+            repair: self.repair_status().into(),
         }
     }
 }

@@ -9,7 +9,7 @@ use crate::consensus::{Consensus, EntryLog, Vote};
 use crate::host::Host;
 use crate::ids::{ReplicaId, SpaceId};
 use crate::message::Address;
-use crate::notes::Identity;
+use crate::notes::{Identity, LogEnd};
 use crate::state::State;
 use crate::storage::{EntryHeader, Saved};
 use crate::summary::Summary;
@@ -19,6 +19,8 @@ use crate::summary::Summary;
 pub struct Replay {
     entries: Vec<(EntryHeader, Address, Bytes)>,
     commit: u64,
+    /// The last entry that the space's newest checkpoint reflects, according to the notes.
+    pub checkpoint: Option<LogEnd>,
 }
 
 impl Replay {
@@ -34,6 +36,13 @@ impl Replay {
             None => self.entries.clear(),
         }
         self.entries.push((header, address, data));
+    }
+
+    /// The checkpoint that the entries follow, if the index should have had it and does not.
+    fn lost_checkpoint(&self, identity: &Identity) -> Option<LogEnd> {
+        // A log that has never had a checkpoint begins at index 2 on a founder, and at 1 after a salvage from nothing.
+        let is_whole_log = self.entries.first().is_some_and(|(first, ..)| first.index <= 2);
+        self.checkpoint.filter(|noted| identity.is_saved || noted.index > 1 && !is_whole_log)
     }
 }
 
@@ -68,7 +77,7 @@ impl Replica {
         Replica::new(shard, consensus, state, host)
     }
 
-    /// Fails if the checkpoint and the log don't fit together.
+    /// Fails if the checkpoint and the log don't fit together. A replica whose checkpoint is missing starts as damaged.
     pub fn recover(
         identity: Identity,
         saved: Option<Saved>,
@@ -78,8 +87,11 @@ impl Replica {
         let (shard, id, space) =
             (ShardId(identity.shard), ReplicaId(identity.replica), SpaceId(identity.space));
         let unreadable = |_| format!("shard {shard} has data that can't be read");
+        let lost =
+            replay.lost_checkpoint(&identity).filter(|_| saved.is_none() && identity.discarded.is_none());
         let mut state = match saved {
             Some(saved) => State::restore(saved, host.random()).map_err(unreadable)?,
+            None if let Some(checkpoint) = lost => State::placeholder(space, checkpoint, host.random()),
             None if identity.is_saved => return Err(format!("shard {shard} has lost its checkpoint")),
             None if identity.is_log_only => {
                 State::placeholder(space, identity.discarded.unwrap_or_default(), host.random())
@@ -117,15 +129,18 @@ impl Replica {
         }
         let vote = Vote { term: identity.term, for_replica: identity.vote };
         let consensus = Consensus::new(id, log, vote, commit, &state.summary);
-        Ok(Replica {
+        let mut replica = Replica {
             noted: identity,
             // A checkpoint can be ahead of the notes. A move waits until they too have the change.
             members_changed_at: identity.members_changed_at.max(state.summary.members_changed_at),
-            retired: SpaceId(identity.retired),
             leases: Leases::after_restart(host.now),
             discarded: identity.discarded,
             ..Replica::new(shard, consensus, state, host)
-        })
+        };
+        if identity.is_repairing || lost.is_some() {
+            replica.mark_damaged(host);
+        }
+        Ok(replica)
     }
 
     /// What the log must say of this replica.
@@ -137,8 +152,8 @@ impl Replica {
             space: self.state.space.0,
             term,
             vote,
-            retired: self.retired.0,
-            is_saved: self.state.saved_index() != 0,
+            is_repairing: self.is_repairing(),
+            is_saved: self.state.saved_index() != 0 || self.has_lost_checkpoint(),
             members_changed_at: self.members_changed_at,
             discarded: self.discarded,
             is_log_only: self.is_log_only(),

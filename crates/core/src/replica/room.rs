@@ -147,7 +147,7 @@ impl Replica {
     fn on_all_but(&self, follower: ReplicaId) -> Option<LogEnd> {
         let summary = &self.state.summary;
         let is_redundant = summary.voters.len() >= REPLICAS && !summary.is_exchanging();
-        if self.damaged || !is_redundant && summary.voters.contains(&follower.0) {
+        if self.repair.is_damaged || !is_redundant && summary.voters.contains(&follower.0) {
             return Some(LogEnd::default());
         }
         let mut index = summary.index.min(self.consensus.last_durable());
@@ -172,9 +172,9 @@ impl Replica {
         self.consensus.leads()
     }
 
-    /// Whether the replica is a voter as far as it knows, or has a discarded copy and so may be one.
+    /// Whether the replica is a voter as far as it knows, or has discarded or lost its copy and so may be one.
     pub fn has_vote(&self) -> bool {
-        self.is_voter() || self.discarded.is_some()
+        self.is_voter() || self.discarded.is_some() || self.has_lost_checkpoint()
     }
 
     /// False from when the replica discards its copy of the shard until it has received a new one.
@@ -189,7 +189,10 @@ impl Replica {
     /// Whether the replica ignores entries, because it has no room for them or no log to add them to. A log-only replica
     /// takes them only while its shard needs it, since they would otherwise include every message.
     pub(super) fn takes_no_entries(&self) -> bool {
-        self.demand.is_paused || !self.has_log() || self.is_log_only() && !self.demand.catch_up.is_needed
+        self.demand.is_paused
+            || self.repair.is_backlog_full
+            || !self.has_log()
+            || self.is_log_only() && !self.demand.catch_up.is_needed
     }
 
     /// Whether the shard would stop accepting sends if this node's disk became nearly full.
@@ -231,7 +234,7 @@ impl Replica {
 
     /// An entry that all other voters have had, and that lies beyond everything which this follower has confirmed.
     pub(super) fn redundant_through(&self) -> Option<LogEnd> {
-        let is_following = self.vigil.has_leader() && !self.leads() && !self.damaged;
+        let is_following = self.vigil.has_leader() && !self.leads() && !self.repair.is_damaged;
         let is_beyond = |entry: &LogEnd| (1..entry.index).contains(&self.last_confirmable());
         self.demand.catch_up.on_all_others.filter(|entry| is_following && is_beyond(entry))
     }

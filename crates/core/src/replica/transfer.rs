@@ -1,7 +1,7 @@
-//! Getting a whole shard from another node, when the leader's log no longer reaches this replica; and
-//! giving up a replica in which damage has been found.
+//! Getting a whole shard from another node, when the leader's log no longer reaches this replica, or to
+//! [repair](super::repair) it.
 //!
-//! The replica pulls the leader's last checkpoint chunk by chunk into a new space. Until the last one
+//! The replica pulls the other's last checkpoint chunk by chunk into a new space. Until the last one
 //! is durable nothing else changes, so a transfer can be dropped at any point.
 
 use std::time::Duration;
@@ -12,8 +12,7 @@ use runnel_proto::{NodeId, ShardId};
 use super::Replica;
 use crate::codec::Malformed;
 use crate::config::{Instant, SILENCE};
-use crate::consensus::{Consensus, EntryLog, Vote};
-use crate::control::REPLICAS;
+use crate::consensus::Vote;
 use crate::host::{Host, Purpose};
 use crate::ids::SpaceId;
 use crate::message::Address;
@@ -31,7 +30,7 @@ const PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct Transfer {
-    /// The leader's node, and when it last said that a transfer is needed.
+    /// The node to pull from, and when it last said that a transfer is needed or offered one for a repair.
     needed: Option<(NodeId, Instant)>,
     pull: Option<Pull>,
     /// No pull begins before then, because the last one did not fit on the disk or was too old.
@@ -62,6 +61,18 @@ impl Transfer {
         self.needed.is_none() && self.pull.is_none()
     }
 
+    /// Whether some node has a checkpoint for this replica now.
+    pub fn has_source(&self) -> bool {
+        self.needed.is_some()
+    }
+
+    /// Takes a node's offer of a checkpoint for a repair. A leader's is preferred, since its log continues the checkpoint.
+    pub fn offered(&mut self, node: NodeId, is_leader: bool, now: Instant) {
+        if self.needed.is_none_or(|(source, _)| source == node) || is_leader && self.pull.is_none() {
+            self.needed = Some((node, now));
+        }
+    }
+
     /// 0 if no transfer is under way.
     pub fn space(&self) -> SpaceId {
         self.pull.as_ref().map_or(SpaceId(0), |pull| pull.space)
@@ -83,7 +94,8 @@ impl Replica {
             self.consensus.report_committed();
         }
         // A checkpoint from before the discarded log's end would be in vain, so the replica waits for the next.
-        if self.discarded.map_or(!is_past, |end| base >= end.index) {
+        // A damaged replica pulls only what is offered for its repair.
+        if self.discarded.map_or(!is_past, |end| base >= end.index) && !self.repair.is_damaged {
             self.transfer.needed = Some((node, host.now));
         }
     }
@@ -163,7 +175,7 @@ impl Replica {
 
     /// Whether another node may copy this replica's last checkpoint.
     pub fn can_export(&self) -> bool {
-        self.state.saved_index() != 0 && !self.damaged
+        self.state.saved_index() != 0 && !self.repair.is_damaged
     }
 
     pub fn chunk_arrived(&mut self, chunk: Chunk, host: &mut Host) {
@@ -213,23 +225,25 @@ impl Replica {
         }
     }
 
-    fn install(&mut self, mut state: State, host: &mut Host) {
+    fn install(&mut self, state: State, host: &mut Host) {
         let (index, term) = (state.summary.index, state.summary.term);
-        if self.has_copy() && index <= self.consensus.committed() || self.consensus.leads() {
+        let has_good_copy = self.has_copy() && !self.repair.is_damaged;
+        if has_good_copy && index <= self.consensus.committed() || self.consensus.leads() {
             // The log has caught up meanwhile.
+        } else if self.repair.is_damaged && index < self.state.summary.index {
+            // The checkpoint lacks entries that a damaged replica has applied, and so no longer has in memory.
         } else if self.discarded.is_some_and(|end| index < end.index) {
             // The checkpoint lacks entries that this replica may have confirmed. A later one will have them.
             self.transfer.retry_at = host.now + PATIENCE;
-        } else if self.has_copy() && self.consensus.has_entry(index, term) {
+        } else if has_good_copy && self.consensus.has_entry(index, term) {
             // The entries after it may have been confirmed to a leader, and must not be dropped.
             self.consensus.commit_to(index);
         } else {
             let (leader, vote) = (self.consensus.leader(), self.consensus.vote());
             let vote = if term > vote.term { Vote { term, for_replica: 0 } } else { vote };
             let same_term = vote.term == self.consensus.term();
-            let mut log = EntryLog::after(index, term);
-            let commit = if self.is_log_only() { self.move_entries_to(&mut state, &mut log) } else { index };
-            self.consensus = Consensus::new(self.id(), log, vote, commit, &state.summary);
+            self.consensus = self.consensus.after_transfer(vote, &state.summary);
+            self.repair.finish();
             (self.state, self.discarded, self.demand.underestimate) = (state, None, 0);
             if let Some(leader) = leader.filter(|_| same_term) {
                 self.consensus.follow(leader, vote.term, 0);
@@ -238,30 +252,5 @@ impl Replica {
             tracing::info!(shard = self.shard.0, index, "received the shard");
         }
         self.consensus.report_committed();
-    }
-
-    /// Something that this replica needs is damaged. Says whether another replica can serve instead.
-    pub fn found_damage(&mut self, why: &str) -> bool {
-        if !std::mem::replace(&mut self.damaged, true) {
-            tracing::error!(shard = self.shard.0, "damage found: {why}");
-        }
-        self.can_be_replaced()
-    }
-
-    /// Without two other voters the shard would stop for good, which is worse than one unreadable
-    /// message. Such a replica stays, gives up leading if it can, and goes once there are.
-    fn can_be_replaced(&self) -> bool {
-        !self.is_voter() || self.state.summary.voters.len() >= REPLICAS
-    }
-
-    /// Makes a damaged replica a new, empty one, which the leader will admit as a learner.
-    pub fn replace_if_damaged(&mut self, host: &mut Host) {
-        if self.damaged && self.can_be_replaced() {
-            host.counters.damaged_replicas += 1;
-            self.resign(host);
-            let retired = if self.retired.0 == 0 { self.state.space } else { self.retired };
-            self.member_nodes().for_each(|node| host.peers.beat_soon(node));
-            *self = Replica { retired, ..Replica::empty(self.shard, host) };
-        }
     }
 }

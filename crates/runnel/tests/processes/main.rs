@@ -16,6 +16,7 @@ mod commands;
 mod connections;
 mod console;
 mod copies;
+mod damage;
 mod dev;
 mod disasters;
 mod disks;

@@ -7,7 +7,7 @@
 //! - `fences`: no delivery leaves a broker once a newer attach or a suspend has been answered.
 //! - `groups`: a shard has one leader in a term, and loses no replica that it needs in order to elect.
 //!   No move makes it hang on one zone on the way.
-//! - `notes`: a vote is durable before it is sent, and never forgotten.
+//! - `notes`: a vote is durable before it is sent, and never forgotten. A replica that is being repaired casts none.
 //! - `offers`: no channel is offered to a pool while its holder is there.
 //! - `states`: replicas that have applied the same entries have the same state, and list what is unread.
 //! - `windows`: what is in flight to a hold is bounded.

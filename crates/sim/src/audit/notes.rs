@@ -17,6 +17,8 @@ pub struct Notes {
     votes: HashMap<(ShardId, ReplicaId, u64), ReplicaId>,
     /// The highest of each replica.
     terms: HashMap<(ShardId, ReplicaId), u64>,
+    /// The last identity that each replica has synced.
+    identities: HashMap<(ShardId, ReplicaId), Identity>,
     /// By witness and node, the highest that was ever recorded.
     marks: HashMap<(NodeId, NodeId), Mark>,
 }
@@ -72,8 +74,26 @@ impl Notes {
                     "a vote was forgotten: node {node}, shard {shard}"
                 );
             }
+            note.replicas.iter().for_each(|&identity| self.assert_no_vote_in_repair(node, identity));
             self.add(node, note);
         }
+    }
+
+    /// Promise 10: a replica in which damage has been found casts no new vote, not even for itself, until it has a new copy.
+    fn assert_no_vote_in_repair(&mut self, node: NodeId, now: Identity) {
+        let before = self.identities.insert((ShardId(now.shard), ReplicaId(now.replica)), now);
+        let has_voted = |before: Identity| {
+            before.is_repairing
+                && now.is_repairing
+                && now.vote != 0
+                && (now.term, now.vote) != (before.term, before.vote)
+                && now.space == before.space
+        };
+        assert!(
+            !before.is_some_and(has_voted),
+            "a damaged replica has voted: node {node}, shard {}",
+            now.shard
+        );
     }
 
     fn add(&mut self, witness: NodeId, note: Note) {

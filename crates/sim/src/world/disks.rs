@@ -202,7 +202,7 @@ impl World {
             } else {
                 "distrusted_by_store"
             });
-            return self.set_aside(id, why);
+            return self.rescue_disk(id, why);
         }
         tracing::info!(node = id.0, at = ?self.now, ?work, %error, "stops");
         let trap = self.node(id).trap.take_if(|trap| trap.work == work);

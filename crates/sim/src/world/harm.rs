@@ -13,9 +13,10 @@ use runnel_core::storage::Mark;
 use runnel_proto::wire::node_status::State;
 use runnel_proto::wire::{Cluster, Empty, request};
 use runnel_proto::{NodeId, ShardId};
+use runnel_store::Error;
 use runnel_store::memory::Drive;
 
-use super::{Presence, World};
+use super::{Presence, Work, World};
 use crate::audit::{Contents, witness_lists};
 
 /// What is done to one file, or to the index.
@@ -29,6 +30,8 @@ pub enum Damage {
     Lose,
     /// The index fails its checksums.
     Index,
+    /// Reads of one sector fail with `EIO`.
+    BadSector,
 }
 
 pub struct BadDisk {
@@ -133,11 +136,22 @@ impl World {
         let place = self.chance.within(0..length * 8);
         // Most of a batch's sector is padding, so half of the flips go where its contents are.
         let place = if self.chance.one_in(2) { place } else { place - place % 4_096 + place % 1_024 };
+        self.damage_at(id, damage, file, place)
+    }
+
+    /// Damages the place where a node has a message's body. Says whether it has that, and the contract allows this now.
+    pub fn damage_body(&mut self, id: NodeId, body: &[u8], damage: Damage) -> bool {
+        let found = self.node(id).drive.find(body).filter(|_| self.may_harm());
+        found.is_some_and(|(file, offset)| self.damage_at(id, damage, file, offset * 8))
+    }
+
+    fn damage_at(&mut self, id: NodeId, damage: Damage, file: String, place: u64) -> bool {
         let act = |drive: &Drive| match damage {
             Damage::Flip => drive.flip_bit(&file, place),
             Damage::Truncate => drive.truncate(&file, place / 8),
             Damage::Lose => drive.lose(&file),
             Damage::Index => drive.damage_index(),
+            Damage::BadSector => drive.spoil_sector(&file, place / 8),
         };
         // Damage at the very end of the log can't be told from a torn write, and so is a rollback.
         let trial = self.node(id).drive.clone();
@@ -246,6 +260,26 @@ impl World {
         assert!(self.is_bad(id) && is_harmed, "a healthy disk is distrusted: node {id} says that {why}");
     }
 
+    /// A node's store has found damage. It keeps its recent log if it can, and otherwise sets the whole disk aside.
+    pub(super) fn rescue_disk(&mut self, id: NodeId, why: &str) {
+        let proven = self.process(id).and_then(|process| process.broker.proven_mark());
+        self.end_process(id);
+        let seed = self.chance.number();
+        match self.with_trap(id, Work::Recovery, |node| node.drive.set_checkpoints_aside(seed)) {
+            Ok(()) => tracing::info!(node = id.0, at = ?self.now, "sets its checkpoints aside: {why}"),
+            Err(Error::Damaged(_)) => return self.set_aside(id, why),
+            Err(error) => return self.store_failed(id, Work::Recovery, error),
+        }
+        self.assert_bad(id, why);
+        self.coverage.reach("recent_logs_kept");
+        let bad = self.bad_disk.as_mut().expect("it has just been checked");
+        bad.must_go = bad.old.is_some();
+        self.start(id);
+        if let (Some(proven), Some(process)) = (proven, self.process_mut(id)) {
+            process.broker.succeed(proven);
+        }
+    }
+
     /// A node no longer trusts its disk, and starts again with an empty one.
     pub(super) fn set_aside(&mut self, id: NodeId, why: &str) {
         tracing::info!(node = id.0, at = ?self.now, "sets its disk aside: {why}");
@@ -323,6 +357,7 @@ impl World {
         self.bad_disk.take_if(|bad| {
             bad.node == id
                 && !bad.must_go
+                && !node.drive.has_bad_sector()
                 && process.broker.is_whole()
                 && !node.drive.files().iter().any(|(file, _)| bad.files.contains(file))
         });

@@ -13,8 +13,8 @@ use runnel_core::{Broker, Start};
 use runnel_proto::wire::replica_status::Role;
 use runnel_proto::wire::{Cluster, NodeStatus, Request};
 use runnel_proto::{NodeId, ShardId, frame, id};
+use runnel_store::Opened;
 use runnel_store::memory::Drive;
-use runnel_store::{Error, Opened};
 
 use super::past::Past;
 use super::storage::{Storage, Trap, Work};
@@ -228,7 +228,10 @@ impl World {
             Start { config, cluster, node: id, disk, seed: self.chance.number(), now: Duration::ZERO, boot };
         let broker = match Broker::start(start, recovered) {
             Ok(broker) => broker,
-            Err(why) => return self.store_failed(id, Work::Recovery, Error::Damaged(why)),
+            Err(why) => {
+                self.coverage.reach("distrusted_at_recovery");
+                return self.set_aside(id, &why);
+            }
         };
         let (process, started) = (ProcessId(self.chance.number()), self.now);
         let (heard, inbox, turn_at) = Default::default();
@@ -375,6 +378,11 @@ impl World {
     /// What a node says of itself, if it is running.
     pub fn status(&self, id: NodeId) -> Option<NodeStatus> {
         self.process(id).map(|process| process.broker.status())
+    }
+
+    /// How often a node's broker has been started.
+    pub(crate) fn starts(&self, id: NodeId) -> u64 {
+        self.nodes[id.0 as usize - 1].starts
     }
 
     /// The running node that leads a shard in the highest term.

@@ -1,6 +1,7 @@
 //! Seeds drawn at random, and scripts of the cases that have broken this broker or others.
 
 mod cast;
+mod damage;
 mod disk_space;
 mod excuses;
 mod failure_timers;

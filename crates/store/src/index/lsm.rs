@@ -168,7 +168,8 @@ impl Index for Lsm {
     fn ingest(&self, writes: &mut dyn Iterator<Item = Write<'_>>) -> Result<(), Error> {
         let _ingesting = self.ingesting.lock();
         let mut table = None;
-        let result = guarded(|| {
+        // An ingestion only writes, and a write or a sync that fails must stop the node.
+        let result = guarded_with(Error::Io, || {
             if self.tree.current_version().l0().run_count() >= MAX_RUNS {
                 let why = "the index can take no more until there is room to merge it";
                 return Err(io::Error::other(why).into());
@@ -215,9 +216,16 @@ impl Index for Lsm {
 }
 
 fn guarded<T>(call: impl FnOnce() -> lsm_tree::Result<T>) -> Result<T, Error> {
+    guarded_with(|error| Error::reading("the index", error), call)
+}
+
+fn guarded_with<T>(
+    classify: fn(io::Error) -> Error,
+    call: impl FnOnce() -> lsm_tree::Result<T>,
+) -> Result<T, Error> {
     match catch_unwind(AssertUnwindSafe(call)) {
         Ok(Ok(value)) => Ok(value),
-        Ok(Err(lsm_tree::Error::Io(error))) => Err(Error::reading("the index", error)),
+        Ok(Err(lsm_tree::Error::Io(error))) => Err(classify(error)),
         // It comes from the list of tables, whose checksum has been compared before.
         Ok(Err(lsm_tree::Error::InvalidVersion(version))) => {
             Err(Error::Unreadable(format!("the index, whose own version is {version},")))

@@ -10,5 +10,5 @@ mod writer;
 
 pub use buffer::{Batch, LogBuffer};
 pub use frame::{ENTRY_TRAILER_BYTES, strip_entry_trailer};
-pub use recovery::recover;
+pub use recovery::{check, find_replay_start, recover};
 pub use writer::LogWriter;

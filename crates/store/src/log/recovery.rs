@@ -8,12 +8,13 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use runnel_core::message::Address;
+use runnel_core::notes;
 use runnel_core::storage::{Logged, Mark};
 
 use super::frame::{self, Header};
 use crate::catalog::Catalog;
 use crate::disk::{Disk, SECTOR_BYTES};
-use crate::error::Error;
+use crate::error::{Error, is_bad_sector};
 use crate::segments::{SegmentId, offset_of};
 use crate::spares::is_spare;
 
@@ -31,6 +32,35 @@ pub struct Replay {
     /// Whether a batch was begun and not finished.
     pub torn: bool,
     last_batch: Option<(Address, Vec<u8>)>,
+    /// The files that a crash has left over.
+    leftovers: Vec<String>,
+}
+
+/// All the bytes of a segment's file, with zeros for any sector that the disk can't read.
+struct SegmentFile {
+    bytes: Vec<u8>,
+    /// The offsets of those sectors.
+    bad_sectors: Vec<usize>,
+}
+
+impl SegmentFile {
+    fn read(disk: &dyn Disk, name: &str, length: u64) -> Result<SegmentFile, Error> {
+        let (file, mut bytes, mut bad_sectors) = (disk.open(name)?, vec![0; length as usize], Vec::new());
+        match file.read_at(&mut bytes, 0) {
+            Err(error) if is_bad_sector(&error) => {}
+            result => return Ok(result.map(|()| SegmentFile { bytes, bad_sectors })?),
+        }
+        for (offset, sector) in (0..).step_by(SECTOR_BYTES).zip(bytes.chunks_mut(SECTOR_BYTES)) {
+            match file.read_at(sector, offset as u64) {
+                Err(error) if is_bad_sector(&error) => {
+                    sector.fill(0);
+                    bad_sectors.push(offset);
+                }
+                result => result?,
+            }
+        }
+        Ok(SegmentFile { bytes, bad_sectors })
+    }
 }
 
 impl Replay {
@@ -39,7 +69,8 @@ impl Replay {
         self.lengths.range(..SegmentId::FIRST_KEPT).next_back().map_or(SegmentId(1), |(last, _)| last.next())
     }
 
-    fn read_segment(&mut self, segment: SegmentId, bytes: &[u8], from: Address) -> Result<(), Error> {
+    fn read_segment(&mut self, segment: SegmentId, file: &SegmentFile, from: Address) -> Result<(), Error> {
+        let bytes = &file.bytes[..];
         let header_at = |offset: usize| Header::decode(bytes.get(offset..)?, segment.at(offset as u32));
         let damaged = |offset: usize| {
             Error::Damaged(format!("{} lacks a batch that was durable, at {offset}", segment.file_name()))
@@ -73,6 +104,12 @@ impl Replay {
             offset += frame::batch_bytes(header.length as usize);
         }
 
+        // A batch that can't be read may well have been durable, so it never counts as a torn tail.
+        let next_bytes =
+            header_at(offset).map_or(SECTOR_BYTES, |header| frame::batch_bytes(header.length as usize));
+        if let Some(bad) = file.bad_sectors.iter().find(|bad| (offset..offset + next_bytes).contains(bad)) {
+            return Err(Error::Damaged(format!("{} can't be read at {bad}", segment.file_name())));
+        }
         if (offset..bytes.len()).step_by(SECTOR_BYTES).skip(1).any(|later| header_at(later).is_some()) {
             return Err(damaged(offset));
         }
@@ -85,28 +122,51 @@ impl Replay {
     }
 }
 
-/// Checks the files against the catalog, replays the log, and removes what a crash left over.
-pub fn recover(disk: &dyn Disk, catalog: &Catalog) -> Result<Replay, Error> {
+/// Finds, without the index, the address from which the newest checkpoint's last note says to read the log.
+pub fn find_replay_start(disk: &dyn Disk) -> Result<Address, Error> {
+    let mut files = disk.list()?;
+    files.sort();
+    for (name, length) in files.into_iter().rev() {
+        let Some(segment) = SegmentId::from_file_name(&name).filter(|segment| !segment.is_kept()) else {
+            continue;
+        };
+        let (bytes, mut offset, mut found) = (SegmentFile::read(disk, &name, length)?.bytes, 0, None);
+        while offset < bytes.len() {
+            let header = Header::decode(&bytes[offset..], segment.at(offset as u32));
+            if let Some(header) = header
+                && let Some(appends) = header.appends(&bytes[offset..])
+                && let Ok(appends) = frame::decode_appends(header.address, &Bytes::copy_from_slice(appends))
+            {
+                found = appends.iter().rev().find_map(|(_, logged)| notes::replay_start(logged)).or(found);
+            }
+            offset += header.map_or(SECTOR_BYTES, |header| frame::batch_bytes(header.length as usize));
+        }
+        if let Some(start) = found {
+            return Ok(start);
+        }
+    }
+    Err(Error::Damaged("the log has no note of a checkpoint".into()))
+}
+
+/// Checks the files against the catalog and replays the log, without changing anything.
+pub fn check(disk: &dyn Disk, catalog: &Catalog) -> Result<Replay, Error> {
     let from = catalog.replay_from();
     let mut replay = Replay::default();
-    let mut leftovers = Vec::new();
     let mut files = disk.list()?;
     files.sort();
     for (name, length) in files {
         let Some(segment) = SegmentId::from_file_name(&name) else {
-            leftovers.extend(Some(name).filter(|name| is_spare(name)));
+            replay.leftovers.extend(Some(name).filter(|name| is_spare(name)));
             continue;
         };
         let length =
             u32::try_from(length).map_err(|_| Error::Damaged(format!("{name} is too long for a segment")))?;
         if !segment.is_kept() && segment >= SegmentId::of(from) {
-            let mut bytes = vec![0; length as usize];
-            disk.open(&name)?.read_at(&mut bytes, 0)?;
-            replay.read_segment(segment, &bytes, from)?;
+            replay.read_segment(segment, &SegmentFile::read(disk, &name, length.into())?, from)?;
         } else if let Some(&needed) = catalog.segments.get(&segment) {
             replay.lengths.insert(segment, needed.min(length));
         } else {
-            leftovers.push(name);
+            replay.leftovers.push(name);
         }
     }
 
@@ -118,7 +178,12 @@ pub fn recover(disk: &dyn Disk, catalog: &Catalog) -> Result<Replay, Error> {
         };
         return Err(Error::Damaged(format!("{} {problem}", segment.file_name())));
     }
+    Ok(replay)
+}
 
+/// Does a [`check`], makes the end of the log durable, and removes what a crash left over.
+pub fn recover(disk: &dyn Disk, catalog: &Catalog) -> Result<Replay, Error> {
+    let mut replay = check(disk, catalog)?;
     // The last batch may be only in the system's cache. If its sync failed, the system may even
     // have given up on it, so it is written anew.
     if let Some((address, bytes)) = replay.last_batch.take() {
@@ -126,7 +191,7 @@ pub fn recover(disk: &dyn Disk, catalog: &Catalog) -> Result<Replay, Error> {
         file.write_at(&bytes, offset_of(address).into())?;
         file.sync()?;
     }
-    leftovers.iter().try_for_each(|name| disk.remove(name))?;
+    replay.leftovers.iter().try_for_each(|name| disk.remove(name))?;
     disk.sync_names()?;
     Ok(replay)
 }

@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 
 use super::fuse::Fuse;
 use crate::disk::{Disk, File, SECTOR_BYTES};
+use crate::spares::is_spare;
 
 type Inode = Arc<Mutex<Data>>;
 
@@ -17,6 +18,8 @@ struct Data {
     durable: Vec<u8>,
     /// The sectors that have been written since the last sync.
     dirty: BTreeSet<usize>,
+    /// The sectors that can't be read.
+    bad: BTreeSet<usize>,
 }
 
 impl Data {
@@ -143,6 +146,22 @@ impl MemoryDisk {
         data.dirty.clear();
     }
 
+    pub fn spoil_sector(&self, name: &str, offset: u64) {
+        let file = self.state.lock().find(name).expect("the file to damage exists");
+        file.lock().bad.insert(offset as usize / SECTOR_BYTES);
+    }
+
+    pub fn has_bad_sector(&self) -> bool {
+        self.state.lock().names.values().any(|file| !file.lock().bad.is_empty())
+    }
+
+    pub fn find(&self, wanted: &[u8]) -> Option<(String, u64)> {
+        self.state.lock().names.iter().find_map(|(name, file)| {
+            let offset = file.lock().visible.windows(wanted.len()).position(|bytes| bytes == wanted)?;
+            Some((name.clone(), offset as u64)).filter(|_| !is_spare(name))
+        })
+    }
+
     pub fn lose(&self, name: &str) {
         let state = &mut *self.state.lock();
         let file = state.find(name).expect("the file to lose exists");
@@ -202,6 +221,10 @@ struct MemoryFile {
 impl File for MemoryFile {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         let data = self.data.lock();
+        let sectors = offset as usize / SECTOR_BYTES..(offset as usize + buffer.len()).div_ceil(SECTOR_BYTES);
+        if data.bad.range(sectors).next().is_some() {
+            return Err(rustix::io::Errno::IO.into());
+        }
         let bytes = data.visible.get(offset as usize..offset as usize + buffer.len());
         buffer.copy_from_slice(bytes.ok_or(io::ErrorKind::UnexpectedEof)?);
         Ok(())

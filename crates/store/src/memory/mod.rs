@@ -12,8 +12,10 @@ use std::sync::Arc;
 use self::disk::MemoryDisk;
 use self::fuse::Fuse;
 use self::index::MemoryIndex;
+use crate::disk::Disk;
 use crate::error::Error;
 use crate::options::Options;
+use crate::rescue::Rescue;
 use crate::store::{Opened, Store};
 
 /// One node's storage, which outlasts the stores that are opened on it. A clone is an independent
@@ -36,6 +38,17 @@ impl Drive {
     /// [`Drive::crash`] between, this is a process that was killed: unsynced writes are still there.
     pub fn open(&self, options: Options) -> Result<Opened, Error> {
         Store::open(self.disk.clone(), self.index.clone(), options)
+    }
+
+    /// Does what [`crate::Folder::set_checkpoints_aside`] does, except that what it sets aside is gone.
+    pub fn set_checkpoints_aside(&mut self, seed: u64) -> Result<(), Error> {
+        let rescue = Rescue::plan(&self.disk, Some(&self.index))?;
+        for (name, _) in self.files().into_iter().filter(|(name, _)| rescue.gives_up(name)) {
+            self.disk.remove(&name)?;
+        }
+        self.index = MemoryIndex::new(self.fuse.clone(), seed);
+        self.disk.sync_names()?;
+        rescue.finish(&self.index)
     }
 
     /// Cuts the power. Each unsynced sector, length and change of name is kept or lost, by chance.
@@ -69,6 +82,21 @@ impl Drive {
                 bytes[byte as usize] ^= 1 << (bit % 8);
             }
         });
+    }
+
+    /// Makes every read of the sector at an offset fail with `EIO`, even after it has been written again.
+    pub fn spoil_sector(&self, file: &str, offset: u64) {
+        self.disk.spoil_sector(file, offset);
+    }
+
+    /// Whether any file still has a sector that [`Drive::spoil_sector`] has spoilt.
+    pub fn has_bad_sector(&self) -> bool {
+        self.disk.has_bad_sector()
+    }
+
+    /// The first segment that holds these bytes, and where.
+    pub fn find(&self, bytes: &[u8]) -> Option<(String, u64)> {
+        self.disk.find(bytes)
     }
 
     /// Cuts a file short.

@@ -5,5 +5,6 @@ mod formats;
 mod jobs;
 mod log;
 mod reclaim;
+mod rescue;
 mod rig;
 mod transfer;

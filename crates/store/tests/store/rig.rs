@@ -7,6 +7,7 @@ use bytes::Bytes;
 use runnel_core::channel::{Eras, Key, Record};
 use runnel_core::ids::{GroupId, LogTime, SessionId, SpaceId, TopicId};
 use runnel_core::message::{Address, Location, Stored};
+use runnel_core::notes::Note;
 use runnel_core::storage::{
     Changes, Checkpoint, Done, EntryHeader, Job, JobId, Log, Mark, Missing, Placed, Read, Records,
 };
@@ -226,6 +227,11 @@ impl Rig {
             self.synced = end;
         }
         Ok(())
+    }
+
+    /// Notes, as a broker does at the end of a checkpoint, that recovery needs nothing that has been synced so far.
+    pub fn note_replay_start(&mut self) {
+        Note { replay_from: Some(self.synced.0), ..Note::default() }.append(SpaceId(10), &mut self.buffer);
     }
 
     pub fn checkpoint(&mut self) -> Result<(), Error> {

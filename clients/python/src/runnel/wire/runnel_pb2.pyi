@@ -894,7 +894,7 @@ class Lag(_message.Message):
     def __init__(self, node: _Optional[int] = ..., entries: _Optional[int] = ...) -> None: ...
 
 class ReplicaStatus(_message.Message):
-    __slots__ = ("shard", "role", "term", "leader", "last_index", "applied_index", "voters", "last_term", "unread_topics", "lags", "coming", "going", "service", "lacks_room")
+    __slots__ = ("shard", "role", "term", "leader", "last_index", "applied_index", "voters", "last_term", "unread_topics", "lags", "coming", "going", "service", "lacks_room", "repair")
     class Role(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         FOLLOWER: _ClassVar[ReplicaStatus.Role]
@@ -927,6 +927,14 @@ class ReplicaStatus(_message.Message):
     NO_CLOCK: ReplicaStatus.Service
     NO_ROOM: ReplicaStatus.Service
     SHEDDING: ReplicaStatus.Service
+    class Repair(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+        __slots__ = ()
+        NONE: _ClassVar[ReplicaStatus.Repair]
+        COPYING: _ClassVar[ReplicaStatus.Repair]
+        WAITING: _ClassVar[ReplicaStatus.Repair]
+    NONE: ReplicaStatus.Repair
+    COPYING: ReplicaStatus.Repair
+    WAITING: ReplicaStatus.Repair
     SHARD_FIELD_NUMBER: _ClassVar[int]
     ROLE_FIELD_NUMBER: _ClassVar[int]
     TERM_FIELD_NUMBER: _ClassVar[int]
@@ -941,6 +949,7 @@ class ReplicaStatus(_message.Message):
     GOING_FIELD_NUMBER: _ClassVar[int]
     SERVICE_FIELD_NUMBER: _ClassVar[int]
     LACKS_ROOM_FIELD_NUMBER: _ClassVar[int]
+    REPAIR_FIELD_NUMBER: _ClassVar[int]
     shard: int
     role: ReplicaStatus.Role
     term: int
@@ -955,7 +964,8 @@ class ReplicaStatus(_message.Message):
     going: _containers.RepeatedScalarFieldContainer[int]
     service: ReplicaStatus.Service
     lacks_room: bool
-    def __init__(self, shard: _Optional[int] = ..., role: _Optional[_Union[ReplicaStatus.Role, str]] = ..., term: _Optional[int] = ..., leader: _Optional[int] = ..., last_index: _Optional[int] = ..., applied_index: _Optional[int] = ..., voters: _Optional[_Iterable[int]] = ..., last_term: _Optional[int] = ..., unread_topics: _Optional[_Iterable[_Union[TopicCensus, _Mapping]]] = ..., lags: _Optional[_Iterable[_Union[Lag, _Mapping]]] = ..., coming: _Optional[_Iterable[int]] = ..., going: _Optional[_Iterable[int]] = ..., service: _Optional[_Union[ReplicaStatus.Service, str]] = ..., lacks_room: bool = ...) -> None: ...
+    repair: ReplicaStatus.Repair
+    def __init__(self, shard: _Optional[int] = ..., role: _Optional[_Union[ReplicaStatus.Role, str]] = ..., term: _Optional[int] = ..., leader: _Optional[int] = ..., last_index: _Optional[int] = ..., applied_index: _Optional[int] = ..., voters: _Optional[_Iterable[int]] = ..., last_term: _Optional[int] = ..., unread_topics: _Optional[_Iterable[_Union[TopicCensus, _Mapping]]] = ..., lags: _Optional[_Iterable[_Union[Lag, _Mapping]]] = ..., coming: _Optional[_Iterable[int]] = ..., going: _Optional[_Iterable[int]] = ..., service: _Optional[_Union[ReplicaStatus.Service, str]] = ..., lacks_room: bool = ..., repair: _Optional[_Union[ReplicaStatus.Repair, str]] = ...) -> None: ...
 
 class Error(_message.Message):
     __slots__ = ("code", "message")

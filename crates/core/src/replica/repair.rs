@@ -1,0 +1,127 @@
+//! How a damaged replica gets a good copy of its shard, without losing its place in the Raft group.
+//!
+//! Damage spoils a replica's checkpoint or its older messages. It does not spoil the term, the vote, or the entries
+//! that the replica has not applied yet, which are in memory. So a damaged replica keeps all of those, and stops
+//! applying entries. It asks the other replicas for a checkpoint that is at least as new as the last entry that it
+//! applied, pulls one, and writes its later entries again behind that. Every entry that it ever confirmed is then
+//! either in the new checkpoint or in its log.
+//!
+//! Until then it does not vote, lead or answer clients. It still confirms new entries, so a shard whose third replica
+//! is down goes on serving. If no replica within reach has the entry that it applied last, it waits: that entry was
+//! committed with the help of an absent replica, which alone can give it back.
+//!
+//! This is the approach of "Protocol-Aware Recovery for Consensus-Based Storage" (Alagappan et al., FAST 2018), except
+//! that the unit of repair is the whole shard.
+
+use std::collections::BTreeMap;
+
+use runnel_proto::NodeId;
+use runnel_proto::wire::replica_status;
+
+use super::Replica;
+use crate::host::Host;
+use crate::notes::{CheckpointNote, LogEnd};
+use crate::peer::Report;
+
+/// What a replica knows of damage, in itself and in the shard's other replicas.
+#[derive(Default)]
+pub struct Repair {
+    /// Damage has been found, and no good copy has been installed since.
+    pub(super) is_damaged: bool,
+    /// The node's damaged replicas together hold too many unapplied entries, so this one takes no more.
+    pub(super) is_backlog_full: bool,
+    /// The nodes that last reported a damaged replica, each with the last entry that its replica has applied.
+    damaged_peers: BTreeMap<NodeId, LogEnd>,
+}
+
+impl Repair {
+    /// Notes that a good copy has been installed.
+    pub(super) fn finish(&mut self) {
+        (self.is_damaged, self.is_backlog_full) = (false, false);
+    }
+}
+
+impl Replica {
+    /// Takes the news that something which this replica needs is damaged.
+    pub fn found_damage(&mut self, why: &str, host: &mut Host) {
+        if !self.repair.is_damaged {
+            tracing::error!(shard = self.shard.0, "damage found: {why}");
+            self.mark_damaged(host);
+        }
+    }
+
+    pub(super) fn mark_damaged(&mut self, host: &mut Host) {
+        self.repair.is_damaged = true;
+        host.counters.damaged_replicas += 1;
+        self.member_nodes().for_each(|node| host.peers.beat_soon(node));
+        self.withdraw_if_repairing(host);
+    }
+
+    /// Ends a repairing replica's service to clients, and any campaign that it has begun.
+    fn withdraw_if_repairing(&mut self, host: &mut Host) {
+        if self.is_repairing() {
+            self.is_rebuilt = false;
+            if matches!(self.consensus.role(), raft::StateRole::Candidate | raft::StateRole::PreCandidate) {
+                self.consensus.step_down(0);
+            }
+            self.track_role(host);
+        }
+    }
+
+    /// Whether the replica is damaged, and is waiting for a good copy or pulling one.
+    ///
+    /// A voter that has no undamaged fellow would wait for ever, which is worse than one unreadable message. It
+    /// carries on instead, and refuses the calls that need what is damaged.
+    pub fn is_repairing(&self) -> bool {
+        let may_be_good = |node| node != self.id().node() && !self.repair.damaged_peers.contains_key(&node);
+        self.repair.is_damaged && (!self.is_voter() || self.voters().any(|voter| may_be_good(voter.node())))
+    }
+
+    /// Whether the replica has nothing but its recent entries, because it started without its checkpoint.
+    pub fn has_lost_checkpoint(&self) -> bool {
+        self.state.is_placeholder() && self.repair.is_damaged
+    }
+
+    /// What the log must say of a checkpoint that is taken now, in case the index loses it.
+    pub fn checkpoint_note(&self) -> CheckpointNote {
+        CheckpointNote { space: self.state.space.0, last_applied: LogEnd::of(&self.state.summary) }
+    }
+
+    /// Acts on what another node's report says about damage there, or about a good copy there.
+    pub(super) fn repair_reported(&mut self, from: NodeId, report: &Report, host: &mut Host) {
+        match report.damaged_at {
+            Some(needed) => {
+                self.repair.damaged_peers.insert(from, needed);
+                // The damaged replica has applied the entry, so it is committed. There may be no leader to say so.
+                if self.consensus.has_entry(needed.index, needed.term) {
+                    self.consensus.commit_to(needed.index);
+                }
+                let unsaved = self.state.saved_index() + 1..=self.state.summary.index;
+                host.is_checkpoint_wanted |=
+                    !self.repair.is_damaged && unsaved.contains(&needed.index.max(1));
+            }
+            None => _ = self.repair.damaged_peers.remove(&from),
+        }
+        self.withdraw_if_repairing(host);
+        if let Some(bytes) = report.offered_bytes.filter(|_| self.repair.is_damaged && !self.leads()) {
+            self.demand.catch_up.shard_bytes = bytes;
+            self.transfer.offered(from, report.lead.is_some(), host.now);
+        }
+    }
+
+    /// The size of this replica's checkpoint, if the replica on `node` is damaged and could be repaired from it.
+    pub(super) fn offer_to(&self, node: NodeId, host: &Host) -> Option<u64> {
+        let needed = self.repair.damaged_peers.get(&node)?;
+        (self.can_export() && self.state.saved_index() >= needed.index)
+            .then(|| host.room.size_of(self.state.space))
+    }
+
+    /// How the repair stands, for status.
+    pub fn repair_status(&self) -> replica_status::Repair {
+        match self.is_repairing() {
+            false => replica_status::Repair::None,
+            true if self.transfer.has_source() => replica_status::Repair::Copying,
+            true => replica_status::Repair::Waiting,
+        }
+    }
+}

@@ -1,0 +1,138 @@
+//! Requires promises 10 and 11 of a damaged replica while another node is down. The replica must be repaired from the
+//! one that is left, and its shard must serve. It may wait only if that one lacks an entry which it has applied.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use runnel_client::protocol::{HoldOperation, Operation};
+use runnel_client::{NodeId, NodeState, ShardId};
+use runnel_proto::name::DEFAULT;
+use runnel_proto::wire::ReplicaStatus;
+use runnel_proto::wire::replica_status::Repair;
+
+use crate::agenda::{micros, millis};
+use crate::chance::Chance;
+use crate::record::{PATIENCE, Subject};
+use crate::world::{ClientId, Damage, World};
+
+/// The scrub rests for up to 8 s between its rounds, and sees a message only after the next checkpoint.
+const FOUND_WITHIN: Duration = Duration::from_secs(20);
+/// How long the transfers of all of a node's shards may take.
+const REPAIRED_WITHIN: Duration = Duration::from_secs(30);
+
+impl World {
+    /// The cluster must be whole and at rest, and is whole again afterwards. Gives the channels that were used.
+    pub(crate) fn assert_repairs_in_an_outage(&mut self, chance: &mut Chance) -> Vec<Subject> {
+        let (subjects, client) = (self.one_in_each_shard("repair"), self.add_client());
+        let shard = chance.within(0..subjects.len() as u64) as usize;
+        let body = self.stored_body(client, &subjects[shard]);
+        self.run_for(millis(2_000));
+        let nodes: Vec<NodeId> = self.cluster().shards[shard + 1].node_ids().collect();
+        let first = chance.within(0..6) as usize;
+        let [damaged, absent, good] = [0, 1 + first / 3, 2 - first / 3].map(|step| nodes[(first + step) % 3]);
+
+        // The replica that is left may be behind when the other node fails, and sends may be under way.
+        let is_behind = chance.one_in(3);
+        if is_behind {
+            self.isolate(good);
+        }
+        for _ in 0..chance.within(0..20) {
+            self.send(client, &chance.pick(&subjects), 100);
+            self.run_for(chance.span(micros(100)..millis(200)));
+        }
+        match chance.within(0..4) {
+            0 => self.kill(absent),
+            1 => self.cut_power(absent),
+            2 => self.pause(absent),
+            _ => self.isolate(absent),
+        }
+        self.run_for(chance.span(micros(100)..millis(12_000)));
+
+        let damage = chance.pick(&[Damage::Flip, Damage::BadSector, Damage::Index]);
+        let is_harmed = match damage {
+            Damage::Index => self.damage(damaged, damage),
+            _ => self.damage_body(damaged, &body, damage),
+        };
+        if is_harmed {
+            let before = (self.starts(damaged), self.gauge(damaged, "damaged_replicas"));
+            self.run_until("the damage is found", FOUND_WITHIN, |world| {
+                (world.starts(damaged), world.gauge(damaged, "damaged_replicas")) != before
+            });
+            for other in self.node_ids().into_iter().filter(|&other| other != absent) {
+                self.mend(good, other);
+                self.mend(other, good);
+            }
+            // Promise 11 excepts a node that excused the isolated witness, and then lost the one that it relied on.
+            self.run_for(millis(4_000));
+            let is_stranded = is_behind
+                && ["excused_witnesses", "lacking_witnesses"]
+                    .iter()
+                    .all(|name| self.gauge(damaged, name) > 0);
+            if is_stranded {
+                self.heal();
+                self.await_whole();
+                return subjects;
+            }
+            self.assert_repaired_or_waiting(damaged, absent);
+            for (shard, subject) in (1..).map(ShardId).zip(&subjects) {
+                if self.replica(damaged, shard).is_none_or(|replica| replica.repair() == Repair::None) {
+                    let hold = self.insist_on_hold(client, subject, DEFAULT);
+                    let position = self.assert_sent_in_time(client, subject);
+                    let has_it = |world: &mut World| world.hold(hold).reached >= position;
+                    self.run_until("a message is delivered after a repair", PATIENCE, has_it);
+                    self.call_hold(hold, HoldOperation::Commit(position));
+                }
+            }
+        }
+        self.heal();
+        self.await_whole();
+        subjects
+    }
+
+    fn assert_repaired_or_waiting(&mut self, damaged: NodeId, absent: NodeId) {
+        let must_wait = |world: &World, replica: &ReplicaStatus| {
+            let others = world.node_ids().into_iter().filter(|node| ![damaged, absent].contains(node));
+            let mut others = others.filter_map(|node| world.replica(node, ShardId(replica.shard)));
+            // An entry at the same index may be of an earlier term.
+            others
+                .all(|other| other.last_index < replica.applied_index || other.last_term < replica.last_term)
+        };
+        let is_settled = |world: &mut World| {
+            let status = world.status(damaged).expect("a damaged node keeps running");
+            let is_right = |replica: &ReplicaStatus| match replica.repair() {
+                Repair::None => true,
+                Repair::Copying => false,
+                Repair::Waiting => must_wait(world, replica),
+            };
+            status.state() != NodeState::Waiting && status.replicas.iter().all(is_right)
+        };
+        // Other damaged replicas may be found meanwhile, and an offer of a copy takes a moment to come.
+        for _ in 0..2 {
+            self.run_for(millis(3_000));
+            self.run_until("a damaged node is repaired while another is down", REPAIRED_WITHIN, is_settled);
+        }
+        let status = self.status(damaged).expect("it was running just now");
+        let is_waiting = status.replicas.iter().any(|replica| replica.repair() == Repair::Waiting);
+        assert!(
+            !is_waiting || status.state() == NodeState::CatchingUp,
+            "a node hides its damage: {status:?}"
+        );
+        self.coverage.reach(if is_waiting { "repairs_awaiting_a_node" } else { "repairs_in_an_outage" });
+    }
+
+    /// Has a message acknowledged, and gives its body, which is no part of any other body.
+    pub fn stored_body(&mut self, client: ClientId, subject: &Subject) -> Bytes {
+        let mut body = Bytes::new();
+        let sent = self.insist(|world| {
+            body = [b"marked-", &world.new_message(40).body[..]].concat().into();
+            world.call(client, subject, None, |channel| Operation::Send(channel, body.clone(), Vec::new()))
+        });
+        sent.expect("a send is taken");
+        body
+    }
+
+    /// What a running node says of its replica of a shard.
+    pub fn replica(&self, node: NodeId, shard: ShardId) -> Option<ReplicaStatus> {
+        self.status(node)?.replicas.into_iter().find(|replica| replica.shard == shard.0)
+    }
+}

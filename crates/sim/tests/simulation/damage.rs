@@ -1,0 +1,178 @@
+//! One replica is damaged while another is down. It is repaired from the third if that is safe, and otherwise waits.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use runnel_client::{NodeId, NodeState};
+use runnel_proto::wire::replica_status::Repair;
+use runnel_sim::{ClientId, Damage, Setup, World};
+
+use crate::cast::*;
+
+const HARMS: [Damage; 3] = [Damage::Flip, Damage::BadSector, Damage::Index];
+
+/// Three nodes that take a checkpoint only at their start, and when a damaged replica asks for one.
+fn without_checkpoints(seed: u64) -> Setup {
+    let mut setup = Setup::plain(3, seed);
+    setup.config.checkpoint_age = seconds(3_600);
+    setup
+}
+
+/// Sends a message, and gives its body once every node has long had it.
+fn old_body(world: &mut World, client: ClientId) -> Bytes {
+    let body = world.stored_body(client, &chat());
+    world.run_for(seconds(2));
+    body
+}
+
+fn harm(world: &mut World, node: NodeId, body: &[u8], damage: Damage) {
+    assert!(match damage {
+        Damage::Index => world.damage(node, damage),
+        _ => world.damage_body(node, body, damage),
+    });
+}
+
+fn repair(world: &World, node: NodeId) -> Repair {
+    world.replica(node, SHARD).unwrap().repair()
+}
+
+fn await_damage(world: &mut World, node: NodeId) {
+    world.run_until("the damage is found", seconds(20), |world| repair(world, node) != Repair::None);
+}
+
+fn await_repair(world: &mut World, node: NodeId) {
+    world.run_until("the replica is repaired", seconds(5), |world| repair(world, node) == Repair::None);
+}
+
+/// Kills the leader A, and keeps B from being elected and passing on its entries.
+fn kill_a_and_part_the_others(world: &mut World) {
+    world.cut(B, C);
+    world.cut(C, B);
+    world.kill(A);
+}
+
+fn join_the_others(world: &mut World) {
+    world.mend(B, C);
+    world.mend(C, B);
+}
+
+#[test]
+fn a_damaged_leader_or_follower_is_repaired_while_the_third_node_is_down() {
+    for (damaged, damage) in [A, B].into_iter().flat_map(|node| HARMS.map(|damage| (node, damage))) {
+        play_so_often(5, with_short_memory, |world, client| {
+            let body = old_body(world, client);
+            world.kill(C);
+            harm(world, damaged, &body, damage);
+            await_damage(world, damaged);
+            assert!(world.replica(damaged, SHARD).unwrap().term > 1, "it has forgotten its term");
+            await_repair(world, damaged);
+            let (hold, position) = (world.attached(client), world.sent(client));
+            world.await_message(hold, position);
+            assert_eq!(world.hold(hold).taken.len(), 2);
+            assert_eq!(world.counter(A, "member_changes") + world.counter(B, "member_changes"), 0);
+        });
+    }
+}
+
+#[test]
+fn a_shard_goes_on_serving_while_its_only_follower_is_repaired() {
+    let in_many_chunks = |seed| {
+        let mut setup = with_short_memory(seed);
+        setup.options.chunk_bytes = 100;
+        setup
+    };
+    play_on(in_many_chunks, |world, client| {
+        let body = old_body(world, client);
+        (0..200).for_each(|_| _ = world.sent(client));
+        world.kill(C);
+        harm(world, B, &body, Damage::Flip);
+        await_damage(world, B);
+        let mut sends = 0;
+        while repair(world, B) != Repair::None {
+            let began = world.now();
+            world.sent(client);
+            assert!(world.now() < began + Duration::from_millis(250), "a send has waited for the repair");
+            sends += 1;
+        }
+        assert!(sends > 20, "only {sends} sends were made during the repair");
+    });
+}
+
+#[test]
+fn a_repair_keeps_the_entries_that_only_the_damaged_replica_and_the_absent_one_have() {
+    play_on(without_checkpoints, |world, client| {
+        old_body(world, client);
+        world.cut(A, C);
+        let acknowledged = world.sent(client);
+        kill_a_and_part_the_others(world);
+        assert!(world.damage(B, Damage::Index));
+        await_damage(world, B);
+
+        join_the_others(world);
+        await_repair(world, B);
+        assert_eq!(world.last(client), Some(acknowledged));
+    });
+}
+
+#[test]
+fn a_damaged_replica_waits_if_the_other_lacks_an_entry_that_it_has_applied_also_after_a_restart() {
+    for damage in HARMS {
+        play_so_often(5, with_short_memory, |world, client| {
+            world.cut(A, C);
+            let body = old_body(world, client);
+            let acknowledged = world.last(client);
+            kill_a_and_part_the_others(world);
+            harm(world, B, &body, damage);
+            await_damage(world, B);
+            join_the_others(world);
+
+            for restarts in [false, true] {
+                if restarts {
+                    world.kill(B);
+                    world.start(B);
+                }
+                for _ in 0..100 {
+                    world.run_for(Duration::from_millis(100));
+                    assert_eq!(world.leader(SHARD), None);
+                }
+                let status = world.status(B).unwrap();
+                assert_eq!((repair(world, B), status.state()), (Repair::Waiting, NodeState::CatchingUp));
+                assert!(status.detail.contains("damaged"), "{}", status.detail);
+            }
+
+            // A needs C's word on its disk, and then leads with C's vote.
+            world.mend(A, C);
+            world.start(A);
+            await_repair(world, B);
+            assert_eq!(world.last(client), acknowledged);
+        });
+    }
+}
+
+#[test]
+fn a_replica_that_does_not_know_an_entry_to_be_committed_learns_it_from_the_damaged_one() {
+    play_on(with_short_memory, |world, client| {
+        let body = old_body(world, client);
+        let before = world.replica(C, SHARD).unwrap().last_index;
+        world.cut(B, A);
+        world.cut(C, A);
+        let send = world.send(client, &chat(), 100);
+        world.run_until("C has the entry", seconds(1), |world| {
+            world.replica(C, SHARD).unwrap().last_index > before
+        });
+        world.cut(A, C);
+        world.mend(B, A);
+        world.outcome(send).unwrap();
+        world.run_until("B has applied the entry", seconds(1), |world| {
+            world.replica(B, SHARD).unwrap().applied_index > before
+        });
+        kill_a_and_part_the_others(world);
+        assert_eq!(world.replica(C, SHARD).unwrap().applied_index, before);
+
+        harm(world, B, &body, Damage::Flip);
+        await_damage(world, B);
+        join_the_others(world);
+        await_repair(world, B);
+        world.sent(client);
+    });
+}
