@@ -127,6 +127,7 @@ When you add an entry, add one line for it under its subject.
 - [271](271-python-from-threads.md) Python's blocking client runs the asyncio client on a thread, and calls from other threads are handed to its loop.
 - [272](272-a-resumable-stream-on-one-channel.md) The replacement for `resumable-stream`, whose readers close a stream when its writer has died.
 - [273](273-tasks-and-transcripts-as-records.md) How the adapters store A2A tasks and Claude transcripts, and why a cancel needs no version.
+- [274](274-the-clients-counters.md) The clients count queued calls apart from calls in flight, and only when asked.
 
 ## Streams and HTTP
 

@@ -75,6 +75,8 @@ export class Call<K extends CallKind = CallKind> implements Queued {
   size = 0;
   number = 0;
   isSent = false;
+  /** Whether it counts among the application's unanswered calls, which leaves out follows. */
+  isCounted = false;
   canLinger = false;
   /** For a follow, when its wait is over, however often it is sent. */
   waitsUntil: number | undefined;

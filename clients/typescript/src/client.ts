@@ -27,7 +27,7 @@ import {
   follow,
 } from "./streams.js";
 import { Tls, type TlsOptions } from "./tls.js";
-import type { ChannelInfo, Location, Message, Page, Paused, Position } from "./values.js";
+import type { ChannelInfo, Location, Message, Page, Paused, Position, Stats } from "./values.js";
 import { channelFrom, heldFrom, pageFrom, pausedFrom, positionFrom } from "./values.js";
 import type { Cluster } from "./wire/cluster.js";
 import type * as wire from "./wire/runnel.js";
@@ -382,6 +382,11 @@ export class Client implements AsyncDisposable {
       leader: node && !description.hasRemoved(node) ? node : undefined,
       nodes: [...shard.nodes],
     };
+  }
+
+  /** Counts reconnects, retries and waiting calls, which tell a delay in the client from one in the broker. */
+  stats(): Stats {
+    return this.#engine.stats();
   }
 
   /** The client's own copy of the cluster's description, as soon as any node has welcomed it. */

@@ -19,6 +19,7 @@ import { Nodes } from "./nodes.js";
 import { Pipelines, SendPromise, keyOf } from "./pipelines.js";
 import type { Recorder, Tape } from "./recorder.js";
 import { Session, isFollow } from "./session.js";
+import type { Stats } from "./values.js";
 import type { Cluster } from "./wire/cluster.js";
 import type * as wire from "./wire/runnel.js";
 
@@ -104,12 +105,14 @@ export class Engine implements Owner {
     const unwatch = signal && onAbort(signal, () => this.#expire(call, signal));
     const timer = setTimeout(() => this.#expire(call), delay);
     this.#queued[count]++;
+    call.isCounted = count === "calls";
     this.#queuedBytes += call.size;
     const settle = (resolve: (value: T) => void, reject: (error: RunnelError) => void) => {
       call.onEnd = (ending) => {
         clearTimeout(timer);
         unwatch?.();
         this.#queued[count]--;
+        call.isCounted = false;
         this.#queuedBytes -= call.size;
         record?.(ending);
         if (ending instanceof RunnelError) reject(ending);
@@ -157,6 +160,22 @@ export class Engine implements Owner {
     if (!this.isRunning) throw new Refused("CLOSED");
     if (!this.nodes.description) throw this.#shutOut ?? this.nodes.unavailable();
     return this.nodes.description;
+  }
+
+  stats(): Stats {
+    let [retries, callsInFlight] = [0, 0];
+    for (const session of this.#sessions.values()) {
+      retries += session.retries;
+      if (!session.isOpen) continue;
+      for (const call of session.calls.values())
+        if (call instanceof Call && call.isCounted && call.isSent) callsInFlight++;
+    }
+    return {
+      reconnects: this.nodes.reconnects,
+      retries,
+      queuedCalls: this.#queued.calls - callsInFlight,
+      callsInFlight,
+    };
   }
 
   async close(): Promise<void> {

@@ -35,6 +35,7 @@ export type {
   Location,
   Page,
   Paused,
+  Stats,
   Topic,
   TopicSettings,
 } from "./values.js";

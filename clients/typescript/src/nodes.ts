@@ -32,6 +32,7 @@ class Peer {
   readonly fallback = new Fallback();
   retry?: NodeJS.Timeout;
   backoff = FIRST_BACKOFF_MS;
+  wasWelcomed = false;
 }
 
 export class Nodes {
@@ -39,6 +40,8 @@ export class Nodes {
   /** The newest leader that has been heard of for each shard. */
   readonly leaders = new Map<number, { term: bigint; node: number }>();
   readonly connections = new Set<Connection>();
+  /** How many welcomes came from a node that had welcomed the client before. */
+  reconnects = 0;
   readonly #peers = new Map<number, Peer>();
   #isClosed = false;
   #turn: number;
@@ -223,6 +226,8 @@ export class Nodes {
     connection.isWelcomed = true;
     connection.isRelayed = isRelayed;
     this.#peers.set(node, peer);
+    if (peer.wasWelcomed) this.reconnects++;
+    peer.wasWelcomed = true;
     peer.fallback.handleWelcome(isRelayed && present !== undefined);
     if (isRelayed) {
       peer.relayed = connection;

@@ -115,6 +115,7 @@ class Throttle {
   constructor(readonly session: Session) {}
 
   add(slot: Slot): void {
+    if (slot.call.isSent) this.session.retries++;
     slot.call.isSent = false;
     this.waiting.set(slot.serial, slot);
     this.#isSorted &&= slot.serial > (this.#order.at(-1) ?? 0);

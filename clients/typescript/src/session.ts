@@ -96,6 +96,8 @@ export class Session implements Source {
   /** Where the shard is open or opening. */
   connection: Connection | undefined;
   isOpen = false;
+  /** How often a call has had to be sent again. */
+  retries = 0;
   readonly calls = new Map<number, Queued>();
   /** By token, the holds that are not lost. Invitations that name no hold take them in this order. */
   readonly holds = new Map<bigint, SessionHold>();
@@ -333,6 +335,7 @@ export class Session implements Source {
       kind.value.wait = span("a wait", Math.max(call.waitsUntil! - performance.now(), 0), kind.value.wait);
       this.#unsentFollows.delete(call);
     }
+    if (call.isSent) this.retries++;
     call.isSent = true;
     this.#lastSent = Math.max(this.#lastSent, call.number);
     call.wire.awaited = Math.max(call.number - this.#lowest, 0);

@@ -108,6 +108,18 @@ export interface Form {
   readonly expiresAtMs: number | undefined;
 }
 
+/** A client's counters. Follows are neither queued nor in flight, because they wait on purpose. */
+export interface Stats {
+  /** How often a node that the client had been connected to has been connected to again. */
+  readonly reconnects: number;
+  /** How often a call has had to be sent again, after a failover, a reconnect or an overload. */
+  readonly retries: number;
+  /** The calls that wait in the client now: for a leader, for an overload to pass, or to be written. */
+  readonly queuedCalls: number;
+  /** The calls that have been written to a leader, and now wait for its answer. */
+  readonly callsInFlight: number;
+}
+
 /** A run of a channel's messages. */
 export interface Page {
   readonly messages: Message[];

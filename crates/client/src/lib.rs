@@ -72,7 +72,7 @@ pub use channel::Channel;
 pub use message::{Held, HoldEvent, Message, Page, Start};
 pub use outcome::{Failure, Outcome, Reply};
 pub use pool::{Lent, Pool};
-pub use protocol::Location;
+pub use protocol::{Location, Stats};
 pub use runtime::{
     Builder, Client, Event, Hold, Holder, Inbox, Lease, Listing, Loan, Pending, Report, Survey, Worker,
     node_status, vouch,

@@ -8,7 +8,19 @@ from ._lease import Lease
 from ._node import node_status, salvage, vouch
 from ._pool import Loan, Pool
 from ._streams import Appended, Followed, Producer, Verdict
-from ._values import ChannelInfo, Finished, Form, GroupInfo, Held, Location, Message, Page, Paused, Position
+from ._values import (
+    ChannelInfo,
+    Finished,
+    Form,
+    GroupInfo,
+    Held,
+    Location,
+    Message,
+    Page,
+    Paused,
+    Position,
+    Stats,
+)
 from .wire.cluster_pb2 import Cluster, Salvage, Topic
 from .wire.codes import Code
 from .wire.runnel_pb2 import NodeStatus
@@ -43,6 +55,7 @@ __all__ = [
     "Producer",
     "Refused",
     "Salvage",
+    "Stats",
     "Topic",
     "Unknown",
     "Verdict",

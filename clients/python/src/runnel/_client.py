@@ -29,7 +29,7 @@ from ._refusals import refuses_through_future
 from ._streams import Appended, Followed, Mode, Outgoing, Producer
 from ._threads import callable_from_any_thread
 from ._tls import Tls, TlsOption
-from ._values import ChannelInfo, Location, Message, Page, Paused, Position, held_from
+from ._values import ChannelInfo, Location, Message, Page, Paused, Position, Stats, held_from
 from .history import History
 from .wire import runnel_pb2 as pb
 from .wire.cluster_pb2 import Cluster
@@ -406,6 +406,10 @@ class Client:
         _, leader = nodes.leaders.get(shard, (0, 0))
         replicas = next(each.nodes for each in nodes.description.cluster.shards if each.id == shard)
         return Location(shard, None if nodes.description.has_removed(leader) else leader, tuple(replicas))
+
+    def stats(self) -> Stats:
+        """Counts reconnects, retries and waiting calls, to tell the client's delay from the broker's."""
+        return self._engine.stats()
 
     async def ready(self, *, timeout: float | None = None) -> Cluster:
         """The client's own copy of the cluster's description, as soon as any node has welcomed it."""

@@ -22,6 +22,7 @@ from ._limits import seconds
 from ._nodes import Description, Nodes, log
 from ._pipelines import Pipelines, SendFuture
 from ._session import Session
+from ._values import Stats
 from .history import Recorder, Tape
 from .wire import runnel_pb2 as pb
 from .wire.cluster_pb2 import Cluster
@@ -118,6 +119,13 @@ class Engine:
             call.record = self.settings.recorder.begin(call.wire, tape)
         self._route(call)
         return future
+
+    def stats(self) -> Stats:
+        sessions = self._sessions.values()
+        calls = [call for session in sessions if session.is_open for call in session.calls.values()]
+        in_flight = sum(isinstance(call, Call) and call.is_sent and call.is_awaited() for call in calls)
+        retries = sum(session.retries for session in sessions)
+        return Stats(self.nodes.reconnects, retries, self.settings.budget.calls - in_flight, in_flight)
 
     def refuse(self, error: Error) -> asyncio.Future[T]:
         """The future of a call that is refused on the spot."""

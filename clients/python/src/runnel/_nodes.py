@@ -68,6 +68,7 @@ class _Peer:
     fallback: Fallback = field(default_factory=Fallback)
     retry: asyncio.TimerHandle | None = None
     backoff: float = FIRST_BACKOFF
+    was_welcomed: bool = False
 
     def end_backoff(self) -> None:
         if self.retry is not None:
@@ -81,6 +82,8 @@ class Nodes:
         # The newest leader that has been heard of for each shard: its term and its node.
         self.leaders: dict[int, tuple[int, int]] = {}
         self.connections: dict[Connection, None] = {}
+        # How many welcomes came from a node that had welcomed the client before.
+        self.reconnects = 0
         self._owner, self._dialer, self._servers = owner, dialer, servers
         self._is_closed = False
         self._peers: dict[int, _Peer] = {}
@@ -250,6 +253,8 @@ class Nodes:
         connection.node, connection.is_welcomed, connection.is_relayed = node, True, is_relayed
         if meant is not None and meant != node and not was_relayed:
             self._back_off(meant)
+        self.reconnects += peer.was_welcomed
+        peer.was_welcomed = True
         peer.fallback.handle_welcome(has_replaced_silent=is_relayed and present is not None)
         if is_relayed:
             peer.relayed = connection

@@ -108,6 +108,7 @@ class Throttle:
         self._is_paused = False
 
     def add(self, slot: Slot) -> None:
+        self.session.retries += slot.call.is_sent
         slot.call.is_sent = False
         self.waiting[slot.serial] = slot
         heapq.heappush(self._order, slot.serial)

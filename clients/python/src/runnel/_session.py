@@ -101,6 +101,8 @@ class Session:
         # By token, the holds that wait for the leader's invitation to reattach.
         self.deferred: dict[int, Holding] = {}
         self.members: dict[int, Borrowing] = {}
+        # How often a call has had to be sent again.
+        self.retries = 0
         self._nodes = nodes
         # The calls that have not been sent since the shard was opened.
         self._unsent: OrderedDict[int, Queued] = OrderedDict()
@@ -185,6 +187,7 @@ class Session:
                 break
             call = self._unsent.pop(number)
             self._last_sent = max(self._last_sent, number)
+            self.retries += call.is_sent
             call.is_sent, call.wire.awaited = True, max(number - lowest, 0)
             self._needs_release |= number - lowest >= RESERVED_OUTCOMES
             if call.waits_until is not None:

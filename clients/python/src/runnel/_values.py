@@ -138,6 +138,20 @@ class Location:
 
 
 @dataclass(frozen=True, slots=True)
+class Stats:
+    """A client's counters. Follows are neither queued nor in flight, because they wait on purpose."""
+
+    # How often a node that the client had been connected to has been connected to again.
+    reconnects: int
+    # How often a call has had to be sent again, after a failover, a reconnect or an overload.
+    retries: int
+    # The calls that wait in the client now: for a leader, for an overload to pass, or to be written.
+    queued_calls: int
+    # The calls that have been written to a leader, and now wait for its answer.
+    calls_in_flight: int
+
+
+@dataclass(frozen=True, slots=True)
 class ChannelInfo:
     """A channel as it is now."""
 

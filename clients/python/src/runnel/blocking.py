@@ -297,6 +297,7 @@ class Client(_Wrapper[runnel.Client]):
     delete = _waits(runnel.Client.delete)
     channels = _iterates(runnel.Client.channels)
     locate = _forwards(runnel.Client.locate)
+    stats = _forwards(runnel.Client.stats)
     ready = _waits(runnel.Client.ready)
 
     @property

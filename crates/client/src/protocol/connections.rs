@@ -36,10 +36,13 @@ struct Peer {
     /// The end of the back-off, while there is no direct connection.
     retry_at: Option<Instant>,
     failures: u32,
+    was_welcomed: bool,
 }
 
 #[derive(Debug)]
 pub(super) struct Connections {
+    /// How many welcomes came from a node that had welcomed the client before.
+    pub reconnects: u64,
     all: BTreeMap<ConnectionId, Connection>,
     last_id: u64,
     peers: BTreeMap<NodeId, Peer>,
@@ -58,6 +61,7 @@ impl Connections {
     pub fn new(servers: Vec<String>, seed: u64) -> Connections {
         let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
         Connections {
+            reconnects: 0,
             all: BTreeMap::new(),
             last_id: 0,
             peers: BTreeMap::new(),
@@ -192,6 +196,8 @@ impl Connections {
             agenda.emit(Output::Disconnect(other));
         }
         let peer = self.peers.entry(node).or_default();
+        self.reconnects += u64::from(peer.was_welcomed);
+        peer.was_welcomed = true;
         peer.fallback.handle_welcome(is_relayed && present.is_some());
         if is_relayed {
             peer.relayed = Some(id);

@@ -40,5 +40,5 @@ mod tokens;
 
 pub use agenda::{CallId, ConnectionId, Ending, HoldId, MemberId, Output};
 pub use config::{Access, Config, Secret};
-pub use machine::{Location, Machine};
+pub use machine::{Location, Machine, Stats};
 pub use operation::{HoldOperation, LeaseOperation, Operation, Suspension};

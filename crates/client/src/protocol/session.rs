@@ -56,6 +56,8 @@ pub(super) struct Session {
     pub postponed: Vec<wire::Call>,
     /// Whether the client has members of pools, which need every shard that has channels.
     pub has_members: bool,
+    /// How often a call has had to be sent again.
+    pub retries: u64,
     state: State,
     /// The shard's name for the session, once it has been open.
     id: Option<u64>,
@@ -184,6 +186,12 @@ impl Session {
         self.sends
     }
 
+    /// How many of the application's calls, apart from follows, wait for the leader's answer.
+    pub fn calls_in_flight(&self) -> usize {
+        let sent = self.calls.values().filter(|call| call.is_sent && call.caller.is_some());
+        if self.is_open() { sent.count() } else { 0 }
+    }
+
     pub fn numbers_where(&self, wanted: impl Fn(&Call) -> bool) -> Vec<CallNumber> {
         self.calls
             .iter()
@@ -217,6 +225,7 @@ impl Session {
         self.unsent = CallNumber(number.0 + 1);
         self.last_sent = self.last_sent.max(number.0);
         self.needs_release |= awaited >= RESERVED_OUTCOMES.into();
+        self.retries += u64::from(call.is_sent);
         call.is_sent = true;
         Some(wire::Call { awaited: awaited as u32, ..call.wire.clone() })
     }

@@ -29,7 +29,7 @@ use crate::channel::Channel;
 use crate::message::{Page, Start};
 use crate::outcome::Reply;
 use crate::pool::Pool;
-use crate::protocol::{Access, Config, Location, Machine, Operation, Secret, Suspension};
+use crate::protocol::{Access, Config, Location, Machine, Operation, Secret, Stats, Suspension};
 
 /// Long enough to sit out several elections.
 const DEFAULT_DEADLINE: Duration = Duration::from_secs(10);
@@ -384,6 +384,11 @@ impl Client {
     pub fn locate(&self, channel: impl Into<Channel>) -> Option<Location> {
         let channel = channel.into();
         self.handle.turn(|state| state.machine.locate(&channel))
+    }
+
+    /// Counts reconnects, retries and waiting calls, which tell a delay in the client from one in the broker.
+    pub fn stats(&self) -> Stats {
+        self.handle.turn(|state| state.machine.stats())
     }
 
     /// The client's one queue of tagged events. Each event goes to one taker, however many there are.

@@ -303,3 +303,25 @@ fn independent_sends_neither_wait_nor_fail_each_other() {
     assert_eq!(calls.map(|call| stage.outcome(call)), ["refused OVERLOADED", "waiting"]);
     assert_eq!(written(&mut stage), ["#2 a", "#3 b", "#4 c"]);
 }
+
+#[test]
+fn the_counters_tell_calls_that_wait_in_the_client_from_those_that_wait_for_a_leader() {
+    let counters = |stage: &Stage| {
+        let stats = stage.machine.stats();
+        (stats.reconnects, stats.retries, stats.queued_calls, stats.calls_in_flight)
+    };
+    let mut stage = open(config());
+    stage.send("a");
+    assert_eq!(counters(&stage), (0, 0, 0, 1));
+    stage.answer(1, 2, refused(Code::Overloaded));
+    assert_eq!(counters(&stage), (0, 1, 1, 0));
+    stage.wait(300);
+    assert_eq!(counters(&stage), (0, 1, 0, 1));
+    stage.tell(1, event::Kind::Fatal(runnel_client::Error::new(Code::BadFrame, "as scripted")));
+    assert_eq!(counters(&stage), (0, 1, 1, 0));
+    stage.wait(300);
+    stage.elect(2, 2);
+    assert_eq!(counters(&stage), (1, 2, 0, 1));
+    stage.answer(2, 3, sent(1));
+    assert_eq!(counters(&stage), (1, 2, 0, 0));
+}

@@ -45,6 +45,20 @@ pub struct Location {
     pub nodes: Vec<NodeId>,
 }
 
+/// Counters that tell a delay in the client from one in the broker. Follows are neither queued nor in flight,
+/// because they wait on purpose.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Stats {
+    /// How often a node that the client had been connected to has been connected to again.
+    pub reconnects: u64,
+    /// How often a call has had to be sent again, after a failover, a reconnect or an overload.
+    pub retries: u64,
+    /// The calls that wait in the client now: for a leader, for an overload to pass, or to be written.
+    pub queued_calls: usize,
+    /// The calls that have been written to a leader, and now wait for its answer.
+    pub calls_in_flight: usize,
+}
+
 #[derive(Clone, Copy, Debug)]
 struct Leader {
     term: u64,
@@ -101,6 +115,8 @@ pub struct Machine {
     pipelines: Pipelines,
     last_call: u64,
     queued: Queued,
+    /// The sessions' count of retries, which is kept when closing drops them.
+    retries_before_closing: u64,
     holds: Slab<Hold>,
     members: BTreeMap<MemberId, Member>,
     last_member: u64,
@@ -137,6 +153,7 @@ impl Machine {
             pipelines: Pipelines::default(),
             last_call: 0,
             queued: Queued::default(),
+            retries_before_closing: 0,
             holds: Slab::new(),
             members: BTreeMap::new(),
             last_member: 0,
@@ -230,6 +247,7 @@ impl Machine {
         for shard in self.shards_where(Session::has_calls) {
             self.give_up_where(shard, self.closed_by, |_| true);
         }
+        self.retries_before_closing = self.stats().retries;
         self.sessions.clear();
         self.agenda.cancel_all();
         self.agenda.emit(Output::Closed);

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use runnel_proto::wire::{self, Cluster, Route, request};
 use runnel_proto::{Code, Error, NodeId, ShardId};
 
-use super::{Leader, Location, Machine};
+use super::{Leader, Location, Machine, Stats};
 use crate::channel::Channel;
 use crate::protocol::agenda::{ConnectionId, Timer};
 use crate::protocol::call::Call;
@@ -37,6 +37,18 @@ impl Machine {
         let leader =
             self.leaders.get(&shard).map(|leader| leader.node).filter(|&node| !cluster.has_removed(node));
         Some(Location { shard, leader, nodes: cluster.shard(shard)?.node_ids().collect() })
+    }
+
+    /// The client's counters. This takes time in proportion to the unanswered calls.
+    pub fn stats(&self) -> Stats {
+        let calls_in_flight = self.sessions.values().map(|session| session.calls_in_flight()).sum();
+        Stats {
+            reconnects: self.connections.reconnects,
+            retries: self.retries_before_closing
+                + self.sessions.values().map(|session| session.retries).sum::<u64>(),
+            queued_calls: self.queued.calls - calls_in_flight,
+            calls_in_flight,
+        }
     }
 
     pub(super) fn learn_cluster(&mut self, now: Instant, cluster: Arc<Cluster>) {

@@ -150,6 +150,7 @@ impl Machine {
 
     fn throttle(&mut self, shard: ShardId, mut call: Box<Call>) {
         let caller = call.caller.expect("only the application makes sends");
+        self.session(shard).retries += u64::from(call.is_sent);
         call.is_sent = false;
         self.pipelines.mark_throttled(&call, shard);
         self.agenda.set(caller.deadline, Timer::Throttled(shard, caller.id));
