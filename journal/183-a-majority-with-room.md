@@ -36,3 +36,5 @@ A paused replica falls behind, which a full one never did before. If a second re
 takes no calls at all, where it used to take commits and deletes. That lasts until the second replica returns or the full disk gets room. If the second replica's disk was
 wiped, only room helps, because removing a lost voter is itself an entry that needs a majority. Simulated seeds found this. Two things narrow it: the node gives
 its other replicas away, and its transfer may go down to the reserve if no other shard relies on the node. The rest follows from promise 11 and is stated in the guarantees.
+
+That price has since been [removed](239-a-replica-that-keeps-only-the-log.md).

@@ -71,3 +71,4 @@ The runs of `members` had `--shards 24`, and 11 of its 18 steps between them. Th
 
 Nothing was lost, and no refused send was stored. The verdict also names promise 11, because its probe makes only one send, and those were among the refused. No shard was seen to stop for 10 s.
 The act had passed on three nodes at 725d7e2 with seed 1, so the moment is narrow, or the defect is newer. The auditor did not look for the cause, and it was not fixed when this was written.
+It [has been fixed since](238-calls-wait-for-a-handover.md).

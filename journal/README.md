@@ -57,6 +57,9 @@ When you add an entry, add one line for it under its subject.
 - [184](184-cutting-the-power-of-real-processes.md) A preloaded library lets tests of the real binary discard everything that was not synced.
 - [182](182-a-reserve-on-the-disk.md) A preallocated reserve lets a node start, commit and delete on a full disk, and calls are rationed so that they cannot use it up.
 - [183](183-a-majority-with-room.md) A follower with a full disk pauses, and its shard goes on with the other two replicas.
+- [238](238-calls-wait-for-a-handover.md) Calls wait briefly, instead of being refused, while a leader with a full disk hands over.
+- [239](239-a-replica-that-keeps-only-the-log.md) A full replica that is far behind keeps only the log, so that commits and deletes go on while another is down.
+- [240](240-review-of-discarded-copies.md) The review of replicas that discard their copy and keep their vote, and what seeds with second faults found.
 - [216](216-catching-up-in-the-room-that-there-is.md) How a replica gets a new copy of a shard when its disk has no room for two.
 - [217](217-the-places-of-old-entries.md) The places of old entries are archived in the log, so that a node which was long away needs no transfer.
 

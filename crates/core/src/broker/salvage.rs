@@ -64,3 +64,51 @@ impl Broker {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use runnel_proto::wire::{Member, Source};
+
+    use super::*;
+    use crate::broker::Start;
+    use crate::config::{Config, Instant};
+    use crate::message::Address;
+    use crate::storage::{EntryHeader, Recovered};
+
+    /// A log that forgets everything.
+    struct NoLog;
+
+    impl Log for NoLog {
+        fn append_entry(&mut self, _: EntryHeader, _: &[u8]) -> Address {
+            Address(1)
+        }
+
+        fn append_note(&mut self, _: &[u8]) -> Address {
+            Address(1)
+        }
+    }
+
+    #[test]
+    fn a_source_that_has_discarded_its_copy_starts_the_shard_from_nothing() {
+        const DISK: u64 = 7;
+        let members = vec![Member { founding_disk: DISK, ..Member::default() }; 3];
+        let cluster = crate::control::found(1, members, 1);
+        let order = Salvage {
+            cluster_id: cluster.id,
+            cluster_version: cluster.version,
+            lost: vec![1, 2],
+            sources: (0..2).map(|shard| Source { shard, node: 3, disk: DISK }).collect(),
+        };
+        let (config, node) = (Config::default(), NodeId(3));
+        let start = Start { config, cluster, node, disk: DISK, seed: 0, now: Instant::ZERO, boot: None };
+        let recovered = Recovered { mark: Mark::default(), spaces: Vec::new(), log: Vec::new() };
+        let mut broker = Broker::start(start, recovered).unwrap();
+        broker.follow_description(&mut NoLog);
+        broker.replicas.touch(ShardId(1)).unwrap().discard(&mut broker.host);
+
+        broker.salvage(&order).unwrap();
+        broker.follow_description(&mut NoLog);
+        // Without a copy it would take no entries from a later leader, and refuse candidates of its own new group.
+        assert!(broker.replicas.get(ShardId(1)).unwrap().has_copy());
+    }
+}

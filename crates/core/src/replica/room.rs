@@ -414,6 +414,29 @@ mod tests {
         assert_eq!(limits_after_reports(true), [Some(0), Some(0)], "a log without a copy counts as a copy");
     }
 
+    /// An offer to node 3 of the entries after 4, which all have the term `term`.
+    fn offer(term: u64, last: u64) -> RaftMessage {
+        let entries = (5..=last).map(|_| Entry { term, membership: false, data: Bytes::new() }).collect();
+        let (kind, from, to) = (MessageType::MsgAppend as i32, founder(2).0, founder(3).0);
+        RaftMessage { kind, from, to, term, index: 4, log_term: TERM, entries, ..RaftMessage::default() }
+    }
+
+    #[test]
+    fn an_offered_log_replaces_entries_only_if_it_is_newer_and_there_is_no_leader() {
+        let (mut replica, mut host) = follower();
+        let mut end_after = |replica: &mut Replica, offer| {
+            replica.log_offered(offer, &mut host);
+            replica.advance(&mut host, &mut NoLog);
+            let end = (replica.consensus.last_term(), replica.consensus.last_index());
+            replica.lose_leader(&host);
+            end
+        };
+        assert_eq!(end_after(&mut replica, offer(TERM + 1, 6)), (TERM, 5), "it still has a leader");
+        assert_eq!(end_after(&mut replica, offer(TERM + 1, 6)), (TERM + 1, 6));
+        assert!(replica.consensus.term() > TERM + 1, "a leader of its term may count on what it had");
+        assert_eq!(end_after(&mut replica, offer(TERM, 9)), (TERM + 1, 6), "an older log has won");
+    }
+
     #[test]
     fn a_follower_remembers_its_backlog_until_a_new_leader_has_measured_it() {
         let (mut replica, mut host) = follower();

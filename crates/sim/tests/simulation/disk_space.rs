@@ -399,17 +399,17 @@ fn a_follower_catches_up_although_entries_that_were_read_back_for_it_are_lost() 
         |seed| Setup::plain(3, seed),
         |world, client| {
             world.kill(C);
-            for _ in 0..600 {
-                let send = world.send(client, &chat(), 8 << 10);
+            for _ in 0..400 {
+                let send = world.send(client, &chat(), 32 << 10);
                 world.outcome(send).unwrap();
             }
             world.start(C);
-            world.run_until("C is catching up", seconds(10), |world| world.counter(C, "entries") > 100);
+            world.run_until("C is catching up", seconds(10), |world| world.counter(C, "entries") > 50);
             // The cut is too short for either node to take the other for gone.
             world.cut(A, C);
             world.run_for(seconds(1) / 20);
             world.mend(A, C);
-            world.run_until("C has caught up", seconds(10), |world| world.counter(C, "entries") >= 600);
+            world.run_until("C has caught up", seconds(10), |world| world.counter(C, "entries") >= 400);
         },
     );
 }

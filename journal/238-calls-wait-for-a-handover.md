@@ -1,0 +1,24 @@
+# Calls wait for a handover
+
+## The problem
+
+[The audit](232-audit-of-pipelines-and-failovers.md) filled one disk, and 34 sends and an attach were refused with `DISK_FULL` although every shard had a majority with room.
+A script in the simulator showed the same refusals. A leader whose disk had dropped below its reserve refused at once, and its handover came up to half a second later.
+A second script found another cause. A follower with room did not count while it called its disk slow, although it was still confirming entries.
+
+## The options
+
+| Option | What is wrong with it, or why it was chosen |
+|---|---|
+| Accept sends until the handover | The leader writes every entry, and would spend its reserve on them. |
+| Refuse with `OVERLOADED` | The libraries wait that out for sends, but not for attaches or commits. A client of the bare protocol, such as the audit's, still sees a refusal. |
+| Hand over at once, without waiting for a fit successor | It narrows the moment and does not close it, and it does nothing for a follower that is a little behind. |
+| **Let the calls wait at the leader** | A leader already keeps calls that wait for its clock, within a budget, and clients send those again to its successor. |
+
+Calls wait only when a shortage begins, only if a majority of the voters has room, and for at most 3 s. Commits wait too, because a session's calls must keep their order.
+A shard that really has no majority with room refuses at once, as before. A slow follower now counts until it has confirmed nothing for 2 s.
+
+## The result
+
+`audit/run --act full --nodes 5 --seed 16` and `--nodes 3 --seed 24` were each run once with the fix, at 9d799b1 before its rebase, with a debug build on a shared machine.
+Both passed, with 250,755 and 219,784 sends. The moment is narrow, so the scripts in `disk_space.rs`, which fail without the fix, are the better evidence.

@@ -1,0 +1,33 @@
+# The review of discarded copies
+
+A replica [may discard its copy](216-catching-up-in-the-room-that-there-is.md) and keep its vote. Someone who had not written that tried to break promises 1 and 10 with it.
+
+## What held
+
+| Attack | Why it fails |
+|---|---|
+| Power is lost before the discard's note is durable | The old space is dropped only by a checkpoint that follows the note, so the old copy is back. |
+| Power is lost after it, or during the transfer | The note has the end of the discarded log, and the space of an unfinished transfer is dropped. |
+| A vote is given, and the replica discards before that is durable | The discard writes a new note, and every answer waits for it. |
+| A thrifty leader's followers have different logs | The leader names only an entry that each other voter has confirmed itself. |
+| The discarded log ended in an uncommitted entry of a high term | The committed entry beyond it is followed by one of a later term on a majority, so a candidate that the replica accepts exists. |
+| The disk is rolled back to before or after the discard | The witnesses notice it as for any disk. A replica with a discarded copy does not pass for an empty one. |
+
+## What did not
+
+- **A salvage could start from a replica that had discarded its copy,** if no other was left. It then went on ignoring entries as a follower, and refusing candidates. It is now replaced by an empty replica first.
+- **A leader counted a follower's `matched` as a copy,** although that stays when the follower discards. This was harmless while a discard was the only way to lose a copy, but not beside a
+  [log-only replica](239-a-replica-that-keeps-only-the-log.md). The follower's own report now has to show the copy.
+
+## What new seeds found
+
+The seeds with small disks ended each fault before the next, except for a disk that stayed small. Those from 7,500,000 on mix kills, power cuts, isolation, wipes and rollbacks beside a replica that is far behind.
+In the first 1,000, replicas discarded 694 copies, and candidates took 94 offers. No promise about data was broken, but two seeds found older defects.
+
+- **A follower filled its disk after an election** (7,500,189). A leader that had restarted measured only the part of the backlog that its log still had, so the follower stopped pausing.
+  The next leader had all of it, and sent it before its first heartbeat. The shard's size now stands in for the part that a leader cannot measure.
+- **A follower never caught up** (7,500,767). One append that had been read from the leader's disk was lost. Raft then waited for the following entries, and the leader reads entries only for a follower with nothing in flight.
+  This needs no full disk: a cut of 50 ms during a long catch-up does it. The leader now starts again from the last match when such a follower has been stuck for 800 ms.
+
+Seed 7,000,047 had failed once while the handling of full disks was being written, and its message was not kept. It passes at 725d7e2, and just before each of the two later fixes, f2eaabc and 7b3efe8.
+So its cause remains unknown. Either defect above can fail such a seed, but nothing shows that one of them did.
