@@ -29,5 +29,10 @@ In the first 1,000, replicas discarded 694 copies, and candidates took 94 offers
 - **A follower never caught up** (7,500,767). One append that had been read from the leader's disk was lost. Raft then waited for the following entries, and the leader reads entries only for a follower with nothing in flight.
   This needs no full disk: a cut of 50 ms during a long catch-up does it. The leader now starts again from the last match when such a follower has been stuck for 800 ms.
 
-Seed 7,000,047 had failed once while the handling of full disks was being written, and its message was not kept. It passes at 725d7e2, and just before each of the two later fixes, f2eaabc and 7b3efe8.
+Seed 7,000,047 had failed once while the handling of full disks was being written, and the project has no record of how. It passes at 725d7e2, and just before each of the two later fixes, f2eaabc and 7b3efe8.
 So its cause remains unknown. Either defect above can fail such a seed, but nothing shows that one of them did.
+
+## A seed that asked the impossible
+
+In seed 7,001,110 one of three shards grew until it alone filled a disk. The seed then added disks of the same size and required every shard to take sends, which no placement can achieve.
+The simulator already gave larger disks for this reason when there were fewer than three shards. It now also does when a node without room has only one shard with channels, and that shard's unread messages alone are too many to move.

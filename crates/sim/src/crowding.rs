@@ -166,6 +166,23 @@ impl Crowd {
     }
 }
 
+/// Whether a node has no room although it has only one shard with channels, whose unread messages alone are too
+/// many to move to an empty disk of the usual size.
+fn has_a_shard_that_fills_a_disk(world: &World) -> bool {
+    let movable_bytes = world.setup().disk_bytes - 2 * world.setup().options.min_free_bytes;
+    let statuses: Vec<_> = world.node_ids().into_iter().filter_map(|node| world.status(node)).collect();
+    // Only a shard's leader reports what is unread.
+    let is_immovable = |shard: u32| {
+        let replicas = statuses.iter().flat_map(|status| &status.replicas).filter(|it| it.shard == shard);
+        replicas.flat_map(|it| &it.unread_topics).any(|topic| topic.unread_bytes > movable_bytes)
+    };
+    statuses.iter().filter(|status| !world.has_room(NodeId(status.node))).any(|status| {
+        let shards: Vec<u32> =
+            status.replicas.iter().map(|it| it.shard).filter(|&shard| shard != 0).collect();
+        matches!(shards[..], [only] if is_immovable(only))
+    })
+}
+
 /// Draws a crowded cluster and its faults, and leaves it healed. Gives the channels that must be read back.
 pub(crate) fn simulate(chance: &mut Chance) -> (World, Vec<Subject>) {
     let mut setup = Setup::small_disks(chance.pick(&[3, 3, 3, 4, 4, 5, 6]), chance.number());
@@ -203,7 +220,8 @@ pub(crate) fn simulate(chance: &mut Chance) -> (World, Vec<Subject>) {
         }
         1 if !crowd.needs_larger_disks => {
             // One of only a few shards may fill a whole disk, and would not fit on another of the same size.
-            world.size_new_disks(if world.setup().shards < 3 { 2 * disk_bytes } else { disk_bytes });
+            let needs_larger = world.setup().shards < 3 || has_a_shard_that_fills_a_disk(&world);
+            world.size_new_disks(if needs_larger { 2 * disk_bytes } else { disk_bytes });
             for number in 0..nodes {
                 let (address, zone) = (world.new_address(), world.setup().zone(number));
                 world.join(&address, &zone);
