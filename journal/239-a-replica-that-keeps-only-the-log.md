@@ -22,7 +22,7 @@ Only the last was built. Harp's witnesses do much the same. [The module](../crat
 
 ## Why it is safe
 
-- **Nothing that it confirmed has fewer copies than before.** It skips only to a committed entry beyond its own log, which a leader saw in every other voter's copy.
+- **Everything that it confirmed has two other copies.** It skips only to a committed entry beyond its own log, which a leader saw in every other voter's copy.
 - **Old news is enough for that,** and it has to be, since a leader that is elected after the failure knows nothing of the absent replica. Two replicas cannot both act on old news:
   each one's log would have to end before an entry in the other's copy.
 - **What it confirms later is on two disks.** It refuses its vote to a candidate that lacks those entries, as any voter does.
