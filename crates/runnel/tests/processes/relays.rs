@@ -3,7 +3,7 @@
 use std::net::{SocketAddr, TcpListener};
 
 use futures_util::future::try_join_all;
-use runnel_client::{Builder, Client, Code, NodeId, ShardId};
+use runnel_client::{Builder, Client, Code, NodeId, ReplicaRole, ShardId};
 use runnel_proto::frame::Caller;
 use runnel_proto::wire::{Hello, event, request};
 use runnel_tls::NODE_NAME;
@@ -11,7 +11,7 @@ use runnel_tls::NODE_NAME;
 use crate::harness::balancer::{self, CLIENT_IP};
 use crate::harness::guarded::{Guarded, hello_with, talk};
 use crate::harness::isolation::{Namespaces, isolated};
-use crate::harness::program::{run, runnel};
+use crate::harness::program::{Running, run, runnel};
 use crate::harness::wire::{Socket, hello};
 use crate::harness::*;
 
@@ -274,4 +274,65 @@ async fn a_relay_pushes_back_instead_of_buffering() {
     let relayed = async || cluster.status(relay).await.counters["relayed_bytes"];
     throughout(QUIET, async || assert!(relayed().await < 12_000_000)).await;
     assert!((0..8).all(|_| session.delivery(token).body == body));
+}
+
+/// A caller with a node's certificate is exempt from the limit, so this fails if the relay shows its own.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_target_applies_its_own_limit_to_a_relayed_client() {
+    let guarded = Guarded::start(3, &["--max-connections=12"]);
+    let token = guarded.token("agent", &talk(""));
+    let first_event = |node, relay_to| {
+        let trust =
+            runnel_client::Tls::with_authority(guarded.cluster.certificates().join("ca.pem")).unwrap();
+        let mut socket = Socket::connect_with(guarded.cluster.address(node), Some(trust));
+        socket.write(&Caller::Client.preamble());
+        socket.request(request::Kind::Hello(Hello { relay_to, ..hello_with(&token) }));
+        (socket.expect(|event| Some(event.clone())), socket)
+    };
+    // The harness's own last connection may still count at first.
+    let mut held = Vec::new();
+    let is_full = async || {
+        held.extend(
+            Some(first_event(NodeId(2), 0)).filter(|(event, _)| matches!(event, event::Kind::Welcome(_))),
+        );
+        held.len() == 12
+    };
+    until("node 2 has all the clients that it may", is_full).await;
+    let (event, _) = first_event(NodeId(1), 2);
+    assert!(
+        matches!(&event, event::Kind::Fatal(error) if error.message.contains("--max-connections")),
+        "{event:?}"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_whose_name_is_stale_everywhere_is_reached_at_the_address_of_its_links() {
+    isolated(async |namespaces| {
+        let root = tempfile::tempdir().unwrap();
+        let hosts = root.path().join("hosts");
+        std::fs::write(&hosts, "127.0.0.11 n1.test\n127.0.0.12 n2.test\n127.0.0.13 n3.test\n").unwrap();
+        namespaces.use_hosts(&hosts);
+        let serve = |node: u32, ip: &str| {
+            let place = format!("--data {node} --listen {ip}:7400 --advertise n{node}.test:7400");
+            let words = format!("serve {place} --shards 4 --peers n1.test:7400,n2.test:7400,n3.test:7400");
+            Running::start(runnel(&words).current_dir(&root))
+        };
+        let (_one, _two, three) = (serve(1, "127.0.0.11"), serve(2, "127.0.0.12"), serve(3, "127.0.0.13"));
+        let wait = async || run(&mut runnel("cluster wait -s n1.test:7400")).await.ok();
+        wait().await;
+        let builder = Client::builder().servers(["n1.test:7400"]).deadline(PATIENCE);
+        let client = builder.clone().connect().await.unwrap();
+        let mut traffic = Traffic::between(client.clone(), client, 1).await;
+
+        drop(three);
+        let _three = serve(3, "127.0.0.23");
+        let leads = async || {
+            let status = builder.node_status("n3.test:7400").await.unwrap_or_default();
+            status.replicas.iter().any(|replica| replica.shard != 0 && replica.role() == ReplicaRole::Leader)
+        };
+        until("node 3 is reached, and leads a shard", leads).await;
+        traffic.until_moving().await;
+        traffic.finish().await;
+    })
+    .await;
 }
