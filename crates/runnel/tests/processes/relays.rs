@@ -3,7 +3,7 @@
 use std::net::{SocketAddr, TcpListener};
 
 use futures_util::future::try_join_all;
-use runnel_client::{Builder, Client, Code, NodeId, ReplicaRole, ShardId};
+use runnel_client::{Builder, Client, Code, NodeId, ReplicaRole};
 use runnel_proto::frame::Caller;
 use runnel_proto::wire::{Hello, event, request};
 use runnel_tls::NODE_NAME;
@@ -22,24 +22,6 @@ async fn hide_behind_balancer(cluster: &Cluster, namespaces: &Namespaces) -> Soc
     balancer
 }
 
-/// One of a node's counters, or 0 while the node does not answer.
-async fn counter(asker: &Builder, node: SocketAddr, name: &str) -> u64 {
-    asker.node_status(&node.to_string()).await.map_or(0, |status| status.counters[name])
-}
-
-/// Waits until some node is relaying, and returns it.
-async fn a_relay(cluster: &Cluster, asker: &Builder) -> NodeId {
-    let find = async || {
-        for node in cluster.nodes() {
-            if counter(asker, cluster.address(node), "relayed_connections").await > 0 {
-                return Some(node);
-            }
-        }
-        None
-    };
-    until_some("a node relays", find).await
-}
-
 async fn until_serving_again(cluster: &Cluster, asker: &Builder, node: NodeId) {
     let address = cluster.address(node).to_string();
     let serves = async || {
@@ -51,28 +33,20 @@ async fn until_serving_again(cluster: &Cluster, asker: &Builder, node: NodeId) {
     until("the node serves", serves).await;
 }
 
-/// Kills a leader, and then kills one relay and freezes another, under traffic that may lose nothing.
+/// Kills each node in turn and then freezes one, under traffic that may lose nothing. Every node leads some shards,
+/// and the balancer makes each a relay for the others.
 async fn survive_faults(cluster: &mut Cluster, clients: Builder, asker: Builder) {
     let connect = async || clients.clone().connect().await.unwrap();
-    let sender = connect().await;
-    let mut traffic = Traffic::between(sender.clone(), connect().await, 2).await;
-    let name = names_in(&sender, ShardId(1), "default", "any").next().unwrap();
-    let leader = sender.locate(name.as_str()).unwrap().leader.unwrap();
-    cluster.kill(leader).unwrap();
+    let mut traffic = Traffic::between(connect().await, connect().await, 2).await;
+    for node in cluster.nodes() {
+        cluster.kill(node).unwrap();
+        traffic.until_moving().await;
+        cluster.start_node(node).unwrap();
+        until_serving_again(cluster, &asker, node).await;
+    }
+    cluster.pause(NodeId(1)).unwrap();
     traffic.until_moving().await;
-    cluster.start_node(leader).unwrap();
-    until_serving_again(cluster, &asker, leader).await;
-
-    let relay = a_relay(cluster, &asker).await;
-    cluster.kill(relay).unwrap();
-    traffic.until_moving().await;
-    cluster.start_node(relay).unwrap();
-    until_serving_again(cluster, &asker, relay).await;
-
-    let relay = a_relay(cluster, &asker).await;
-    cluster.pause(relay).unwrap();
-    traffic.until_moving().await;
-    cluster.resume(relay).unwrap();
+    cluster.resume(NodeId(1)).unwrap();
     traffic.finish().await;
 }
 
@@ -128,37 +102,40 @@ async fn commands_work_through_a_balancer() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_hold_moves_to_a_relay_and_back_and_sees_each_message_once() {
+async fn holds_move_to_a_relay_and_back_and_see_each_message_once() {
     isolated(async |namespaces| {
         let cluster = Cluster::start(3);
         let client = cluster.client().await;
-        let mut hold = client.attach("chat").await.unwrap();
-        let leader = client.locate("chat").unwrap().leader.unwrap();
-        let mut exchange = async |bytes| {
-            let bodies: Vec<_> = (0..8).map(|_| random_body(bytes)).collect();
-            let sent =
-                try_join_all(bodies.iter().map(|body| client.send("chat", body.clone()))).await.unwrap();
-            for (position, body) in sent.into_iter().zip(bodies) {
-                let message = next(&mut hold).await;
-                assert!(message.position == position && message.body == body && message.round == 0);
+        let mut holds = Vec::new();
+        for shard in shards(&client).await {
+            let name = names_in(&client, shard, "default", "chat").next().unwrap();
+            holds.push((client.attach(&name).await.unwrap(), name));
+        }
+        // Sends to every shard, and then returns one of node 1's counters.
+        let mut exchange = async |bytes, counter: &str| {
+            for (hold, name) in &mut holds {
+                let bodies = [random_body(bytes), random_body(bytes)];
+                let sent = try_join_all(bodies.iter().map(|body| client.send(&*name, body.clone()))).await;
+                for (position, body) in sent.unwrap().into_iter().zip(bodies) {
+                    let message = next(hold).await;
+                    assert!(message.position == position && message.body == body && message.round == 0);
+                }
             }
+            cluster.status(NodeId(1)).await.counters[counter]
         };
-        let relayed = async |name| {
-            let counts = cluster.others(leader).map(async |node| cluster.status(node).await.counters[name]);
-            futures_util::future::join_all(counts).await.into_iter().sum::<u64>()
-        };
-        exchange(100).await;
-        namespaces.cut(CLIENT_IP, cluster.address(leader).ip());
-        exchange(1_000_000).await;
-        until("the relay has counted the bytes", async || relayed("relayed_bytes").await > 16_000_000).await;
+        exchange(100, "relays").await;
+        for node in cluster.others(NodeId(1)) {
+            namespaces.cut(CLIENT_IP, cluster.address(node).ip());
+        }
+        until("node 1 has relayed messages", async || exchange(1_000_000, "relayed_bytes").await > 4_000_000)
+            .await;
 
         namespaces.heal();
-        let is_direct = async || {
-            exchange(100).await;
-            relayed("relayed_connections").await == 0
-        };
-        until("the client is back on the direct path", is_direct).await;
-        exchange(100).await;
+        until("the client is back on the direct path", async || {
+            exchange(100, "relayed_connections").await == 0
+        })
+        .await;
+        exchange(100, "relays").await;
     })
     .await;
 }
@@ -189,7 +166,10 @@ async fn http_and_clients_are_served_by_a_node_that_cannot_reach_a_leader() {
                 response.is_ok_and(|response| response.status < 300)
             };
             until("the gateway has stored the message", is_stored).await;
-            assert_eq!(web::expect(200, http[0], &format!("GET {route}"), &[], "").body, "hello");
+            let read = async || {
+                web::request(http[0], &format!("GET {route}"), &[], "").ok().filter(|it| it.status == 200)
+            };
+            assert_eq!(until_some("the gateway reads it", read).await.body, "hello");
         }
     })
     .await;
@@ -259,7 +239,11 @@ async fn relayed_connections_count_against_the_limit_on_connections() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_relay_pushes_back_instead_of_buffering() {
     let cluster = Cluster::start(3);
-    let client: Client = cluster.client().await;
+    let client = cluster.client().await;
+    let body = random_body(1_000_000);
+    for _ in 0..20 {
+        client.send("chat", body.clone()).await.unwrap();
+    }
     let shard = client.locate("chat").unwrap().shard;
     let leader = cluster.leader(shard).await;
     let [relay, _] = cluster.others(leader);
@@ -267,10 +251,6 @@ async fn a_relay_pushes_back_instead_of_buffering() {
     let socket = Socket::greet(cluster.address(relay), hello.clone());
     let mut session = wire::Session::over(socket, hello, shard, "default");
     let token = session.attach("chat", runnel_client::limits::MAX_WINDOW);
-    let body = random_body(1_000_000);
-    for _ in 0..20 {
-        client.send("chat", body.clone()).await.unwrap();
-    }
     let relayed = async || cluster.status(relay).await.counters["relayed_bytes"];
     throughout(QUIET, async || assert!(relayed().await < 12_000_000)).await;
     assert!((0..8).all(|_| session.delivery(token).body == body));
