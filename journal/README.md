@@ -115,6 +115,7 @@ When you add an entry, add one line for it under its subject.
 
 ## Clients
 
+- [243](243-relays.md) Any node relays the connection of a client that cannot reach another node, and when a client asks for that.
 - [020](020-the-client-as-a-state-machine.md) The Rust client is a state machine without IO, so that the simulator runs its real rules.
 - [094](094-a-client-follows-the-members.md) How a client finds the cluster after the nodes that it knew have been replaced.
 - [110](110-commits-that-do-not-linger.md) The Python client sends each commit at once, and reads into one buffer.
