@@ -152,6 +152,7 @@ When you add an entry, add one line for it under its subject.
 - [123](123-tokens-are-verified-off-the-engine.md) Access tokens are verified on their own thread, and each connection's requests are rate limited.
 - [127](127-who-may-ask-over-http.md) How the console authenticates its callers, and defends against other sites' pages.
 - [160](160-attacks-over-http.md) Attacks on the HTTP interface, and the limits that they led to.
+- [281](281-a-right-to-read.md) Watching needs only `read`, and `consume` can be limited to a group.
 
 ## Monitoring
 

@@ -3,7 +3,7 @@
 
 use runnel_proto::limits::MAX_NAME_BYTES;
 use runnel_proto::name;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::{Action, EVERY_TOPIC, Grant, Names};
 
@@ -28,12 +28,20 @@ pub struct Claim {
     prefix: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     channel: Option<String>,
+    /// A `null` spoils the token, so that an issuer's unset variable does not grant every group.
+    #[serde(default, deserialize_with = "present", skip_serializing_if = "Option::is_none")]
+    group: Option<String>,
+}
+
+fn present<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<String>, D::Error> {
+    String::deserialize(deserializer).map(Some)
 }
 
 #[derive(Serialize, Deserialize)]
 #[serde(remote = "Action", rename_all = "lowercase")]
 enum ActionName {
     Send,
+    Read,
     Consume,
     Admin,
 }
@@ -44,7 +52,13 @@ impl From<&Grant> for Claim {
             Names::Prefix(prefix) => (Some(prefix), None),
             Names::Channel(channel) => (None, Some(channel)),
         };
-        Claim { action: grant.action, topic: grant.topic.clone(), prefix, channel }
+        Claim {
+            action: grant.action,
+            topic: grant.topic.clone(),
+            prefix,
+            channel,
+            group: grant.group.clone(),
+        }
     }
 }
 
@@ -73,6 +87,12 @@ impl Claim {
             }
             _ => return Err("each grant needs either `prefix` or `channel`".into()),
         };
-        Ok(Grant { action: self.action, topic: self.topic.clone(), names })
+        if let Some(group) = &self.group {
+            if self.action != Action::Consume {
+                return Err("only a `consume` grant can name a `group`".into());
+            }
+            name::check_label("group", group.as_bytes()).map_err(|error| error.message)?;
+        }
+        Ok(Grant { action: self.action, topic: self.topic.clone(), names, group: self.group.clone() })
     }
 }

@@ -28,7 +28,12 @@ fn keys_of(signer: &Signer) -> String {
 }
 
 fn token_of(signer: &Signer) -> String {
-    let grant = Grant { action: Action::Send, topic: "default".into(), names: Names::Channel("a".into()) };
+    let grant = Grant {
+        action: Action::Send,
+        topic: "default".into(),
+        names: Names::Channel("a".into()),
+        group: None,
+    };
     signer.sign("alice", SystemTime::now() + Duration::from_secs(600), &[grant]).unwrap()
 }
 
@@ -68,6 +73,8 @@ fn another_issuers_claims_are_taken_only_if_nothing_is_in_doubt() {
     assert_eq!(outcome("iss", json!("someone")), Ok(FAR * 1_000));
     assert_eq!(outcome("aud", json!(["other", "runnel"])), Ok(FAR * 1_000));
     assert_eq!(outcome("exp", json!(FAR as f64 + 0.5)), Ok(FAR * 1_000));
+    let in_group = json!([{"action": "consume", "topic": "t", "prefix": "", "group": "g"}]);
+    assert_eq!(outcome("runnel", in_group), Ok(FAR * 1_000));
     assert_eq!(outcome("exp", json!(1)), Err(Code::TokenExpired));
     for (name, value) in [
         ("exp", Value::Null),
@@ -82,6 +89,11 @@ fn another_issuers_claims_are_taken_only_if_nothing_is_in_doubt() {
         ("runnel", json!([{"action": "send", "topic": "", "prefix": ""}])),
         ("runnel", json!([{"action": "send", "topic": "t", "prefix": "", "channel": "a"}])),
         ("runnel", json!([{"action": "send", "topic": "t", "prefix": "", "group": "g"}])),
+        ("runnel", json!([{"action": "read", "topic": "t", "prefix": "", "group": "g"}])),
+        ("runnel", json!([{"action": "admin", "topic": "t", "prefix": "", "group": "g"}])),
+        ("runnel", json!([{"action": "consume", "topic": "t", "prefix": "", "group": ""}])),
+        ("runnel", json!([{"action": "consume", "topic": "t", "prefix": "", "group": null}])),
+        ("runnel", json!([{"action": "consume", "topic": "t", "prefix": "", "groups": "g"}])),
     ] {
         assert_eq!(outcome(name, value.clone()), Err(Code::Unauthenticated), "{name}: {value}");
     }

@@ -14,9 +14,11 @@ pub const EVERY_TOPIC: &str = "*";
 pub enum Action {
     /// Appending messages.
     Send,
-    /// Holding, borrowing, reading, inspecting and listing, in any group.
+    /// Reading, following, inspecting and listing. None of these takes a hold or moves a position.
+    Read,
+    /// Reading, and also holding and borrowing in the grant's group.
     Consume,
-    /// Both of those, and what operators do.
+    /// All of the others, and what operators do.
     Admin,
 }
 
@@ -36,6 +38,8 @@ pub struct Grant {
     /// A topic's name, or [`EVERY_TOPIC`].
     pub topic: String,
     pub names: Names,
+    /// The only group in which a `consume` grant may hold channels. `None` means every group.
+    pub group: Option<String>,
 }
 
 /// What a call touches. An empty topic is `default`, as on the wire.
@@ -61,11 +65,21 @@ pub struct Grants {
     pub all: Vec<Grant>,
 }
 
-impl Grant {
+impl Action {
     #[inline]
-    fn allows(&self, action: Action, scope: Scope) -> bool {
+    fn includes(self, other: Action) -> bool {
+        self == other || self == Action::Admin || (self, other) == (Action::Consume, Action::Read)
+    }
+}
+
+impl Grant {
+    /// `group` matters only to `consume`, where `None` asks for every group.
+    #[inline]
+    fn allows(&self, action: Action, group: Option<&[u8]>, scope: Scope) -> bool {
+        let has_group = self.group.as_ref().is_none_or(|only| Some(only.as_bytes()) == group);
         let has_topic = |topic| self.topic.as_bytes() == name::or_default(topic) || self.topic == EVERY_TOPIC;
-        (self.action == action || self.action == Action::Admin)
+        self.action.includes(action)
+            && (action != Action::Consume || has_group)
             && match (&self.names, scope) {
                 (Names::Prefix(prefix), Scope::Channel(topic, name) | Scope::Prefix(topic, name)) => {
                     has_topic(topic) && name.starts_with(prefix.as_bytes())
@@ -87,10 +101,10 @@ impl Grant {
 }
 
 impl Grants {
-    /// Whether some one grant covers it. The time is not looked at.
+    /// Whether some one grant covers it, which for `consume` means in every group. The time is not looked at.
     #[inline]
     pub fn allows(&self, action: Action, scope: Scope) -> bool {
-        self.all.iter().any(|grant| grant.allows(action, scope))
+        self.all.iter().any(|grant| grant.allows(action, None, scope))
     }
 
     /// The same, with a `FORBIDDEN` that says what is missing.
@@ -99,9 +113,22 @@ impl Grants {
         if self.allows(action, scope) { Ok(()) } else { Err(forbidden(action, scope)) }
     }
 
+    /// Checks the right to consume in one group. An empty name is `default`, as on the wire.
+    #[inline]
+    pub fn check_consume(&self, group: &[u8], scope: Scope) -> Result<(), Error> {
+        let group = name::or_default(group);
+        if self.all.iter().any(|grant| grant.allows(Action::Consume, Some(group), scope)) {
+            return Ok(());
+        }
+        Err(forbidden_in_group(group, scope))
+    }
+
     /// Whether these allow all that the others do.
     pub fn include(&self, others: &Grants) -> bool {
-        others.all.iter().all(|grant| self.allows(grant.action, grant.scope()))
+        others.all.iter().all(|other| {
+            let group = other.group.as_ref().map(String::as_bytes);
+            self.all.iter().any(|grant| grant.allows(other.action, group, other.scope()))
+        })
     }
 }
 
@@ -110,10 +137,22 @@ fn forbidden(action: Action, scope: Scope) -> Error {
     Error::new(Code::Forbidden, format!("the access token does not grant {action} on {scope}"))
 }
 
+#[cold]
+fn forbidden_in_group(group: &[u8], scope: Scope) -> Error {
+    let why = format!("the access token does not grant consume on {scope} for the group {:?}", text(group));
+    Error::new(Code::Forbidden, why)
+}
+
+/// Shortens a name for an error message. It has not been checked yet, and may be megabytes long.
+fn text(name: &[u8]) -> String {
+    String::from_utf8_lossy(&name[..name.len().min(crate::limits::MAX_NAME_BYTES)]).into_owned()
+}
+
 impl fmt::Display for Action {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         f.write_str(match self {
             Action::Send => "send",
+            Action::Read => "read",
             Action::Consume => "consume",
             Action::Admin => "admin",
         })
@@ -122,10 +161,6 @@ impl fmt::Display for Action {
 
 impl fmt::Display for Scope<'_> {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        // The names have not been checked yet, and may be megabytes long.
-        let text = |name: &[u8]| {
-            String::from_utf8_lossy(&name[..name.len().min(crate::limits::MAX_NAME_BYTES)]).into_owned()
-        };
         let topic_of = |topic| text(name::or_default(topic));
         match *self {
             Scope::Channel(topic, name) => {
@@ -146,18 +181,36 @@ mod tests {
 
     use super::*;
 
-    const ACTIONS: [Action; 3] = [Action::Send, Action::Consume, Action::Admin];
+    const ACTIONS: [Action; 4] = [Action::Send, Action::Read, Action::Consume, Action::Admin];
 
     fn grants() -> impl Strategy<Value = Grants> {
         let names = prop_oneof!["[ab]{0,2}".prop_map(Names::Prefix), "[ab]{1,2}".prop_map(Names::Channel)];
-        let grant = (prop::sample::select(&ACTIONS), "[tu*]", names)
-            .prop_map(|(action, topic, names)| Grant { action, topic, names });
+        let grant = (prop::sample::select(&ACTIONS), "[tu*]", names, prop::option::of("[gh]")).prop_map(
+            |(action, topic, names, group)| Grant {
+                action,
+                topic,
+                names,
+                group: group.filter(|_| action == Action::Consume),
+            },
+        );
         prop::collection::vec(grant, 0..3).prop_map(|all| Grants {
             subject: String::new(),
             expires_at: 0,
             key: String::new(),
             all,
         })
+    }
+
+    #[test]
+    fn a_grant_for_one_group_includes_neither_another_group_nor_all_of_them() {
+        let consume = |group: Option<&str>| {
+            let (names, group) = (Names::Prefix(String::new()), group.map(String::from));
+            let all = vec![Grant { action: Action::Consume, topic: "t".into(), names, group }];
+            Grants { subject: String::new(), expires_at: 0, key: String::new(), all }
+        };
+        let [every, one, other] = [None, Some("g"), Some("h")].map(consume);
+        assert!(every.include(&one) && one.include(&one));
+        assert!(!one.include(&every) && !one.include(&other));
     }
 
     proptest! {
@@ -172,6 +225,9 @@ mod tests {
             for scope in [Scope::Channel(topic, name), Scope::Prefix(topic, name), Scope::Cluster] {
                 for action in ACTIONS.into_iter().filter(|&action| narrow.allows(action, scope)) {
                     prop_assert!(wide.allows(action, scope) || !wide.include(&narrow));
+                }
+                for group in [b"g", b"h", b"i"].into_iter().filter(|it| narrow.check_consume(*it, scope).is_ok()) {
+                    prop_assert!(wide.check_consume(group, scope).is_ok() || !wide.include(&narrow));
                 }
             }
         }

@@ -17,7 +17,9 @@ use crate::output::say;
 Examples:
   runnel token add-key
   runnel token create ops --admin --topic '*'
-  runnel token create alice --send --consume --topic chat --prefix alice/")]
+  runnel token create alice --send --consume --topic chat --prefix alice/
+  runnel token create tab-7 --read --topic streams --channel answers/42
+  runnel token create auditor --consume --group audit --topic chat")]
 pub struct Args {
     #[command(subcommand)]
     command: Command,
@@ -67,10 +69,13 @@ struct Create {
     /// Let it send
     #[arg(long, group = "actions")]
     send: bool,
-    /// Let it hold, borrow, read, inspect and list
+    /// Let it read, follow, inspect and list, and take no hold
+    #[arg(long, group = "actions")]
+    read: bool,
+    /// Let it read, and also hold and borrow
     #[arg(long, group = "actions")]
     consume: bool,
-    /// Let it do both, and what operators do. For all of a topic that includes its settings, and for '*' the nodes
+    /// Let it do all of that, and what operators do. For all of a topic that includes its settings, and for '*' the nodes
     #[arg(long, group = "actions")]
     admin: bool,
     /// In this topic, or in all with '*'. May be repeated
@@ -82,6 +87,9 @@ struct Create {
     /// Only on this channel. May be repeated
     #[arg(long)]
     channel: Vec<String>,
+    /// Let it consume only for this group, instead of all. May be repeated
+    #[arg(long, conflicts_with = "admin")]
+    group: Vec<String>,
     /// How long it is good for
     #[arg(long, value_name = "DURATION", default_value = "1h", value_parser = humantime::parse_duration)]
     expires: Duration,
@@ -110,6 +118,7 @@ pub fn run(Args { command }: Args) -> Result<()> {
                 !create.prefix.contains(&String::new()),
                 "--prefix is empty; leave it out for all channels"
             );
+            ensure!(create.consume || create.group.is_empty(), "--group limits only --consume");
             let expires_at =
                 SystemTime::now().checked_add(create.expires).context("--expires is too long")?;
             let token = create.private.read()?.sign(&create.subject, expires_at, &create.grants());
@@ -123,15 +132,18 @@ impl Create {
         let (prefixes, channels) = (self.prefix.iter().cloned(), self.channel.iter().cloned());
         let mut names: Vec<Names> = prefixes.map(Names::Prefix).chain(channels.map(Names::Channel)).collect();
         names.extend(names.is_empty().then(|| Names::Prefix(String::new())));
-        let actions =
-            [(self.send, Action::Send), (self.consume, Action::Consume), (self.admin, Action::Admin)];
+        let mut actions = vec![(self.send, Action::Send, None), (self.read, Action::Read, None)];
+        actions.push((self.consume && self.group.is_empty(), Action::Consume, None));
+        actions.extend(self.group.iter().map(|group| (self.consume, Action::Consume, Some(group))));
+        actions.push((self.admin, Action::Admin, None));
         let mut grants = Vec::new();
-        for (_, action) in actions.into_iter().filter(|(is_given, _)| *is_given) {
+        for (_, action, group) in actions.into_iter().filter(|(is_given, ..)| *is_given) {
             for topic in &self.topic {
                 grants.extend(names.iter().cloned().map(|names| Grant {
                     action,
                     topic: topic.clone(),
                     names,
+                    group: group.cloned(),
                 }));
             }
         }

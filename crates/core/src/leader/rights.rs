@@ -21,10 +21,13 @@ fn check(grants: &Grants, call: &Call, kind: &call::Kind) -> Result<(), Error> {
         Send(_) | Append(_) => (Action::Send, channel),
         Suspend(_) | Resume(_) if call.token == 0 => (Action::Admin, channel),
         Delete(_) => (Action::Admin, channel),
+        Read(_) | Inspect(_) => (Action::Read, channel),
+        // With a fencing token, a follow renews a lease and takes its deliveries.
+        Follow(_) if call.token == 0 => (Action::Read, channel),
         Attach(_) | Reattach(_) | Commit(_) | Detach(_) | Suspend(_) | Resume(_) | Fail(_) | Extend(_)
-        | Read(_) | Inspect(_) | Follow(_) | Lease(_) => (Action::Consume, channel),
-        List(list) => (Action::Consume, Scope::Prefix(&call.topic, &list.prefix)),
-        Join(join) => (Action::Consume, Scope::Prefix(&call.topic, &join.prefix)),
+        | Follow(_) | Lease(_) => return grants.check_consume(&call.group, channel),
+        List(list) => (Action::Read, Scope::Prefix(&call.topic, &list.prefix)),
+        Join(join) => return grants.check_consume(&call.group, Scope::Prefix(&call.topic, &join.prefix)),
         Admin(admin) => (Action::Admin, scope_of(admin.kind.as_ref())),
         // Every client has been given the description.
         Describe(_) => return Ok(()),

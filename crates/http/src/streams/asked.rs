@@ -62,9 +62,16 @@ impl Asked {
         Ok(Asked { method, uri, headers, family, caller, exchange, topic, name, parameters })
     }
 
-    /// The channel, if the caller may do this to it.
+    /// The channel, if the caller may do this to it. `consume` is checked for the group that the request names.
     pub fn channel(&self, action: Action) -> Result<Channel, Problem> {
-        self.caller.check(action, Scope::Channel(&self.topic, &self.name))?;
+        let scope = Scope::Channel(&self.topic, &self.name);
+        match action {
+            // A hold's request that names no group is for the group `default`.
+            Action::Consume => {
+                self.caller.check_consume(self.parameter("group")?.unwrap_or("").as_bytes(), scope)?
+            }
+            _ => self.caller.check(action, scope)?,
+        }
         Ok(Channel::new(self.name.clone()).in_topic(self.topic.clone()))
     }
 

@@ -22,6 +22,10 @@ impl Caller {
         self.0.as_ref().map_or(Ok(()), |(_, grants)| grants.check(action, scope))
     }
 
+    pub fn check_consume(&self, group: &[u8], scope: Scope) -> Result<(), Error> {
+        self.0.as_ref().map_or(Ok(()), |(_, grants)| grants.check_consume(group, scope))
+    }
+
     pub fn subject(&self) -> Option<&str> {
         self.0.as_ref().map(|(_, grants)| grants.subject.as_str())
     }

@@ -12,7 +12,7 @@ use super::{Streams, headers, preconditions};
 use crate::Problem;
 
 pub async fn catch_up(streams: &Streams, asked: &Asked) -> Result<Response, Problem> {
-    let channel = asked.channel(Action::Consume)?;
+    let channel = asked.channel(Action::Read)?;
     let offset = Offset::parse(asked.parameter("offset")?)?;
     let follow = Follow { start: offset.start(), ..Follow::default() };
     let client = streams.client()?;
@@ -23,7 +23,7 @@ pub async fn catch_up(streams: &Streams, asked: &Asked) -> Result<Response, Prob
 
 /// Unlike a GET, it does not put off a TTL.
 pub async fn head(streams: &Streams, asked: &Asked) -> Result<Response, Problem> {
-    let channel = asked.channel(Action::Consume)?;
+    let channel = asked.channel(Action::Read)?;
     preconditions::check_read(&asked.headers, false)?;
     let info = streams.client()?.inspect(channel).await?;
     if !info.exists {

@@ -106,7 +106,10 @@ async fn a_token_for_one_channel_holds_that_and_reaches_no_other() {
         Guarded::start_with(1, |options| options.http = http_addresses(&options.addresses).unwrap());
     let (client, node) = (guarded.cluster.client().await, guarded.cluster.http(NodeId(1)).unwrap());
     let token = |action, name: &str| {
-        guarded.token("tab", &[Grant { action, topic: "default".into(), names: Names::Channel(name.into()) }])
+        guarded.token(
+            "tab",
+            &[Grant { action, topic: "default".into(), names: Names::Channel(name.into()), group: None }],
+        )
     };
     let ask = |status, token: &str, route: &str| {
         let (method, rest) = route.split_once(' ').unwrap();

@@ -10,10 +10,11 @@ use base64::prelude::BASE64_URL_SAFE_NO_PAD as BASE64;
 use jsonwebtoken::{Algorithm, EncodingKey, Header};
 use prost::Message;
 use runnel_auth::{Action, Grant, Names, Signer};
-use runnel_client::{Code, NodeId, ShardId};
+use runnel_client::{Channel, Code, NodeId, ShardId, TopicChange};
 use runnel_proto::wire::{self, Admin, Call, Empty, Hello, Request, admin, answer, call, event, request};
 
 use crate::harness::guarded::{Guarded, SHARD, hello_with, on_prefix, sign, talk};
+use crate::harness::program::{run, runnel};
 use crate::harness::wire::{Session, send};
 use crate::harness::*;
 
@@ -59,8 +60,9 @@ fn rule_of_call(kind: &mut call::Kind, is_holders: bool) -> Rule {
     use call::Kind::*;
     Some(match kind {
         Send(_) | Append(_) => (Action::Send, Reach::Channel),
-        Follow(_) | Lease(_) => (Action::Consume, Reach::Channel),
-        Attach(_) | Reattach(_) | Commit(_) | Detach(_) | Fail(_) | Extend(_) | Read(_) | Inspect(_) => {
+        Read(_) | Inspect(_) => (Action::Read, Reach::Channel),
+        Follow(_) => (if is_holders { Action::Consume } else { Action::Read }, Reach::Channel),
+        Attach(_) | Reattach(_) | Commit(_) | Detach(_) | Fail(_) | Extend(_) | Lease(_) => {
             (Action::Consume, Reach::Channel)
         }
         Suspend(suspend) => {
@@ -72,7 +74,11 @@ fn rule_of_call(kind: &mut call::Kind, is_holders: bool) -> Rule {
             delete.force = true;
             (Action::Admin, Reach::Channel)
         }
-        List(wire::List { prefix, .. }) | Join(wire::Join { prefix, .. }) => {
+        List(wire::List { prefix, .. }) => {
+            *prefix = PREFIX.into();
+            (Action::Read, Reach::Prefix)
+        }
+        Join(wire::Join { prefix, .. }) => {
             *prefix = PREFIX.into();
             (Action::Consume, Reach::Prefix)
         }
@@ -100,7 +106,12 @@ fn calls() -> Vec<call::Kind> {
 /// Every action on everything that fits, and on what just misses.
 fn grants() -> Vec<(Grant, Option<Reach>)> {
     let of = |action| {
-        let only = |name: &str| Grant { action, topic: TOPIC.into(), names: Names::Channel(name.into()) };
+        let only = |name: &str| Grant {
+            action,
+            topic: TOPIC.into(),
+            names: Names::Channel(name.into()),
+            group: None,
+        };
         [
             (only(CHANNEL), Some(Reach::Channel)),
             (on_prefix(action, TOPIC, CHANNEL), Some(Reach::Channel)),
@@ -116,12 +127,23 @@ fn grants() -> Vec<(Grant, Option<Reach>)> {
             (on_prefix(action, "default", ""), None),
         ]
     };
-    [Action::Send, Action::Consume, Action::Admin].into_iter().flat_map(of).collect()
+    let in_group = |group: &'static str| {
+        of(Action::Consume).map(|(grant, reach)| (Grant { group: Some(group.into()), ..grant }, reach))
+    };
+    let in_every_group =
+        [Action::Send, Action::Read, Action::Consume, Action::Admin].into_iter().flat_map(of);
+    in_every_group.chain(["default", "audit"].into_iter().flat_map(in_group)).collect()
 }
 
 fn is_enough((grant, reach): &(Grant, Option<Reach>), rule: Rule) -> bool {
     rule.is_none_or(|(action, needed)| {
-        [action, Action::Admin].contains(&grant.action) && *reach >= Some(needed)
+        let has_action = match (grant.action, action) {
+            // The calls name no group, so they are for the group `default`.
+            (Action::Consume, Action::Consume) => grant.group.as_deref() != Some("audit"),
+            (Action::Consume, Action::Read) | (Action::Admin, _) => true,
+            (granted, needed) => granted == needed,
+        };
+        has_action && *reach >= Some(needed)
     })
 }
 
@@ -262,6 +284,33 @@ async fn each_call_needs_what_its_rule_says_and_a_forbidden_one_has_no_effect() 
             assert_eq!(look().await, before);
         }
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_token_from_the_command_line_consumes_only_for_its_group() {
+    let guarded = Guarded::start(1, &[]);
+    let owner = guarded.cluster.client().await;
+    let add_groups = vec!["default".into(), "audit".into()];
+    owner.create_topic(TopicChange { add_groups, ..topic(TOPIC) }).await.unwrap();
+    let sent = owner.send((TOPIC, CHANNEL), "hello").await.unwrap();
+    let create = async |flags: &str| {
+        let mut command = runnel(&format!("token create alice --topic {TOPIC} {flags}"));
+        run(command.current_dir(guarded.folder.path())).await
+    };
+    for flags in ["--read --group audit", "--admin --consume --group audit", "--consume --group ''"] {
+        assert_ne!(create(flags).await.status, Some(0), "{flags}");
+    }
+    let reader = guarded.client(create("--read").await.ok().trim()).await;
+    let auditor = guarded.client(create("--consume --group audit").await.ok().trim()).await;
+    let in_group = |group: &'static str| Channel::new(CHANNEL).in_topic(TOPIC).for_group(group);
+
+    for (client, group) in [(&reader, "default"), (&reader, "audit"), (&auditor, "default")] {
+        assert_eq!(followed(&client.follow((TOPIC, CHANNEL), waiting()).await.unwrap()), [sent]);
+        assert_refused(client.attach(in_group(group)).await, Code::Forbidden);
+    }
+    let mut hold = auditor.attach(in_group("audit")).await.unwrap();
+    take(&mut hold, &[sent]).await;
+    hold.commit(sent).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]

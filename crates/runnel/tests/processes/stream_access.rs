@@ -7,9 +7,9 @@ use std::time::{Duration, Instant};
 use runnel_auth::{Action, Grant, KeySet, Names, Signer};
 use runnel_bench::cluster::http_addresses;
 use runnel_bench::cluster::streams::Route;
-use runnel_client::NodeId;
+use runnel_client::{NodeId, TopicChange};
 
-use crate::harness::guarded::{Guarded, LONG, sign, talk};
+use crate::harness::guarded::{Guarded, LONG, on_prefix, sign, talk};
 use crate::harness::web::{code, expect, request, watched_cluster};
 use crate::harness::*;
 
@@ -26,7 +26,7 @@ fn guarded() -> (Guarded, SocketAddr) {
 }
 
 fn on_own(action: Action) -> [Grant; 1] {
-    [Grant { action, topic: "streams".into(), names: Names::Channel("own/1".into()) }]
+    [Grant { action, topic: "streams".into(), names: Names::Channel("own/1".into()), group: None }]
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -69,6 +69,70 @@ async fn a_token_for_one_channel_gives_its_action_there_and_nothing_else() {
     assert_eq!((read.body.as_str(), read.header("cache-control")), ("private", Some("private, no-cache")));
     let log = std::fs::read_to_string(guarded.cluster.log(NodeId(1))).unwrap();
     assert!(!log.contains(&send) && !log.contains(&consume));
+}
+
+/// Every request that begins the hold of a group, or acts for the hold that has this offset.
+fn holder_routes(group: &str, offset: &str) -> Vec<(&'static str, String)> {
+    let reads = [format!("offset={offset}"), format!("offset={offset}&format=messages")];
+    let calls = ["commit", "suspend&for=1", "resume", "fail", "detach"];
+    let mut routes = Vec::from(reads.map(|query| ("GET", format!("{query}{group}"))));
+    routes.extend(calls.map(|call| ("POST", format!("call={call}&offset={offset}{group}"))));
+    routes.push(("POST", format!("call=attach{group}")));
+    routes.extend((!group.is_empty()).then(|| ("GET", group.into())));
+    routes
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_token_to_read_watches_and_one_for_a_group_holds_in_no_other() {
+    let (guarded, http) = guarded();
+    let client = guarded.cluster.client().await;
+    let groups = vec!["default".into(), "audit".into()];
+    client.create_topic(TopicChange { add_groups: groups, ..topic("chat") }).await.unwrap();
+    client.send(("chat", "own"), "hello").await.unwrap();
+    let token = |action, group: Option<&str>| {
+        guarded.token("tab", &[Grant { group: group.map(String::from), ..on_prefix(action, "chat", "own") }])
+    };
+    let ask = |token: &str, method: &str, query: &str| {
+        let route = format!("{method} /v1/topics/chat/own?access_token={token}&{query}");
+        request(http, &route, &[TEXT], "").unwrap()
+    };
+    let [agent, auditor] = ["default", "audit"].map(|group| token(Action::Consume, Some(group)));
+    let reader = token(Action::Read, None);
+    let offset = |token, query| ask(token, "GET", query).header("stream-next-offset").unwrap().to_owned();
+    let (of_agent, of_auditor) = (offset(&agent, "group=default"), offset(&auditor, "group=audit"));
+    let before = client.inspect(("chat", "own")).await.unwrap();
+
+    for token in [&reader, &auditor] {
+        for query in ["", "offset=-1&live=long-poll", "format=messages"] {
+            assert!(ask(token, "GET", query).body.contains("hello"), "{query}");
+        }
+        assert_eq!([ask(token, "HEAD", "").status, ask(token, "GET", "call=inspect").status], [200, 200]);
+        for (method, query) in [("PUT", ""), ("POST", ""), ("DELETE", ""), ("POST", "call=suspend&for=ever")]
+        {
+            assert_eq!(ask(token, method, query).status, 403, "{method} {query}");
+        }
+    }
+    let default_routes = [holder_routes("", &of_agent), holder_routes("&group=default", &of_agent)].concat();
+    let audit_routes = holder_routes("&group=audit", &of_auditor);
+    for (token, routes) in [
+        (&reader, &default_routes),
+        (&reader, &audit_routes),
+        (&auditor, &default_routes),
+        (&agent, &audit_routes),
+    ] {
+        for (method, query) in routes {
+            assert_eq!(ask(token, method, query).status, 403, "{method} {query}");
+        }
+    }
+    // Another group's fencing token is of no use in the caller's own group.
+    assert_eq!(ask(&auditor, "POST", &format!("call=commit&group=audit&offset={of_agent}")).status, 409);
+    assert_eq!(client.inspect(("chat", "own")).await.unwrap(), before);
+
+    for (token, routes) in [(&agent, &default_routes), (&auditor, &audit_routes)] {
+        for (method, query) in routes {
+            assert_ne!(ask(token, method, query).status, 403, "{method} {query}");
+        }
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

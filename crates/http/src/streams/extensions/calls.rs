@@ -60,7 +60,8 @@ pub async fn make_call(
     let lease = |token| consumed().map(|channel| client.leased(channel, token));
     match (call, hold::named(asked)?) {
         (Call::Inspect, _) => {
-            return Ok(Json(shapes::channel(&client.inspect(consumed()?).await?)).into_response());
+            let channel = hold::channel(asked, Action::Read)?;
+            return Ok(Json(shapes::channel(&client.inspect(channel).await?)).into_response());
         }
         (Call::Attach, None) => {
             return Ok(Json(shapes::held(hold::attach(client, asked, &consumed()?).await?)).into_response());

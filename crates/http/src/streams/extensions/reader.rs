@@ -21,13 +21,15 @@ const WAIT: u32 = 10_000;
 
 /// Attaches, if the request names a group and nothing that it has got to.
 pub async fn read(streams: &Streams, asked: &Asked) -> Result<Response, Problem> {
-    let (client, channel) = (streams.client()?, hold::channel(asked, Action::Consume)?);
     let (offset, has_group) = (live::offset(asked)?, asked.parameter("group")?.is_some());
+    let is_holder = has_group || offset.is_some_and(hold::is_held);
+    let action = if is_holder { Action::Consume } else { Action::Read };
+    let (client, channel) = (streams.client()?, hold::channel(asked, action)?);
     let attaches = has_group && matches!(offset, None | Some("-1"));
     let (lists_messages, live) = (shapes::lists_messages(asked)?, Live::begin(asked)?);
     let place = match offset {
         _ if attaches => Place::Held(hold::attach(client, asked, &channel).await?.into()),
-        Some(offset) if has_group || hold::is_held(offset) => Place::Held(offset.parse()?),
+        Some(offset) if is_holder => Place::Held(offset.parse()?),
         offset => Place::Plain(Offset::parse(offset)?.start()),
     };
     let mut reader = Reader { client: client.clone(), channel: channel.clone(), place, lists_messages };

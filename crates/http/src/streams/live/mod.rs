@@ -80,7 +80,7 @@ pub async fn resume(
 
 /// A live read without a hold.
 pub async fn read(streams: &Streams, asked: &Asked, live: Live) -> Result<Response, Problem> {
-    let channel = asked.channel(Action::Consume)?;
+    let channel = asked.channel(Action::Read)?;
     let offset = offset(asked)?.ok_or_else(|| Problem::bad_request("a live read needs an `offset`"))?;
     let (feeds, offset) = (Arc::clone(&streams.feeds), Offset::parse(Some(offset))?);
     let client = streams.client()?;

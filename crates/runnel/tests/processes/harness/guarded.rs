@@ -25,7 +25,7 @@ pub struct Guarded {
 }
 
 pub fn on_prefix(action: Action, topic: &str, prefix: &str) -> Grant {
-    Grant { action, topic: topic.into(), names: Names::Prefix(prefix.into()) }
+    Grant { action, topic: topic.into(), names: Names::Prefix(prefix.into()), group: None }
 }
 
 /// Sending and consuming, in the default topic.
