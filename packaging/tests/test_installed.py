@@ -5,6 +5,7 @@ import socket
 import subprocess
 import sys
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 import pytest
@@ -20,10 +21,16 @@ from runnel.testing import LocalCluster
 
 cluster = LocalCluster()
 cluster.restart(2)
-cluster.wait()
 print(cluster.servers, flush=True)
 time.sleep(600)
 """
+
+
+def until(condition: Callable[[], bool]) -> None:
+    deadline = time.monotonic() + PATIENCE
+    while not condition():
+        assert time.monotonic() < deadline, "the condition never held"
+        time.sleep(0.02)
 
 
 def is_listening(address: str) -> bool:
@@ -57,13 +64,11 @@ def test_a_killed_test_runner_leaves_neither_nodes_nor_data(tmp_path: Path) -> N
     command = [sys.executable, "-c", OWNER]
     with subprocess.Popen(command, stdout=subprocess.PIPE, env=environment, text=True) as owner:
         servers = owner.stdout.readline().strip().split(",")
-        was_running = all(map(is_listening, servers)) and any(tmp_path.iterdir())
-        owner.kill()
-    assert was_running
-    deadline = time.monotonic() + PATIENCE
-    while any(tmp_path.iterdir()) or any(map(is_listening, servers)):
-        assert time.monotonic() < deadline
-        time.sleep(0.02)
+        try:
+            until(lambda: all(map(is_listening, servers)) and any(tmp_path.iterdir()))
+        finally:
+            owner.kill()
+    until(lambda: not any(map(is_listening, servers)) and not any(tmp_path.iterdir()))
 
 
 def test_a_cluster_that_cannot_start_says_why() -> None:
