@@ -65,7 +65,7 @@ struct Engine<'a> {
     poll: Poll,
     mailbox: Mailbox,
     news: Receiver<News>,
-    was_whole: bool,
+    may_have_set_aside: bool,
 }
 
 /// Recovers the disk, and serves until `stop` is set. A disk that can't be trusted is an error.
@@ -125,9 +125,9 @@ pub fn run(
             move |result| reporter.post(News::Disk(result)),
             move |result, took| syncer.post(News::Synced(result, took)),
         )?;
-        let was_whole = false;
+        let may_have_set_aside = true;
         let mut engine =
-            Engine { broker, network, disk, sentry, store, folder, poll, mailbox, news, was_whole };
+            Engine { broker, network, disk, sentry, store, folder, poll, mailbox, news, may_have_set_aside };
         let ended = folder.waiting_for_room(|| engine.run(membership, &config.vitals, stop));
         membership.proven_mark = engine.broker.proven_mark();
         ended
@@ -225,8 +225,8 @@ impl Engine<'_> {
                 _ => Error::Foreign("the other nodes are of a different cluster".into()),
             });
         }
-        if !self.was_whole && self.broker.is_whole() {
-            self.was_whole = true;
+        if self.may_have_set_aside && (self.broker.is_whole() || self.broker.needs_room_to_rebuild()) {
+            self.may_have_set_aside = false;
             self.folder.discard_set_aside()?;
         }
         Ok(())

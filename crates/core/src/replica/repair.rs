@@ -21,7 +21,7 @@ use runnel_proto::wire::replica_status;
 use super::Replica;
 use crate::host::Host;
 use crate::notes::{CheckpointNote, LogEnd};
-use crate::peer::Report;
+use crate::peer::{CatchUp, Report};
 
 /// What a replica knows of damage, in itself and in the shard's other replicas.
 #[derive(Default)]
@@ -79,7 +79,20 @@ impl Replica {
 
     /// Whether the replica has nothing but its recent entries, because it started without its checkpoint.
     pub fn has_lost_checkpoint(&self) -> bool {
-        self.state.is_placeholder() && self.repair.is_damaged
+        self.state.is_placeholder() && self.repair.is_damaged && self.has_copy()
+    }
+
+    /// Whether a damaged replica ignores entries. It does so when too many are waiting in memory. It also does so when it
+    /// has no room for a second copy and the shard can do without it: it may discard its copy only once it is behind.
+    pub(super) fn is_paused_for_repair(&self) -> bool {
+        let CatchUp { is_needed, is_relied_on, .. } = self.demand.catch_up;
+        let must_discard = self.demand.waiting_since.is_some() && !is_needed && !is_relied_on;
+        self.repair.is_backlog_full || self.repair.is_damaged && must_discard
+    }
+
+    /// Whether the replica has no good copy of its shard, and no other node is offering it one.
+    pub fn lacks_a_source(&self) -> bool {
+        (self.repair.is_damaged || self.is_empty()) && !self.transfer.has_source()
     }
 
     /// What the log must say of a checkpoint that is taken now, in case the index loses it.

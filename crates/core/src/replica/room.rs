@@ -190,7 +190,7 @@ impl Replica {
     /// takes them only while its shard needs it, since they would otherwise include every message.
     pub(super) fn takes_no_entries(&self) -> bool {
         self.demand.is_paused
-            || self.repair.is_backlog_full
+            || self.is_paused_for_repair()
             || !self.has_log()
             || self.is_log_only() && !self.demand.catch_up.is_needed
     }
@@ -234,7 +234,7 @@ impl Replica {
 
     /// An entry that all other voters have had, and that lies beyond everything which this follower has confirmed.
     pub(super) fn redundant_through(&self) -> Option<LogEnd> {
-        let is_following = self.vigil.has_leader() && !self.leads() && !self.repair.is_damaged;
+        let is_following = self.vigil.has_leader() && !self.leads();
         let is_beyond = |entry: &LogEnd| (1..entry.index).contains(&self.last_confirmable());
         self.demand.catch_up.on_all_others.filter(|entry| is_following && is_beyond(entry))
     }

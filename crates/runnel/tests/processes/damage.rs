@@ -7,6 +7,7 @@ use std::path::Path;
 use runnel_bench::cluster::{Options, disk};
 use runnel_client::{NodeId, NodeState};
 
+use crate::harness::isolation::isolated;
 use crate::harness::*;
 
 const GOOD: NodeId = NodeId(1);
@@ -30,12 +31,7 @@ async fn repairs_while_a_node_is_dead(
 
     let traffic = Traffic::start_light(&cluster).await;
     harm(&cluster.folder(DAMAGED), &segment, offset);
-    until("the node has found the damage and repaired it", async || {
-        // It does not answer while it replaces its index.
-        let status = cluster.builder().node_status(&cluster.address(DAMAGED).to_string()).await;
-        status.is_ok_and(|it| it.counters["damaged_replicas"] > 0 && it.state() == NodeState::Serving)
-    })
-    .await;
+    until_repaired(&cluster).await;
     ledger.write(&client).await;
     ledger.verify(&client).await;
     traffic.finish().await;
@@ -48,6 +44,21 @@ async fn repairs_while_a_node_is_dead(
     cluster.start_node(DEAD).unwrap();
     cluster.until_whole();
     cluster.led_by(DAMAGED, async || ledger.verify(&client).await).await;
+}
+
+async fn until_repaired(cluster: &Cluster) {
+    until("the node has found the damage and repaired it", async || {
+        // It does not answer while it replaces its index.
+        let status = cluster.builder().node_status(&cluster.address(DAMAGED).to_string()).await;
+        status.is_ok_and(|it| it.counters["damaged_replicas"] > 0 && it.state() == NodeState::Serving)
+    })
+    .await;
+}
+
+fn damage_index(folder: &Path) {
+    // A table may be half written, or merged away meanwhile.
+    let tables = disk::files(&folder.join("index/tables"));
+    assert!(tables.iter().filter(|table| flip_bit(table, 50).is_ok()).count() > 0);
 }
 
 fn flip_bit(path: &Path, offset: u64) -> std::io::Result<()> {
@@ -63,12 +74,38 @@ async fn a_flipped_bit_in_a_message_is_repaired_while_another_node_is_dead() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_flipped_bit_in_the_index_is_repaired_while_another_node_is_dead() {
-    let harm = |folder: &Path, _: &Path, _| {
-        // A table may be half written, or merged away meanwhile.
-        let tables = disk::files(&folder.join("index/tables"));
-        assert!(tables.iter().filter(|table| flip_bit(table, 50).is_ok()).count() > 0);
-    };
-    repairs_while_a_node_is_dead(|_| {}, harm).await;
+    repairs_while_a_node_is_dead(|_| {}, |folder, _, _| damage_index(folder)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_was_set_aside_makes_way_for_a_repair_that_has_no_room() {
+    // Transfers leave 320 MiB of such a disk free, so the backlog fits on it once but not twice.
+    const DISK_BYTES: usize = 512 << 20;
+    const BACKLOG_MIB: usize = 140;
+    let root = Path::new(env!("CARGO_TARGET_TMPDIR")).join("repair-without-room");
+    isolated(async |namespaces| {
+        namespaces.mount_disk(&root, 4 * DISK_BYTES);
+        namespaces.mount_disk(&root.join(format!("node-{DAMAGED}")), DISK_BYTES);
+        let mut cluster = Cluster::start_with(3, |options| options.data = Some(root.clone()));
+        let client = cluster.client().await;
+        for number in 0..2 * BACKLOG_MIB {
+            client.send(format!("backlog-{number}").as_str(), random_body(512 << 10)).await.unwrap();
+        }
+        // The second checkpoint from now begins after the whole backlog.
+        let checkpoints = async || cluster.status(DAMAGED).await.counters["checkpoints"];
+        let before = checkpoints().await;
+        until("the backlog is in a checkpoint", async || {
+            client.send("small-talk", "hello").await.unwrap();
+            checkpoints().await >= before + 2
+        })
+        .await;
+
+        cluster.kill(DEAD).unwrap();
+        damage_index(&cluster.folder(DAMAGED));
+        until_repaired(&cluster).await;
+        assert_eq!(read_all(&client, "backlog-0").await.len(), 1);
+    })
+    .await;
 }
 
 #[cfg(target_os = "linux")]

@@ -8,6 +8,7 @@ use runnel_proto::wire::replica_status::Repair;
 use runnel_sim::{ClientId, Damage, Setup, World};
 
 use crate::cast::*;
+use crate::disk_space::{DISK, leave_behind, play_crowded};
 
 const HARMS: [Damage; 3] = [Damage::Flip, Damage::BadSector, Damage::Index];
 
@@ -175,4 +176,52 @@ fn a_replica_that_does_not_know_an_entry_to_be_committed_learns_it_from_the_dama
         await_repair(world, B);
         world.sent(client);
     });
+}
+
+#[test]
+fn a_damaged_copy_that_leaves_no_room_for_a_good_one_is_discarded_but_not_while_a_node_is_down() {
+    play_crowded(
+        (3, 1),
+        |it| it,
+        |world, crowd| {
+            let client = world.add_client();
+            let body = old_body(world, client);
+            crowd.send(world, DISK * 6 / 10);
+            world.kill(B);
+            crowd.watch.run_for(world, seconds(2));
+            harm(world, C, &body, Damage::Flip);
+            crowd.watch.run_until(world, ("the damage is found", seconds(60)), |it, _| {
+                repair(it, C) != Repair::None
+            });
+            crowd.watch.run_for(world, seconds(30));
+            assert_eq!((repair(world, C), world.counter(C, "copies_discarded")), (Repair::Copying, 0));
+
+            world.start(B);
+            crowd
+                .watch
+                .run_until(world, ("it is repaired", seconds(90)), |it, _| repair(it, C) == Repair::None);
+            assert_eq!(world.counter(C, "copies_discarded"), 1);
+        },
+    );
+}
+
+#[test]
+fn a_full_replica_keeps_its_copy_beside_a_damaged_one() {
+    play_crowded(
+        (3, 1),
+        |it| it,
+        |world, crowd| {
+            let client = world.add_client();
+            let body = old_body(world, client);
+            crowd.send(world, DISK * 6 / 10);
+            // B needs a transfer for which it has no room, and C has no room for its repair.
+            leave_behind(world, crowd, B);
+            harm(world, C, &body, Damage::Flip);
+            world.kill(B);
+            world.run_until("the damage is found", seconds(60), |world| repair(world, C) != Repair::None);
+            world.start(B);
+            crowd.watch.run_for(world, seconds(40));
+            assert_eq!([B, C].map(|node| world.counter(node, "copies_discarded")), [0, 0]);
+        },
+    );
 }

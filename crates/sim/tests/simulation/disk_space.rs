@@ -33,7 +33,7 @@ fn refusals(crowd: &Crowd) -> u64 {
 }
 
 /// Restarts a node that has missed entries which no other node's log reaches any longer, so that it needs transfers.
-fn leave_behind(world: &mut World, crowd: &mut Crowd, node: NodeId) {
+pub fn leave_behind(world: &mut World, crowd: &mut Crowd, node: NodeId) {
     world.kill(node);
     crowd.watch.run_for(world, seconds(30));
     world.node_ids().into_iter().for_each(|node| world.kill(node));
