@@ -36,3 +36,9 @@ So its cause remains unknown. Either defect above can fail such a seed, but noth
 
 In seed 7,001,110 one of three shards grew until it alone filled a disk. The seed then added disks of the same size and required every shard to take sends, which no placement can achieve.
 The simulator already gave larger disks for this reason when there were fewer than three shards. It now also does when a node without room has only one shard with channels, and that shard's unread messages alone are too many to move.
+
+## What 2,000 older seeds found
+
+- **A follower with room took no entries for a shard that relied on it** (7,001,410 and 7,001,884). Its node's room had gone first to a shard that could not catch up anyway, whose backlog now includes the shard's size.
+  So this came with the fix above. A backlog that awaits a transfer now keeps no room, and shards that rely on the node are served as early as those that need it.
+- **A node filled its disk within 130 ms of its start** (7,001,706). It had room to spare, so it took backlogs of unknown size, and judged them only at each tick. Each such append is now counted as it arrives.

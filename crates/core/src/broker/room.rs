@@ -99,18 +99,21 @@ impl Broker {
             let is_judged =
                 self.host.room.above_threshold() == 0 || replica.demand.catch_up.log_bytes.is_some();
             if is_judged && !replica.leads() {
-                followers.push((replica.is_log_only(), &mut replica.demand));
+                followers.push((replica.is_log_only(), replica.awaits_transfer(), &mut replica.demand));
             }
         }
-        followers.sort_by_key(|(_, demand)| (!demand.catch_up.is_needed, demand.catch_up.log_bytes));
+        followers.sort_by_key(|(.., demand)| {
+            (!(demand.catch_up.is_needed || demand.catch_up.is_relied_on), demand.catch_up.log_bytes)
+        });
         let (room, mut granted) = (&self.host.room, 0);
-        for (is_log_only, demand) in followers {
+        for (is_log_only, awaits_transfer, demand) in followers {
             let limit =
                 if demand.catch_up.is_needed { room.for_needed_entries() } else { room.above_reserve() };
             let backlog = demand.catch_up.log_bytes.filter(|&bytes| bytes.saturating_add(granted) < limit);
             let backlog = backlog.filter(|&bytes| !is_log_only || bytes < for_log_only);
             demand.is_paused = backlog.is_none();
-            granted += backlog.unwrap_or(0);
+            // A backlog that no leader can send must not keep room from the others.
+            granted += backlog.filter(|_| is_log_only || !awaits_transfer).unwrap_or(0);
             for_log_only -= backlog.filter(|_| is_log_only).unwrap_or(0);
         }
     }

@@ -100,6 +100,11 @@ impl Replica {
         }
     }
 
+    /// Whether the leader has said that this replica needs a transfer.
+    pub fn awaits_transfer(&self) -> bool {
+        self.transfer.needed.is_some()
+    }
+
     /// Whether a transfer is under way, and has room to go on.
     pub(super) fn is_receiving(&self) -> bool {
         self.transfer.pull.as_ref().is_some_and(|pull| !pull.is_paused)
