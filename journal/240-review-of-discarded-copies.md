@@ -41,4 +41,5 @@ The simulator already gave larger disks for this reason when there were fewer th
 
 - **A follower with room took no entries for a shard that relied on it** (7,001,410 and 7,001,884). Its node's room had gone first to a shard that could not catch up anyway, whose backlog now includes the shard's size.
   So this came with the fix above. A backlog that awaits a transfer now keeps no room, and shards that rely on the node are served as early as those that need it.
-- **A node filled its disk within 130 ms of its start** (7,001,706). It had room to spare, so it took backlogs of unknown size, and judged them only at each tick. Each such append is now counted as it arrives.
+- **A node filled its disk within 130 ms of its start** (7,001,706). Its backlogs fitted, but two checkpoints came before one of them was applied, and the second wrote those entries again as if their shard were stuck.
+  A checkpoint now does that only if they fit. Two wrong guesses came first: that the backlogs had not been measured, and that needed entries left too small a margin.

@@ -97,6 +97,8 @@ impl Broker {
         };
         self.host.is_checkpoint_wanted = false;
         let replay_from = everything.append(self.host.next_space, log);
+        // What has been written since the last tick decides whether unapplied entries fit a second time.
+        self.host.room.count_work(work(log.tally, &self.host.counters));
         let (_, stale, _) = std::mem::replace(
             &mut self.checkpoints.began,
             (self.host.now, replay_from, work(log.tally, &self.host.counters)),

@@ -193,3 +193,50 @@ impl Broker {
         disks.with_sizes(room, sizes)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use runnel_proto::ShardId;
+    use runnel_proto::wire::Member;
+
+    use super::*;
+    use crate::broker::Start;
+    use crate::config::Config;
+    use crate::ids::ReplicaId;
+    use crate::peer::{CatchUp, Lead, Report};
+    use crate::storage::{Mark, Recovered};
+
+    /// Whether shard 2's small backlog is paused, after shard 1, which needs this node, has asked for all of its room.
+    fn is_small_backlog_paused(is_relied_on: bool, large_starts_after: u64) -> bool {
+        let cluster = crate::control::found(1, vec![Member { founding_disk: 7, ..Member::default() }; 3], 2);
+        let (config, node) = (Config::default(), NodeId(3));
+        let start = Start { config, cluster, node, disk: 7, seed: 0, now: Instant::ZERO, boot: None };
+        let recovered = Recovered { mark: Mark::default(), spaces: Vec::new(), log: Vec::new() };
+        let mut broker = Broker::start(start, recovered).unwrap();
+        broker.host.room.reported(Room { free_bytes: 1_000, reserve_bytes: 200, ..Room::default() }, 0);
+        let large = CatchUp { log_bytes: Some(850), is_needed: true, ..CatchUp::default() };
+        let small = CatchUp { log_bytes: Some(10), is_relied_on, ..CatchUp::default() };
+        for (shard, catch_up, starts_after) in [(1, large, large_starts_after), (2, small, 0)] {
+            let lead =
+                Some(Lead { to: ReplicaId::founder(node).0, catch_up, starts_after, ..Lead::default() });
+            let report = Report {
+                shard,
+                replica: ReplicaId::founder(NodeId(1)).0,
+                term: 2,
+                lead,
+                ..Report::default()
+            };
+            let replica = broker.replicas.touch(ShardId(shard)).unwrap();
+            replica.reported(NodeId(1), report, None, &mut broker.host);
+        }
+        broker.pause_followers();
+        broker.replicas.get(ShardId(2)).unwrap().demand.is_paused
+    }
+
+    #[test]
+    fn a_large_backlog_keeps_room_from_another_shard_only_if_it_can_be_sent_and_that_shard_can_wait() {
+        assert!(is_small_backlog_paused(false, 0));
+        assert!(!is_small_backlog_paused(true, 0), "the shard that relies on this node has stopped");
+        assert!(!is_small_backlog_paused(false, 50), "a backlog that awaits a transfer has kept room");
+    }
+}

@@ -503,9 +503,11 @@ impl Replica {
     }
 
     /// Says where the entries begin that are not applied. If that is before `stale`, the shard is
-    /// stuck, and they are written again so that it does not keep the whole log from being reclaimed.
+    /// stuck, and they are written again, if they fit, so that it does not keep the whole log from being reclaimed.
     pub fn unapplied_from(&mut self, stale: Address, host: &mut Host, log: &mut impl Log) -> Option<Address> {
-        if self.state.pending_mut().front()?.address < stale {
+        let bytes = self.state.pending_bytes();
+        if self.state.pending_mut().front()?.address < stale && bytes <= host.room.for_needed_entries() {
+            host.room.count_bytes(bytes);
             host.counters.entries_carried += 1;
             self.rewrite_unapplied(log);
         }

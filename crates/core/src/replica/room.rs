@@ -280,7 +280,7 @@ mod tests {
     use crate::message::Address;
     use crate::peer::{Entry, Lead, RaftMessage, Report};
     use crate::replica::Replay;
-    use crate::storage::{EntryHeader, Log};
+    use crate::storage::{EntryHeader, Log, Room};
 
     const SHARD: ShardId = ShardId(1);
     const TERM: u64 = 2;
@@ -435,6 +435,25 @@ mod tests {
         assert_eq!(end_after(&mut replica, offer(TERM + 1, 6)), (TERM + 1, 6));
         assert!(replica.consensus.term() > TERM + 1, "a leader of its term may count on what it had");
         assert_eq!(end_after(&mut replica, offer(TERM, 9)), (TERM + 1, 6), "an older log has won");
+    }
+
+    #[test]
+    fn a_checkpoint_writes_unapplied_entries_again_only_if_they_fit() {
+        let (mut replica, mut host) = follower();
+        let entry = Entry { term: TERM, membership: false, data: vec![0; 1_000].into() }.into_raft(6);
+        let append = Message {
+            msg_type: MessageType::MsgAppend,
+            term: TERM,
+            index: 5,
+            log_term: TERM,
+            ..Message::default()
+        };
+        receive(&mut replica, &mut host, 1, Message { entries: vec![entry].into(), ..append });
+        for (free_bytes, carried) in [(900, 0), (1_100, 1)] {
+            host.room.reported(Room { free_bytes, ..Room::default() }, 0);
+            replica.unapplied_from(Address(u64::MAX), &mut host, &mut NoLog);
+            assert_eq!(host.counters.entries_carried, carried);
+        }
     }
 
     #[test]

@@ -413,27 +413,3 @@ fn a_follower_catches_up_although_entries_that_were_read_back_for_it_are_lost() 
         },
     );
 }
-
-#[test]
-fn a_shard_that_cannot_catch_up_keeps_no_room_from_one_that_relies_on_the_same_node() {
-    for spare in [RESERVE * 3 / 4, RESERVE] {
-        play_crowded(
-            (3, 2),
-            |it| it,
-            |world, crowd| {
-                let (client, large) = (world.add_client(), world.one_in_each_shard("large").remove(0));
-                world.kill(C);
-                for _ in 0..64 {
-                    let send = world.send(client, &large, 24 << 10);
-                    world.outcome(send).unwrap();
-                }
-                // C's disk could just hold the first shard, but not beside its reserve.
-                world.leave_free(C, 64 * (24 << 10) + spare);
-                leave_behind(world, crowd, C);
-                crowd.watch.run_for(world, seconds(10));
-                world.kill(B);
-                crowd.watch.run_for(world, seconds(20));
-            },
-        );
-    }
-}
