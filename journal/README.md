@@ -143,6 +143,7 @@ When you add an entry, add one line for it under its subject.
 - [156](156-what-a-reader-costs.md) The memory and CPU that one live HTTP reader costs.
 - [157](157-a-hold-in-an-offset.md) An HTTP offset carries the fencing token, so that a browser's reconnect cannot take a channel back.
 - [177](177-an-append-can-require-the-last-position.md) An append can require the last position, which is what `If-Match` means.
+- [282](282-waiting-for-a-channel.md) A follow can wait for its channel to be created, so watching creates nothing.
 
 ## Security
 

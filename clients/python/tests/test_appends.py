@@ -115,3 +115,16 @@ async def test_any_client_carries_on_with_a_lease(
         assert await failure(waiting) == (Refused, Code.DISPLACED)
     with pytest.raises(Refused):
         client.leased("leased", 0)
+
+
+async def test_a_reader_waits_for_a_channel_without_creating_it(client: runnel.Client) -> None:
+    async def read_all() -> list[bytes]:
+        return [message.body async for message in client.tail("unborn", await_creation=True)]
+
+    reading = asyncio.create_task(read_all())
+    nothing = await client.follow("unborn", "end", wait=0.1, await_creation=True)
+    assert (nothing.next_after, nothing.end, nothing.is_finished) == (runnel.Position(), None, False)
+    assert await failure(client.follow("unborn")) == (Refused, Code.NO_SUCH_CHANNEL)
+    await client.append("unborn")
+    await client.append("unborn", ["one", "two"], close=True)
+    assert await asyncio.wait_for(reading, PATIENCE) == [b"one", b"two"]

@@ -3,8 +3,9 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import subprocess
-from collections.abc import Iterator
+from collections.abc import AsyncIterator, Iterator
 from pathlib import Path
 
 import pytest
@@ -12,6 +13,7 @@ from cluster import PATIENCE, PROGRAM, Cluster
 
 import runnel
 from runnel import Code
+from runnel.turns import Turn, Turns
 
 # Long enough to connect on a busy machine.
 SHORT = "5s"
@@ -70,3 +72,34 @@ async def test_a_hold_outlasts_its_token_only_with_a_provider(guarded: Cluster, 
     assert (await runnel.node_status(guarded.servers[0], token=Path("ops"))).node == 1
     with pytest.raises(runnel.Refused, match="FORBIDDEN"):
         await runnel.node_status(guarded.servers[0], token=provide)
+
+
+async def test_a_token_to_read_watches_a_conversation_from_before_its_first_message(
+    guarded: Cluster, clean_loop: None
+) -> None:
+    async def answer(turn: Turn) -> AsyncIterator[str]:
+        yield turn.content
+        await asyncio.Event().wait()
+
+    def connect(flags: str) -> runnel.Client:
+        return runnel.Client(guarded.servers, token=command(f"token create {flags}"), timeout=PATIENCE)
+
+    async with connect("server --admin --topic *") as server:
+        turns = await Turns.open(server)
+        async with connect("ada --read --topic turns --topic turns.output --prefix ada/") as browser:
+            watcher = await Turns.open(browser)
+            async with contextlib.aclosing(watcher.watch("ada/1")) as events:
+                assert await anext(events) == {"type": "snapshot", "turns": []}
+                assert await anext(events) == {"type": "heartbeat"}
+                assert not (await server.inspect("ada/1", topic="turns")).exists
+                serving = asyncio.create_task(turns.serve(answer))
+                await turns.send("ada/1", "hello", id="a")
+                async for event in events:
+                    if event["type"] == "text":
+                        break
+                assert event == {"type": "text", "id": "a", "text": "hello"}
+            for call in (watcher.send("ada/1", "more"), watcher.stop("ada/1"), watcher.read("bob/1")):
+                with pytest.raises(runnel.Refused, match="FORBIDDEN"):
+                    await call
+        serving.cancel()
+        await asyncio.wait([serving])

@@ -300,9 +300,9 @@ export class Client implements AsyncDisposable {
   /** Like `follow`, but goes on until the channel is closed. It takes no hold, and moves nothing. */
   async *tail(
     channel: string,
-    options: Pick<FollowOptions, "after" | "maxBytes"> & ChannelOptions = {},
+    options: Pick<FollowOptions, "after" | "maxBytes" | "awaitCreation"> & ChannelOptions = {},
   ): AsyncGenerator<Message, void> {
-    limits.checkOptions(options, [...limits.CHANNEL_OPTIONS, "after", "maxBytes"]);
+    limits.checkOptions(options, [...limits.CHANNEL_OPTIONS, "after", "maxBytes", "awaitCreation"]);
     let answer = await this.follow(channel, options);
     for (;;) {
       yield* answer.messages;

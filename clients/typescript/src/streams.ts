@@ -32,7 +32,14 @@ export const APPEND_OPTIONS = [
   "producer",
   "expectedLast",
 ];
-export const FOLLOW_OPTIONS = [...limits.CALL_OPTIONS, "after", "wait", "maxBytes", "goesOn"];
+export const FOLLOW_OPTIONS = [
+  ...limits.CALL_OPTIONS,
+  "after",
+  "wait",
+  "maxBytes",
+  "goesOn",
+  "awaitCreation",
+];
 
 /** A body, or a body and its headers. */
 export type Outgoing = limits.Bytes | { body: limits.Bytes; headers?: limits.Headers | undefined };
@@ -88,6 +95,11 @@ export interface FollowOptions extends CallOptions {
   maxBytes?: number | undefined;
   /** It carries on from an earlier answer. That is cheaper, and does not put off an expiry. */
   goesOn?: boolean | undefined;
+  /**
+   * Until `after` is a position in the channel, the wait is for the channel to exist. If it still does not, the
+   * answer has no `end`, where the call would otherwise be refused. A lease always waits for its channel.
+   */
+  awaitCreation?: boolean | undefined;
 }
 
 /** The answer to a follow. It may stop short of `end`. */
@@ -97,7 +109,7 @@ export interface Followed {
   readonly after: Position;
   /** The `after` of the next follow. */
   readonly nextAfter: Position;
-  /** The channel's last position. Only a lease is answered when there is no channel, and it then has none. */
+  /** The channel's last position. It is absent if a lease, or a follow that awaits creation, finds no channel. */
   readonly end: Position | undefined;
   readonly form: Form;
   /** The channel is closed, and this reaches its end. */
@@ -153,7 +165,15 @@ export function appendedFrom({ verdict, end, closed, producer }: wire.Appended):
 export function follow(
   engine: Engine,
   subject: limits.Subject,
-  { after, wait = 0, maxBytes = 0, goesOn = false, timeout = engine.settings.timeout, signal }: FollowOptions,
+  {
+    after,
+    wait = 0,
+    maxBytes = 0,
+    goesOn = false,
+    awaitCreation,
+    timeout = engine.settings.timeout,
+    signal,
+  }: FollowOptions,
   round = 0,
 ): Promise<Followed> {
   if (wait > limits.MAX_WAIT_MS && wait !== Infinity)
@@ -168,6 +188,7 @@ export function follow(
     wait: limits.span("a wait", wait, limits.MAX_WAIT_MS),
     maxBytes: limits.integer("maxBytes", maxBytes, 0, limits.MAX_UINT32),
     goesOn: limits.flag("goesOn", goesOn),
+    awaitCreation: limits.flag("awaitCreation", awaitCreation),
     round: BigInt(limits.integer("a round", round)),
   };
   const call = new Call(subject, { $case: "follow", value } as const);

@@ -122,3 +122,19 @@ test("any client carries on with a lease", async () => {
   await rejects(waiting, { name: "Refused", code: "DISPLACED" });
   throws(() => client.leased("leased", 0), { code: "HOLD_LOST" });
 });
+
+test("a reader waits for a channel without creating it", async () => {
+  await using client = cluster.client();
+  const texts: string[] = [];
+  const reading = (async () => {
+    const options = { awaitCreation: true, signal: AbortSignal.timeout(PATIENCE_MS) };
+    for await (const message of client.tail("unborn", options)) texts.push(message.text);
+  })();
+  const nothing = await client.follow("unborn", { after: "end", wait: 100, awaitCreation: true });
+  deepEqual([nothing.nextAfter.life, nothing.end, nothing.isFinished], [0, undefined, false]);
+  await rejects(client.follow("unborn"), { code: "NO_SUCH_CHANNEL" });
+  await client.append("unborn", []);
+  await client.append("unborn", ["one", "two"], { close: true });
+  await reading;
+  deepEqual(texts, ["one", "two"]);
+});

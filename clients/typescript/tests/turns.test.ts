@@ -398,3 +398,12 @@ test("the Python client has the current copy of the browser's reader", () => {
   const isCurrent = readFileSync(join(ROOT, compiled!)).equals(readFileSync(join(ROOT, copy!)));
   ok(isCurrent, `run: cp ${compiled} ${copy}`);
 });
+
+test("watching creates no channel, and goes on if one is created without a message", async (t) => {
+  const { topic, turns, device, serve, sees } = await setUp(t);
+  await until(() => device.events.some(({ type }) => type === "heartbeat"));
+  equal((await client.inspect("c", { topic })).exists, false);
+  await client.append("c", [], { topic });
+  serve(echo);
+  await sees(await turns.send("c", "hello"), { status: "completed", text: "hello" });
+});

@@ -320,6 +320,7 @@ class Client:
         wait: Duration = 0,
         max_bytes: int = 0,
         goes_on: bool = False,
+        await_creation: bool = False,
         topic: str = DEFAULT,
         timeout: float | None = None,
     ) -> asyncio.Future[Followed]:
@@ -331,22 +332,37 @@ class Client:
                 `math.inf` means those 30 s.
             max_bytes: The answer ends with the message that reaches this. 0 means 1 MiB, the most.
             goes_on: It carries on from an earlier answer. That is cheaper, and does not put off an expiry.
+            await_creation: Until `after` is a position in the channel, the wait is for the channel to exist.
+                If it still does not, the answer's `end` is None, where the call would otherwise be refused.
         """
         wire = limits.call_on(channel, topic)
         wire.follow.goes_on = limits.flag("goes_on", goes_on)
+        wire.follow.await_creation = limits.flag("await_creation", await_creation)
         return streams.follow(self._engine, wire, after, wait, max_bytes, timeout)
 
     async def tail(
-        self, channel: str, after: Position | Literal["end"] | None = None, *, topic: str = DEFAULT
+        self,
+        channel: str,
+        after: Position | Literal["end"] | None = None,
+        *,
+        await_creation: bool = False,
+        topic: str = DEFAULT,
     ) -> AsyncIterator[Message]:
         """Like `follow`, but goes on until the channel is closed. It takes no hold, and moves nothing."""
-        answer = await self.follow(channel, after, topic=topic)
+        answer = await self.follow(channel, after, await_creation=await_creation, topic=topic)
         while True:
             for message in answer.messages:
                 yield message
             if answer.is_finished:
                 return
-            answer = await self.follow(channel, answer.next_after, wait=math.inf, goes_on=True, topic=topic)
+            answer = await self.follow(
+                channel,
+                answer.next_after,
+                wait=math.inf,
+                goes_on=True,
+                await_creation=await_creation,
+                topic=topic,
+            )
 
     def inspect(
         self, channel: str, *, topic: str = DEFAULT, timeout: float | None = None

@@ -93,7 +93,7 @@ class Followed:
     messages: list[Message]
     # The position before the first of them.
     after: Position
-    # The channel's last position. Only a lease is answered when there is no channel, and it is then None.
+    # The channel's last position. It is None if a lease, or a follow that awaits creation, finds no channel.
     end: Position | None
     form: Form
     # For a lease.

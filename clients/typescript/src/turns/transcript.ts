@@ -138,7 +138,7 @@ export class Transcript<Content> {
     return events;
   }
 
-  /** Gives a snapshot, and then an event for each change. The conversation must exist. */
+  /** Gives a snapshot, and then an event for each change. */
   async *watch(): AsyncGenerator<TurnEvent<Content>, never> {
     await this.catchUpOutput();
     yield { type: "snapshot", turns: Array.from(this.turns.values(), (state) => ({ ...state })) };
@@ -159,7 +159,8 @@ export class Transcript<Content> {
         output = undefined;
       }
       if (records.isDone) {
-        for (const message of (await records.page).messages) {
+        const page = await records.page;
+        for (const message of page.messages) {
           const type = decode<ConversationRecord>(message)?.type;
           if (type === "start" || type === "end") {
             // The previous output was closed before this record was written. Its last words may still be
@@ -169,6 +170,7 @@ export class Transcript<Content> {
           }
           events.push(...this.apply(message));
         }
+        this.position = page.nextAfter;
         records = undefined;
       }
       yield* events.length ? events : [{ type: "heartbeat" }];
@@ -276,7 +278,14 @@ export class Transcript<Content> {
   #follow(wait: number): Promise<Followed> {
     const { topic, signal } = this;
     const after = this.position.life ? this.position : undefined;
-    return this.client.follow(this.conversation, { after, wait, goesOn: wait > 0, topic, signal });
+    return this.client.follow(this.conversation, {
+      after,
+      wait,
+      goesOn: wait > 0,
+      awaitCreation: wait > 0,
+      topic,
+      signal,
+    });
   }
 
   #followOutput(output: string, wait: number): Promise<Followed> {

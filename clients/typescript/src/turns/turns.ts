@@ -134,7 +134,7 @@ export class Turns<Content = unknown> {
 
   /**
    * Gives a `snapshot` event, and then `turn`, `text` and `heartbeat` events until the signal is aborted. It
-   * works before the first message. If the conversation is deleted, an empty snapshot follows.
+   * needs only `read`, and works before the first message. If the conversation is deleted, an empty snapshot follows.
    */
   async *watch(conversation: string, options: WaitOptions = {}): AsyncGenerator<TurnEvent<Content>, void> {
     limits.checkOptions(options, ["signal"]);
@@ -145,9 +145,7 @@ export class Turns<Content = unknown> {
       const unwatch = signal && onAbort(signal, () => reads.abort());
       try {
         await transcript.catchUp();
-        if (transcript.position.life) yield* transcript.watch();
-        // A follow cannot wait for a channel to be created, so the watcher creates it.
-        else await transcript.append([]);
+        yield* transcript.watch();
       } catch (error) {
         if (!signal?.aborted && !hasCode(error, "NO_SUCH_CHANNEL", "NOT_HELD")) throw error;
       } finally {

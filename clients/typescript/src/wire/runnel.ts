@@ -772,6 +772,7 @@ export interface Follow {
   maxBytes: number;
   goesOn: boolean;
   round: bigint;
+  awaitCreation: boolean;
 }
 
 export interface Followed {
@@ -4343,7 +4344,7 @@ export const Appended: MessageFns<Appended> = {
 };
 
 function createBaseFollow(): Follow {
-  return { start: undefined, wait: 0, maxBytes: 0, goesOn: false, round: 0n };
+  return { start: undefined, wait: 0, maxBytes: 0, goesOn: false, round: 0n, awaitCreation: false };
 }
 
 export const Follow: MessageFns<Follow> = {
@@ -4370,6 +4371,9 @@ export const Follow: MessageFns<Follow> = {
         throw new globalThis.Error("value provided for field message.round of type uint64 too large");
       }
       writer.uint32(48).uint64(message.round);
+    }
+    if (message.awaitCreation !== false) {
+      writer.uint32(1520).bool(message.awaitCreation);
     }
     return writer;
   },
@@ -4433,6 +4437,14 @@ export const Follow: MessageFns<Follow> = {
             }
 
             message.round = reader.uint64() as bigint;
+            continue;
+          }
+          case 190: {
+            if (tag !== 1520) {
+              break;
+            }
+
+            message.awaitCreation = reader.bool();
             continue;
           }
         }

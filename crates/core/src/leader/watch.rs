@@ -90,7 +90,10 @@ impl Leading<'_> {
             self.leader.pools.forget(key, group);
         }
         if outcome.is_effective() {
-            self.host.counters.births += u64::from(is_birth);
+            if is_birth {
+                self.host.counters.births += 1;
+                self.stir_follows_at_birth(subject.slot);
+            }
             self.invite_for(action, subject, displaced);
             self.took_effect(action, subject, entry);
         }

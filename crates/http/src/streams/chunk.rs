@@ -32,6 +32,11 @@ impl Chunk {
         self.messages.last().and_then(|message| message.position).unwrap_or(self.after)
     }
 
+    /// Only a holder, and a reader that waits for the channel's creation, get a chunk of a channel that does not exist.
+    pub fn exists(&self) -> bool {
+        self.end.life != 0
+    }
+
     pub fn is_up_to_date(&self) -> bool {
         self.next() >= self.end
     }

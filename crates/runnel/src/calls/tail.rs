@@ -3,8 +3,6 @@
 //! Watching must be safe on a production channel, so this command makes only calls that change nothing. It takes no
 //! hold and commits nothing. Every follow has `goes_on` set, because a follow without it would renew the channel's TTL.
 
-use std::time::Duration;
-
 use anyhow::Result;
 use runnel_client::limits::MAX_WAIT;
 use runnel_client::{Channel, Client, Code, Failure, Follow, FollowStart, Message, Outcome, Position, Start};
@@ -13,9 +11,6 @@ use tokio::signal::unix::{SignalKind, signal};
 use super::connection::{Connection, Named};
 use super::messages::render;
 use crate::output::{self, note};
-
-/// How often to look for a channel that does not exist. A follow can only wait on one that does.
-const CREATION_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Debug, clap::Args)]
 pub struct Tail {
@@ -97,7 +92,13 @@ async fn position_before(client: &Client, channel: &Channel, mut start: Start) -
             note!("The channel does not exist. Waiting for its first message.");
         }
         start = Start::Oldest;
-        tokio::time::sleep(CREATION_POLL_INTERVAL).await;
+        let creation =
+            Follow { wait: MAX_WAIT, max_bytes: 1, goes_on: true, await_creation: true, ..Follow::default() };
+        match client.follow(channel, creation).await {
+            // The channel has come, and has lost its first messages already.
+            Err(failure) if failure.code() == Code::NotHeld => {}
+            outcome => drop(outcome?),
+        }
     }
 }
 

@@ -346,3 +346,62 @@ fn the_benchmark_of_readers_finds_every_message_in_each_case() {
         assert!(report["violations"] == 0 && report["events_per_s"].as_f64() > Some(0.0), "{report}");
     }
 }
+
+async fn await_creation(address: SocketAddr, name: &str, query: &str) -> Events {
+    let route = format!("GET /v1/topics/streams/{name}?live=sse&await_creation&{query}");
+    let mut connection = plain(address).connect().await.unwrap();
+    let mut events = Events::of(connection.ask(&route, &[], "").await.unwrap()).await.unwrap();
+    let control: Value = serde_json::from_str(&until_event(&mut events, "control").await.data).unwrap();
+    assert_eq!(control["streamNextOffset"], Position::START.to_string());
+    events
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn readers_wait_for_a_stream_to_be_created_while_its_leader_is_killed() {
+    let (mut cluster, _) = watched_cluster(3);
+    let client = cluster.client().await;
+    let leader = cluster.leader(client.locate(("streams", "answer")).unwrap().shard).await;
+    let node = cluster.http(cluster.others(leader)[0]).unwrap();
+    let status = |query| request(node, &format!("GET /v1/stream/answer?{query}"), &[], "").unwrap().status;
+    assert_eq!([status("offset=-1&live=sse"), status("await_creation")], [404, 400]);
+
+    let mut readers = vec![];
+    for query in ["offset=-1", "offset=-1", "offset=now"] {
+        readers.push(await_creation(node, "answer", query).await);
+    }
+    let mut lister = await_creation(node, "answer", "offset=now&format=messages").await;
+    let poll = tokio::spawn(async move {
+        let mut connection = plain(node).connect().await.unwrap();
+        loop {
+            let route = "GET /v1/stream/answer?offset=-1&live=long-poll&await_creation";
+            let answer = connection.ask(route, &[], "").await.unwrap();
+            if answer.status() != 204 {
+                return answer.status();
+            }
+        }
+    });
+    cluster.kill(leader).unwrap();
+    assert!(!client.inspect(("streams", "answer")).await.unwrap().exists);
+
+    create(node, "answer");
+    for number in 0..3 {
+        send(&client, "answer", number).await;
+    }
+    for events in &mut readers {
+        take_numbers(events, 0..3).await;
+    }
+    let listed: Value = serde_json::from_str(&until_event(&mut lister, "data").await.data).unwrap();
+    assert_eq!(listed[0]["body"], "0");
+    assert_eq!(in_time("the long-poll", poll).await.unwrap(), 200);
+
+    // Readers of a life that is over are told so, and a newcomer waits for the next one.
+    client.delete(("streams", "answer"), false).await.unwrap();
+    assert_ends_with(&mut readers[0], "NO_SUCH_CHANNEL").await;
+    let mut newcomer = await_creation(node, "answer", "offset=-1").await;
+    // A plain send makes a stream of bytes, which needs another head than the one that was sent.
+    send(&client, "answer", "bytes").await;
+    assert_ends_with(&mut newcomer, "UNAVAILABLE").await;
+    let start = Position::START.to_string();
+    let mut again = open(node, "answer", &[("last-event-id", &start)]).await;
+    assert_eq!(until_event(&mut again, "data").await.data, "Ynl0ZXM=");
+}

@@ -24,6 +24,7 @@ const PROMPTLY: Duration = Duration::from_secs(3);
 struct Sight {
     after: Position,
     has_messages: bool,
+    /// There are no messages, and nothing is left to wait for.
     is_over: bool,
     opens_at: u64,
 }
@@ -38,8 +39,17 @@ fn start_in(channel: &Channel, follow: &Follow) -> Position {
     }
 }
 
+/// Whether a follow waits for its channel to exist, and not for messages.
+fn awaits_creation(call: &Call, follow: &Follow) -> bool {
+    let names_a_life = matches!(follow.start, Some(Start::After(after)) if after.life != 0);
+    follow.await_creation && call.token == 0 && !names_a_life
+}
+
 /// `start` is a reader's, and means nothing to a lease.
 fn look(channel: &Channel, call: &Call, follow: &Follow, start: Position) -> Result<Sight, Code> {
+    if awaits_creation(call, follow) && !channel.exists() && start.life == 0 {
+        return Ok(Sight { after: Position::START, has_messages: false, is_over: false, opens_at: 0 });
+    }
     let (after, opens_at) = if call.token == 0 {
         channel.end().ok_or(Code::NoSuchChannel)?;
         (Some(start).filter(|start| *start >= channel.at(channel.gone())).ok_or(Code::NotHeld)?, 0)
@@ -56,7 +66,8 @@ fn look(channel: &Channel, call: &Call, follow: &Follow, start: Position) -> Res
         return Err(Code::BeyondEnd);
     }
     let has_messages = after.seq < channel.life.last;
-    Ok(Sight { after, has_messages, is_over: !has_messages && channel.life.form.closed, opens_at })
+    let is_over = !has_messages && (channel.life.form.closed || awaits_creation(call, follow));
+    Ok(Sight { after, has_messages, is_over, opens_at })
 }
 
 impl Judge<'_> {
@@ -99,6 +110,17 @@ impl Judge<'_> {
         match follow.start {
             _ if exchange.call.token != 0 => [Position::START].into(),
             Some(Start::After(after)) if after.life != 0 => [after].into(),
+            // A reader that has found no channel starts at the beginning of the next life.
+            _ if awaits_creation(&exchange.call, follow) => {
+                let (mut starts, mut was_absent) = (BTreeSet::new(), false);
+                for channel in self.current_at(exchange.asked_at).map(|place| self.replay.state(name, place))
+                {
+                    was_absent |= !channel.exists();
+                    starts.insert(start_in(&channel, follow));
+                    starts.extend(was_absent.then(|| channel.at(0)));
+                }
+                starts
+            }
             _ => {
                 let states = self.current_at(exchange.asked_at).map(|place| self.replay.state(name, place));
                 let starts: BTreeSet<_> = states.map(|channel| start_in(&channel, follow)).collect();
@@ -127,7 +149,8 @@ impl Judge<'_> {
 
         // A node's clock may run a tenth fast.
         let wait_ends = *asked_at + millis(follow.wait.into()) * 9 / 10;
-        let is_over = followed.form.as_ref().is_some_and(|form| form.closed) && followed.end == Some(after);
+        let is_closed = followed.form.as_ref().is_some_and(|form| form.closed);
+        let is_over = (is_closed || awaits_creation(call, follow)) && followed.end == Some(after);
         assert!(!is_empty || is_over || self.now >= wait_ends, "a follow did not wait\n{exchange:?}");
         let mut places = match (is_empty, follow.goes_on) {
             (true, _) if !is_over => self.current_at(wait_ends),
@@ -191,7 +214,10 @@ impl Judge<'_> {
             ("follows_catching_up", !is_empty && !was_woken),
             ("follows_behind_the_log", is_behind && !is_empty),
             ("follows_timed_out", is_empty && !is_over),
-            ("follows_at_a_closure", is_empty && is_over),
+            (
+                "follows_at_a_closure",
+                is_empty && is_over && followed.form.as_ref().is_some_and(|it| it.closed),
+            ),
             ("leases_served", is_lease && !is_empty),
             ("leases_kept_paused", is_lease && is_empty && followed.after < followed.end),
         ] {
@@ -217,6 +243,7 @@ impl Judge<'_> {
             let mut channel = self.replay.state(name, place);
             channel.age(log_time(due - CLOCK_TOLERANCE), |_| false);
             match look(&channel, call, follow, start) {
+                _ if awaits_creation(call, follow) => channel.exists(),
                 Ok(sight) => sight.is_over || sight.has_messages && sight.opens_at == 0,
                 Err(Code::NoSuchChannel) => {
                     self.replay.step(name, place).is_some_and(|step| step.is_deletion)

@@ -70,7 +70,8 @@ impl Streams {
             Some(FollowStart::After(Position::new(anywhere, anywhere % 4))),
         ]);
         self.readers += 1;
-        self.follow(Reader { subject, lease: None, next: Follow { start, ..Follow::default() } }, world);
+        let next = Follow { start, await_creation: anywhere % 3 == 0, ..Follow::default() };
+        self.follow(Reader { subject, lease: None, next }, world);
     }
 
     pub(super) fn lease(&mut self, subject: Subject, group: Name, world: &mut World) {

@@ -50,12 +50,13 @@ fn send() -> impl Strategy<Value = wire::Send> {
 fn follow() -> impl Strategy<Value = wire::Follow> {
     use wire::follow::Start;
     let start = prop_oneof![4 => position().prop_map(Start::After), 1 => Just(Start::AtEnd(Empty {}))];
-    (option::weighted(0.8, start), small_number(), small_number(), any::<bool>(), number())
-        .prop_map(|(start, wait, max_bytes, goes_on, round)| wire::Follow {
+    (option::weighted(0.8, start), small_number(), small_number(), any::<[bool; 2]>(), number())
+        .prop_map(|(start, wait, max_bytes, [goes_on, await_creation], round)| wire::Follow {
             start,
             wait,
             max_bytes,
             goes_on,
+            await_creation,
             round,
         })
         .boxed()

@@ -189,3 +189,70 @@ fn a_channel_whose_lease_lapses_is_lent_although_nobody_makes_a_call() {
         world.leave_pool(worker);
     });
 }
+
+fn unborn() -> Subject {
+    Subject::new("feeds", "unborn")
+}
+
+fn await_creation(world: &mut World, client: ClientId, start: Option<FollowStart>, wait: u32) -> Ticket {
+    let follow = Follow { start, wait, goes_on: true, await_creation: true, ..Follow::default() };
+    world.call(client, &unborn(), None, |channel| Operation::Follow(channel, follow))
+}
+
+#[test]
+fn a_reader_waits_for_a_channel_without_creating_it_and_gets_its_first_message_through_a_failover() {
+    for loses_leader in [false, true] {
+        play(|world, [reader, writer], _| {
+            let at_end = Some(FollowStart::AtEnd(Default::default()));
+            let brief = await_creation(world, reader, at_end, 500);
+            let nothing = followed(world.outcome(brief));
+            assert_eq!((nothing.after, nothing.end), (Some(Position::START), None));
+
+            // The end is found afresh after a failover, so that reader goes on from its answer instead.
+            let start = if loses_leader { nothing.after.map(FollowStart::After) } else { at_end };
+            let read = await_creation(world, reader, start, 30_000);
+            world.run_for(seconds(1));
+            assert!(!world.has_ended(read) && !world.inspect(writer, &unborn()).unwrap().exists);
+            if loses_leader {
+                world.cut_power(A);
+            }
+            let send = world.send(writer, &unborn(), 100);
+            let Ok(Reply::Sent(first)) = world.outcome(send) else { panic!("a send has failed") };
+            world.run_until("the follow is answered", seconds(5), |world| world.has_ended(read));
+            assert_eq!(followed(world.outcome(read)).messages[0].position, Some(first));
+        });
+    }
+}
+
+#[test]
+fn a_creation_without_messages_wakes_the_reader_that_waits_for_it() {
+    play(|world, [reader, writer], _| {
+        let read = await_creation(world, reader, None, 30_000);
+        world.run_for(seconds(1));
+        let create = world.call(writer, &unborn(), None, |it| Operation::Append(it, Box::default()));
+        let Ok(Reply::Appended(created)) = world.outcome(create) else { panic!("an append has failed") };
+        world.run_until("the follow is answered", seconds(1), |world| world.has_ended(read));
+        assert_eq!(followed(world.outcome(read)).end, created.end);
+    });
+}
+
+#[test]
+fn a_deposed_leader_does_not_say_that_a_channel_has_yet_to_be_created() {
+    play(|world, [reader, writer], _| {
+        depose(world, reader, writer);
+        let send = world.send(writer, &unborn(), 100);
+        world.outcome(send).unwrap();
+        let read = await_creation(world, reader, Some(FollowStart::After(Position::START)), 0);
+        assert_eq!(followed(late(world, reader, read)).messages.len(), 1);
+    });
+}
+
+#[test]
+fn a_reader_that_awaits_creation_is_still_told_when_its_own_life_is_deleted() {
+    play(|world, [reader, operator], first| {
+        let read = follow(world, reader, Follow { await_creation: true, ..after(first, 30_000, true) });
+        world.run_for(Duration::from_millis(100));
+        world.call(operator, &feed(), None, |feed| Operation::Delete { channel: feed, force: true });
+        assert_eq!(world.outcome(read).unwrap_err().code(), Code::NoSuchChannel);
+    });
+}

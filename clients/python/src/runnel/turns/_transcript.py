@@ -141,7 +141,7 @@ class Transcript:
         return events
 
     async def watch(self) -> AsyncGenerator[Event, None]:
-        """Gives a snapshot, and then an event for each change. The conversation must exist."""
+        """Gives a snapshot, and then an event for each change."""
         await self.catch_up_output()
         yield {"type": "snapshot", "turns": [state.copy() for state in self.turns.values()]}
         records: asyncio.Future[Followed] | None = None
@@ -166,6 +166,7 @@ class Transcript:
                             output = None
                             events += await self.catch_up_output()
                         events += self.apply(message)
+                    self.position = records.result().next_after
                     records = None
                 for event in events or [{"type": "heartbeat"}]:
                     yield event
@@ -258,7 +259,9 @@ class Transcript:
 
     def _follow(self, wait: float) -> asyncio.Future[Followed]:
         after = self.position if self.position.life else None
-        return self.client.follow(self.conversation, after, wait=wait, goes_on=wait > 0, topic=self.topic)
+        return self.client.follow(
+            self.conversation, after, wait=wait, goes_on=wait > 0, await_creation=wait > 0, topic=self.topic
+        )
 
     def _follow_output(self, output: str, wait: float) -> asyncio.Future[Followed]:
         topic = output_topic(self.topic)

@@ -126,16 +126,13 @@ class Turns:
     async def watch(self, conversation: str) -> AsyncGenerator[Event, None]:
         """Gives a `snapshot` event, and then `turn`, `text` and `heartbeat` events without end.
 
-        It works before the first message. If the conversation is deleted, an empty snapshot follows.
+        It needs only `read`, and works before the first message. If the conversation is deleted, an empty
+        snapshot follows.
         """
         while True:
             transcript = self._transcript(conversation)
             try:
                 await transcript.catch_up()
-                if not transcript.position.life:
-                    # A follow cannot wait for a channel to be created, so the watcher creates it.
-                    await transcript.append([])
-                    continue
                 async with contextlib.aclosing(transcript.watch()) as events:
                     async for event in events:
                         yield event

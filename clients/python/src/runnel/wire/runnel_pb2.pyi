@@ -602,20 +602,22 @@ class Appended(_message.Message):
     def __init__(self, verdict: _Optional[_Union[Appended.Verdict, str]] = ..., end: _Optional[_Union[Position, _Mapping]] = ..., closed: bool = ..., producer: _Optional[int] = ...) -> None: ...
 
 class Follow(_message.Message):
-    __slots__ = ("after", "at_end", "wait", "max_bytes", "goes_on", "round")
+    __slots__ = ("after", "at_end", "wait", "max_bytes", "goes_on", "round", "await_creation")
     AFTER_FIELD_NUMBER: _ClassVar[int]
     AT_END_FIELD_NUMBER: _ClassVar[int]
     WAIT_FIELD_NUMBER: _ClassVar[int]
     MAX_BYTES_FIELD_NUMBER: _ClassVar[int]
     GOES_ON_FIELD_NUMBER: _ClassVar[int]
     ROUND_FIELD_NUMBER: _ClassVar[int]
+    AWAIT_CREATION_FIELD_NUMBER: _ClassVar[int]
     after: Position
     at_end: Empty
     wait: int
     max_bytes: int
     goes_on: bool
     round: int
-    def __init__(self, after: _Optional[_Union[Position, _Mapping]] = ..., at_end: _Optional[_Union[Empty, _Mapping]] = ..., wait: _Optional[int] = ..., max_bytes: _Optional[int] = ..., goes_on: bool = ..., round: _Optional[int] = ...) -> None: ...
+    await_creation: bool
+    def __init__(self, after: _Optional[_Union[Position, _Mapping]] = ..., at_end: _Optional[_Union[Empty, _Mapping]] = ..., wait: _Optional[int] = ..., max_bytes: _Optional[int] = ..., goes_on: bool = ..., round: _Optional[int] = ..., await_creation: bool = ...) -> None: ...
 
 class Followed(_message.Message):
     __slots__ = ("messages", "after", "end", "form", "held")

@@ -101,7 +101,7 @@ impl Leading<'_> {
     ) {
         if self.state.table.is_followed(slot) {
             self.leader.follows.recent.keep(record.position(seq), message, self.host.config.follow_bytes);
-            self.leader.follows.parking.stir(slot, Concern::All);
+            self.leader.follows.parking.stir(slot, Concern::Readers);
         }
     }
 }

@@ -134,7 +134,7 @@ impl Leading<'_> {
         if follow.lease.is_none() {
             follow.asked.start = Some(Start::After(view.after));
         }
-        let waits = matches!(view.next, Next::Nothing | Next::Paused(_));
+        let waits = matches!(view.next, Next::Nothing | Next::NoChannel | Next::Paused(_));
         if let Some(cursor) = view.cursor
             && self.renew_lease(id, &cursor, if waits { deadline } else { now })
         {
@@ -143,7 +143,7 @@ impl Leading<'_> {
         let messages = match view.next {
             _ if waits && now < deadline => {
                 let opens_at = if let Next::Paused(time) = view.next { Some(time) } else { None };
-                return self.park(id, Spot { slot, is_lease: view.cursor.is_some(), deadline, opens_at });
+                return self.park(id, Spot { slot, concern: view.concern(), deadline, opens_at });
             }
             _ if waits && current_at < Some(deadline) => return self.go_behind_log(id),
             Next::Messages if view.cursor.is_some() && !self.has_lease() => {
@@ -167,7 +167,7 @@ impl Leading<'_> {
     }
 
     fn park(&mut self, id: FollowId, spot: Spot) {
-        if spot.is_lease
+        if spot.concern == Concern::Leases
             && self.leader.follows.parking.on(spot.slot, Concern::Leases).count() >= MAX_PARKED_FOR_LEASES
         {
             let why =
@@ -244,7 +244,14 @@ impl Leading<'_> {
     pub(super) fn stir_follows(&mut self, slot: SlotId, record: &Record) {
         if self.state.table.is_followed(slot) {
             let is_over = record.is_closed() || !record.exists();
-            self.leader.follows.parking.stir(slot, if is_over { Concern::All } else { Concern::Leases });
+            self.leader.follows.parking.stir(slot, if is_over { Concern::Readers } else { Concern::Leases });
+        }
+    }
+
+    /// Call when a channel's life has begun, with messages or without.
+    pub(super) fn stir_follows_at_birth(&mut self, slot: SlotId) {
+        if self.state.table.is_followed(slot) {
+            self.leader.follows.parking.stir(slot, Concern::All);
         }
     }
 

@@ -16,7 +16,8 @@ const LINGER: Duration = Duration::from_secs(1);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Spot {
     pub slot: SlotId,
-    pub is_lease: bool,
+    /// The narrowest change that wakes it.
+    pub concern: Concern,
     pub deadline: Instant,
     /// The end of a pause, if nothing else keeps messages from it.
     pub opens_at: Option<LogTime>,
@@ -27,6 +28,9 @@ pub struct Spot {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Concern {
     Leases,
+    /// Leases, and the readers of the present life.
+    Readers,
+    /// Also those who wait for the channel to be created.
     All,
 }
 
@@ -43,7 +47,7 @@ pub struct Parking {
     channels: Map<SlotId, Followed>,
     lingering: VecDeque<(Instant, SlotId)>,
     stirred: Vec<SlotId>,
-    by_channel: BTreeSet<(SlotId, bool, FollowId)>,
+    by_channel: BTreeSet<(SlotId, Concern, FollowId)>,
     by_deadline: BTreeSet<(Instant, FollowId)>,
     by_opening: BTreeSet<(LogTime, FollowId)>,
 }
@@ -60,13 +64,13 @@ impl Parking {
 
     pub fn park(&mut self, id: FollowId, spot: Spot, table: &mut Table) {
         self.channel(spot.slot, table);
-        self.by_channel.insert((spot.slot, spot.is_lease, id));
+        self.by_channel.insert((spot.slot, spot.concern, id));
         self.by_deadline.insert((spot.deadline, id));
         self.by_opening.extend(spot.opens_at.map(|time| (time, id)));
     }
 
     pub fn leave(&mut self, id: FollowId, spot: Spot, table: &mut Table, now: Instant) {
-        self.by_channel.remove(&(spot.slot, spot.is_lease, id));
+        self.by_channel.remove(&(spot.slot, spot.concern, id));
         self.by_deadline.remove(&(spot.deadline, id));
         spot.opens_at.into_iter().for_each(|time| _ = self.by_opening.remove(&(time, id)));
         self.linger(spot.slot, table, now);
@@ -82,8 +86,9 @@ impl Parking {
     }
 
     pub fn on(&self, slot: SlotId, concern: Concern) -> impl Iterator<Item = FollowId> + '_ {
-        let from = self.by_channel.range((slot, concern == Concern::Leases, FollowId::default())..);
-        from.take_while(move |(other, ..)| *other == slot).map(|&(.., id)| id)
+        let from = self.by_channel.range((slot, Concern::Leases, FollowId::default())..);
+        from.take_while(move |&&(other, woken_by, _)| other == slot && woken_by <= concern)
+            .map(|&(.., id)| id)
     }
 
     /// Notes that a followed channel has changed.

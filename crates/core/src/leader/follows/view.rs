@@ -3,6 +3,7 @@
 use runnel_proto::wire::{self, Followed, follow::Start};
 use runnel_proto::{Code, Error, Position, Token};
 
+use super::parking::Concern;
 use crate::channel::{Cursor, Record};
 use crate::ids::{GroupId, LogTime};
 use crate::leader::pages::not_held;
@@ -23,14 +24,29 @@ pub enum Next {
     /// There are some, but the group is paused until then.
     Paused(LogTime),
     Nothing,
+    /// The channel does not exist, and the reader waits for it.
+    NoChannel,
+    /// The channel exists and has no messages for the reader, which waited only for that.
+    Created,
     /// The channel is closed, and there are no more.
     End,
 }
 
 impl View {
     pub fn of_reader(record: &Record, asked: &wire::Follow) -> Result<View, Error> {
+        let names_a_life = matches!(asked.start, Some(Start::After(after)) if after.life != 0);
+        let awaits_creation = asked.await_creation && !names_a_life;
         if !record.exists() {
-            return Err(Code::NoSuchChannel.into());
+            if !awaits_creation {
+                return Err(Code::NoSuchChannel.into());
+            }
+            // Every message of the coming life is new, also to a reader that asked for the end.
+            return Ok(View {
+                after: Position::START,
+                next: Next::NoChannel,
+                cursor: None,
+                continues: false,
+            });
         }
         let (oldest, end) = (record.position(record.first()), record.position(record.last));
         let after = match asked.start {
@@ -46,7 +62,11 @@ impl View {
             return Err(not_held(oldest, end));
         }
         let continues = asked.start == Some(Start::After(after));
-        Ok(View { after, next: next(record, after, 0), cursor: None, continues })
+        let next = match next(record, after, 0) {
+            Next::Nothing if awaits_creation => Next::Created,
+            next => next,
+        };
+        Ok(View { after, next, cursor: None, continues })
     }
 
     pub fn of_lease(
@@ -68,6 +88,15 @@ impl View {
         }
         let next = next(record, after, cursor.open_at());
         Ok(View { after, next, cursor: Some(cursor), continues: taken == Some(after) })
+    }
+
+    /// The narrowest change that can move a follow which has to wait.
+    pub fn concern(&self) -> Concern {
+        match self.next {
+            _ if self.cursor.is_some() => Concern::Leases,
+            Next::NoChannel => Concern::All,
+            _ => Concern::Readers,
+        }
     }
 
     pub fn answer(&self, record: &Record, messages: Vec<wire::Message>) -> Followed {

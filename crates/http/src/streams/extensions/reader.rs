@@ -32,7 +32,9 @@ pub async fn read(streams: &Streams, asked: &Asked) -> Result<Response, Problem>
         Some(offset) if is_holder => Place::Held(offset.parse()?),
         offset => Place::Plain(Offset::parse(offset)?.start()),
     };
-    let mut reader = Reader { client: client.clone(), channel: channel.clone(), place, lists_messages };
+    let await_creation = live.as_ref().is_some_and(|live| live.awaits_creation);
+    let mut reader =
+        Reader { client: client.clone(), channel: channel.clone(), place, lists_messages, await_creation };
     let max_bytes = if live.is_some() { STEP_BYTES } else { 0 };
     let first = reader.follow(Follow { max_bytes, ..Follow::default() });
     let first = streams.reads.in_turn(asked, client, &channel, first).await;
@@ -72,12 +74,15 @@ struct Reader {
     channel: Channel,
     place: Place,
     lists_messages: bool,
+    await_creation: bool,
 }
 
 impl Reader {
     async fn follow(&mut self, follow: Follow) -> Result<Step, Problem> {
         let followed = match self.place {
-            Place::Plain(start) => self.client.follow(&self.channel, Follow { start, ..follow }),
+            Place::Plain(start) => self
+                .client
+                .follow(&self.channel, Follow { start, await_creation: self.await_creation, ..follow }),
             Place::Held(HeldOffset { position, token, round }) => {
                 let follow = Follow { start: Some(FollowStart::After(position)), round, ..follow };
                 self.client.leased(&self.channel, token).follow(follow)

@@ -37,8 +37,13 @@ const HEADERS: [(&str, &str); 3] = [
     ("x-accel-buffering", "no"),
 ];
 
-pub fn respond(exchange: Arc<Exchange>, cursor: Cursor, first: Step, source: impl Source) -> Response {
-    let is_text = is_text(&first.chunk.form);
+pub fn respond(
+    exchange: Arc<Exchange>,
+    cursor: Cursor,
+    is_text: bool,
+    first: Step,
+    source: impl Source,
+) -> Response {
     let writer = Writer { source, cursor, is_text, next: Some(Arc::new(first)), is_done: false };
     let writes = stream::unfold(writer, async |mut writer| Some((writer.next().await?, writer)));
     let heartbeat = Box::pin(tokio::time::sleep(HEARTBEAT));
@@ -60,7 +65,7 @@ fn ended(problem: &Problem) -> Bytes {
     format!("event: problem\ndata:{reason}\n\n").into()
 }
 
-fn is_text(form: &Form) -> bool {
+pub fn is_text(form: &Form) -> bool {
     json::is_json(&form.content_type)
         || form.content_type.get(..5).is_some_and(|kind| kind.eq_ignore_ascii_case("text/"))
 }
@@ -132,8 +137,8 @@ impl<S: Source> Writer<S> {
     fn gather(&mut self) -> Writing {
         let mut text = Vec::new();
         while let Some(step) = self.next.take() {
-            // A holder's read goes on into the channel's next life, which may be of another type. The reader must
-            // come back for a head that says so.
+            // A holder's read goes on into the channel's next life, which may be of another type, and so may a
+            // channel that was waited for. The reader must come back for a head that says so.
             if !step.chunk.messages.is_empty() && is_text(&step.chunk.form) != self.is_text {
                 self.is_done = true;
                 text.extend(ended(&Problem::unavailable("the content type has changed; go on from here")));

@@ -24,7 +24,7 @@ const STEP_COST: usize = 512;
 /// In milliseconds. A channel that has expired is noticed when a wait ends.
 const WAIT: u32 = 20_000;
 
-/// A channel, and one life of it.
+/// A channel, and one life of it. The feed of life 0 only waits for the channel to be created.
 type Key = (Channel, u64);
 
 #[derive(Default)]
@@ -169,7 +169,9 @@ impl Drop for Subscription {
 impl Feed {
     async fn ask(self: Arc<Self>, head: Position) {
         let start = Some(FollowStart::After(head));
-        let follow = Follow { start, max_bytes: STEP_BYTES, goes_on: true, ..Follow::default() };
+        let await_creation = head == Position::START;
+        let follow =
+            Follow { start, max_bytes: STEP_BYTES, goes_on: true, await_creation, ..Follow::default() };
         let mut wait = WAIT;
         let answer = loop {
             match self.client.follow(&self.key.0, Follow { wait, ..follow }).await.map_err(Problem::from) {
@@ -178,12 +180,15 @@ impl Feed {
                 answer => break answer.map(|followed| Step::new(own(followed.into()))),
             }
         };
-        if answer.is_err() {
+        let is_created = await_creation && answer.as_ref().is_ok_and(|step| step.chunk.exists());
+        if answer.is_err() || is_created {
             self.withdraw();
         }
         let mut state = self.state.lock();
         state.is_asking = false;
         match answer {
+            // Its readers are now behind its head, so they read for themselves and join the new life's feed.
+            Ok(step) if is_created => state.head = step.chunk.next(),
             Ok(step) if step.is_news => state.push(step, &self.feeds),
             Ok(_) => {}
             Err(problem) => state.end = Some(problem.into()),

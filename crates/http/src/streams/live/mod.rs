@@ -28,12 +28,16 @@ const LAST_EVENT_ID: HeaderName = HeaderName::from_static("last-event-id");
 pub struct Live {
     is_sse: bool,
     cursor: Cursor,
+    /// A channel that does not exist is waited for, instead of being answered with 404.
+    pub awaits_creation: bool,
 }
 
 impl Live {
     /// `None` if the request is not for a live read.
     pub fn begin(asked: &Asked) -> Result<Option<Live>, Problem> {
+        let awaits_creation = asked.flag("await_creation")?;
         let is_sse = match asked.parameter("live")? {
+            None if awaits_creation => return Err(Problem::bad_request("`await_creation` needs `live`")),
             None => return Ok(None),
             Some("sse") => true,
             Some("long-poll") => false,
@@ -41,13 +45,18 @@ impl Live {
         };
         let (cursor, caller) = (Cursor::after(asked.parameter("cursor")?), asked.caller.clone());
         asked.exchange.keep(move || caller.confirm())?;
-        Ok(Some(Live { is_sse, cursor }))
+        Ok(Some(Live { is_sse, cursor, awaits_creation }))
     }
 
     /// `first` is from a read that did not wait, so that a refusal has had its status.
     pub async fn respond(self, asked: &Asked, first: Step, source: impl Source) -> Result<Response, Problem> {
         match self.is_sse {
-            true => Ok(events::respond(asked.exchange.clone(), self.cursor, first, source)),
+            true => {
+                // The head must go out before the channel has a content type, and most streams are text.
+                let is_text =
+                    self.awaits_creation && !first.chunk.exists() || events::is_text(&first.chunk.form);
+                Ok(events::respond(asked.exchange.clone(), self.cursor, is_text, first, source))
+            }
             false => poll::respond(asked, self.cursor, first, source).await,
         }
     }
@@ -84,7 +93,7 @@ pub async fn read(streams: &Streams, asked: &Asked, live: Live) -> Result<Respon
     let offset = offset(asked)?.ok_or_else(|| Problem::bad_request("a live read needs an `offset`"))?;
     let (feeds, offset) = (Arc::clone(&streams.feeds), Offset::parse(Some(offset))?);
     let client = streams.client()?;
-    let open = Reader::open(feeds, client.clone(), channel.clone(), offset);
+    let open = Reader::open(feeds, client.clone(), channel.clone(), offset, live.awaits_creation);
     let (first, reader) = streams.reads.in_turn(asked, client, &channel, open).await?;
     live.respond(asked, first, reader).await
 }

@@ -28,8 +28,10 @@ impl Reader {
         client: Client,
         channel: Channel,
         offset: Offset,
+        await_creation: bool,
     ) -> Result<(Step, Reader), Problem> {
-        let follow = Follow { start: offset.start(), max_bytes: STEP_BYTES, ..Follow::default() };
+        let follow =
+            Follow { start: offset.start(), max_bytes: STEP_BYTES, await_creation, ..Follow::default() };
         let first = Step::new(client.follow(&channel, follow).await?.into());
         let (at, is_behind) = (first.chunk.next(), !first.chunk.is_up_to_date());
         Ok((first, Reader { feeds, client, channel, at, is_behind, subscription: None }))
@@ -50,7 +52,9 @@ impl Source for Reader {
             self.subscription = None;
         }
         let start = Some(FollowStart::After(self.at));
-        let follow = Follow { start, max_bytes: STEP_BYTES, goes_on: true, ..Follow::default() };
+        let await_creation = self.at == Position::START;
+        let follow =
+            Follow { start, max_bytes: STEP_BYTES, goes_on: true, await_creation, ..Follow::default() };
         let step = Step::new(self.client.follow(&self.channel, follow).await?.into());
         (self.at, self.is_behind) = (step.chunk.next(), !step.chunk.is_up_to_date());
         Ok(Arc::new(step))
