@@ -19,10 +19,11 @@ from typing import Any, cast
 import aiohttp
 import pytest
 import uvicorn
-from cluster import PATIENCE, Cluster, until
+from cluster import PATIENCE, PROGRAM, Cluster, until
 from fastapi import Depends, FastAPI, HTTPException, Request
 
 import runnel
+from runnel.testing import LocalCluster
 from runnel.turns import Busy, Event, Postpone, Turn, Turns, _worker
 from runnel.turns._transcript import Transcript
 from runnel.turns.fastapi import router
@@ -128,6 +129,27 @@ async def test_queued_turns_run_one_at_a_time_with_their_history(
     texts = ["a after [] for ada", "b after ['a'] for ada", "c after ['a', 'b'] for ada"]
     assert [turn["text"] for turn in device.turns.values()] == texts
     assert await turns.read("c") == list(device.turns.values())
+
+
+async def test_a_message_that_is_posted_to_a_node_brings_its_trace_context(clean_loop: None) -> None:
+    parent = "00-4bf92f3577b34da6a3ce929d0e0e4736-00f067aa0ba902b7-01"
+
+    async def answer(turn: Turn) -> AsyncIterator[str]:
+        yield turn.headers["traceparent"]
+
+    with LocalCluster(1, program=PROGRAM) as node:
+        async with (
+            runnel.Client(node.servers, timeout=PATIENCE) as client,
+            aiohttp.ClientSession() as http,
+            background() as spawn,
+        ):
+            turns, device = await Turns.open(client), Device()
+            spawn(turns.serve(answer))
+            spawn(device.watch(turns.watch("c")))
+            url, record = f"{node.urls[0]}/v1/topics/turns/c", {"type": "message", "id": "a", "content": "?"}
+            async with http.post(url, json=record, headers={"traceparent": parent}) as response:
+                assert response.status == 204
+            await device.sees("a", status="completed", text=parent)
 
 
 async def test_a_finished_answer_loads_in_one_piece_and_leaves_nothing_unread(

@@ -38,8 +38,12 @@ impl Default for Bodies {
 impl Received<'_> {
     /// An array of digits takes fifty times its size once it is split.
     pub fn make_room_for(&mut self, messages: usize) -> Result<(), Error> {
+        self.make_room_for_bytes(messages * MESSAGE_BYTES)
+    }
+
+    pub fn make_room_for_bytes(&mut self, bytes: usize) -> Result<(), Error> {
         let taken: usize = self.taken.iter().map(SemaphorePermit::num_permits).sum();
-        self.grow_to(taken + messages * MESSAGE_BYTES)
+        self.grow_to(taken + bytes)
     }
 
     fn grow_to(&mut self, bytes: usize) -> Result<(), Error> {

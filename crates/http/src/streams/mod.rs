@@ -19,6 +19,7 @@ mod preconditions;
 mod queues;
 mod read;
 mod tally;
+mod trace;
 mod turns;
 mod write;
 

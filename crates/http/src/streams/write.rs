@@ -10,7 +10,7 @@ use runnel_client::{
 
 use super::asked::{Asked, Family};
 use super::preconditions::{self, Required};
-use super::{Streams, extensions, headers, json, turns};
+use super::{Streams, extensions, headers, json, trace, turns};
 use crate::Problem;
 
 pub async fn create(streams: &Streams, asked: &Asked, body: Body) -> Result<Response, Problem> {
@@ -30,7 +30,9 @@ pub async fn create(streams: &Streams, asked: &Asked, body: Body) -> Result<Resp
         ..Append::default()
     };
     asked.caller.confirm()?;
-    let appended = streams.client()?.try_append(channel, append).await?;
+    let client = streams.client()?;
+    let make = |append| client.try_append(&channel, append);
+    let appended = trace::append(&asked.headers, &mut body, append, make).await?;
     let end = end(&appended);
     match appended.verdict() {
         Verdict::Created => {
@@ -81,7 +83,9 @@ pub async fn append(streams: &Streams, asked: &Asked, body: Body) -> Result<Resp
         expected_last: required.last(),
     };
     asked.caller.confirm()?;
-    match turns::append(streams.client()?, channel, append).await {
+    let client = streams.client()?;
+    let make = |append| turns::append(client, channel.clone(), append);
+    match trace::append(&asked.headers, &mut body, append, make).await {
         Ok(appended) => Ok(report(&appended, producer, !body.bytes.is_empty())),
         // Under `/v1/topics/`, only `If-Match: *` keeps a POST from creating the channel.
         Err(failure) if failure.code() == Code::NoSuchChannel && asked.family == Family::Topics => {

@@ -3,7 +3,7 @@
 use std::thread;
 use std::time::Duration;
 
-use runnel_client::{Code, NodeId};
+use runnel_client::{Code, Header, NodeId, TopicChange};
 
 use crate::harness::web::{Scrape, code, expect, request, watched_cluster};
 use crate::harness::*;
@@ -243,4 +243,38 @@ async fn bad_requests_are_refused_with_a_code_and_change_nothing() {
     assert_eq!((read.body.as_str(), read.header("stream-closed")), ("[1]", None));
     let client = cluster.builder().connect().await.unwrap();
     assert_eq!(client.list("streams", "").next_page().await.unwrap().unwrap().len(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_trace_context_reaches_the_holder_and_never_fails_an_append() {
+    const PARENT: (&str, &str) = ("traceparent", "00-4bf92f3577b34da6a3ce929d0e0e4736-00f067aa0ba902b7-01");
+    let (cluster, http) = watched_cluster(1);
+    let client = cluster.client().await;
+    client.create_topic(TopicChange { max_message_bytes: Some(1_000), ..topic("small") }).await.unwrap();
+    let mut hold = client.attach(("small", "chat")).await.unwrap();
+    let mut next_headers = async || {
+        let text = |it: &Header| format!("{}: {}", it.name, String::from_utf8_lossy(&it.value));
+        next(&mut hold).await.headers.iter().map(text).collect::<Vec<_>>()
+    };
+    let post = |query: &str, headers: &[(&str, &str)], body: &str| {
+        expect(204, http[0], &format!("POST /v1/topics/small/chat{query}"), headers, body)
+    };
+    let parent = format!("traceparent: {}", PARENT.1);
+
+    expect(201, http[0], "PUT /v1/topics/small/chat", &[JSON, PARENT], "0");
+    assert_eq!(next_headers().await, [parent.as_str()]);
+    post("", &[JSON, PARENT, ("tracestate", "a=1"), ("tracestate", "b=2"), ("cookie", "secret")], "[1, 2]");
+    for _ in 0..2 {
+        assert_eq!(next_headers().await, [parent.as_str(), "tracestate: a=1,b=2"]);
+    }
+    let listed = r#"[{"body": "3", "headers": [{"name": "traceparent", "value": "own"}]}, {"body": "4"}]"#;
+    post("?format=messages", &[JSON, PARENT], listed);
+    assert_eq!([next_headers().await, next_headers().await], [["traceparent: own"], [parent.as_str()]]);
+
+    post("", &[JSON, ("traceparent", "nonsense"), ("tracestate", "a=1")], "5");
+    post("", &[JSON, PARENT], &"6".repeat(1_000));
+    assert!(next_headers().await.is_empty() && next_headers().await.is_empty());
+    assert_eq!(client.inspect(("small", "chat")).await.unwrap().last.unwrap().seq, 7);
+    expect(413, http[0], "POST /v1/topics/small/chat", &[JSON, PARENT], &"7".repeat(1_001));
+    expect(201, http[0], "PUT /v1/stream/largest", &[TEXT, PARENT], &"x".repeat(1 << 20));
 }
