@@ -12,7 +12,7 @@ const LONGEST_INTERVAL: Duration = Duration::from_millis(4);
 const ADJUSTMENT_PERIOD: Duration = Duration::from_millis(100);
 const ADJUSTMENT_STEP: Duration = Duration::from_micros(250);
 /// The interval grows while the engine waits for a core for more than this share of the time.
-const TOLERATED_WAIT_SHARE: f64 = 0.1;
+const TOLERATED_WAIT_SHARE: f64 = 0.25;
 
 pub struct Pace {
     iteration_began: Instant,
