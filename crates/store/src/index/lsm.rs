@@ -20,6 +20,7 @@ use parking_lot::Mutex;
 
 use super::lsm_files::{self, Scrubber};
 use super::lsm_room::{self, Gauge};
+use super::lsm_writeback::Writeback;
 use super::{Entries, Filter, Index, Reach, Snapshot, Value, Verdict, Write};
 use crate::error::Error;
 use crate::reserve::is_out_of_room;
@@ -140,7 +141,8 @@ impl Lsm {
     /// Runs one of the tree's merges, and takes back what it wrote if the room ran out.
     fn merge(&self, filter: Filter, run: impl FnOnce() -> lsm_tree::Result<()>) -> Result<Merge, Error> {
         let first = self.tree.next_table_id();
-        self.next_filter.replace(Some(RunningFilter(filter, Gauge::new(&self.path)?)));
+        let (gauge, writeback) = (Gauge::new(&self.path)?, Writeback::new(&self.path, &self.tree));
+        self.next_filter.replace(Some(RunningFilter { filter, gauge, writeback }));
         let result = guarded(run);
         self.next_filter.replace(None);
         let error = match result {
@@ -175,10 +177,12 @@ impl Index for Lsm {
                 return Err(io::Error::other(why).into());
             }
             let next = self.tree.next_table_id();
+            let mut writeback = Writeback::new(&self.path, &self.tree);
             let mut ingestion = self.tree.ingestion()?;
             // A merge draws its tables' ids from the same counter.
             table = (self.tree.next_table_id() == next + 1).then_some(next);
             for (key, value) in writes {
+                writeback.pass(key.len() + value.map_or(0, <[u8]>::len));
                 match value {
                     Some(value) => ingestion.write(key, value)?,
                     None => ingestion.write_tombstone(key)?,
@@ -255,13 +259,18 @@ impl Factory for NextFilter {
     }
 }
 
-struct RunningFilter(Filter, Gauge);
+struct RunningFilter {
+    filter: Filter,
+    gauge: Gauge,
+    writeback: Writeback,
+}
 
 impl CompactionFilter for RunningFilter {
     fn filter_item(&mut self, item: ItemAccessor<'_>, _: &Context) -> lsm_tree::Result<filter::Verdict> {
         let (key, value) = (item.key(), item.value()?);
-        self.1.pass(key.len() + value.len())?;
-        Ok(match (self.0)(key, &value) {
+        self.gauge.pass(key.len() + value.len())?;
+        self.writeback.pass(key.len() + value.len());
+        Ok(match (self.filter)(key, &value) {
             Verdict::Keep => filter::Verdict::Keep,
             Verdict::Remove => filter::Verdict::Remove,
             Verdict::Forget => filter::Verdict::Destroy,
