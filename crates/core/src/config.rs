@@ -26,7 +26,7 @@ pub const BEAT: Duration = millis(100);
 /// How often the other nodes and the control group do.
 pub const SLOW_BEAT: Duration = millis(1_000);
 /// The leader lease while round trips are short. After a crash, attaches wait for what is left of it.
-pub const SHORTEST_LEASE: Duration = millis(150);
+pub const SHORTEST_LEASE: Duration = millis(100);
 /// No leader asks for a longer lease. Safety rests on all nodes having the same value, since a replica that has
 /// restarted assumes that it had granted this much.
 pub const LONGEST_LEASE: Duration = millis(1_000);
