@@ -240,6 +240,10 @@ pub struct Health {
     /// How many bytes of other shards may still move to it.
     #[prost(uint64, tag = "70")]
     pub room_for_moves: u64,
+    /// It is still catching up, or still bringing back the holds of a shard that it has begun to lead.
+    /// One more shard to lead would make its users wait.
+    #[prost(bool, tag = "6")]
+    pub is_settling: bool,
 }
 
 /// One replica, in a beat.

@@ -327,6 +327,8 @@ impl Broker {
         let unsynced_since = tally.unsynced_since().filter(|_| now >= self.host.dazed_until);
         let is_slow = self.slowness.is_slow(now - unsynced_since.unwrap_or(now), now);
         self.host.health.reluctant = self.stopping.is_some() || is_slow;
+        self.host.health.is_settling = self.host.background_lane.due_at().is_some()
+            || self.replicas.iter().any(|replica| replica.is_lagging(now));
         let sends = self.host.counters.sends;
         self.host.is_busy = sends - std::mem::replace(&mut self.sends_at_tick, sends) >= BUSY_SENDS;
 

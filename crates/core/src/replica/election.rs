@@ -181,6 +181,7 @@ impl Replica {
         let (replica, term) = (ReplicaId(report.replica), self.consensus.term());
         match report.lead {
             Some(lead) if report.term >= term && replica.node() == from => {
+                self.apply_lag.observe(&report, self.state.summary.index, host.now);
                 self.led(replica, report.term, lead, host)
             }
             // A member in a later term ignores this leader, and only an election brings it back.

@@ -27,6 +27,9 @@ const HANDOVER_PAUSE: Duration = Duration::from_secs(2);
 const PROBATION: Duration = Duration::from_secs(3);
 /// Or for this long, if the shard's clients have not connected to it. Its peers may reach it while they can't.
 const LONELY_PROBATION: Duration = Duration::from_secs(300);
+/// Or for this long, if the node says that it is still settling. The limit keeps a node that is never at rest, or a
+/// client that keeps it so, from leaving the leaders uneven for ever.
+const UNSETTLED_PROBATION: Duration = Duration::from_secs(60);
 /// Each handover has all of the shard's clients open it again. So handovers are this far apart, unless
 /// the node is stopping or a disk is in trouble.
 const HANDOVER_GAP: Duration = Duration::from_millis(200);
@@ -456,6 +459,9 @@ impl Replica {
                 .is_some_and(|peer| peer.health.clients < clients.saturating_sub(1 + clients / 100))
             {
                 return LONELY_PROBATION;
+            }
+            if host.peers.all.get(&node).is_some_and(|peer| peer.health.is_settling) {
+                return UNSETTLED_PROBATION;
             }
             let earlier = host.cluster.shards.iter().take_while(|shard| shard.id != self.shard.0);
             PROBATION

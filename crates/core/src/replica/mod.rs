@@ -6,6 +6,7 @@
 mod election;
 mod exchange;
 mod followers;
+mod lag;
 mod lease;
 mod log_only;
 mod members;
@@ -37,6 +38,7 @@ use crate::storage::{Job, Log};
 use crate::summary::Summary;
 use election::{PreVoteRequest, Vigil};
 use followers::Followers;
+use lag::ApplyLag;
 use lease::Leases;
 use repair::Repair;
 use room::Demand;
@@ -71,6 +73,7 @@ pub struct Replica {
     /// The last request for a pre-vote, if it came while this replica still trusted its leader.
     pre_vote_request: Option<PreVoteRequest>,
     leases: Leases,
+    apply_lag: ApplyLag,
     followers: Followers,
     transfer: Transfer,
     pub demand: Demand,
@@ -130,6 +133,7 @@ impl Replica {
             vigil: Vigil::default(),
             pre_vote_request: None,
             leases: Leases::new(host.now),
+            apply_lag: ApplyLag::default(),
             followers: Followers::default(),
             transfer: Transfer::default(),
             demand: Demand::default(),
@@ -447,6 +451,11 @@ impl Replica {
 
     pub fn has_unapplied(&self) -> bool {
         self.state.summary.index < self.consensus.last_index()
+    }
+
+    /// Whether this replica is a voting follower that applies its leader's entries late.
+    pub fn is_lagging(&self, now: Instant) -> bool {
+        self.is_rebuilt && !self.consensus.leads() && self.apply_lag.is_behind(self.state.summary.index, now)
     }
 
     pub fn is_syncing(&self) -> bool {

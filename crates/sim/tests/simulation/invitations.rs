@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use runnel_client::protocol::{Operation, Suspension};
-use runnel_client::{Code, NodeId};
+use runnel_client::{Code, NodeId, ShardId};
 use runnel_core::config::Config;
 use runnel_sim::{ClientId, HoldId, Setup, Subject, Terms, World};
 
@@ -235,4 +235,24 @@ fn but_takes_it_from_a_holder_that_ignores_its_invitation() {
         world.run_until("the member has a loan", seconds(5), |world| !world.worker(worker).loans.is_empty());
         world.leave_pool(worker);
     });
+}
+
+#[test]
+fn a_restarted_node_is_not_handed_a_shard_while_it_brings_back_the_holds_of_another() {
+    let config = Config { invitation_batch: 1, invitation_interval: seconds(1), ..Config::default() };
+    let mut world = World::ready(Setup { config, shards: 6, ..Setup::plain(3, 1) });
+    let led_by_a = |world: &World| (1..=6).filter(|&shard| world.leader(ShardId(shard)) == Some(A)).count();
+    assert_eq!(led_by_a(&world), 2);
+    let client = world.add_client();
+    for number in 0..60 {
+        let (attach, _) = world.attach(client, &Subject::new("default", &format!("idle-{number}")), GROUP);
+        world.outcome(attach).unwrap();
+    }
+    world.kill(A);
+    world.run_for(seconds(1));
+    world.start(A);
+    world.run_until("A leads a shard again", seconds(20), |world| led_by_a(world) == 1);
+    world.run_for(seconds(3));
+    assert_eq!(led_by_a(&world), 1);
+    world.run_until("A leads both", seconds(20), |world| led_by_a(world) == 2);
 }
