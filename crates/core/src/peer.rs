@@ -79,6 +79,12 @@ pub struct Beat {
     /// The sender needs a lease, and asks for a beat in return at once.
     #[prost(bool, tag = "91")]
     pub is_probe: bool,
+    /// The shortest election timeout that the sender allows since a mistaken election, or 0.
+    #[prost(uint32, tag = "200")]
+    pub timeout_floor_millis: u32,
+    /// How much longer that floor lasts.
+    #[prost(uint32, tag = "201")]
+    pub timeout_floor_remaining_seconds: u32,
     /// The sender's time of day.
     #[prost(uint64, tag = "3")]
     pub wall: u64,

@@ -136,6 +136,15 @@ impl Broker {
         let is_fit = beat.health.serving && !beat.health.reluctant;
         let unbroken = peer.fit_since.filter(|_| is_same_process && peer.heard_within(now, 5 * BEAT));
         peer.fit_since = is_fit.then(|| unbroken.unwrap_or(now));
+        let floor = &mut self.host.timeout_floor;
+        if take(&mut peer.is_suspected) && is_same_process {
+            floor.learn_from_mistake(now - peer.heard_at.unwrap_or(now), now);
+        }
+        floor.adopt(
+            Duration::from_millis(beat.timeout_floor_millis.into()),
+            Duration::from_secs(beat.timeout_floor_remaining_seconds.into()),
+            now,
+        );
         peer.time_beat(&beat, moment, now);
         (peer.heard_at, peer.sent) = (Some(now), beat.sent);
         self.witnessing.informed(from, beat.durable_version);
@@ -323,6 +332,8 @@ impl Broker {
             echo: peer.sent,
             echo_age_micros: (host.now - peer.sent_arrived_at).as_micros() as u64,
             is_probe: peer.must_probe,
+            timeout_floor_millis: host.timeout_floor.timeout(host.now).as_millis() as u32,
+            timeout_floor_remaining_seconds: host.timeout_floor.remaining_seconds(host.now),
             wall: host.clock.wall(),
             trust: host.clock.trust().into(),
             earliest: host.clock.earliest(host.now),

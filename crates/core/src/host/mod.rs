@@ -61,6 +61,7 @@ pub struct Host {
     pub dazed_until: Instant,
     /// How late this node has been with its own timers. Whatever held it up may have held up its peers too.
     pub lateness: Lateness,
+    pub timeout_floor: timing::TimeoutFloor,
     pub clock: Clock,
     pub health: Health,
     pub room: DiskRoom,
@@ -110,6 +111,7 @@ impl Host {
             now,
             dazed_until: Instant::ZERO,
             lateness: Lateness::default(),
+            timeout_floor: timing::TimeoutFloor::default(),
             clock: Clock::default(),
             health: Health { room_for_moves: u64::MAX, ..Health::default() },
             room: DiskRoom::default(),

@@ -22,6 +22,8 @@ pub struct Peer {
     /// When its last Raft message arrived, for any shard.
     pub replicated_at: Instant,
     pub lateness: Lateness,
+    /// Whether a replica of this node has given it up as a silent leader since its last heartbeat.
+    pub is_suspected: bool,
     pub round_trips: RoundTrips,
     /// The newest of this node's beats that it has echoed.
     echoed: Instant,

@@ -6,6 +6,8 @@ use crate::config::{BEAT, Instant, SHORTEST_SILENCE, SILENCE};
 
 /// A late heartbeat lengthens the election timeout for between one and two of these periods.
 const LATENESS_PERIOD: Duration = Duration::from_secs(10);
+/// How long a mistaken election lengthens the cluster's election timeout.
+const FLOOR_LIFETIME: Duration = Duration::from_secs(3_600);
 /// A round trip counts for between one and two of these periods.
 const ROUND_TRIP_PERIOD: Duration = Duration::from_secs(1);
 
@@ -63,6 +65,43 @@ impl Lateness {
     pub fn timeout(&self) -> Duration {
         let lateness = self.0.extremes().map_or(Duration::ZERO, |extremes| extremes.longest);
         (2 * (BEAT + lateness)).clamp(SHORTEST_SILENCE, SILENCE)
+    }
+}
+
+/// A longer election timeout, which the whole cluster uses for an hour after a healthy leader was taken for dead.
+///
+/// Some networks and hosts stall a node every few minutes and are punctual in between, so [`Lateness`] has forgotten
+/// one stall by the next. Heartbeats spread the floor, because the next stall is likely to be on another node.
+#[derive(Clone, Copy, Default)]
+pub struct TimeoutFloor {
+    timeout: Duration,
+    until: Instant,
+}
+
+impl TimeoutFloor {
+    /// Learns from a leader that was given up, and whose next heartbeat came after a `gap`.
+    pub fn learn_from_mistake(&mut self, gap: Duration, now: Instant) {
+        if (SHORTEST_SILENCE..SILENCE).contains(&gap) {
+            self.adopt(2 * gap, FLOOR_LIFETIME, now);
+        }
+    }
+
+    /// Takes a floor that has `remaining` time to run, if it is higher than the present one.
+    pub fn adopt(&mut self, timeout: Duration, remaining: Duration, now: Instant) {
+        let timeout = timeout.min(SILENCE);
+        if timeout > self.timeout(now) {
+            *self = TimeoutFloor { timeout, until: now + remaining.min(FLOOR_LIFETIME) };
+        }
+    }
+
+    /// The shortest election timeout that is allowed at present, which is zero if there is no floor.
+    pub fn timeout(&self, now: Instant) -> Duration {
+        if now < self.until { self.timeout } else { Duration::ZERO }
+    }
+
+    /// The time that the floor has left to run, in whole seconds. Rounding down makes an echoed floor run out.
+    pub fn remaining_seconds(&self, now: Instant) -> u32 {
+        self.until.saturating_sub(now).as_secs() as u32
     }
 }
 

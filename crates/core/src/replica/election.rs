@@ -103,7 +103,8 @@ impl Replica {
         };
         // Other shards' traffic shows that the leader's node is alive, though not that it still leads this shard.
         let alive_at = heard_at.max(peer.replicated_at);
-        Some(latest.min(alive_at + peer.lateness.timeout().max(host.lateness.timeout())))
+        let timeout = peer.lateness.timeout().max(host.lateness.timeout());
+        Some(latest.min(alive_at + timeout.max(host.timeout_floor.timeout(host.now))))
     }
 
     /// Two followers never notice a failure at quite the same moment, so the later one keeps the other's request.
@@ -138,6 +139,11 @@ impl Replica {
         if !is_dazed && self.gives_up_at(host).is_some_and(|at| host.now >= at) {
             let silence = self.vigil.leader_heard_at.map(|at| host.now - at).unwrap_or_default();
             tracing::info!(shard = self.shard.0, ?silence, "the leader has fallen silent");
+            if let Some(peer) =
+                self.consensus.leader().and_then(|leader| host.peers.all.get_mut(&leader.node()))
+            {
+                peer.is_suspected = true;
+            }
             self.lose_leader(host);
         }
         if self.vigil.has_leader() || self.is_repairing() {

@@ -111,6 +111,28 @@ fn a_leader_that_grows_later_and_later_is_kept() {
 }
 
 #[test]
+fn after_one_mistaken_election_the_whole_cluster_sits_out_such_stalls_for_an_hour() {
+    let mut world = World::ready(Setup { shards: 6, ..Setup::plain(6, 1) });
+    let handovers =
+        |world: &World| world.node_ids().into_iter().map(|id| world.gauge(id, "handovers")).sum::<u64>();
+    let mut is_replaced = |node: NodeId, rest: Duration| {
+        world.run_for(rest);
+        let before = handovers(&world);
+        world.pause(node);
+        world.run_for(millis(350));
+        world.unpause(node);
+        // A node that was replaced is handed its shards back.
+        world.run_for(seconds(30));
+        handovers(&world) > before
+    };
+    assert!(is_replaced(A, seconds(1)));
+    for node in 2..=6 {
+        assert!(!is_replaced(NodeId(node), seconds(1)), "node {node}");
+    }
+    assert!(is_replaced(B, seconds(3_500)));
+}
+
+#[test]
 fn a_stall_of_the_whole_machine_causes_no_election() {
     for stall in [200, 290, 390, 700, 2_000] {
         play(3, |world, client| {
