@@ -30,16 +30,17 @@ In the first 1,000, replicas discarded 694 copies, and candidates took 94 offers
   This needs no full disk: a cut of 50 ms during a long catch-up does it. The leader now starts again from the last match when such a follower has been stuck for 800 ms.
 
 Seed 7,000,047 had failed once while the handling of full disks was being written, and the project has no record of how. It passes at 725d7e2, and just before each of the two later fixes, f2eaabc and 7b3efe8.
-So its cause remains unknown. Either defect above can fail such a seed, but nothing shows that one of them did.
+So its cause remains unknown. The defects in this entry can fail such a seed, but nothing shows that one of them did.
 
 ## A seed that asked the impossible
 
 In seed 7,001,110 one of three shards grew until it alone filled a disk. The seed then added disks of the same size and required every shard to take sends, which no placement can achieve.
 The simulator already gave larger disks for this reason when there were fewer than three shards. It now also does when a node without room has only one shard with channels, and that shard's unread messages alone are too many to move.
 
-## What 2,000 older seeds found
+## What 2,600 older seeds found
 
 - **A follower with room took no entries for a shard that relied on it** (7,001,410 and 7,001,884). Its node's room had gone first to a shard that could not catch up anyway, whose backlog now includes the shard's size.
   So this came with the fix above. A backlog that awaits a transfer now keeps no room, and shards that rely on the node are served as early as those that need it.
 - **A node filled its disk within 130 ms of its start** (7,001,706). Its backlogs fitted, but two checkpoints came before one of them was applied, and the second wrote those entries again as if their shard were stuck.
   A checkpoint now does that only if they fit. Two wrong guesses came first: that the backlogs had not been measured, and that needed entries left too small a margin.
+- **A node filled its disk within 8 ms of its start** (7,002,414). A leader sent a backlog of 1.1 MB just as it reported its size, and the follower judged backlogs only at each tick. Each append is now counted against the room as it arrives.

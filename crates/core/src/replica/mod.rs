@@ -214,7 +214,7 @@ impl Replica {
             && self.state.summary.index < self.consensus.committed();
         let candidate_end = LogEnd { term: message.log_term, index: message.index };
         match kind {
-            MsgAppend if self.takes_no_entries() => return,
+            MsgAppend if self.takes_no_entries() || !self.claim_room_for(&message, host) => return,
             MsgRequestVote | MsgRequestPreVote | MsgTimeoutNow if self.is_repairing() => return,
             // The candidate may lack an entry that this replica confirmed before it discarded its log.
             MsgRequestVote | MsgRequestPreVote if Some(candidate_end) < self.discarded => return,

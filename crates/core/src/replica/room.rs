@@ -10,6 +10,7 @@
 
 use std::time::Duration;
 
+use raft::eraftpb::Message;
 use runnel_proto::NodeId;
 use smallvec::SmallVec;
 
@@ -195,6 +196,22 @@ impl Replica {
             || self.is_log_only() && !self.demand.catch_up.is_needed
     }
 
+    /// Says whether an append fits on the disk, and counts it against the room if so. Backlogs are judged only at each
+    /// tick, and leaders can send more in between than there is room for.
+    pub(super) fn claim_room_for(&self, append: &Message, host: &mut Host) -> bool {
+        let room = match self.demand.catch_up {
+            CatchUp { log_bytes: None, .. } => host.room.above_threshold(),
+            CatchUp { is_needed: true, .. } => host.room.for_needed_entries(),
+            CatchUp { .. } => host.room.above_reserve(),
+        };
+        let bytes: u64 = append.entries.iter().map(|entry| entry.data.len() as u64).sum();
+        let fits = bytes <= room;
+        if fits {
+            host.room.count_bytes(bytes);
+        }
+        fits
+    }
+
     /// Whether the shard would stop accepting sends if this node's disk became nearly full.
     pub fn is_relied_on(&self) -> bool {
         if self.leads() { self.relies_on(self.id()) } else { self.demand.catch_up.is_relied_on }
@@ -271,7 +288,7 @@ impl Replica {
 #[cfg(test)]
 mod tests {
     use bytes::Bytes;
-    use raft::eraftpb::{Message, MessageType};
+    use raft::eraftpb::MessageType;
     use runnel_proto::ShardId;
     use runnel_proto::wire::Member;
 
@@ -453,6 +470,35 @@ mod tests {
             host.room.reported(Room { free_bytes, ..Room::default() }, 0);
             replica.unapplied_from(Address(u64::MAX), &mut host, &mut NoLog);
             assert_eq!(host.counters.entries_carried, carried);
+        }
+    }
+
+    #[test]
+    fn appends_between_two_ticks_take_no_more_than_the_room_that_there_is() {
+        // A backlog of unknown size must leave a threshold and a quarter free, and one of known size the reserve.
+        for (log_bytes, taken) in [(None, 2), (Some(0), 5)] {
+            let (mut replica, mut host) = follower();
+            replica.demand.catch_up.log_bytes = log_bytes;
+            let room =
+                Room { free_bytes: 7_500, threshold_bytes: 4_000, reserve_bytes: 2_000, ..Room::default() };
+            host.room.reported(room, 0);
+            for index in 5..15 {
+                let entry = Entry { term: TERM, membership: false, data: vec![0; 1_000].into() };
+                let append = Message {
+                    msg_type: MessageType::MsgAppend,
+                    term: TERM,
+                    index,
+                    log_term: TERM,
+                    ..Message::default()
+                };
+                receive(
+                    &mut replica,
+                    &mut host,
+                    1,
+                    Message { entries: vec![entry.into_raft(index + 1)].into(), ..append },
+                );
+            }
+            assert_eq!(replica.consensus.last_index(), 5 + taken);
         }
     }
 
