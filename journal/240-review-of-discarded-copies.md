@@ -44,3 +44,9 @@ The simulator already gave larger disks for this reason when there were fewer th
 - **A node filled its disk within 130 ms of its start** (7,001,706). Its backlogs fitted, but two checkpoints came before one of them was applied, and the second wrote those entries again as if their shard were stuck.
   A checkpoint now does that only if they fit. Two wrong guesses came first: that the backlogs had not been measured, and that needed entries left too small a margin.
 - **A node filled its disk within 8 ms of its start** (7,002,414). A leader sent a backlog of 1.1 MB just as it reported its size, and the follower judged backlogs only at each tick. Each append is now counted against the room as it arrives.
+
+## A script that depended on the moment
+
+After the last fix, `two_replicas_with_room_go_on_without_a_full_one_which_catches_up_from_the_log_later` counted three replicas without room, and not four. The fourth was the control group's, which lacked no entry.
+The disk's free room rises and falls around the reserve as segments are reclaimed, and that replica pauses only below it. Sampling showed both counts within a single run.
+The script now requires at least three at that moment, and all four within a second once the other program has taken the reclaimed room.

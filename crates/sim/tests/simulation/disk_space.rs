@@ -60,7 +60,14 @@ fn two_replicas_with_room_go_on_without_a_full_one_which_catches_up_from_the_log
                 assert!(world.used_bytes(B) > DISK / 2);
                 crowd.watch.run_for(world, seconds(20));
                 assert_eq!(refusals(crowd), before);
-                assert_eq!(world.counter(full, "replicas_without_room"), 4);
+                assert!(world.counter(full, "replicas_without_room") >= 3);
+                // The control group lacks no entry, so it pauses only while reclaiming has not lifted the disk above its reserve.
+                world.run_until("all four replicas wait for room", seconds(1), |world| {
+                    if world.free_bytes(full) > RESERVE {
+                        world.leave_free(full, RESERVE);
+                    }
+                    world.counter(full, "replicas_without_room") == 4
+                });
 
                 world.resize_disk(full, DISK);
                 crowd.assert_all_catch_up(world);
