@@ -194,8 +194,15 @@ async fn status_names_the_shards_whose_majority_lacks_witnesses() {
     let shards: Vec<String> = shards.map(|shard| shard.id.to_string()).collect();
     assert!(!shards.is_empty());
 
-    let named = format!("wait for disk witnesses: {}.", shards.join(", "));
-    until("status names them", async || cluster.run("cluster status").await.ok().contains(&named)).await;
+    let names_them = async || {
+        let status = cluster.run("cluster status --json").await.json();
+        let waiting = status["shards"].as_array().unwrap().iter().filter(|shard| {
+            shard["shard"] != 0 && shard["waiting"].as_array().is_some_and(|nodes| !nodes.is_empty())
+        });
+        waiting.map(|shard| shard["shard"].to_string()).eq(shards.iter().cloned())
+            && cluster.run("cluster status").await.ok().contains("nodes 1 and 2 lack disk witnesses")
+    };
+    until("status names them", names_them).await;
     let detail = cluster.status(running[0]).await.detail;
     assert!(detail.contains(&format!("bring back {}", cluster.address(away[0]))), "{detail}");
     cluster.start_node(away[0]).unwrap();
