@@ -231,7 +231,7 @@ pub struct Health {
     /// It trusts its disk, and takes part.
     #[prost(bool, tag = "1")]
     pub serving: bool,
-    /// It would rather not lead: its disk is slow, or it is about to stop.
+    /// It would rather not lead: its disk is slow, it lacks disk witnesses, or it is about to stop.
     #[prost(bool, tag = "2")]
     pub reluctant: bool,
     /// Its disk is nearly full.

@@ -173,6 +173,8 @@ impl Broker {
                 let shard = self.host.cluster.shard(ShardId(report.shard));
                 shard.is_none_or(|shard| shard.salvaged_version <= beat.cluster_version)
             });
+            // A leader that ignores a follower's confirmations must not stay in office on its heartbeats.
+            let moment = moment.filter(|_| !self.witnessing.has_excused(from));
             let mut reports = reports.into_iter().peekable();
             self.replicas.touch_all(|replica| {
                 while reports.next_if(|report| report.shard < replica.shard.0).is_some() {}

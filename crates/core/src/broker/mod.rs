@@ -326,9 +326,11 @@ impl Broker {
         self.host.counters.unwitnessed_ticks += u64::from(!self.witnessing.is_current(now));
         let unsynced_since = tally.unsynced_since().filter(|_| now >= self.host.dazed_until);
         let is_slow = self.slowness.is_slow(now - unsynced_since.unwrap_or(now), now);
-        self.host.health.reluctant = self.stopping.is_some() || is_slow;
         self.host.health.is_settling = self.host.background_lane.due_at().is_some()
             || self.replicas.iter().any(|replica| replica.is_lagging(now));
+        // A leader that confirms no writes needs both followers, and may reach only one while they reach each other.
+        let is_unwitnessed = !self.witnessing.is_current(now) && now >= self.host.dazed_until;
+        self.host.health.reluctant = self.stopping.is_some() || is_slow || is_unwitnessed;
         let sends = self.host.counters.sends;
         self.host.is_busy = sends - std::mem::replace(&mut self.sends_at_tick, sends) >= BUSY_SENDS;
 

@@ -21,6 +21,9 @@ use crate::peer::{Lead, Report};
 const STAGGER: Duration = Duration::from_millis(50);
 /// How long an election is given, at first. It needs two syncs in a row.
 const ELECTION: Duration = Duration::from_millis(250);
+/// That doubles with each election that fails, up to this much, and up to half as much again at random. The fault may
+/// end at any moment, and promise 11 then leaves 10 s.
+const LONGEST_ELECTION: Duration = Duration::from_secs(4);
 
 /// How long a request for a pre-vote waits for this replica to give up on its leader too.
 const PRE_VOTE_LIFETIME: Duration = BEAT.saturating_mul(2);
@@ -59,8 +62,8 @@ impl Vigil {
 
     /// An election is under way, and must be given time to end.
     pub fn await_election(&mut self, handed_over: bool, round_trip: Duration, host: &mut Host) {
-        let patience = (ELECTION + round_trip) * (1 << self.elections.min(4));
-        self.campaign_at = host.now + patience + jitter(patience, host);
+        let patience = LONGEST_ELECTION.min((ELECTION + round_trip) * (1 << self.elections.min(4)));
+        self.campaign_at = host.now + patience + jitter(patience.min(LONGEST_ELECTION / 2), host);
         self.elections += 1;
         (self.leader_heard_at, self.handed_over) = (None, handed_over);
     }
@@ -230,6 +233,25 @@ impl Replica {
         self.everywhere = lead.everywhere;
         if is_member && lead.starts_after != 0 {
             self.out_of_reach(leader.node(), lead.starts_after, host);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use runnel_proto::wire::Member;
+
+    use super::*;
+    use crate::config::Config;
+
+    #[test]
+    fn elections_that_fail_over_slow_links_leave_time_for_another_within_promise_11() {
+        let cluster = crate::control::found(1, vec![Member::default(); 3], 1);
+        let mut host = Host::new(NodeId(1), Config::default(), cluster, 0, Instant::ZERO);
+        let mut vigil = Vigil::default();
+        for _ in 0..100 {
+            vigil.await_election(false, SILENCE, &mut host);
+            assert!(vigil.campaign_at <= Duration::from_secs(6), "{:?}", vigil.campaign_at);
         }
     }
 }

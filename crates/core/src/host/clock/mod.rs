@@ -205,8 +205,13 @@ impl Clock {
     /// Updates the bounds from this node's wall clock and its peers'. `members` counts the node and its witnesses.
     pub fn check(&mut self, peers: impl Iterator<Item = Reading>, members: usize) {
         let now = self.own.at;
+        // A starting node keeps older readings too, but its monotonic clock has blurred them by as much as it can drift.
+        let aged = |reading: Reading| {
+            let blur = drift_micros(now - reading.at - READING_LIFETIME);
+            Reading { interval: reading.interval.widened(blur), ..reading }
+        };
         let mut voters: Vec<Reading> =
-            peers.filter(|reading| !self.is_set || now < reading.at + READING_LIFETIME).collect();
+            peers.filter(|reading| !self.is_set || now < reading.at + READING_LIFETIME).map(aged).collect();
         let heard = voters.len() + 1;
         let quarantined: Vec<Reading> = voters.extract_if(.., |it| it.trust == Trust::Quarantined).collect();
         let expected = self.bounds.map(|bounds| bounds.at(now).tightened_by(&quarantined, now));

@@ -207,3 +207,14 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn old_readings_do_not_carry_a_starting_node_ahead_of_the_time() {
+    // The peers' clocks were read 20 s ago, and the monotonic clock has since run 9% fast.
+    let (now, true_time) = (Duration::from_millis(21_800), DAY + 20_000);
+    let reading = Reading::new(DAY, Trust::Right, Instant::ZERO, Instant::ZERO);
+    let mut clock = Clock::default();
+    clock.read_wall(true_time, now);
+    clock.check([reading; 2].into_iter(), 3);
+    assert!((clock.earliest(now)..=clock.latest(now)).contains(&true_time), "{clock:?}");
+}
