@@ -4,13 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use runnel_proto::NodeId;
 use runnel_proto::wire::node_status::State;
-use runnel_proto::wire::replica_status::{Role, Service};
+use runnel_proto::wire::replica_status::{Repair, Role, Service};
 use runnel_proto::wire::{Cluster, NodeStatus, PeerStatus};
 
 use super::{ShardHealth, ShardState, ShardView};
 
 /// A round trip of this many milliseconds can explain a stalled shard. It is no fault while shards serve.
 const SLOW_ROUND_TRIP: u32 = 400;
+/// This one is a fault even then, since disk witnesses record writes too late over such a link.
+const USELESS_ROUND_TRIP: u32 = 900;
 
 /// Why something is wrong. The more particular causes come first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -19,13 +21,15 @@ pub enum Cause {
     Waiting,
     /// A node confirms no writes, because too few of its disk witnesses record them.
     Witnesses,
+    /// A node's replica is damaged, and neither votes nor leads until it has been repaired.
+    Damage,
     /// A node's disk is nearly full, or has no room for a replica to catch up.
     DiskFull,
     /// A node's disk is slow or hangs.
     SlowDisk,
     /// A leader has no clock to believe.
     Clock,
-    /// A node's replica is being rebuilt, and does not vote.
+    /// A node's replica is being rebuilt, or lacks entries that the shard has committed.
     CatchingUp,
     /// Nodes that are running do not hear each other.
     Partition,
@@ -49,6 +53,7 @@ impl Cause {
         match self {
             Cause::Waiting => "waiting",
             Cause::Witnesses => "witnesses",
+            Cause::Damage => "damage",
             Cause::DiskFull => "disk_full",
             Cause::SlowDisk => "slow_disk",
             Cause::Clock => "clock",
@@ -76,6 +81,7 @@ pub struct Nodes<'a> {
     /// For each node that some other node hears, whether all of those say that it is waiting.
     heard: BTreeMap<u32, bool>,
     down: BTreeSet<u32>,
+    were_all_asked: bool,
 }
 
 impl<'a> Nodes<'a> {
@@ -104,7 +110,7 @@ impl<'a> Nodes<'a> {
                 && (were_all_asked || expected.contains(node))
         };
         let down = members.into_iter().filter(is_down).collect();
-        Nodes { cluster, statuses, links, heard, down }
+        Nodes { cluster, statuses, links, heard, down, were_all_asked }
     }
 
     pub fn statuses(&self) -> impl Iterator<Item = &'a NodeStatus> {
@@ -145,6 +151,7 @@ impl<'a> Nodes<'a> {
         for node in self.cluster.members.iter().map(|member| member.id) {
             let fault = self.absence(node).or_else(|| match self.status(node) {
                 None => Some(Cause::Unreachable),
+                Some(status) if status.shows("repairing_replicas") => Some(Cause::Damage),
                 Some(status) if status.shows("disk_nearly_full") => Some(Cause::DiskFull),
                 Some(status) if status.shows("replicas_without_room") => Some(Cause::DiskFull),
                 Some(status) if status.shows("disk_stalled") => Some(Cause::SlowDisk),
@@ -154,6 +161,9 @@ impl<'a> Nodes<'a> {
         }
         let broken = self.links.keys().copied().filter(|&(one, other)| self.is_cut(one, other));
         blame(&mut faults, Some(Cause::Partition), likeliest_ends(broken));
+        let useless =
+            self.links.iter().filter(|(_, link)| link.is_heard && link.round_trip >= USELESS_ROUND_TRIP);
+        blame(&mut faults, Some(Cause::SlowLinks), likeliest_ends(useless.map(|(&ends, _)| ends)));
         faults
     }
 
@@ -177,9 +187,7 @@ impl<'a> Nodes<'a> {
         let mut causes = Causes::new();
         let voters = || view.members.voters.iter().copied();
         match health.state {
-            ShardState::Serving | ShardState::Unproven => {
-                blame(&mut causes, Some(Cause::Unknown), health.leader);
-            }
+            ShardState::Serving => {}
             ShardState::Overloaded => blame(&mut causes, Some(Cause::Overload), health.leader),
             ShardState::Unseen => {
                 let unseen = voters().filter(|&node| self.status(node).is_none() && self.may_confirm(node));
@@ -192,6 +200,15 @@ impl<'a> Nodes<'a> {
 
     fn explain_stop(&self, view: &ShardView, health: &ShardHealth) -> Causes {
         let (mut causes, voters) = (Causes::new(), &view.members.voters);
+        // Whatever else is wrong, such as a survivor's lack of witnesses, is then secondary.
+        if !view.members.has_majority(|node| !self.down.contains(&node.0)) {
+            blame(
+                &mut causes,
+                Some(Cause::Down),
+                voters.iter().copied().filter(|node| self.down.contains(node)),
+            );
+            return causes;
+        }
         let mut sound = Vec::new();
         for &node in voters {
             match self.voter_fault(node, view) {
@@ -221,7 +238,16 @@ impl<'a> Nodes<'a> {
             Some(leader) => of_leader.is_none() && sound.contains(&leader) && could_lead(&leader),
             None => sound.iter().any(could_lead),
         };
-        if is_unexplained || causes.is_empty() {
+        let committed = view.leading.map_or(0, |(_, leader)| leader.applied_index);
+        let is_behind =
+            |&node: &u32| view.replica_on(node).is_some_and(|replica| replica.last_index < committed);
+        let (behind, current): (Vec<u32>, Vec<u32>) = sound.iter().copied().partition(is_behind);
+        if is_unexplained
+            && !behind.is_empty()
+            && !view.members.has_majority(|node| current.contains(&node.0))
+        {
+            blame(&mut causes, Some(Cause::CatchingUp), behind);
+        } else if is_unexplained || causes.is_empty() {
             blame(&mut causes, Some(Cause::Unknown), health.leader.map_or(sound, |leader| vec![leader]));
         }
         causes
@@ -232,8 +258,14 @@ impl<'a> Nodes<'a> {
         if let Some(absence) = self.absence(node) {
             return Some(absence);
         }
-        let (status, replica) = (self.status(node)?, view.replica_on(node));
-        if status.shows("disk_nearly_full") || replica.is_some_and(|replica| replica.lacks_room) {
+        // A node that is heard and cannot be asked may well hear nothing itself.
+        let Some(status) = self.status(node) else {
+            return self.were_all_asked.then_some(Cause::Unreachable);
+        };
+        let replica = view.replica_on(node);
+        if replica.is_some_and(|replica| replica.repair() != Repair::None) {
+            Some(Cause::Damage)
+        } else if status.shows("disk_nearly_full") || replica.is_some_and(|replica| replica.lacks_room) {
             Some(Cause::DiskFull)
         } else if status.shows("disk_slow") || status.shows("disk_stalled") {
             Some(Cause::SlowDisk)

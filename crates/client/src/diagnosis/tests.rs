@@ -118,3 +118,16 @@ fn a_joiner_needs_no_remedy_if_any_member_passes_its_request_on() {
     statuses[1].joiners = joiner("");
     assert!(Diagnosis::new(&cluster(), &statuses).problems[0].remedies[0].contains("within seconds"));
 }
+
+#[test]
+fn a_follower_that_is_behind_explains_a_stall_only_if_the_shard_needs_it() {
+    let mut statuses = statuses();
+    statuses[3].replicas[0].set_service(Service::NotCommitting);
+    (statuses[3].replicas[0].applied_index, statuses[3].replicas[0].last_index) = (9, 10);
+    statuses[5].replicas[0].last_index = 10;
+    assert_eq!(Diagnosis::new(&cluster(), &statuses).problems[0].main_cause(), Cause::Unknown);
+
+    kill(&mut statuses, 6);
+    let expected = "Shard 4 commits nothing, because node 5 is catching up, and node 6 is down.";
+    assert_eq!(summaries(&Diagnosis::new(&cluster(), &statuses)), [expected]);
+}

@@ -27,7 +27,7 @@ pub fn shard_problem(state: ShardState, shards: Vec<u32>, causes: Causes, nodes:
     let known = causes.iter().filter(|(cause, _)| **cause != Cause::Unknown);
     let reasons: Vec<String> = known.map(|(&cause, ids)| reason(cause, ids)).collect();
     summary += &match (reasons.is_empty(), causes.contains_key(&Cause::Unknown)) {
-        _ if state == ShardState::Unproven => ".".into(),
+        (true, _) | (_, true) if state == ShardState::Unproven => ".".into(),
         (true, _) => ", and no cause was found.".into(),
         (false, false) => format!(", because {}.", reasons.join(", and ")),
         (false, true) => format!(". {}, but that does not explain it.", capitalized(&reasons.join(", and "))),
@@ -39,7 +39,7 @@ pub fn shard_problem(state: ShardState, shards: Vec<u32>, causes: Causes, nodes:
 
     let mut remedies: Vec<String> =
         causes.iter().flat_map(|(&cause, ids)| remedies(cause, ids, nodes)).collect();
-    if causes.contains_key(&Cause::Down) && !causes.contains_key(&Cause::Unknown) && state != ShardState::Full
+    if causes.contains_key(&Cause::Down) && !causes.contains_key(&Cause::Unknown) && state < ShardState::Full
     {
         remedies.push("If a majority is lost for good, see what `runnel cluster salvage` would do.".into());
     }
@@ -85,6 +85,7 @@ fn reason(cause: Cause, ids: &BTreeSet<u32>) -> String {
     let (of_one, of_many) = match cause {
         Cause::Waiting => ("has started but is still waiting", "have started but are still waiting"),
         Cause::Witnesses => ("lacks disk witnesses", "lack disk witnesses"),
+        Cause::Damage => ("is repairing damage", "are repairing damage"),
         Cause::DiskFull => ("is short of disk space", "are short of disk space"),
         Cause::SlowDisk => ("has a disk that is slow or hangs", "have disks that are slow or hang"),
         Cause::Clock => ("has no clock to believe", "have no clock to believe"),
@@ -107,7 +108,7 @@ fn remedies(cause: Cause, ids: &BTreeSet<u32>, nodes: &Nodes) -> Vec<String> {
     let first = ids.first().copied().unwrap_or_default();
     let remedy = match cause {
         // Only the node knows whom it waits for, and whether vouching for it would help.
-        Cause::Waiting | Cause::Witnesses | Cause::CatchingUp => {
+        Cause::Waiting | Cause::Witnesses | Cause::Damage | Cause::CatchingUp => {
             let own_words = |&id: &u32| match nodes.status(id).filter(|status| !status.detail.is_empty()) {
                 Some(status) => format!("Node {id}: {}.", status.detail),
                 None => format!("Ask node {id} with `runnel node status {}`.", nodes.address(id)),

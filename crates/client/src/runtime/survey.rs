@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use runnel_proto::wire::{Cluster, Member, NodeStatus};
-use runnel_proto::{Code, Error};
+use runnel_proto::{Code, Error, NodeId};
 use tokio::time::Instant;
 
 use super::client::Builder;
@@ -47,8 +47,25 @@ impl Survey {
 impl Builder {
     /// Asks every member for its status, and has each idle shard commit an empty entry to show that it works.
     ///
-    /// It needs no leader. A member has this builder's deadline to answer, and a probe has 4 s more to end.
+    /// It needs no leader. A member has this builder's deadline to answer, and a probe has 4 s more to end. If a member
+    /// has a newer description than `cluster`, the survey is taken again with that one.
     pub async fn survey(&self, cluster: Arc<Cluster>) -> Survey {
+        let survey = self.survey_members(cluster).await;
+        match self.newer_description(&survey).await {
+            Some(newer) => self.survey_members(newer).await,
+            None => survey,
+        }
+    }
+
+    async fn newer_description(&self, survey: &Survey) -> Option<Arc<Cluster>> {
+        let known = &survey.cluster;
+        let newest = survey.statuses().max_by_key(|status| status.cluster_version)?;
+        let member = known.member(NodeId(newest.node)).filter(|_| newest.cluster_version > known.version)?;
+        let client = self.clone().servers([&member.address]).build().ok()?;
+        client.ready().await.ok().filter(|newer| newer.id == known.id)
+    }
+
+    async fn survey_members(&self, cluster: Arc<Cluster>) -> Survey {
         let reports = join_all(cluster.members.iter().map(|member| self.report_of(member))).await;
         let mut survey = Survey { cluster, reports, diagnosis: Diagnosis::default() };
         let (give_up_at, mut pause) = (Instant::now() + PROBE_PATIENCE, PAUSES.0);

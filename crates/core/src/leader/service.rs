@@ -46,11 +46,19 @@ impl Progress {
         self.awaited = awaited.filter(is_pending).or(Some((wanted_index, now)).filter(is_pending));
     }
 
-    /// What is stalled, if an entry has waited too long.
-    pub fn stall(&self, applied_index: u64, committed_index: u64, now: Instant) -> Option<Service> {
-        let (index, _) =
-            self.awaited.filter(|&(index, since)| index > applied_index && now >= since + STALL)?;
-        Some(if index > committed_index { Service::NotCommitting } else { Service::NotApplying })
+    /// What is stalled, if an entry has waited too long. The sample is of one entry only, and older ones may wait behind
+    /// it, so the leader's own record of its proposals counts too.
+    pub fn stall(
+        &self,
+        leader: Option<&Leader>,
+        applied: u64,
+        committed: u64,
+        now: Instant,
+    ) -> Option<Service> {
+        let sampled_at = self.awaited.filter(|&(index, _)| index > applied).map(|(_, since)| since);
+        let proposed_at = leader.and_then(|leader| leader.stopwatch.first_proposed_after(applied));
+        let is_stalled = sampled_at.into_iter().chain(proposed_at).any(|since| now >= since + STALL);
+        is_stalled.then_some(if committed > applied { Service::NotApplying } else { Service::NotCommitting })
     }
 
     fn has_applied_within(&self, span: Duration, state: &State, now: Instant) -> bool {
@@ -135,5 +143,57 @@ impl Leading<'_> {
         if !is_within(self.leader.evidence.lease_held_at, PROBE_AFTER, now) {
             self.ask_for_lease();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use runnel_proto::wire::Member;
+    use runnel_proto::{NodeId, Position};
+
+    use super::*;
+    use crate::config::Config;
+    use crate::leader::pages::Reading;
+    use crate::state::HoldId;
+    use crate::storage::JobId;
+    use crate::summary::Summary;
+
+    type Event = fn(&mut Leader);
+
+    /// What a leader reports `after` something has happened to it, although it goes on applying entries.
+    fn service(after: Duration, happen: Event) -> Service {
+        let cluster = crate::control::found(1, vec![Member::default(); 3], 1);
+        let mut host = Host::new(NodeId(1), Config::default(), cluster, 0, after);
+        let state = State::new(host.new_space(), Summary::default(), 0);
+        let mut leader = Leader::new(ShardId(1), 1, 0, Instant::ZERO, Instant::ZERO);
+        (leader.announced, leader.fenced_until) = (true, None);
+        leader.evidence.lease_held(Instant::ZERO);
+        happen(&mut leader);
+        leader.service(&Progress { applied_at: Some(after), ..Progress::default() }, &state, &host)
+    }
+
+    #[test]
+    fn a_leader_that_commits_is_not_serving_while_a_step_of_delivery_is_stalled() {
+        let read = |leader: &mut Leader| {
+            leader.reads.insert(JobId(1), (Reading::Backlog(HoldId(1), Position::START), Instant::ZERO));
+        };
+        let stalls: [(Event, Service); 3] = [
+            (|leader| leader.evidence.lease_wanted(Instant::ZERO), Service::NoLease),
+            (|leader| leader.evidence.clock_seen(false, Instant::ZERO), Service::NoClock),
+            (read, Service::NotReading),
+        ];
+        for (stall, expected) in stalls {
+            assert_eq!([STALL / 2, STALL].map(|after| service(after, stall)), [Service::Serving, expected]);
+        }
+        assert_eq!(service(EVIDENCE_LIFETIME, |_| {}), Service::Unproven);
+    }
+
+    #[test]
+    fn a_refusal_for_overload_is_reported_for_a_while() {
+        let after = |span| service(span, |leader| leader.evidence.send_shed(Instant::ZERO));
+        assert_eq!(
+            [SHEDDING_LINGERS / 2, SHEDDING_LINGERS].map(after),
+            [Service::Shedding, Service::Serving]
+        );
     }
 }

@@ -539,8 +539,8 @@ impl Replica {
 
     /// Whether the shard accepts and delivers messages, if this replica leads it.
     pub fn service(&self, host: &Host) -> Service {
-        let stall = self.progress.stall(self.state.summary.index, self.consensus.committed(), host.now);
-        match (stall, &self.leader) {
+        let (applied, committed) = (self.state.summary.index, self.consensus.committed());
+        match (self.progress.stall(self.leader.as_ref(), applied, committed, host.now), &self.leader) {
             _ if !self.consensus.leads() => Service::Unreported,
             (Some(stall), _) => stall,
             (None, Some(leader)) => leader.service(&self.progress, &self.state, host),

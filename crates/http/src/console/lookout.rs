@@ -87,6 +87,10 @@ impl Lookouts {
             let mut next = Instant::now() + Duration::from_secs(1);
             if let Ok(cluster) = lookout.client.ready().await {
                 next += ROUND_PER_NODE * cluster.members.len() as u32;
+                // A client is not told of every step of a move, so the last survey may have found a newer description.
+                let surveyed =
+                    lookout.picture.borrow().as_ref().map(|picture| picture.health.0.cluster.clone());
+                let cluster = surveyed.filter(|it| it.version > cluster.version).unwrap_or(cluster);
                 let survey = Builder::clone(&self.builder).deadline(NODE_PATIENCE).survey(cluster).await;
                 lookout.show(Health(survey), &mut history);
             }

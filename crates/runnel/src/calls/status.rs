@@ -1,6 +1,6 @@
 //! `runnel cluster status`, which prints a [`Survey`]. It needs no leader, because it is wanted most when there is none.
 
-use std::sync::Arc;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -96,28 +96,14 @@ pub async fn status(every_shard: bool, connection: &Connection) -> Result<()> {
 /// Surveys the cluster as its newest description has it. The inner error says why no node gave a description.
 pub async fn survey(connection: &Connection) -> Result<Outcome<Survey>> {
     let asker = asker(connection)?;
-    let cluster = match asker.clone().build().map_err(Failure::Refused)?.ready().await {
-        Ok(cluster) => cluster,
-        Err(failure) => return Ok(Err(failure)),
-    };
-    let survey = asker.survey(cluster).await;
-    Ok(Ok(match newer_description(&survey, &asker).await {
-        Some(newer) => asker.survey(newer).await,
-        None => survey,
-    }))
+    Ok(match asker.clone().build().map_err(Failure::Refused)?.ready().await {
+        Ok(cluster) => Ok(asker.survey(cluster).await),
+        Err(failure) => Err(failure),
+    })
 }
 
 fn asker(connection: &Connection) -> Result<Builder> {
     Ok(connection.builder()?.deadline(connection.deadline.min(NODE_PATIENCE)))
-}
-
-/// The node that happened to answer first may have been cut off, or have only just come back.
-async fn newer_description(survey: &Survey, asker: &Builder) -> Option<Arc<Cluster>> {
-    let known = &survey.cluster;
-    let newest = survey.statuses().max_by_key(|status| status.cluster_version)?;
-    let member = known.member(NodeId(newest.node)).filter(|_| newest.cluster_version > known.version)?;
-    let client = asker.clone().servers([&member.address]).build().ok()?;
-    client.ready().await.ok().filter(|newer| newer.id == known.id)
 }
 
 fn members(Survey { cluster, reports, .. }: &Survey) -> Vec<Node> {
@@ -142,7 +128,7 @@ async fn ask_servers(connection: &Connection) -> Result<Vec<Node>> {
     Ok(join_all(asked).await)
 }
 
-/// The verdict, and then each problem with its remedies.
+/// The verdict, and then each problem with those of its remedies that have not been given above it.
 fn summary(cluster: &Cluster, diagnosis: &Diagnosis) -> String {
     let shards = diagnosis.shards.get(1..).unwrap_or_default();
     let stopped = shards.iter().filter(|shard| shard.state.is_stopped()).count();
@@ -158,9 +144,10 @@ fn summary(cluster: &Cluster, diagnosis: &Diagnosis) -> String {
         "is degraded".into()
     };
     let mut text = format!("Cluster {:016x} {state}.", cluster.id);
+    let mut said = BTreeSet::new();
     for problem in &diagnosis.problems {
         text += &format!("\n\n{}", printable(problem.summary.as_bytes()));
-        for remedy in &problem.remedies {
+        for remedy in problem.remedies.iter().filter(|&remedy| said.insert(remedy)) {
             text += &format!("\n  {}", printable(remedy.as_bytes()));
         }
     }
