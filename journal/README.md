@@ -161,6 +161,7 @@ When you add an entry, add one line for it under its subject.
 - [124](124-counting-what-dies-unseen.md) How live channels and unread bytes are counted, although an expiry writes nothing.
 - [125](125-timing-sends-by-the-entry.md) Latency histograms time each log entry, so that they cost nothing for each message.
 - [126](126-one-lookout-for-all-consoles.md) One poller on each node serves all open consoles.
+- [256](256-status-from-evidence.md) Status judges a shard by what its leader has seen happen, and probes idle shards only when asked.
 
 ## The benchmark and the history checker
 
@@ -185,6 +186,7 @@ When you add an entry, add one line for it under its subject.
 - [159](159-the-log-as-the-order.md) The simulator checks streams by replaying the log against a model.
 - [187](187-what-a-mutant-costs.md) Why mutants are built with the usual optimised profile, and what one costs.
 - [188](188-a-test-for-each-old-bug.md) Each bug that a seed found, or that was planted by hand, has a mutant and a deterministic test.
+- [257](257-judging-availability-during-faults.md) Promises 11 and 12 are judged from the injected faults while those last, which found four defects.
 
 ## Independent audits and reviews
 

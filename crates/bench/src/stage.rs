@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 use runnel_check::history::{Event, Writer};
 use runnel_client::Cluster;
 
+use crate::faults::availability::Injected;
 use crate::scenario::Scenario;
 use crate::time::{Clock, Schedule};
 
@@ -27,6 +28,8 @@ pub struct Stage {
     pub healed: AtomicBool,
     /// The local nodes that are up.
     pub pids: Mutex<Vec<u32>>,
+    /// What has been done to the local nodes and not undone.
+    pub injected: Mutex<Injected>,
     pub progress: Progress,
 }
 

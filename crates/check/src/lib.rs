@@ -7,6 +7,7 @@
 //! No promise relates two channels, so each is judged alone: `facts` works out what must and what may
 //! have been true of it at each moment, and `rules` holds every answer and delivery against that.
 
+pub mod availability;
 mod facts;
 mod files;
 mod flaw;

@@ -18,6 +18,8 @@ const OWN: &[&str] = &[
     "disks_nearly_full",
     "records_refused_by_full_disks",
     "service_checked_beside_a_full_disk",
+    "idle_outages_named",
+    "outages_explained_on_small_disks",
     "repairs_checked",
     "recoveries_by_deleting",
     "recoveries_by_growing",

@@ -12,6 +12,7 @@
 
 mod agenda;
 mod audit;
+mod availability;
 mod chance;
 mod coverage;
 mod crowding;
@@ -34,12 +35,13 @@ mod streams;
 mod workload;
 mod world;
 
+pub use availability::AvailabilityWatch;
 pub use coverage::Coverage;
 pub use crowding::Crowd;
 pub use record::{EPOCH, Subject};
 pub use run::{
-    CHANGING, CROWDED, Campaign, DAMAGING, Failure, LEAPING, POOLED, RESTORING, SECOND_FAULTS, SLOW_LINKS,
-    STREAMING, Transcript, UNREACHABLE, simulate, simulate_all,
+    CHANGING, CROWDED, Campaign, DAMAGING, Failure, LASTING, LEAPING, POOLED, RESTORING, SECOND_FAULTS,
+    SLOW_LINKS, STREAMING, Transcript, UNREACHABLE, simulate, simulate_all,
 };
 pub use service::ServiceWatch;
 pub use setup::Setup;

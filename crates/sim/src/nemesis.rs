@@ -20,6 +20,9 @@ const LEAP_MILLIS: Range<u64> = 1_000..2 * 86_400_000;
 const LONGEST_DELAY: Duration = millis(3_000);
 /// What a slow link adds in each direction.
 const SLOW_LINK_DELAY: Range<Duration> = millis(30)..millis(400);
+/// What a link that is too slow to be of use adds in each direction.
+const CRAWLING_LINK_DELAY: Range<Duration> = millis(400)..millis(2_000);
+const LASTING_SPAN: Range<Duration> = millis(3_000)..millis(45_000);
 /// How long a client is cut off from a node. The longest is beyond the 10 s of promise 11.
 const UNREACHABLE_FOR: Range<Duration> = millis(2_000)..millis(16_000);
 
@@ -44,6 +47,8 @@ pub enum Fault {
     StallConnection,
     Unreachable,
     SlowDisk,
+    HangDisk,
+    CrawlingLinks,
     FillDisk,
     StepClock,
     LeapClocks,
@@ -87,6 +92,30 @@ const FAULTS: [(Fault, u64); 23] = [
     (Fault::Damage, 8),
 ];
 
+/// The faults that can be made to last. Each either leaves a machine or a link working, or clearly does not.
+const LASTING_FAULTS: [(Fault, u64); 20] = [
+    (Fault::Kill, 6),
+    (Fault::Stop, 2),
+    (Fault::PowerLoss, 6),
+    (Fault::Blackout, 1),
+    (Fault::Pause, 4),
+    (Fault::Isolate, 4),
+    (Fault::Deafen, 3),
+    (Fault::Mute, 3),
+    (Fault::CutLink, 10),
+    (Fault::Split, 2),
+    (Fault::SlowLinks, 4),
+    (Fault::CrawlingLinks, 3),
+    (Fault::LosePeer, 1),
+    (Fault::Unreachable, 6),
+    (Fault::HangDisk, 6),
+    (Fault::FillDisk, 4),
+    (Fault::Vouch, 1),
+    (Fault::Wipe, 2),
+    (Fault::RollBack, 2),
+    (Fault::Damage, 4),
+];
+
 const TRAPPED: [Work; 8] = [
     Work::Recovery,
     Work::Sync,
@@ -109,6 +138,7 @@ pub enum Plot {
     SpeedUpLinks(Option<NodeId>),
     Unstall(ClientId),
     SpeedUp(NodeId),
+    ReleaseDisk(NodeId),
     MakeRoom(NodeId),
     SetClock(NodeId),
 }
@@ -129,6 +159,8 @@ pub struct Nemesis {
     stopping: Vec<NodeId>,
     /// Set if most clocks may leap at once.
     leaps: Option<Leaps>,
+    /// Set if the faults are to last. This client, and no other, is then cut off from nodes.
+    lasting_for: Option<ClientId>,
 }
 
 /// What keeps leaps of most clocks within the guarantees: the nodes that run throughout must know the time.
@@ -161,7 +193,30 @@ impl Nemesis {
             clocks_right_at: from,
             stopping: Vec::new(),
             leaps: None,
+            lasting_for: None,
         }
+    }
+
+    /// Draws faults that often outlast the 10 s of promises 11 and 12, alone or several at once.
+    pub fn draw_lasting(mut chance: Chance, from: Moment, client: ClientId) -> Nemesis {
+        let mut faults = chance.swarm(&LASTING_FAULTS);
+        if chance.one_in(2) {
+            faults = (0..3).map(|_| chance.pick(&LASTING_FAULTS).0).collect();
+        }
+        let longest_gap = chance.span(millis(12_000)..millis(40_000));
+        Nemesis {
+            faults,
+            longest_gap,
+            vigilance: 0,
+            lasting_for: Some(client),
+            ..Nemesis::draw(chance, from)
+        }
+    }
+
+    /// Strikes once more. Nothing is undone unless the agenda is carried out.
+    pub fn strike_at_rest(&mut self, world: &mut World) {
+        let fault = self.chance.pick(&[Fault::HangDisk, Fault::HangDisk, Fault::CutLink, Fault::Pause]);
+        self.strike(fault, None, world);
     }
 
     /// Adds leaps of all wall clocks, or of all but one, to the faults.
@@ -225,6 +280,7 @@ impl Nemesis {
             Plot::SpeedUpLinks(node) => world.slow_links(node, Duration::ZERO),
             Plot::Unstall(client) => world.unstall(client),
             Plot::SpeedUp(node) => world.slow_disk(node, None),
+            Plot::ReleaseDisk(node) => world.release_disk(node),
             Plot::MakeRoom(node) => world.fill_disk(node, None),
             Plot::SetClock(node) => {
                 world.step_clock(node, 0);
@@ -260,7 +316,12 @@ impl Nemesis {
     }
 
     fn undo(&mut self, plot: Plot, world: &World) {
-        self.agenda.add(world.now() + self.chance.span(self.longest_fault / 32..self.longest_fault), plot);
+        self.undo_within(self.longest_fault / 32..self.longest_fault, plot, world);
+    }
+
+    fn undo_within(&mut self, usual: Range<Duration>, plot: Plot, world: &World) {
+        let span = if self.lasting_for.is_some() { LASTING_SPAN } else { usual };
+        self.agenda.add(world.now() + self.chance.span(span), plot);
     }
 
     fn strike(&mut self, fault: Fault, aim: Option<NodeId>, world: &mut World) {
@@ -271,7 +332,7 @@ impl Nemesis {
         let shard = ShardId(self.chance.within(0..u64::from(world.setup().shards) + 1) as u32);
         let (any, other) = (self.chance.pick(&nodes), self.chance.pick(&nodes));
         let node = aim.or_else(|| world.leader(shard)).filter(|_| !self.chance.one_in(3)).unwrap_or(any);
-        let client = self.chance.pick_any(&world.running_clients());
+        let client = self.lasting_for.or(self.chance.pick_any(&world.running_clients()));
         let (nodes, node, any) = match self.leaps.as_ref().filter(|_| fault.stops_a_process()) {
             Some(&Leaps { victim: Some(victim), .. }) => (vec![victim], victim, victim),
             Some(_) => return,
@@ -337,15 +398,8 @@ impl Nemesis {
                 self.agenda
                     .add(world.now() + self.chance.span(millis(500)..millis(8_000)), Plot::ClearWeather);
             }
-            Fault::SlowLinks => {
-                let (node, delay) =
-                    (self.chance.one_in(2).then_some(node), self.chance.span(SLOW_LINK_DELAY));
-                world.slow_links(node, delay);
-                self.agenda.add(
-                    world.now() + self.chance.span(millis(500)..millis(8_000)),
-                    Plot::SpeedUpLinks(node),
-                );
-            }
+            Fault::SlowLinks => self.slow_links(node, SLOW_LINK_DELAY, world),
+            Fault::CrawlingLinks => self.slow_links(node, CRAWLING_LINK_DELAY, world),
             Fault::LosePeer => world.lose_peer(other, node),
             Fault::BreakConnection => {
                 client.into_iter().for_each(|client| world.break_connection(client, node))
@@ -358,6 +412,10 @@ impl Nemesis {
                 world.slow_disk(node, Some(self.chance.span(millis(50)..millis(4_000))));
                 self.undo(Plot::SpeedUp(node), world);
             }
+            Fault::HangDisk => {
+                world.hang_disk(node);
+                self.undo(Plot::ReleaseDisk(node), world);
+            }
             Fault::FillDisk => {
                 world.fill_disk(
                     node,
@@ -369,6 +427,13 @@ impl Nemesis {
             Fault::LeapClocks => self.leap_clocks(other, world),
             Fault::Wipe | Fault::RollBack | Fault::Damage | Fault::BadSector => self.harm(fault, node, world),
         }
+    }
+
+    /// Slows the links of `node`, or all links.
+    fn slow_links(&mut self, node: NodeId, delays: Range<Duration>, world: &mut World) {
+        let (node, delay) = (self.chance.one_in(2).then_some(node), self.chance.span(delays));
+        world.slow_links(node, delay);
+        self.undo_within(millis(500)..millis(8_000), Plot::SpeedUpLinks(node), world);
     }
 
     fn cut(&mut self, world: &mut World, wanted: impl Fn(NodeId, NodeId) -> bool) {
@@ -408,7 +473,7 @@ impl Nemesis {
         if is_behind_one_node && self.chance.one_in(2) {
             self.cut(world, |from, to| [(node, other), (other, node)].contains(&(from, to)));
         }
-        self.agenda.add(world.now() + self.chance.span(UNREACHABLE_FOR), Plot::Unstall(client));
+        self.undo_within(UNREACHABLE_FOR, Plot::Unstall(client), world);
     }
 
     fn stall(&mut self, client: ClientId, node: NodeId, world: &mut World) {

@@ -10,6 +10,7 @@ use runnel_client::{Code, Failure as CallFailure};
 use runnel_proto::name::STREAMS;
 
 use crate::agenda::{Moment, millis};
+use crate::availability;
 use crate::chance::Chance;
 use crate::coverage::Coverage;
 use crate::crowding;
@@ -40,6 +41,8 @@ pub const LEAPING: u64 = 9_000_000;
 pub const UNREACHABLE: u64 = 15_000_000;
 /// The million seeds from this one on have streams too, and much damage. They end with damage while a node is down.
 pub const DAMAGING: u64 = 13_000_000;
+/// In the million seeds from this one on, faults last up to 45 s, and promises 11 and 12 are asserted throughout.
+pub const LASTING: u64 = 12_000_000;
 
 /// All that a seed did.
 #[derive(Debug, PartialEq)]
@@ -78,6 +81,12 @@ pub fn simulate(seed: u64) -> Transcript {
             true => crowding::simulate(&mut chance),
             false => crowding::simulate_second_faults(&mut chance),
         };
+        world.read_back(&subjects);
+        world.judge();
+        return Transcript { history: world.history, digest: world.digest, coverage: world.coverage };
+    }
+    if (LASTING..LASTING + 1_000_000).contains(&seed) {
+        let (mut world, subjects) = availability::simulate(&mut chance);
         world.read_back(&subjects);
         world.judge();
         return Transcript { history: world.history, digest: world.digest, coverage: world.coverage };
@@ -206,7 +215,7 @@ pub fn simulate(seed: u64) -> Transcript {
     Transcript { history: world.history, digest: world.digest, coverage: world.coverage }
 }
 
-fn create_topics(workload: &Workload, world: &mut World) {
+pub(crate) fn create_topics(workload: &Workload, world: &mut World) {
     let client = world.add_client();
     for topic in &workload.topics {
         let outcome = world.insist(|world| world.administer(client, Operation::CreateTopic(topic.clone())));
@@ -219,7 +228,12 @@ fn create_topics(workload: &Workload, world: &mut World) {
 type Load<'a> = (&'a mut Workload, Option<&'a mut Streams>);
 type Storm<'a> = (Option<&'a mut Nemesis>, Option<&'a mut Operator>);
 
-fn run(world: &mut World, (workload, mut streams): Load, (mut nemesis, mut operator): Storm, until: Moment) {
+pub(crate) fn run(
+    world: &mut World,
+    (workload, mut streams): Load,
+    (mut nemesis, mut operator): Storm,
+    until: Moment,
+) {
     world.news.clear();
     while world.now() < until {
         let plot_at = nemesis.as_ref().and_then(|nemesis| nemesis.agenda.earliest());

@@ -1,5 +1,5 @@
 //! Asserts promise 11 while disks fill: a shard serves within 10 s whenever a majority of its voters are up, have
-//! room and are not catching up.
+//! room and are not catching up. Asserts promise 12 too: status names a shard that has not served for 10 s, and says why.
 //!
 //! Each shard has a probe channel, in which one message at a time is sent and must reach a holder. Whether a node has
 //! room is read from its simulated disk, and not from what its broker believes.
@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use runnel_client::diagnosis::{Cause, Diagnosis};
 use runnel_client::protocol::HoldOperation;
 use runnel_client::{Code, NodeId, Position, Reply};
 use runnel_proto::name::DEFAULT;
@@ -18,6 +19,8 @@ use crate::world::{ClientId, HoldId, Ticket, World};
 
 /// How often the probes and the nodes are looked at.
 const LOOK: Duration = millis(250);
+/// For how long status may leave an outage unexplained. A shard is back before its client knows.
+const UNEXPLAINED: Duration = millis(2_000);
 
 /// Probes every shard, for as long as time passes through [`ServiceWatch::run_for`].
 pub struct ServiceWatch {
@@ -25,17 +28,20 @@ pub struct ServiceWatch {
     probes: Vec<Probe>,
 }
 
-struct Probe {
-    subject: Subject,
+/// One shard's channel, in which one message at a time is sent and must reach a holder.
+pub(crate) struct Probe {
+    pub subject: Subject,
     hold: HoldId,
     step: Step,
     /// When a message was last delivered, and when the shard last had an excuse for delivering none.
-    served_at: Moment,
+    pub served_at: Moment,
     excused_at: Moment,
     /// The highest index that any replica had applied at the last look.
     applied_index: u64,
     /// How many sends have been refused with `DISK_FULL`.
     refusals: u64,
+    /// For how long status has not explained the present outage, once that had lasted 10 s.
+    unexplained: Duration,
 }
 
 enum Step {
@@ -48,11 +54,7 @@ impl ServiceWatch {
     /// The cluster must be serving.
     pub fn new(world: &mut World) -> ServiceWatch {
         let (client, subjects) = (world.add_client(), world.one_in_each_shard("probe"));
-        let probe = |subject: Subject| {
-            let hold = world.insist_on_hold(client, &subject, DEFAULT);
-            let (served_at, excused_at) = (world.now(), world.now());
-            Probe { subject, hold, step: Step::Idle, served_at, excused_at, applied_index: 0, refusals: 0 }
-        };
+        let probe = |subject| Probe::new(world, client, subject);
         ServiceWatch { client, probes: subjects.into_iter().map(probe).collect() }
     }
 
@@ -96,9 +98,11 @@ impl ServiceWatch {
 
     fn look(&mut self, world: &mut World) {
         let mut replicas = vec![BTreeMap::new(); self.probes.len() + 1];
-        for node in world.node_ids() {
-            for replica in world.status(node).into_iter().flat_map(|status| status.replicas) {
-                replicas[replica.shard as usize].insert(node, replica);
+        let statuses: Vec<_> = world.node_ids().into_iter().filter_map(|node| world.status(node)).collect();
+        let diagnosis = Diagnosis::new(world.cluster(), &statuses);
+        for status in statuses {
+            for replica in status.replicas {
+                replicas[replica.shard as usize].insert(NodeId(status.node), replica);
             }
         }
         tracing::debug!(at = ?world.now(), "KiB free: {:?}", world.free_kib());
@@ -116,12 +120,40 @@ impl ServiceWatch {
                 "shard {shard} has a majority with room, and does not serve\n{}",
                 world.describe_disks()
             );
+            let problem = diagnosis.problem_of(shard);
+            if world.now() < probe.served_at + PATIENCE {
+                probe.unexplained = Duration::ZERO;
+            } else if problem.is_none_or(|problem| problem.causes.contains_key(&Cause::Unknown)) {
+                probe.unexplained += LOOK;
+            } else {
+                world.coverage.reach("outages_explained_on_small_disks");
+            }
+            assert!(
+                probe.unexplained <= UNEXPLAINED,
+                "shard {shard}: status does not explain its outage\n{problem:?}\n{}",
+                world.describe_disks()
+            );
         }
     }
 }
 
 impl Probe {
-    fn advance(&mut self, client: ClientId, world: &mut World) {
+    pub fn new(world: &mut World, client: ClientId, subject: Subject) -> Probe {
+        let hold = world.insist_on_hold(client, &subject, DEFAULT);
+        let (served_at, excused_at) = (world.now(), world.now());
+        Probe {
+            subject,
+            hold,
+            step: Step::Idle,
+            served_at,
+            excused_at,
+            applied_index: 0,
+            refusals: 0,
+            unexplained: Duration::ZERO,
+        }
+    }
+
+    pub fn advance(&mut self, client: ClientId, world: &mut World) {
         if let Step::Sending(send) = self.step
             && world.has_ended(send)
         {

@@ -173,6 +173,33 @@ impl Setup {
         }
     }
 
+    /// The production limits and timers, so that only faults can hold a shard up. Logs are short enough for transfers.
+    pub(crate) fn draw_for_lasting_faults(chance: &mut Chance) -> Setup {
+        let Setup { seed, options, latency, disk_latency, skew, rate, config: small, .. } =
+            Setup::draw(chance);
+        let Config { checkpoint_bytes, checkpoint_age, retained_entries, cache_age, .. } = small;
+        let nodes = chance.pick(&[3, 3, 3, 3, 4, 5, 5, 6, 7]);
+        Setup {
+            shards: nodes - chance.within(0..3) as u32,
+            zones: chance.pick(&[0, 0, 3]),
+            has_balancer: true,
+            config: Config {
+                checkpoint_bytes,
+                checkpoint_age,
+                retained_entries,
+                cache_age,
+                ..Config::default()
+            },
+            // A replica that catches up is given no excuse, so a transfer must take as few round trips as a real one.
+            options: Options { chunk_bytes: Options::default().chunk_bytes, ..options },
+            latency,
+            disk_latency,
+            skew,
+            rate,
+            ..Setup::plain(nodes, seed)
+        }
+    }
+
     /// For a cluster with pools: so few channels fit in one that most wait in the index.
     pub(crate) fn for_pools(self, chance: &mut Chance) -> Setup {
         let (pool_channels, absence) =

@@ -93,6 +93,8 @@ pub struct Workload {
     longest_gap: Duration,
     longest_body: u64,
     pools: Option<Pools>,
+    /// A client whose holds are not the workload's to commit, fail or suspend.
+    pub bystander: Option<ClientId>,
 }
 
 fn draw_topic(name: &str, chance: &mut Chance) -> TopicChange {
@@ -136,6 +138,7 @@ impl Workload {
             longest_gap,
             longest_body,
             pools: None,
+            bystander: None,
         }
     }
 
@@ -278,6 +281,9 @@ impl Workload {
 
     /// A holder has taken a message.
     pub fn took(&mut self, hold: HoldId, position: Position, world: &mut World) {
+        if self.bystander == Some(world.hold(hold).client) {
+            return;
+        }
         if world.hold(hold).is_loan {
             let suspension = self.suspension(world.now());
             return self.pools.as_mut().expect("only they borrow").took(hold, position, suspension, world);

@@ -73,12 +73,14 @@ pub struct Director {
     pub(super) stage: Arc<Stage>,
     pub(super) disturbance: Arc<Disturbance>,
     pub(super) random: StdRng,
-    active: Vec<Active>,
+    pub(super) active: Vec<Active>,
     pub(super) starting: Vec<Starting>,
     /// The cluster has been seen to be whole since the last fault. Shards may be moving.
     pub(super) whole: bool,
     next_survey: Moment,
     pub(super) damaged: Option<NodeId>,
+    /// The nodes whose disks have had a fault since the cluster was last whole.
+    pub(super) rebuilding: BTreeSet<NodeId>,
     pub(super) changes: Changes,
     /// Only a run that changes members, or has a fault that waits, asks whether the cluster is at rest.
     asks_for_rest: bool,
@@ -113,6 +115,7 @@ impl Director {
             whole: true,
             next_survey: Moment(0),
             damaged: None,
+            rebuilding: BTreeSet::new(),
             asks_for_rest: !changes.is_empty() || faults.iter().any(|fault| fault.wait),
             changes: Changes::new(changes, stage.seed, Moves::new(stage.description.clone())),
             is_at_rest: true,
@@ -143,6 +146,7 @@ impl Director {
             };
             for active in self.active.extract_if(.., is_due).collect::<Vec<_>>() {
                 self.undo(active)?;
+                self.publish_faults();
             }
             if let Some(&fault) = queue.front().filter(|fault| !over && schedule.start + fault.at <= now)
                 && let Some(nodes) = self.choose(&fault)
@@ -150,7 +154,9 @@ impl Director {
                 queue.pop_front();
                 self.begin(&fault, &nodes).with_context(|| format!("in the fault {}", fault.kind.name()))?;
             }
+            self.publish_faults();
             self.tend_changes(schedule).context("in a change of members")?;
+            self.publish_faults();
             let pids = self.cluster.nodes().filter_map(|node| self.cluster.pid(node)).collect();
             *self.stage.pids.lock().expect("no holder panics") = pids;
             let unready = self.watch_recovery();
@@ -264,6 +270,7 @@ impl Director {
             let (lasts, undo) = self.harm(fault, node, nodes, &mut what)?;
             let ends = self.stage.clock.now() + lasts;
             self.starting.retain(|starting| starting.node != node);
+            self.rebuilding.extend(fault.kind.hits_disk().then_some(node));
             self.active.push(Active { node, record: self.records.len(), ends, undo });
         }
         self.record(fault.kind, what, began);
@@ -313,6 +320,7 @@ impl Director {
         self.next_survey = now + SURVEY_GAP;
         if unready.is_none() && self.starting.is_empty() {
             self.whole = true;
+            self.rebuilding.clear();
             self.records.iter_mut().for_each(|record| record.recovered = record.recovered.or(Some(now)));
             self.stage.record(|| Event::Healed { at: now.into() });
         }

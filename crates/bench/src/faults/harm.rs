@@ -14,7 +14,7 @@ use crate::cluster::disk;
 use crate::scenario::{Fault, FaultKind, Target};
 
 /// Where clients' packets come from.
-const CLIENTS: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
+pub(super) const CLIENTS: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
 /// A disk that is rolled back by less than a second may go unnoticed, and that is documented.
 const MIN_DISK_AGE: Duration = Duration::from_secs(2);
 

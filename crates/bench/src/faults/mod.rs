@@ -1,5 +1,6 @@
 //! Faults: planned from the seed, and for nodes carried out on a local cluster and undone.
 
+pub mod availability;
 mod changes;
 mod director;
 mod disturbance;

@@ -36,7 +36,16 @@ pub struct Network {
 #[derive(Debug)]
 pub struct Cut {
     priority: u32,
-    rules: usize,
+    links: Vec<Link>,
+}
+
+impl Cut {
+    /// Whether it drops what one address sends to another.
+    pub fn drops(&self, from: IpAddr, to: IpAddr) -> bool {
+        self.links
+            .iter()
+            .any(|link| link.from.is_none_or(|it| it == from) && link.to.is_none_or(|it| it == to))
+    }
 }
 
 impl Network {
@@ -71,11 +80,11 @@ impl Network {
             writeln!(commands, "rule add pref {} from {from} to {to} blackhole", self.cuts)?;
         }
         ip(&commands)?;
-        Ok(Cut { priority: self.cuts, rules: links.len() })
+        Ok(Cut { priority: self.cuts, links: links.to_vec() })
     }
 
     pub fn mend(&mut self, cut: Cut) -> Result<()> {
-        ip(&format!("rule del pref {}\n", cut.priority).repeat(cut.rules))
+        ip(&format!("rule del pref {}\n", cut.priority).repeat(cut.links.len()))
     }
 }
 

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
+use runnel_check::availability::Exercised;
 use serde::{Deserialize, Serialize};
 
 use crate::faults::{Placement, Record};
@@ -36,6 +37,8 @@ pub struct Measurements {
     pub counters: Counters,
     /// Of each part's history.
     pub judgments: Vec<runnel_check::Report>,
+    /// How often promises 11 and 12 applied, if they were judged.
+    pub availability: Option<Exercised>,
 }
 
 /// What the nodes say of themselves, added up.

@@ -72,6 +72,13 @@ impl Report {
             f,
             "faults",
             format!("{} of {} planned, {} elections", self.faults, self.faults_planned, self.elections),
+        )?;
+        let Some(judged) = &self.availability else { return Ok(()) };
+        let (served, named) = (judged.service_beside_a_fault, judged.outages_named);
+        row(
+            f,
+            "availability",
+            format!("{served} checks of service beside a fault, {named} of status in an outage"),
         )
     }
 

@@ -13,7 +13,7 @@ use runnel_client::NodeId;
 
 use super::{Options, meeting};
 use crate::cluster::probe::Survey;
-use crate::faults::{Director, Disturbance, Plan, outside};
+use crate::faults::{Director, Disturbance, Plan, availability, outside};
 use crate::machine::CoreSplit;
 use crate::measure::{Meter, Tally, Usage};
 use crate::progress::Display;
@@ -61,14 +61,18 @@ impl Conductor<'_> {
         let meter = Meter::new(folders.into_iter().flatten().collect());
         // Every part would get the same counters, and a thousand questions at once would show in the waits.
         let counted = if self.options.part.index == 0 { &addresses[..] } else { &[] };
-        let (readings, mut faults) = thread::scope(|scope| {
+        self.director.iter().for_each(Director::publish_faults);
+        let (readings, mut faults, availability) = thread::scope(|scope| {
+            let judge =
+                scenario.judges_availability.then(|| scope.spawn(|| availability::judge(stage, &schedule)));
             let observer = scope.spawn(|| outside::observe(stage, &schedule, self.disturbance, &addresses));
             let faults = self.director.as_mut().map(|it| scope.spawn(|| it.run(&plan.of_nodes, &schedule)));
             let readings = watch(stage, &schedule, counted, meter, &mut self.display);
             self.display.show("healing", 0, 1, String::new());
-            faults
-                .map_or(Ok(()), |faults| faults.join().expect("the director does not panic"))
-                .map(|()| (readings, observer.join().expect("the observer does not panic")))
+            faults.map_or(Ok(()), |faults| faults.join().expect("the director does not panic"))?;
+            let availability =
+                judge.map(|judge| judge.join().expect("the judge does not panic")).transpose()?;
+            anyhow::Ok((readings, observer.join().expect("the observer does not panic"), availability))
         })?;
         let unhealed = if self.director.is_none() { self.await_servers(&addresses) } else { None };
 
@@ -82,6 +86,10 @@ impl Conductor<'_> {
             director.violations.drain(..).rev().for_each(|violation| tally.violation_of_cluster(violation));
         }
         unhealed.into_iter().for_each(|violation| tally.violation_of_cluster(violation));
+        let availability = availability.map(|(judged, violations)| {
+            violations.into_iter().for_each(|violation| tally.violation_of_cluster(violation));
+            judged
+        });
         faults.sort_by_key(|fault| fault.began);
         Ok(Measurements {
             scenario: scenario.name.clone(),
@@ -101,6 +109,7 @@ impl Conductor<'_> {
             counters: counters(&readings.first, &readings.last, &restarted),
             usage: readings.usage,
             judgments: vec![],
+            availability,
         })
     }
 

@@ -60,6 +60,7 @@ pub fn measure(scenario: Scenario, options: Options) -> Result<Measurements> {
         scenario.consoles == 0 || (local && plan.of_nodes.is_empty() && !scenario.tls),
         "`consoles` needs a cluster of the run's own, without TLS or faults of nodes"
     );
+    ensure!(local || !scenario.judges_availability, "with --servers, give --set judges_availability=false");
     let has_partitions = plan.of_nodes.iter().map(|fault| fault.kind).any(FaultKind::hits_network);
     let network = has_partitions.then(Network::enter).transpose()?;
     let brokers = if local { scenario.cores.brokers } else { 0 };

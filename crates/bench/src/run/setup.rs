@@ -69,6 +69,7 @@ pub fn set_stage(scenario: Scenario, options: &Options, cluster: Option<&LocalCl
         schedule: Default::default(),
         healed: Default::default(),
         pids: Default::default(),
+        injected: Default::default(),
         progress: Default::default(),
     };
     for topic in &stage.description.topics {

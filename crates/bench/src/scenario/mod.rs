@@ -37,6 +37,9 @@ pub struct Scenario {
     /// So many consoles are open on node 1. With any, every node's metrics are scraped too.
     #[serde(default)]
     pub consoles: usize,
+    /// Promises 11 and 12 are judged while the faults last, with one more client that probes every shard.
+    #[serde(default)]
+    pub judges_availability: bool,
     /// Simulated agent servers, each with its own client.
     pub agents: usize,
     pub cores: Cores,

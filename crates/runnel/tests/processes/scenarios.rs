@@ -48,6 +48,31 @@ fn bench_inline(rest: &str) -> Value {
 }
 
 #[test]
+fn a_long_outage_is_named_by_status_and_a_majority_serves_around_it() {
+    // Node 3 is down throughout. Node 2 is then down for 16 s, and must come back unaided.
+    let figures = bench_inline(
+        r#"
+        measure = "44s"
+        judges_availability = true
+        faults = [
+            { at = "0s", do = "kill", node = 3, for = "44s" },
+            { at = "14s", do = "kill", node = 2, for = "16s" },
+        ]
+        [classes.talking]
+        channels = 100
+        attached = true
+        activities.messages = { do = "send", per_s = 100 }
+        "#,
+    );
+    let judged = &figures["availability"];
+    assert_eq!(figures["violations"], 0);
+    assert!(
+        judged["service_beside_a_fault"].as_u64() > Some(0) && judged["outages_named"].as_u64() > Some(0),
+        "{judged}"
+    );
+}
+
+#[test]
 fn an_attach_is_not_charged_for_its_own_agents_freeze_but_is_for_the_wait_before() {
     // The nodes are paused so that the attaches are certain to be unanswered when their agents freeze.
     let figures = bench_inline(

@@ -11,7 +11,7 @@ use runnel_core::ids::ReplicaId;
 use runnel_core::peer::RaftMessage;
 use runnel_core::storage::Mark;
 use runnel_proto::wire::node_status::State;
-use runnel_proto::wire::{Cluster, Empty, request};
+use runnel_proto::wire::{Cluster, Empty, StatusRequest, request};
 use runnel_proto::{NodeId, ShardId};
 use runnel_store::Error;
 use runnel_store::memory::Drive;
@@ -186,6 +186,11 @@ impl World {
         }
     }
 
+    /// Asks a node to probe its idle shards, as `runnel cluster status` does.
+    pub(crate) fn probe_shards(&mut self, id: NodeId) {
+        self.ask_once(id, request::Kind::Status(StatusRequest { probe: true }));
+    }
+
     fn may_harm(&self) -> bool {
         self.is_replicated() && !self.has_bad_disk()
     }
@@ -251,7 +256,7 @@ impl World {
         self.bad_disk.is_some()
     }
 
-    fn is_bad(&self, id: NodeId) -> bool {
+    pub(super) fn is_bad(&self, id: NodeId) -> bool {
         self.bad_disk.as_ref().is_some_and(|bad| bad.node == id)
     }
 

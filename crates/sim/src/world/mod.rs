@@ -8,6 +8,7 @@
 
 mod calls;
 mod clients;
+mod conditions;
 mod connections;
 mod copies;
 mod disks;

@@ -1,5 +1,6 @@
 //! Seeds drawn at random, and scripts of the cases that have broken this broker or others.
 
+mod availability;
 mod cast;
 mod damage;
 mod disk_space;

@@ -1,8 +1,8 @@
 //! Drawn simulations. Look into a failure with `cargo run --release -p runnel-sim --example run -- --seeds N`.
 
 use runnel_sim::{
-    CHANGING, CROWDED, DAMAGING, POOLED, RESTORING, SECOND_FAULTS, SLOW_LINKS, STREAMING, UNREACHABLE,
-    simulate, simulate_all,
+    CHANGING, CROWDED, DAMAGING, LASTING, POOLED, RESTORING, SECOND_FAULTS, SLOW_LINKS, STREAMING,
+    UNREACHABLE, simulate, simulate_all,
 };
 
 /// Each of these once failed, but takes another course now and no longer meets its bug. Journal entry 188 names the
@@ -24,6 +24,7 @@ fn drawn_seeds_keep_every_promise_and_reach_every_rare_branch() {
         UNREACHABLE..UNREACHABLE + 150,
         SECOND_FAULTS..SECOND_FAULTS + 80,
         DAMAGING..DAMAGING + 200,
+        LASTING..LASTING + 60,
     ]);
     assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
     assert_eq!(campaign.coverage.missed(), [""; 0], "\n{}", campaign.coverage);
