@@ -145,6 +145,7 @@ When you add an entry, add one line for it under its subject.
 - [177](177-an-append-can-require-the-last-position.md) An append can require the last position, which is what `If-Match` means.
 - [282](282-waiting-for-a-channel.md) A follow can wait for its channel to be created, so watching creates nothing.
 - [283](283-trace-context.md) A request's trace context becomes a header of its messages, unless it does not fit.
+- [284](284-abandoned-streams.md) A silent writer's stream closes by the log's time, and only those who wait have a reminder.
 
 ## Security
 

@@ -128,3 +128,15 @@ async def test_a_reader_waits_for_a_channel_without_creating_it(client: runnel.C
     await client.append("unborn")
     await client.append("unborn", ["one", "two"], close=True)
     assert await asyncio.wait_for(reading, PATIENCE) == [b"one", b"two"]
+
+
+async def test_a_silent_writers_channel_closes_as_abandoned(client: runnel.Client) -> None:
+    assert await failure(client.append("never", abandon_after=0)) == (Refused, Code.BAD_REQUEST)
+    await client.append("silent", "Hel", abandon_after=0.3)
+    tail = client.tail("silent")
+    assert (await anext(tail)).body == b"Hel"
+    with pytest.raises(Refused, match="abandoned"):
+        await asyncio.wait_for(anext(tail), PATIENCE)
+    assert (await client.inspect("silent")).form == Form(closed=True, abandon_after_ms=300, abandoned=True)
+    with pytest.raises(Refused, match="CHANNEL_CLOSED"):
+        await client.close_channel("silent")

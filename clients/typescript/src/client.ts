@@ -193,7 +193,7 @@ export class Client implements AsyncDisposable {
   /**
    * Closes a channel behind the sends made before, and answers with its last position. Later sends are refused
    * with `CHANNEL_CLOSED`, and each holder's loop ends after the last message. One that does not exist appears,
-   * closed and empty. Closing again changes nothing.
+   * closed and empty. Closing again changes nothing, but the call is refused if the channel has been abandoned.
    */
   closeChannel(channel: string, options: ChannelOptions = {}): Promise<Position> {
     return this.#attemptSend(channel, options, limits.CHANNEL_OPTIONS, () => {
@@ -297,7 +297,10 @@ export class Client implements AsyncDisposable {
     );
   }
 
-  /** Like `follow`, but goes on until the channel is closed. It takes no hold, and moves nothing. */
+  /**
+   * Like `follow`, but goes on until the channel is closed. It takes no hold, and moves nothing. If the channel was
+   * abandoned, it throws `Refused` with `CHANNEL_CLOSED` after the last message.
+   */
   async *tail(
     channel: string,
     options: Pick<FollowOptions, "after" | "maxBytes" | "awaitCreation"> & ChannelOptions = {},
@@ -306,6 +309,8 @@ export class Client implements AsyncDisposable {
     let answer = await this.follow(channel, options);
     for (;;) {
       yield* answer.messages;
+      if (answer.isFinished && answer.form.abandoned)
+        throw new Refused("CHANNEL_CLOSED", "the channel was abandoned, and may be incomplete");
       if (answer.isFinished) return;
       answer = await this.follow(channel, {
         ...options,

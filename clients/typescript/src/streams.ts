@@ -28,6 +28,7 @@ export const APPEND_OPTIONS = [
   "contentType",
   "close",
   "expires",
+  "abandonAfter",
   "order",
   "producer",
   "expectedLast",
@@ -67,6 +68,11 @@ export interface AppendOptions extends CallOptions {
    * group has unread messages, so use the topic `streams` if nobody commits.
    */
   expires?: number | Date | undefined;
+  /**
+   * A channel that this makes closes as abandoned after so many milliseconds without a send or an append. An append
+   * without messages keeps it open.
+   */
+  abandonAfter?: number | undefined;
   /** It must sort above the last one that the channel has accepted. */
   order?: limits.Bytes | undefined;
   producer?: Producer | undefined;
@@ -252,19 +258,24 @@ function expectedLastOf(options: AppendOptions): wire.Position | undefined {
   return limits.position(options.expectedLast);
 }
 
-function formOf({ contentType = "", close, expires }: AppendOptions): wire.Form {
+function formOf({ contentType = "", close, expires, abandonAfter: silence }: AppendOptions): wire.Form {
   const closed = limits.flag("close", close);
   if (typeof contentType !== "string" || !CONTENT_TYPE.test(contentType)) {
     const why = `a content type must be printable ASCII of at most ${limits.MAX_NAME_BYTES} bytes`;
     throw new Refused("BAD_REQUEST", why);
   }
-  if (expires === undefined) return { contentType, closed, expiry: undefined };
+  // On the wire, 0 means never.
+  const abandonAfter = silence === undefined ? 0n : limits.millisOrNever("abandonAfter", silence);
+  if (silence !== undefined && !abandonAfter)
+    throw new Refused("BAD_REQUEST", "`abandonAfter` must be more than 0");
+  const form = { contentType, closed, abandonAfter, abandoned: false };
+  if (expires === undefined) return { ...form, expiry: undefined };
   const $case = expires instanceof Date ? "expiresAt" : "ttl";
   const value =
     expires instanceof Date
       ? limits.moment("an expiry", expires)
       : limits.millisOrNever("an expiry", expires);
-  return { contentType, closed, expiry: { $case, value } };
+  return { ...form, expiry: { $case, value } };
 }
 
 function short(what: string, value: limits.Bytes, shortest: number): Uint8Array {

@@ -106,6 +106,10 @@ export interface Form {
   /** It may go before its topic's `idle`: after so many milliseconds without activity, or at a time. */
   readonly ttl: number | undefined;
   readonly expiresAtMs: number | undefined;
+  /** It closes by itself after so many milliseconds without a send or an append. */
+  readonly abandonAfter: number | undefined;
+  /** It has closed in that way, so its writer may not have finished. */
+  readonly abandoned: boolean;
 }
 
 /** A client's counters. Follows are neither queued nor in flight, because they wait on purpose. */
@@ -228,6 +232,8 @@ export function formFrom(form: wire.Form | undefined): Form {
     closed: form?.closed ?? false,
     ttl: expiry?.$case === "ttl" ? millisFrom(expiry.value) : undefined,
     expiresAtMs: expiry?.$case === "expiresAt" ? millisFrom(expiry.value) : undefined,
+    abandonAfter: form?.abandonAfter ? millisFrom(form.abandonAfter) : undefined,
+    abandoned: form?.abandoned ?? false,
   };
 }
 

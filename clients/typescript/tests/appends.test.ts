@@ -23,7 +23,14 @@ test("an append has a form, an order and a producer", async () => {
   await rejects(verdict(["x"], { mode: "existing" }), { code: "NO_SUCH_CHANNEL" });
   equal(await verdict([], { mode: "new", contentType: "text/plain", expires: 600_000 }), "CREATED");
   const { form } = await client.inspect("formed");
-  deepEqual(form, { contentType: "text/plain", closed: false, ttl: 600_000, expiresAtMs: undefined });
+  deepEqual(form, {
+    contentType: "text/plain",
+    closed: false,
+    ttl: 600_000,
+    expiresAtMs: undefined,
+    abandonAfter: undefined,
+    abandoned: false,
+  });
   equal(await verdict(["x"], { contentType: "image/png" }), "OTHER_FORM");
   deepEqual(await Promise.all(["5", "5"].map((order) => verdict(["a"], { order }))), [
     "ADDED",
@@ -137,4 +144,16 @@ test("a reader waits for a channel without creating it", async () => {
   await client.append("unborn", ["one", "two"], { close: true });
   await reading;
   deepEqual(texts, ["one", "two"]);
+});
+
+test("a silent writer's channel closes as abandoned", async () => {
+  await using client = cluster.client();
+  await rejects(client.append("never", [], { abandonAfter: 0 }), { code: "BAD_REQUEST" });
+  await client.append("silent", "Hel", { abandonAfter: 300 });
+  const tail = client.tail("silent", { signal: AbortSignal.timeout(PATIENCE_MS) });
+  equal((await tail.next()).value?.text, "Hel");
+  await rejects(tail.next(), { code: "CHANNEL_CLOSED", message: /abandoned/ });
+  const { form } = await client.inspect("silent");
+  deepEqual([form.closed, form.abandoned, form.abandonAfter], [true, true, 300]);
+  await rejects(client.closeChannel("silent"), { code: "CHANNEL_CLOSED" });
 });

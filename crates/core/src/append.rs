@@ -160,10 +160,10 @@ mod tests {
         fn an_append_round_trips_and_no_part_of_one_passes(
             mode in 0..3, bodies: Vec<Vec<u8>>, content_type: String, closed: bool, order: Vec<u8>,
             expiry: Option<(bool, u64)>, producer: Option<(Vec<u8>, u64, u64)>, cut: prop::sample::Index,
-            expected_last: Option<(u64, u64)>,
+            expected_last: Option<(u64, u64)>, abandon_after: Option<u64>,
         ) {
             let expiry = expiry.map(|(is_ttl, it)| if is_ttl { Expiry::Ttl(it) } else { Expiry::ExpiresAt(it) });
-            let form = wire::Form { content_type, closed, expiry };
+            let form = wire::Form { content_type, closed, expiry, abandon_after: abandon_after.unwrap_or(0), abandoned: false };
             let expected_last = expected_last.map(|(life, seq)| Position::new(life, seq));
             let call = wire::Append {
                 expected_last,

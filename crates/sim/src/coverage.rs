@@ -84,6 +84,7 @@ const OWN: &[&str] = &[
     "sends_to_closed_channels",
     "sends_refused_behind_others",
     "holds_finished",
+    "follows_at_an_abandonment",
     "expiries_by_form",
     "expiries_put_off",
     "follows_woken",

@@ -138,6 +138,7 @@ class Client:
         content_type: str = "",
         close: bool = False,
         expires: Duration | datetime | None = None,
+        abandon_after: Duration | None = None,
         order: bytes | str = b"",
         producer: Producer | None = None,
         expected_last: Position | Literal["any"] = "any",
@@ -157,6 +158,8 @@ class Client:
             close: Closes the channel after the messages.
             expires: A channel that this makes may go after so long without activity, or at a time. It
                 stays while any group has unread messages, so use the topic "streams" if nobody commits.
+            abandon_after: A channel that this makes closes as abandoned after so long without a send or an
+                append. An append without messages keeps it open.
             order: If given, it must sort above the last one that the channel has accepted.
             expected_last: The last position that the channel must have. `Position()` requires that it does
                 not exist.
@@ -164,22 +167,25 @@ class Client:
         try:
             wire = limits.call_on(channel, topic)
             size = streams.put_messages(wire.append, messages)
-            streams.put_form(wire.append.form, content_type, close, expires)
+            streams.put_form(wire.append.form, content_type, close, expires, abandon_after)
             streams.put_conditions(wire.append, mode, order, producer, expected_last)
         except Refused as error:
             return self._refuse_send(channel, topic, error)
         return self._engine.ask(streams.AppendCall(wire, streams.APPENDED, size), timeout)
 
+    @refuses_through_future
     def close_channel(
         self, channel: str, *, topic: str = DEFAULT, timeout: float | None = None
     ) -> asyncio.Future[Position]:
         """Closes a channel behind the sends made before, and answers with its last position.
 
         Later sends are refused with `CHANNEL_CLOSED`, and each holder's loop ends after the last message.
-        One that does not exist appears, closed and empty. Closing again changes nothing.
+        One that does not exist appears, closed and empty. Closing again changes nothing, but the call is
+        refused if the channel has been abandoned.
         """
-        wire = pb.Call(append=pb.Append(form=pb.Form(closed=True)))
-        return self._ask(wire, streams.CLOSED_AT, channel, topic, None, timeout)
+        wire = limits.call_on(channel, topic)
+        wire.append.form.closed = True
+        return self._engine.ask(streams.AppendCall(wire, streams.CLOSED_AT), timeout)
 
     def attach(
         self, channel: str, *, topic: str = DEFAULT, group: str | None = None, timeout: float | None = None
@@ -348,12 +354,17 @@ class Client:
         await_creation: bool = False,
         topic: str = DEFAULT,
     ) -> AsyncIterator[Message]:
-        """Like `follow`, but goes on until the channel is closed. It takes no hold, and moves nothing."""
+        """Like `follow`, but goes on until the channel is closed. It takes no hold, and moves nothing.
+
+        If the channel was abandoned, it raises `Refused` with `CHANNEL_CLOSED` after the last message.
+        """
         answer = await self.follow(channel, after, await_creation=await_creation, topic=topic)
         while True:
             for message in answer.messages:
                 yield message
             if answer.is_finished:
+                if answer.form.abandoned:
+                    raise Refused(Code.CHANNEL_CLOSED, "the channel was abandoned, and may be incomplete")
                 return
             answer = await self.follow(
                 channel,

@@ -8,7 +8,7 @@ import re
 from collections.abc import Iterable, Mapping, Set
 from dataclasses import dataclass
 from datetime import datetime
-from typing import Literal, NamedTuple
+from typing import Literal, NamedTuple, TypeVar
 
 from . import _limits as limits
 from ._calls import Call, Reply
@@ -18,6 +18,8 @@ from ._limits import Duration, Headers
 from ._values import Form, Held, Message, Position, form_from, held_from, message_from, position_from
 from .wire import runnel_pb2 as pb
 from .wire.codes import Code
+
+T = TypeVar("T")
 
 # A body, or a body and its headers.
 Outgoing = bytes | str | tuple[bytes | str, Headers]
@@ -115,7 +117,7 @@ def _appended(answer: pb.Answer) -> Appended:
     return Appended(Verdict(wire.verdict), position_from(wire.end), wire.closed, wire.producer)
 
 
-class AppendCall(Call[Appended]):
+class AppendCall(Call[T]):
     """An append. It ends with `ConditionFailed` if the broker's verdict is that a condition was not met."""
 
     __slots__ = ()
@@ -165,7 +167,13 @@ def put_messages(append: pb.Append, messages: bytes | str | Iterable[Outgoing]) 
     return size
 
 
-def put_form(form: pb.Form, content_type: str, close: bool, expires: Duration | datetime | None) -> None:
+def put_form(
+    form: pb.Form,
+    content_type: str,
+    close: bool,
+    expires: Duration | datetime | None,
+    abandon_after: Duration | None,
+) -> None:
     if not isinstance(content_type, str) or not _CONTENT_TYPE.fullmatch(content_type):
         why = f"a content type must be printable ASCII of at most {limits.MAX_NAME_BYTES} bytes"
         raise Refused(Code.BAD_REQUEST, why)
@@ -174,6 +182,11 @@ def put_form(form: pb.Form, content_type: str, close: bool, expires: Duration | 
         form.expires_at = limits.moment(expires)
     elif expires is not None:
         form.ttl = limits.millis(expires)
+    if abandon_after is not None:
+        form.abandon_after = limits.millis(abandon_after)
+        # On the wire, 0 means never.
+        if not form.abandon_after:
+            raise Refused(Code.BAD_REQUEST, "`abandon_after` must be more than 0")
 
 
 def put_conditions(

@@ -100,6 +100,10 @@ class Form:
     # It may go before its topic's `idle`: after so many milliseconds without activity, or at a time.
     ttl_ms: int | None = None
     expires_at_ms: int | None = None
+    # It closes by itself after so many milliseconds without a send or an append.
+    abandon_after_ms: int | None = None
+    # It has closed in that way, so its writer may not have finished.
+    abandoned: bool = False
 
 
 @dataclass(frozen=True, slots=True)
@@ -190,7 +194,8 @@ def held_from(wire: pb.Held) -> Held:
 
 def form_from(wire: pb.Form) -> Form:
     ttl = wire.ttl if wire.HasField("ttl") else None
-    return Form(wire.content_type, wire.closed, ttl, wire.expires_at if wire.HasField("expires_at") else None)
+    expires_at = wire.expires_at if wire.HasField("expires_at") else None
+    return Form(wire.content_type, wire.closed, ttl, expires_at, wire.abandon_after or None, wire.abandoned)
 
 
 def page_from(wire: pb.Page) -> Page:

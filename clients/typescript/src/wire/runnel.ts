@@ -604,6 +604,8 @@ export interface Form {
   contentType: string;
   closed: boolean;
   expiry: { $case: "ttl"; value: bigint } | { $case: "expiresAt"; value: bigint } | undefined;
+  abandonAfter: bigint;
+  abandoned: boolean;
 }
 
 export interface Append {
@@ -3993,7 +3995,7 @@ export const Finished: MessageFns<Finished> = {
 };
 
 function createBaseForm(): Form {
-  return { contentType: "", closed: false, expiry: undefined };
+  return { contentType: "", closed: false, expiry: undefined, abandonAfter: 0n, abandoned: false };
 }
 
 export const Form: MessageFns<Form> = {
@@ -4017,6 +4019,15 @@ export const Form: MessageFns<Form> = {
         }
         writer.uint32(32).uint64(message.expiry.value);
         break;
+    }
+    if (message.abandonAfter !== 0n) {
+      if (BigInt.asUintN(64, message.abandonAfter) !== message.abandonAfter) {
+        throw new globalThis.Error("value provided for field message.abandonAfter of type uint64 too large");
+      }
+      writer.uint32(1520).uint64(message.abandonAfter);
+    }
+    if (message.abandoned !== false) {
+      writer.uint32(1528).bool(message.abandoned);
     }
     return writer;
   },
@@ -4064,6 +4075,22 @@ export const Form: MessageFns<Form> = {
             }
 
             message.expiry = { $case: "expiresAt", value: reader.uint64() as bigint };
+            continue;
+          }
+          case 190: {
+            if (tag !== 1520) {
+              break;
+            }
+
+            message.abandonAfter = reader.uint64() as bigint;
+            continue;
+          }
+          case 191: {
+            if (tag !== 1528) {
+              break;
+            }
+
+            message.abandoned = reader.bool();
             continue;
           }
         }

@@ -246,11 +246,13 @@ impl Client {
     /// Closes a channel behind the sends made before, and answers with its last position. Later sends are refused
     /// with `CHANNEL_CLOSED`, and each holder is [told](crate::HoldEvent::Finished) after the last message.
     ///
-    /// One that does not exist appears, closed and empty. Closing again changes nothing.
+    /// One that does not exist appears, closed and empty. Closing again changes nothing, but the call is refused if
+    /// the channel has been abandoned.
     pub fn close_channel(&self, channel: impl Into<Channel>) -> Pending<Position> {
         let form = wire::Form { closed: true, ..wire::Form::default() };
         let append = Append { form: Some(form), ..Append::default() };
         self.call(Operation::Append(channel.into(), Box::new(append)), CLOSED_AT)
+            .checked(|reply| reply.check_verdict(false))
     }
 
     /// Reads without a hold, and can wait for something to read. The deadline counts from the end of that wait.

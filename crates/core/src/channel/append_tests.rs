@@ -112,8 +112,43 @@ fn the_mode_says_whether_a_channel_is_made_and_new_only_compares() {
     assert_eq!(channel.verdict(typed("text/html", some(1))), OtherForm);
     assert_eq!(channel.verdict(expiring(Expiry::Ttl(5), some(2))), Added);
     assert_eq!(channel.verdict(closing(typed("text/html", some(0)))), Added);
-    let form = Form { content_type: "text/plain".into(), closed: true, expiry: None };
+    let form = Form { content_type: "text/plain".into(), closed: true, ..Form::default() };
     assert_eq!((channel.record.form(), channel.record.last), (Some(&form), 2));
+}
+
+#[test]
+fn a_channel_is_abandoned_when_its_writer_has_been_silent_for_longer_than_its_limit() {
+    let limited = |terms: Terms<'static>| Terms { form: Form { abandon_after: 100, ..terms.form }, ..terms };
+    let state_at = |channel: &mut Channel, now| {
+        assert!(channel.exists_at(now));
+        channel.record.form().map(|form| (form.closed, form.abandoned)).unwrap()
+    };
+    let mut channel = Channel::of(with_group());
+    assert_eq!(channel.verdict(limited(by(1, 0, 0))), Created);
+    assert_eq!(channel.verdict(Terms { mode: Mode::New, ..some(0) }), OtherForm);
+    assert_eq!(channel.verdict(limited(Terms { mode: Mode::New, ..some(0) })), Exists);
+
+    // A send and an append without messages both count, up to the last millisecond.
+    assert_eq!(state_at(&mut channel, 101), (false, false));
+    channel.send().unwrap();
+    assert_eq!(state_at(&mut channel, 201), (false, false));
+    assert_eq!(channel.verdict(some(0)), Added);
+
+    // Readers do not count, and neither does an append that changes nothing.
+    assert_eq!(state_at(&mut channel, 301), (false, false));
+    channel.record.attach(HOLD.0, HOLD.1, HOLD.2, 301).unwrap();
+    channel.record.commit(HOLD, Position::new(1, 1), 301, 1).unwrap();
+    assert_eq!(channel.verdict(by(1, 0, 0)), Repeated);
+    assert_eq!(state_at(&mut channel, 302), (true, true));
+
+    assert_eq!(channel.send(), Err(Code::ChannelClosed));
+    let late = [some(1), closing(some(0)), by(1, 0, 0)].map(|terms| channel.verdict(terms));
+    assert_eq!(late, [IsClosed, IsClosed, Repeated]);
+    assert!(channel.record.holds(Position::new(1, 2)));
+
+    let mut finished = Channel::of(streams());
+    assert_eq!([limited(some(1)), closing(some(0))].map(|terms| finished.verdict(terms)), [Created, Added]);
+    assert_eq!(state_at(&mut finished, 1_000), (true, false));
 }
 
 #[test]

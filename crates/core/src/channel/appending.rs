@@ -43,8 +43,8 @@ impl Record {
             Mode::Existing if !self.exists() => return Err(Code::NoSuchChannel),
             Mode::New if self.exists() && is_wrong_position => return Ok(Verdict::WrongPosition),
             Mode::New if self.exists() => {
-                let is_same =
-                    is_same_type && (form.closed, form.expiry) == (terms.form.closed, terms.form.expiry);
+                let settings = |form: &Form| (form.closed, form.abandoned, form.expiry, form.abandon_after);
+                let is_same = is_same_type && settings(form) == settings(&terms.form);
                 return Ok(if is_same { Verdict::Exists } else { Verdict::OtherForm });
             }
             _ => {}
@@ -53,6 +53,8 @@ impl Record {
         let has_types = !form.content_type.is_empty() && !terms.form.content_type.is_empty();
         Ok(match self.judge_producer(terms) {
             Some(verdict @ (Verdict::StaleEpoch | Verdict::Repeated)) => verdict,
+            // A writer that closes too late must learn that its readers were told of an abandonment.
+            _ if form.abandoned => Verdict::IsClosed,
             _ if form.closed && only_closes && is_wrong_position => Verdict::WrongPosition,
             _ if form.closed && only_closes => Verdict::Repeated,
             _ if form.closed => Verdict::IsClosed,

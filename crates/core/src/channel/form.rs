@@ -1,8 +1,9 @@
 //! What an append may give one life of a channel beyond its messages, and its bytes in the record.
 //!
 //! ```text
-//! extras  form | order | count, producer*
-//! form    closed + 2 * (0, 1 for a ttl, 2 for a time) | the ttl or time, if any | content type
+//! extras  form | order | count, producer* | active_at - written_at, if the form has abandon_after
+//! form    flags | the ttl or time, if any | abandon_after, if any | content type
+//! flags   closed + 2 * (0, 1 for a ttl, 2 for a time) + 8 if it has abandon_after + 16 if it is abandoned
 //! ```
 
 use runnel_proto::wire::form::Expiry;
@@ -13,6 +14,9 @@ use super::producers::Producers;
 use crate::codec::{Malformed, Put, Reader};
 use crate::ids::LogTime;
 
+const HAS_ABANDON_AFTER: u8 = 8;
+const ABANDONED: u8 = 16;
+
 /// A record that has none of these does not have this at all.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(super) struct Extras {
@@ -20,6 +24,8 @@ pub(super) struct Extras {
     /// The last one that was accepted.
     pub order: Vec<u8>,
     pub producers: Producers,
+    /// The latest accepted send or append, if the form has `abandon_after`. Otherwise 0.
+    pub written_at: LogTime,
 }
 
 impl Record {
@@ -33,6 +39,35 @@ impl Record {
     #[inline]
     pub fn is_closed(&self) -> bool {
         self.extras.as_ref().is_some_and(|extras| extras.form.closed)
+    }
+
+    /// The first moment at which the present life is abandoned unless it is written to before. `None` if it is closed
+    /// already, or has no limit on its writer's silence.
+    #[inline]
+    pub fn abandons_at(&self) -> Option<LogTime> {
+        let Extras { form, written_at, .. } = self.extras.as_deref()?;
+        // The log's time is rounded down, so one millisecond more keeps the channel from closing early.
+        let is_limited = form.abandon_after != 0 && !form.closed;
+        is_limited.then(|| written_at.saturating_add(form.abandon_after).saturating_add(1))
+    }
+
+    /// Closes the channel if its writer has been silent for too long. Like expiry, this writes nothing: every
+    /// replica that settles the record at a later time of the log comes to the same result.
+    #[inline]
+    pub(super) fn close_if_abandoned(&mut self, now: LogTime) {
+        if self.abandons_at().is_some_and(|time| time <= now)
+            && let Some(extras) = &mut self.extras
+        {
+            (extras.form.closed, extras.form.abandoned) = (true, true);
+        }
+    }
+
+    /// Notes that a send or an append has been accepted.
+    #[inline]
+    pub(super) fn note_write(&mut self, now: LogTime) {
+        if let Some(extras) = self.extras.as_mut().filter(|extras| extras.form.abandon_after != 0) {
+            extras.written_at = now;
+        }
     }
 
     /// For how long the channel may be without activity, if its form says.
@@ -72,21 +107,28 @@ pub(crate) fn encode_form(form: &Form, out: &mut Vec<u8>) {
         Some(Expiry::Ttl(ttl)) => (1, Some(ttl)),
         Some(Expiry::ExpiresAt(time)) => (2, Some(time)),
     };
-    out.push(u8::from(form.closed) + 2 * kind);
+    let has_abandon_after = if form.abandon_after != 0 { HAS_ABANDON_AFTER } else { 0 };
+    let abandoned = if form.abandoned { ABANDONED } else { 0 };
+    out.push(u8::from(form.closed) + 2 * kind + has_abandon_after + abandoned);
     millis.into_iter().for_each(|millis| out.number(millis));
+    if form.abandon_after != 0 {
+        out.number(form.abandon_after);
+    }
     out.string(form.content_type.as_bytes());
 }
 
 pub(crate) fn decode_form(reader: &mut Reader) -> Result<Form, Malformed> {
-    let kind: u8 = reader.number()?;
+    let flags: u8 = reader.number()?;
+    let kind = flags & !(HAS_ABANDON_AFTER | ABANDONED);
     let expiry = match kind / 2 {
         0 => None,
         1 => Some(Expiry::Ttl(reader.number()?)),
         2 => Some(Expiry::ExpiresAt(reader.number()?)),
         _ => return Err(Malformed),
     };
+    let abandon_after = if flags & HAS_ABANDON_AFTER != 0 { reader.number()? } else { 0 };
     let content_type = std::str::from_utf8(reader.string()?).map_err(|_| Malformed)?.to_owned();
-    Ok(Form { content_type, closed: kind % 2 == 1, expiry })
+    Ok(Form { content_type, closed: kind % 2 == 1, expiry, abandon_after, abandoned: flags & ABANDONED != 0 })
 }
 
 impl Extras {
@@ -95,6 +137,9 @@ impl Extras {
         encode_form(&self.form, out);
         out.string(&self.order);
         self.producers.encode(active_at, out);
+        if self.form.abandon_after != 0 {
+            out.number(active_at - self.written_at);
+        }
     }
 
     /// Also gives the bytes that are left. To lend it the reader would keep that out of the registers for every record.
@@ -103,6 +148,10 @@ impl Extras {
         let reader = &mut Reader(bytes);
         let (form, order) = (decode_form(reader)?, reader.string()?.to_vec());
         let producers = Producers::decode(active_at, reader)?;
-        Ok((Box::new(Extras { form, order, producers }), reader.0))
+        let written_at = match form.abandon_after {
+            0 => 0,
+            _ => active_at.checked_sub(reader.number()?).ok_or(Malformed)?,
+        };
+        Ok((Box::new(Extras { form, order, producers, written_at }), reader.0))
     }
 }

@@ -63,6 +63,7 @@ impl Record {
         for cursor in &mut self.cursors {
             cursor.clear_ended_pauses(now);
         }
+        self.close_if_abandoned(now);
         let idle = self.lives_until(topic) < now;
         if self.exists() && idle && !self.is_suspended() && self.read_by_all() == self.last {
             self.end_life();
@@ -136,6 +137,7 @@ impl Record {
             self.life = *lives;
         }
         self.active_at = now;
+        self.note_write(now);
     }
 
     /// Adds a message that has been accepted at `now`. Gives the run that it completed, if it did.

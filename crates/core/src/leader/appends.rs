@@ -61,6 +61,9 @@ fn check(append: &wire::Append, topic: &Topic) -> Result<(), Error> {
     if Mode::try_from(append.mode).is_err() {
         return Err(Error::new(Code::BadRequest, "this node does not know that mode of append"));
     }
+    if append.form.as_ref().is_some_and(|form| form.abandoned) {
+        return Err(Error::new(Code::BadRequest, "only its writer's silence can make a channel abandoned"));
+    }
     match append.form.as_ref().and_then(|form| form.expiry) {
         Some(Expiry::Ttl(ttl)) if ttl > topic.idle => {
             let why = format!("a ttl can't be longer than the topic's idle, which is {} ms", topic.idle);

@@ -65,6 +65,7 @@ impl Leading<'_> {
         self.leader.pools.forget(self.state.table.get(slot).0, group);
 
         self.answer(asker.connection, asker.number, answer::Kind::Held(record.to_held(cursor)));
+        self.watch_for_abandonment(id, record);
         self.wake(id, record);
     }
 
@@ -196,7 +197,7 @@ impl Leading<'_> {
         }
     }
 
-    fn wake(&mut self, id: HoldId, record: &Record) {
+    pub(super) fn wake(&mut self, id: HoldId, record: &Record) {
         if matches!(self.leader.holds[id].wait(), Wait::Nothing | Wait::Until(_)) {
             let wait = self.next_step(id, record).err().unwrap_or(Wait::Turn);
             self.leader.holds.set_wait(id, wait);

@@ -6,6 +6,7 @@ use std::ops::{Index, IndexMut};
 use runnel_proto::{Position, Token};
 use slab::Slab;
 
+use super::abandonment::Reminders;
 use super::loans::Loans;
 use crate::ids::{ConnectionId, GroupId, LogTime};
 use crate::state::{HoldId, SlotId, Table};
@@ -58,6 +59,8 @@ pub struct Holds {
     /// Those that wait for the lease.
     pub unleased: Vec<HoldId>,
     pub loans: Loans,
+    /// For the holds whose channel closes if its writer falls silent.
+    pub reminders: Reminders,
 }
 
 impl Index<HoldId> for Holds {
@@ -144,6 +147,7 @@ impl Holds {
     pub fn remove(&mut self, id: HoldId, table: &mut Table) -> Hold {
         self.set_wait(id, Wait::Nothing);
         self.loans.remove(id);
+        self.reminders.remove(id);
         let (slot, next) = (self[id].slot, self[id].next);
         let before = self.on(table, slot).find(|&other| self[other].next == id);
         match before {

@@ -8,6 +8,7 @@
 //! leader answers nothing that stops deliveries until its **fence** has passed: until the leases that its
 //! voters knew of have ended, or every member is known to be in its term. `replica/lease.rs` has the argument.
 
+mod abandonment;
 mod appends;
 mod asker;
 mod batch;
@@ -209,6 +210,7 @@ impl Leader {
             && self.pools.is_empty()
             && self.holds.loans.is_empty()
             && self.holds.next_due(latest).is_none()
+            && self.holds.reminders.next_due(latest).is_none()
     }
 
     /// Whether sends must be refused because the node or the shard is too far behind.
@@ -350,6 +352,7 @@ impl Leading<'_> {
         self.retry_held_back();
         self.wake_due();
         self.tick_follows();
+        self.tick_abandonments();
         self.recall_overruns();
         self.tick_invitations();
         self.tick_pools();

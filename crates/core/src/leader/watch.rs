@@ -93,6 +93,7 @@ impl Leading<'_> {
             if is_birth {
                 self.host.counters.births += 1;
                 self.stir_follows_at_birth(subject.slot);
+                self.watch_new_life_for_abandonment(subject);
             }
             self.invite_for(action, subject, displaced);
             self.took_effect(action, subject, entry);

@@ -46,6 +46,11 @@ impl Chunk {
         self.form.closed && self.is_up_to_date()
     }
 
+    /// Nothing will follow because the writer fell silent, and not because it had finished.
+    pub fn is_abandoned(&self) -> bool {
+        self.is_last() && self.form.abandoned
+    }
+
     /// The messages one after another, or in JSON mode an array of them.
     pub fn body(&self) -> Bytes {
         let bodies = self.messages.iter().map(|message| &message.body);
@@ -61,6 +66,7 @@ impl Chunk {
         progress.insert(headers::NEXT_OFFSET, headers::value(self.next()));
         progress.extend(self.is_up_to_date().then_some((headers::UP_TO_DATE, headers::TRUE)));
         progress.extend(self.is_last().then_some((headers::CLOSED, headers::TRUE)));
+        progress.extend(self.is_abandoned().then_some((headers::ABANDONED, headers::TRUE)));
         progress
     }
 

@@ -33,6 +33,10 @@ pub async fn head(streams: &Streams, asked: &Asked) -> Result<Response, Problem>
     answer.insert(header::CONTENT_TYPE, headers::content_type(&form));
     answer.insert(headers::NEXT_OFFSET, headers::value(info.last.unwrap_or_default()));
     answer.extend(form.closed.then_some((headers::CLOSED, headers::TRUE)));
+    answer.extend(form.abandoned.then_some((headers::ABANDONED, headers::TRUE)));
+    if form.abandon_after != 0 {
+        answer.insert(headers::ABANDON_AFTER, form.abandon_after.div_ceil(1_000).into());
+    }
     headers::put_expiry(&mut answer, &form);
     Ok(answer.into_response())
 }

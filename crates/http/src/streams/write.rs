@@ -179,9 +179,24 @@ fn form(asked: &Asked, content_type: &str) -> Result<Form, Problem> {
             .ok_or("Stream-Expires-At must be an RFC 3339 time, such as 2030-01-31T12:00:00Z"),
         _ => Err("give Stream-TTL or Stream-Expires-At, not both"),
     };
+    let abandon_after = match asked.header(&headers::ABANDON_AFTER)?.map(headers::number) {
+        None => 0,
+        Some(Some(seconds @ 1..)) => seconds * 1_000,
+        Some(_) => {
+            return Err(Problem::bad_request(
+                "Stream-Abandon-After must be a whole number of seconds above 0",
+            ));
+        }
+    };
     let closed = asked.headers.get(headers::CLOSED);
     let closed = closed.is_some_and(|value| value.as_bytes().eq_ignore_ascii_case(b"true"));
-    Ok(Form { content_type: content_type.into(), closed, expiry: expiry.map_err(Problem::bad_request)? })
+    Ok(Form {
+        content_type: content_type.into(),
+        closed,
+        expiry: expiry.map_err(Problem::bad_request)?,
+        abandon_after,
+        abandoned: false,
+    })
 }
 
 fn messages(form: &Form, body: &Bytes) -> Result<Vec<wire::Send>, Error> {

@@ -128,8 +128,13 @@ fn show_form(form: &Form) -> Result<()> {
     if !form.content_type.is_empty() {
         say!("type      {}", printable(form.content_type.as_bytes()))?;
     }
-    if form.closed {
+    let silence = units::duration(form.abandon_after);
+    if form.abandoned {
+        say!("closed    yes: it was abandoned after {silence} without a write")?;
+    } else if form.closed {
         say!("closed    yes: it takes no more messages")?;
+    } else if form.abandon_after != 0 {
+        say!("closes    after {silence} without a write")?;
     }
     match form.expiry {
         Some(Expiry::Ttl(ttl)) => say!("expires   after {} without activity", units::duration(ttl)),

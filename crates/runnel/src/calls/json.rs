@@ -40,6 +40,8 @@ pub fn channel(channel: &ChannelInfo) -> Value {
         "active_at": channel.exists.then_some(channel.active_at),
         "content_type": Some(&form.content_type).filter(|name| !name.is_empty()),
         "closed": form.closed,
+        "abandoned": form.abandoned,
+        "abandon_after": (form.abandon_after != 0).then(|| millis(form.abandon_after)),
         "ttl": if let Some(Expiry::Ttl(ttl)) = form.expiry { Some(millis(ttl)) } else { None },
         "expires_at": if let Some(Expiry::ExpiresAt(time)) = form.expiry { Some(millis(time)) } else { None },
         "unread_bytes": channel.unread_bytes,

@@ -69,7 +69,10 @@ async fn watch(client: &Client, args: &Tail, connection: &Connection) -> Result<
                 return Ok(());
             }
         }
-        if followed.form.is_some_and(|form| form.closed) && followed.end == Some(after) {
+        if let Some(form) = followed.form.filter(|form| form.closed && followed.end == Some(after)) {
+            if form.abandoned {
+                note!("The channel was abandoned, so its writer may not have finished.");
+            }
             return Ok(());
         }
     }

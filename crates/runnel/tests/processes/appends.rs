@@ -223,7 +223,12 @@ async fn forms_and_producers_outlast_a_killed_leader_a_restart_and_a_rebuilt_rep
     let shards = shards(&client).await;
     let name_in = |&shard| names_in(&client, shard, "streams", "chat").next().unwrap();
     let names: Vec<String> = shards.iter().map(name_in).collect();
-    let form = Form { content_type: "text/plain".into(), closed: true, expiry: Some(Expiry::Ttl(900_000)) };
+    let form = Form {
+        content_type: "text/plain".into(),
+        closed: true,
+        expiry: Some(Expiry::Ttl(900_000)),
+        ..Form::default()
+    };
     let (empty, create) = (("streams", "empty"), Append { mode: AppendMode::New.into(), ..numbers([]) });
     let create = Append { form: Some(form), ..create };
     assert_eq!(verdict(&client, empty, create.clone()).await, Verdict::Created);

@@ -222,7 +222,12 @@ async fn an_operator_inspects_lists_suspends_resumes_and_deletes_channels() {
 async fn closing_a_channel_ends_its_consumer_and_shows_in_inspect() {
     let shell = Shell::start();
     shell.run("channel close chat").await.failed(REFUSED, "NO_SUCH_CHANNEL");
-    let form = Form { content_type: "text/plain".into(), closed: false, expiry: Some(Expiry::Ttl(600_000)) };
+    let form = Form {
+        content_type: "text/plain".into(),
+        closed: false,
+        expiry: Some(Expiry::Ttl(600_000)),
+        ..Form::default()
+    };
     shell.0.client().await.append("chat", Append { form: Some(form), ..Append::default() }).await.unwrap();
     let last = shell.run("send chat hello --json").await.json()["position"].clone();
     let mut consumer = Running::start(&mut shell.command("consume chat"));

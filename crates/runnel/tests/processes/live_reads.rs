@@ -9,7 +9,7 @@ use futures_util::future::join_all;
 use runnel_auth::{Action, KeySet, Signer};
 use runnel_bench::cluster::http_addresses;
 use runnel_bench::cluster::streams::{Connection, Event, Events, Route, text};
-use runnel_client::{Client, NodeId, Position};
+use runnel_client::{Client, Code, HoldEvent, NodeId, Position};
 use serde_json::Value;
 
 use crate::harness::guarded::{Guarded, LONG, on_prefix, sign};
@@ -404,4 +404,50 @@ async fn readers_wait_for_a_stream_to_be_created_while_its_leader_is_killed() {
     let start = Position::START.to_string();
     let mut again = open(node, "answer", &[("last-event-id", &start)]).await;
     assert_eq!(until_event(&mut again, "data").await.data, "Ynl0ZXM=");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn readers_and_a_holder_are_told_that_a_stream_was_abandoned_although_its_leader_is_killed() {
+    const URL: &str = "/v1/topics/default/answer";
+    let (mut cluster, _) = watched_cluster(3);
+    let client = cluster.client().await;
+    let leader = cluster.leader(client.locate("answer").unwrap().shard).await;
+    let node = cluster.http(cluster.others(leader)[0]).unwrap();
+    let ask = |method: &str, headers: &[(&str, &str)], body| {
+        request(node, &format!("{method} {URL}"), headers, body).unwrap()
+    };
+    let mut hold = client.attach("answer").await.unwrap();
+    let mut connection = plain(node).connect().await.unwrap();
+    let answer = connection.ask(&format!("GET {URL}?offset=-1&live=sse&await_creation"), &[], "").await;
+    let mut events = Events::of(answer.unwrap()).await.unwrap();
+
+    assert_eq!(ask("PUT", &[JSON, ("Stream-Abandon-After", "0")], "").status, 400);
+    assert_eq!(ask("PUT", &[JSON, ("Stream-Abandon-After", "3")], "[0]").status, 201);
+    cluster.kill(leader).unwrap();
+    take_numbers(&mut events, 0..1).await;
+    let last = loop {
+        let control: Value = serde_json::from_str(&until_event(&mut events, "control").await.data).unwrap();
+        if control["streamClosed"] == true {
+            break control;
+        }
+    };
+    assert_eq!(last["streamAbandoned"], true);
+    let only = next(&mut hold).await.position;
+    assert_eq!(in_time("the end", hold.next_event()).await, HoldEvent::Finished(only));
+
+    // The writer is told too, and a restart of every node forgets nothing.
+    assert_eq!(
+        [ask("POST", &[JSON], "1").status, ask("POST", &[("Stream-Closed", "true")], "").status],
+        [409, 409]
+    );
+    assert_refused(client.close_channel("answer").await, Code::ChannelClosed);
+    cluster.kill_all();
+    cluster.start_all();
+    cluster.until_whole();
+    let (read, head) = (ask("GET", &[], ""), ask("HEAD", &[], ""));
+    assert_eq!((read.body.as_str(), read.header("stream-abandoned")), ("[0]", Some("true")));
+    assert_eq!(
+        [head.header("stream-abandoned"), head.header("stream-abandon-after")],
+        [Some("true"), Some("3")]
+    );
 }

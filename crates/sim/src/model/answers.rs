@@ -216,8 +216,11 @@ impl<'a> Judge<'a> {
     fn finished(&mut self, connection: ConnectionId, finished: &Finished) {
         let Some(served) = self.holds.get(&(connection, finished.token)) else { return };
         let is_closed = |channel: &Channel| channel.life.form.closed && channel.end() == finished.end;
-        let is_right =
-            self.once(&served.name, is_closed) && self.has_reached(served, finished.end.unwrap_or_default());
+        // No call makes an abandonment, so it shows only in the state at a later entry, which must have been written by now.
+        let is_abandoned = |channel: &Channel| channel.life.form.abandoned && is_closed(channel);
+        let was_closed =
+            self.once(&served.name, is_closed) || self.ever(&served.name, self.since(0), is_abandoned);
+        let is_right = was_closed && self.has_reached(served, finished.end.unwrap_or_default());
         assert!(is_right, "a hold is wrongly told of the end: {finished:?} after {}", served.after);
         self.coverage.reach("holds_finished");
     }

@@ -45,6 +45,8 @@ pub struct Life {
     pub number: u64,
     pub last: u64,
     pub active_at: u64,
+    /// The latest send or append that was accepted.
+    written_at: u64,
     pub form: Form,
     order: Vec<u8>,
     /// The last epoch and seq of each.
@@ -155,6 +157,10 @@ impl Channel {
                 Owner::Lease { lapses_at, .. } => lapses_at <= now,
             });
         }
+        let Life { form, written_at, .. } = &mut self.life;
+        if !form.closed && (1..now.saturating_sub(*written_at)).contains(&form.abandon_after) {
+            (form.closed, form.abandoned) = (true, true);
+        }
         let is_due =
             self.is_past_its_expiry(now) || self.life.active_at.saturating_add(self.topic.idle) < now;
         if self.exists() && is_due && !self.is_suspended() && self.unread() == 0 {
@@ -190,7 +196,8 @@ impl Channel {
             if has_moved {
                 return Ok(Verdict::WrongPosition);
             }
-            let [has, wants] = [form, &terms.form].map(|form| (essence(form), form.closed, form.expiry));
+            let [has, wants] =
+                [form, &terms.form].map(|form| Form { content_type: essence(form), ..form.clone() });
             return Ok(if has == wants { Verdict::Exists } else { Verdict::OtherForm });
         }
         let counts = terms.producer.map(|it| ((it.epoch, it.seq), producers.get(&it.id).copied()));
@@ -199,7 +206,7 @@ impl Channel {
         Ok(match counts {
             Some((this, Some(last))) if this.0 < last.0 => Verdict::StaleEpoch,
             Some((this, Some(last))) if this <= last => Verdict::Repeated,
-            None if form.closed && terms.form.closed && terms.count == 0 => {
+            None if form.closed && !form.abandoned && terms.form.closed && terms.count == 0 => {
                 if has_moved {
                     Verdict::WrongPosition
                 } else {
@@ -244,7 +251,7 @@ impl Channel {
 impl Life {
     /// Messages leave the history in steps of `width`, of which a channel has eight at most.
     fn add(&mut self, terms: &Terms, now: u64, width: u64) {
-        (self.last, self.active_at) = (self.last + terms.count, now);
+        (self.last, self.active_at, self.written_at) = (self.last + terms.count, now, now);
         self.form.closed |= terms.form.closed;
         self.producers.extend(terms.producer.map(|it| (it.id, (it.epoch, it.seq))));
         if !terms.order.is_empty() {

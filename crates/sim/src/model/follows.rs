@@ -218,6 +218,7 @@ impl Judge<'_> {
                 "follows_at_a_closure",
                 is_empty && is_over && followed.form.as_ref().is_some_and(|it| it.closed),
             ),
+            ("follows_at_an_abandonment", is_empty && followed.form.as_ref().is_some_and(|it| it.abandoned)),
             ("leases_served", is_lease && !is_empty),
             ("leases_kept_paused", is_lease && is_empty && followed.after < followed.end),
         ] {

@@ -31,12 +31,14 @@ impl Streams {
 
     fn form(&mut self, world: &World) -> Form {
         let span = self.chance.scaled(16..6_000);
-        let expiry = match self.chance.within(0..6) {
+        let kind = self.chance.within(0..6);
+        let expiry = match kind {
             0 | 1 => Some(Expiry::Ttl(span)),
             2 => Some(Expiry::ExpiresAt((EPOCH + world.now()).as_millis() as u64 + span - 100)),
             _ => None,
         };
-        Form { content_type: self.chance.pick(&TYPES).into(), closed: false, expiry }
+        let abandon_after = if matches!(kind, 1 | 3) { span / 2 } else { 0 };
+        Form { content_type: self.chance.pick(&TYPES).into(), expiry, abandon_after, ..Form::default() }
     }
 
     /// Mostly without conditions that fail.

@@ -204,3 +204,34 @@ fn follows_are_limited_and_leave_nothing_behind_their_connection() {
     scene.run(1_000);
     assert_eq!((scene.count("follows"), scene.count("cached_channels")), (0, 0));
 }
+
+#[test]
+fn a_holder_is_told_of_an_abandonment_whether_it_came_before_the_channel_or_after() {
+    for attaches_first in [true, false] {
+        let mut scene = Scene::new();
+        let is_finished_within = |scene: &mut Scene, turns| {
+            scene.node.run(turns).iter().any(|event| matches!(event, event::Kind::Finished(_)))
+        };
+        let create = append(0, Form { abandon_after: 3_000, ..Form::default() });
+        let mut calls = [Kind::Attach(wire::Attach::default()), create];
+        calls.rotate_left(usize::from(!attaches_first));
+        scene.start(0, Kind::Delete(wire::Delete { force: true }));
+        for call in calls {
+            scene.start(0, call);
+            scene.run(50);
+        }
+        for _ in 0..3 {
+            assert!(!is_finished_within(&mut scene, 150));
+            scene.start(0, append(1, Form::default()));
+        }
+        assert!(!is_finished_within(&mut scene, 290));
+        assert!(is_finished_within(&mut scene, 30), "the holder still waits");
+    }
+}
+
+#[test]
+fn an_append_cannot_claim_that_its_channel_was_abandoned() {
+    let mut scene = Scene::new();
+    scene.start_in("streams", 0, append(0, Form { abandoned: true, ..Form::default() }));
+    assert_eq!(scene.run(5), ["BAD_REQUEST"]);
+}

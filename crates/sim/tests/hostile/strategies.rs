@@ -154,12 +154,13 @@ prop_compose! {
         (mode, messages) in (select(vec![0, 0, 0, 1, 2, 3, -1]), vec(send(), 0..4)),
         (content_type, closed) in (select(vec!["", "", "a/b", "A/B;c", ";", "\n"]), prop::bool::weighted(0.15)),
         expiry in option::of(prop_oneof![number().prop_map(Expiry::Ttl), number().prop_map(Expiry::ExpiresAt)]),
+        (abandon_after, abandoned) in (prop_oneof![3 => Just(0), 1 => number()], prop::bool::weighted(0.02)),
         order in prop_oneof![3 => Just(Bytes::new()), 1 => channel()],
         producer in option::weighted(0.4, (channel(), number(), prop_oneof![Just(0), number()])),
         expected_last in option::weighted(0.1, (number(), number())),
     ) -> request::Kind {
         let expected_last = expected_last.map(|(life, seq)| wire::Position { life, seq });
-        let form = Some(wire::Form { content_type: content_type.into(), closed, expiry });
+        let form = Some(wire::Form { content_type: content_type.into(), closed, expiry, abandon_after, abandoned });
         let producer = producer.map(|(id, epoch, seq)| wire::Producer { id, epoch, seq });
         let kind = Some(call::Kind::Append(Box::new(wire::Append { mode, messages, form, order, producer, expected_last })));
         let (topic, channel) = (topic.into(), "chat".into());

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use runnel_client::protocol::{LeaseOperation, Operation, Suspension};
 use runnel_client::{
-    Append, Code, Follow, FollowStart, Followed, Outcome, Position, Producer, ReplicaRole, Reply, Token,
-    Verdict,
+    Append, Code, Follow, FollowStart, Followed, Form, Outcome, Position, Producer, ReplicaRole, Reply,
+    Token, Verdict,
 };
 use runnel_sim::{ClientId, Setup, Subject, Terms, Ticket, World};
 
@@ -254,5 +254,55 @@ fn a_reader_that_awaits_creation_is_still_told_when_its_own_life_is_deleted() {
         world.run_for(Duration::from_millis(100));
         world.call(operator, &feed(), None, |feed| Operation::Delete { channel: feed, force: true });
         assert_eq!(world.outcome(read).unwrap_err().code(), Code::NoSuchChannel);
+    });
+}
+
+/// Creates the channel `unborn` with no messages, and with a limit of 3 s on its writer's silence.
+fn begin_answer(world: &mut World, writer: ClientId) -> Position {
+    let append = Append { form: Some(Form { abandon_after: 3_000, ..Form::default() }), ..Append::default() };
+    let create = world.call(writer, &unborn(), None, |it| Operation::Append(it, Box::new(append)));
+    let Ok(Reply::Appended(created)) = world.outcome(create) else { panic!("an append has failed") };
+    created.end.unwrap()
+}
+
+fn keep_alive(world: &mut World, writer: ClientId) -> Verdict {
+    let append = world.call(writer, &unborn(), None, |it| Operation::Append(it, Box::default()));
+    let Ok(Reply::Appended(appended)) = world.outcome(append) else { panic!("an append has failed") };
+    appended.verdict()
+}
+
+#[test]
+fn a_reader_is_told_when_the_writer_has_fallen_silent_also_by_the_next_leader() {
+    for loses_leader in [false, true] {
+        play(|world, [reader, writer], _| {
+            let start = begin_answer(world, writer);
+            let read =
+                world.call(reader, &unborn(), None, |it| Operation::Follow(it, after(start, 30_000, true)));
+            for _ in 0..3 {
+                world.run_for(seconds(2));
+                assert_eq!(keep_alive(world, writer), Verdict::Added);
+            }
+            if loses_leader {
+                world.cut_power(A);
+            }
+            world.run_for(Duration::from_millis(2_500));
+            assert!(!world.has_ended(read));
+            world.run_until("the follow is answered", seconds(1), |world| world.has_ended(read));
+            let form = followed(world.outcome(read)).form.unwrap();
+            assert!(form.closed && form.abandoned);
+            assert_eq!(keep_alive(world, writer), Verdict::IsClosed);
+        });
+    }
+}
+
+#[test]
+fn a_deposed_leader_does_not_abandon_a_channel_that_is_written_to_elsewhere() {
+    play(|world, [reader, writer], _| {
+        let start = begin_answer(world, writer);
+        let read = world.call(reader, &unborn(), None, |it| Operation::Follow(it, after(start, 4_000, true)));
+        world.run_for(seconds(2));
+        depose(world, reader, writer);
+        assert_eq!(keep_alive(world, writer), Verdict::Added);
+        assert!(!followed(late(world, reader, read)).form.unwrap().closed);
     });
 }

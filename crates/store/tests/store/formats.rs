@@ -138,12 +138,25 @@ fn the_commands_of_an_entry() {
 }
 
 #[test]
+fn a_record_whose_writer_may_be_silent_only_for_a_while() {
+    let terms = runnel_core::channel::Terms {
+        form: wire::Form { abandon_after: 300, ..Default::default() },
+        ..runnel_core::channel::Terms::default()
+    };
+    let (mut record, mut bytes) = (Record::default(), Vec::new());
+    record.accept(&terms, &wire::Topic::default(), 1_000, &mut 3).unwrap();
+    record.active_at += 5;
+    record.encode(&mut bytes);
+    assert_eq!(hex(&bytes), "000400ed070080010008ac0200000005");
+}
+
+#[test]
 fn an_append_and_the_record_that_it_makes() {
     let expiry = Some(wire::form::Expiry::Ttl(300));
     let call = wire::Append {
         mode: wire::append::Mode::New.into(),
         messages: vec![wire::Send { body: "hi".into(), headers: Vec::new() }],
-        form: Some(wire::Form { content_type: "a/b".into(), closed: true, expiry }),
+        form: Some(wire::Form { content_type: "a/b".into(), closed: true, expiry, ..Default::default() }),
         order: "09".into(),
         producer: Some(wire::Producer { id: "p".into(), epoch: 5, seq: 0 }),
         expected_last: None,

@@ -520,16 +520,20 @@ class Finished(_message.Message):
     def __init__(self, shard: _Optional[int] = ..., token: _Optional[int] = ..., end: _Optional[_Union[Position, _Mapping]] = ...) -> None: ...
 
 class Form(_message.Message):
-    __slots__ = ("content_type", "closed", "ttl", "expires_at")
+    __slots__ = ("content_type", "closed", "ttl", "expires_at", "abandon_after", "abandoned")
     CONTENT_TYPE_FIELD_NUMBER: _ClassVar[int]
     CLOSED_FIELD_NUMBER: _ClassVar[int]
     TTL_FIELD_NUMBER: _ClassVar[int]
     EXPIRES_AT_FIELD_NUMBER: _ClassVar[int]
+    ABANDON_AFTER_FIELD_NUMBER: _ClassVar[int]
+    ABANDONED_FIELD_NUMBER: _ClassVar[int]
     content_type: str
     closed: bool
     ttl: int
     expires_at: int
-    def __init__(self, content_type: _Optional[str] = ..., closed: bool = ..., ttl: _Optional[int] = ..., expires_at: _Optional[int] = ...) -> None: ...
+    abandon_after: int
+    abandoned: bool
+    def __init__(self, content_type: _Optional[str] = ..., closed: bool = ..., ttl: _Optional[int] = ..., expires_at: _Optional[int] = ..., abandon_after: _Optional[int] = ..., abandoned: bool = ...) -> None: ...
 
 class Append(_message.Message):
     __slots__ = ("mode", "messages", "form", "order", "producer", "expected_last")

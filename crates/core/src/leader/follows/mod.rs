@@ -140,9 +140,11 @@ impl Leading<'_> {
         {
             return self.go_behind_log(id);
         }
+        let opens_at = if let Next::Paused(time) = view.next { Some(time) } else { record.abandons_at() };
         let messages = match view.next {
+            // Only the log's time can close a channel, and the next entry will bring that up to date.
+            Next::Nothing if opens_at.is_some_and(|at| at <= time) => return self.go_behind_log(id),
             _ if waits && now < deadline => {
-                let opens_at = if let Next::Paused(time) = view.next { Some(time) } else { None };
                 return self.park(id, Spot { slot, concern: view.concern(), deadline, opens_at });
             }
             _ if waits && current_at < Some(deadline) => return self.go_behind_log(id),

@@ -1,4 +1,5 @@
-//! Where follows wait: by channel, for a change, and by time, for the end of their wait or of a pause.
+//! Where follows wait: by channel, for a change, and by time, for the end of their wait or of a pause,
+//! or for an abandonment.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -19,7 +20,7 @@ pub struct Spot {
     /// The narrowest change that wakes it.
     pub concern: Concern,
     pub deadline: Instant,
-    /// The end of a pause, if nothing else keeps messages from it.
+    /// The end of a pause, if nothing else keeps messages from it, or else the time at which its channel would be abandoned.
     pub opens_at: Option<LogTime>,
 }
 

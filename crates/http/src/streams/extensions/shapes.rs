@@ -34,6 +34,8 @@ pub fn channel(channel: &ChannelInfo) -> Value {
         "last": channel.last.map(text),
         "content_type": Some(form.content_type).filter(|text| !text.is_empty()),
         "closed": form.closed,
+        "abandoned": form.abandoned,
+        "abandon_after": Some(form.abandon_after).filter(|&span| span != 0),
         "ttl": ttl,
         "expires_at": expires_at,
         "active_at": channel.exists.then_some(channel.active_at),

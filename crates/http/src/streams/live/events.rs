@@ -203,6 +203,9 @@ fn control(step: &Step, cursor: Cursor, text: &mut Vec<u8>) {
         true => put(format_args!(",\"streamClosed\":true")),
         false => put(format_args!(",\"streamCursor\":\"{}\"", cursor.now())),
     }
+    if chunk.is_abandoned() {
+        put(format_args!(",\"streamAbandoned\":true"));
+    }
     if chunk.is_up_to_date() {
         put(format_args!(",\"upToDate\":true"));
     }
