@@ -22,3 +22,8 @@ A shard that really has no majority with room refuses at once, as before. A slow
 
 `audit/run --act full --nodes 5 --seed 16` and `--nodes 3 --seed 24` were each run once with the fix, at 9d799b1 before its rebase, with a debug build on a shared machine.
 Both passed, with 250,755 and 219,784 sends. The moment is narrow, so the scripts in `disk_space.rs`, which fail without the fix, are the better evidence.
+
+## A new leader's first calls
+
+The test `a_full_disk_refuses_whatever_would_create_a_record_until_a_delete_makes_room` then failed in 12 of 48 runs: a send was refused, and the next attach made a record.
+A new leader refuses sends at once, but it wrote that to its log only at its first tick. It now does so before its first call.

@@ -51,6 +51,10 @@ impl Leading<'_> {
             );
         }
         self.propose_topics();
+        // A new leader can get calls before its first tick, and the log must refuse what the leader does.
+        if self.leader.announced {
+            self.propose_disk_full();
+        }
         let result = match &call.kind {
             Some(kind) if is_retry && changes_something(kind) => {
                 self.repeat(asker, call, kind);
