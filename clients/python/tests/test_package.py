@@ -23,6 +23,8 @@ PAGES += ROOT.glob("examples/*/*.md")
 PAGES.remove(ROOT / "docs/installing.md")
 # The code on this page needs other frameworks, so test-adapters runs it.
 PAGES.remove(ROOT / "docs/adapters.md")
+# The code on this page is the files of one application, which test_tutorial.py runs.
+PAGES.remove(ROOT / "docs/tutorial.md")
 BLOCKS = [
     pytest.param(block, id=f"{page.relative_to(ROOT)}-{number}")
     for page in PAGES
