@@ -4,7 +4,9 @@ from __future__ import annotations
 
 import ast
 import asyncio
+import code
 import inspect
+import json
 import os
 import re
 import subprocess
@@ -26,11 +28,13 @@ PAGES.remove(ROOT / "docs/adapters.md")
 # The code on this page is the files of one application, which test_tutorial.py runs.
 PAGES.remove(ROOT / "docs/tutorial.md")
 BLOCKS = [
-    pytest.param(block, id=f"{page.relative_to(ROOT)}-{number}")
+    pytest.param(page, block, id=f"{page.relative_to(ROOT)}-{number}")
     for page in PAGES
     for number, block in enumerate(re.findall(r"^```python\n(.*?)^```", page.read_text(), re.M | re.S), 1)
 ]
 assert BLOCKS
+# This page tells its reader to paste its blocks into `python -m asyncio`, beginning with the first.
+PROMPT_PAGE = ROOT / "clients/python/README.md"
 
 SCRIPT = """
 import asyncio, pathlib, runnel
@@ -69,8 +73,30 @@ def test_the_benchmark_runs(cluster: Cluster) -> None:
     assert printed.count("core_percent") == 3
 
 
-@pytest.mark.parametrize("block", BLOCKS)
+def test_the_benchmark_of_turns_runs() -> None:
+    """This checks the answers and the report's shape. The times mean nothing on a busy machine."""
+    benchmark = [sys.executable, str(Path(__file__).with_name("benchmark_turns.py")), PROGRAM]
+    benchmark += ["--answers=20", "--tokens=20", "--seconds=1", "--processes=3", "--grace=60"]
+    report = json.loads(subprocess.check_output(benchmark, text=True).splitlines()[-1])
+    assert report["violations"] == 0
+    assert report["bare"]["answers"] == report["turns"]["answers"] == 40 and report["stop_ms"]["count"] == 20
+
+
+def check_that_a_prompt_accepts(block: str) -> None:
+    """A prompt is stricter than a file. For example, it needs a blank line after an indented block."""
+    console = code.InteractiveConsole()
+    console.compile.compiler.flags |= ast.PyCF_ALLOW_TOP_LEVEL_AWAIT
+    statement: list[str] = []
+    for line in [*block.splitlines(), ""]:
+        statement.append(line)
+        if console.compile("\n".join(statement), "<prompt>", "single"):
+            statement = []
+    assert not statement
+
+
+@pytest.mark.parametrize(("page", "block"), BLOCKS)
 async def test_the_code_in_the_documents_runs(
+    page: Path,
     block: str,
     cluster: Cluster,
     client: runnel.Client,
@@ -78,19 +104,30 @@ async def test_the_code_in_the_documents_runs(
     monkeypatch: pytest.MonkeyPatch,
     capsys: pytest.CaptureFixture[str],
 ) -> None:
-    """A block may use `client`. One that takes messages runs for ever, and must commit what awaits it."""
+    """A block is a whole program, except on PROMPT_PAGE.
+
+    There, one that takes messages runs for ever, and must commit what awaits it.
+    """
     monkeypatch.chdir(tmp_path)
     monkeypatch.setenv("RUNNEL_SERVERS", ",".join(cluster.servers))
     channel = "user/docs" if ".join(" in block else "chat-1"
     position = await client.send(channel, "waiting")
 
     source = block.replace("127.0.0.1:7400", cluster.servers[0])
-    code = compile(source, "<block>", "exec", flags=ast.PyCF_ALLOW_TOP_LEVEL_AWAIT, dont_inherit=True)
-    names: dict[str, Any] = {"asyncio": asyncio, "runnel": runnel, "client": client}
-    if not code.co_flags & inspect.CO_COROUTINE:
-        await asyncio.to_thread(exec, code, names)
+    names: dict[str, Any] = {}
+    flags = 0
+    if page == PROMPT_PAGE:
+        check_that_a_prompt_accepts(source)
+        # The page's first block defines these names.
+        names, flags = (
+            {"asyncio": asyncio, "runnel": runnel, "client": client},
+            ast.PyCF_ALLOW_TOP_LEVEL_AWAIT,
+        )
+    program = compile(source, "<block>", "exec", flags=flags, dont_inherit=True)
+    if not program.co_flags & inspect.CO_COROUTINE:
+        await asyncio.to_thread(exec, program, names)
         return
-    task = asyncio.create_task(eval(code, names))
+    task = asyncio.create_task(eval(program, names))
     if ".join(" in block or ".attach(" in block:
 
         async def is_committed() -> bool:
@@ -101,6 +138,8 @@ async def test_the_code_in_the_documents_runs(
         await asyncio.wait([task])
     else:
         await task
+    if names["client"] is not client:
+        await names["client"].close()
     assert not re.search("not stored|find out", capsys.readouterr().out)
     if ".history" in block:
         subprocess.run([PROGRAM, "check", "run.history"], check=True)
