@@ -121,6 +121,7 @@ When you add an entry, add one line for it under its subject.
 - [110](110-commits-that-do-not-linger.md) The Python client sends each commit at once, and reads into one buffer.
 - [111](111-continuing-an-answer-exactly-once.md) How the chat example continues an answer exactly once when another server takes over.
 - [262](262-turns.md) Turns: a conversation is a short log, and each attempt's tokens go to a channel that the next worker closes. It replaces 111.
+- [277](277-counting-a-worker-s-death.md) A worker's death counts as an attempt, half a second after its direct connection closes, and channels that two workers died with run one to a client.
 - [113](113-the-typescript-clients-cost.md) Where the TypeScript client's CPU time goes.
 - [114](114-a-message-between-promises.md) The TypeScript client withholds a message if the hold is suspended while the message passes between promises.
 - [158](158-the-end-of-a-channel-in-the-clients.md) How the three clients tell an application that a closed channel has ended.

@@ -141,7 +141,7 @@ class Client:
                 self.diallers[address] = asyncio.create_task(self.stay_connected(address))
         for link in self.connections:
             if self.shuns(link.node):
-                link.transport.abort()
+                self.hang_up(link)
 
     def place(self, session, nodes):
         session.nodes = list(dict.fromkeys(nodes + session.nodes * self.stubborn))
@@ -208,7 +208,12 @@ class Client:
 
     def drop_connections(self):
         for link in self.connections:
-            link.transport.abort()
+            self.hang_up(link)
+
+    def hang_up(self, link):
+        """Closes a connection from this end, which its node may take for a worker's death."""
+        self.record.write("hang_up", client=self.name)
+        link.transport.abort()
 
     def freeze(self, frozen):
         self.frozen = frozen
@@ -248,7 +253,7 @@ class Client:
                 link.watch_hello()
             for link in () if self.frozen else self.connections:
                 if time - link.heard > GIVE_UP_AFTER:
-                    link.transport.abort()
+                    self.hang_up(link)
                 elif time - link.pinged > PING_AFTER:
                     link.pinged = time
                     link.send({"ping": {}})

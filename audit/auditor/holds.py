@@ -98,16 +98,29 @@ def suspensions(channel, require):
                 require("6", "inspect shows the resume time", right, suspend, look)
 
 
+def possible_deaths(channel, group):
+    """The times at which a member closed a connection while it may still have had a loan of this channel."""
+    attaches = channel.all("attach", group=group)
+    deaths = []
+    for loan in possible(attaches):
+        if (time := loan.get("hung_up", math.inf)) < math.inf:
+            replaced = (other["end"] for other in ok(attaches) if other["start"] > over_by(loan))
+            if time < min(replaced, default=math.inf):
+                deaths.append(time)
+    return deaths
+
+
 def failures(channel, require):
     topic = channel.topic
     for group in channel.groups:
         fails = channel.all("fail", group=group)
-        starts = sorted(fail["start"] for fail in possible(fails))
+        starts = [fail["start"] for fail in possible(fails)]
         shown = [(call, call["paused"]) for call in ok(fails + channel.all("suspend", group=group))]
         shown += [(look, look["groups"][group]["paused"]) for look in ok(channel.all("inspect"))]
+        starts = sorted(starts + possible_deaths(channel, group))
         for call, paused in shown:
             counted = paused.get("attempts", 0) <= bisect.bisect(starts, call["end"])
-            require("6", "only a fail counts as a failure, and once", counted, call)
+            require("6", "only a fail or a worker's death counts as a failure, and once", counted, call)
         for fail in ok(fails) if "backoff" in topic else ():
             # A commit that was made before the fail has taken effect before it, even if it is answered later.
             commits = [c["start"] for c in possible(channel.all("commit", group=group)) if c["id"] > fail["id"]]

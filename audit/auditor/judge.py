@@ -47,11 +47,18 @@ EXAMPLES = 2
 
 
 def by_channel(events):
-    """Each channel's events, with its topic's settings."""
+    """Each channel's events, with its topic's settings. Each borrow is told when its client next closed a connection."""
     topics = {event["name"]: event for event in events if event["kind"] == "topic"}
     channels = collections.defaultdict(list)
+    hang_ups = collections.defaultdict(list)
+    for event in events:
+        if event["kind"] == "hang_up":
+            hang_ups[event["client"]].append(event["at"])
     for event in events:
         if event.get("topic") in topics:
+            if "loan" in event:
+                later = (time for time in hang_ups[event["client"]] if time > event["start"])
+                event["hung_up"] = min(later, default=float("inf"))
             channels[event["topic"], event["channel"]].append(event)
     return [(own, topics[topic]) for (topic, _), own in channels.items()]
 

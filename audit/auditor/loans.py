@@ -9,6 +9,7 @@ from .holds import suspended_until
 # Monotonic clocks may differ by a tenth.
 RATE = 0.9
 ABSENCE = 3
+RECONNECT_GRACE = 0.5
 # No document says how soon after its deadline a loan is recalled.
 RECALL_SLACK = 2
 RENEWALS = ("commit", "extend")
@@ -55,8 +56,13 @@ class Holding:
     def may_be_absent(self, time):
         return time >= max(call["start"] for call in [self.attach, *ok(self.calls)]) + ABSENCE * RATE
 
+    def may_have_died(self, time):
+        return time >= self.attach.get("hung_up", math.inf) + RECONNECT_GRACE * RATE
+
     def may_have_ended(self, time):
-        return self.let_go(time) or bool(self.terms) and (self.may_be_done(time) or self.may_have_overrun(time))
+        if self.let_go(time) or self.may_have_died(time):
+            return True
+        return bool(self.terms) and (self.may_be_done(time) or self.may_have_overrun(time))
 
 
 def holdings(channel, group):

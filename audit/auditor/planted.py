@@ -171,7 +171,7 @@ PLANTS = [
     (obey_zombie, "a displaced holder's calls are not ok"),
     (lose_hold, "a hold is lost only to a newer attach or its own detach"),
     (wake_early, "nothing is delivered before the resume time"),
-    (count_suspension, "only a fail counts as a failure, and once"),
+    (count_suspension, "only a fail or a worker's death counts as a failure, and once"),
     (drop_silently, "every acknowledged message reaches every group"),
     (store_refused, "a refused send never appears"),
     (reclaim_unread, "a channel with something unread neither expires nor is deleted"),

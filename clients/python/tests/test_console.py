@@ -151,3 +151,22 @@ async def test_it_tells_of_lost_nodes_and_of_losing_its_own(page: Page) -> None:
         os.kill(nodes[0].pid, signal.SIGKILL)
         await expect(page).to_have_title("Unknown · Runnel")
         await expect(page.get_by_role("alert")).to_contain_text("What is shown is from")
+
+
+async def test_a_failed_message_is_shown_with_its_reason_and_skipped(page: Page, demo: list[Node]) -> None:
+    async with runnel.Client([demo[0].address], timeout=PATIENCE) as client:
+        bad = await client.send("refund-3", "bad")
+        await client.send("refund-3", "good")
+        async with client.attach("refund-3") as hold:
+            await hold.fail(f"no such order {ATTACK}")
+        await page.goto(demo[0].console)
+        await page.get_by_label("Topic", exact=True).select_option("default")
+        await page.get_by_role("searchbox").fill("refund-3")
+        await page.get_by_role("button", name="Find").click()
+        await card(page, "In default").get_by_role("link", name="refund-3").click()
+        await expect(card(page, "Readers")).to_contain_text(f"no such order {ATTACK}")
+        page.once("dialog", lambda dialog: dialog.accept())
+        await page.get_by_role("button", name="Skip message").click()
+        await expect(card(page, "Readers")).to_contain_text("Skipped.")
+        group = (await client.inspect("refund-3")).groups["default"]
+        assert (group.committed, group.unread, group.failure_reason) == (bad, 1, "")

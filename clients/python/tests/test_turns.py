@@ -353,6 +353,7 @@ class DeafLoan:
 
     def __init__(self, loan: runnel.Loan) -> None:
         self.channel, self.token, self.committed = loan.channel, loan.token, loan.committed
+        self.attempt = loan.attempt
         loan.release()
 
     def __aiter__(self) -> DeafLoan:
@@ -570,6 +571,50 @@ async def test_another_server_takes_over_many_turns(
             assert turn == device.turns["t"] and turn["attempt"] == 2
             expected = ("continued", ["old", "new"]) if turn["content"]["resume"] else ("restarted", ["new"])
             assert (turn["resumed"], writers_of(turn["text"])) == expected
+
+
+async def test_a_message_that_kills_servers_is_parked_until_an_operator_skips_it(
+    cluster: Cluster, client: runnel.Client, topic: str, turns: Turns, spawn: Spawn, device: Device
+) -> None:
+    await client.admin.set_topic(topic, backoff=0.05)
+    script = Path(__file__).with_name("turns_server.py")
+    await turns.send("c", {"crash": True}, id="poison")
+    await turns.send("c", "hello", id="next")
+    for failures in range(4):
+        victim = await asyncio.create_subprocess_exec(
+            sys.executable, script, "victim", topic, env=cluster.environment()
+        )
+        try:
+            assert await asyncio.wait_for(victim.wait(), PATIENCE) == failures
+        finally:
+            with contextlib.suppress(ProcessLookupError):
+                victim.kill()
+    await device.sees("poison", status="parked", attempt=4)
+    assert [turn["status"] for turn in await turns.read("c")] == ["parked", "queued"]
+    group = (await client.inspect("c", topic=topic)).groups["default"]
+    assert "worker died" in group.failure_reason
+
+    spawn(turns.serve(echo))
+    await client.skip("c", runnel.Position(group.committed.life, group.committed.seq + 1), topic=topic)
+    await device.sees("poison", status="failed")
+    await device.sees("next", status="completed", text="hello")
+
+
+async def test_a_cluster_in_trouble_counts_as_no_attempt(
+    client: runnel.Client, topic: str, turns: Turns, spawn: Spawn, device: Device
+) -> None:
+    append, refusals = _worker.Worker._record, [runnel.Code.DISK_FULL]
+
+    async def record(worker: _worker.Worker, *arguments: Any, **conditions: Any) -> None:
+        if refusals:
+            raise runnel.Refused(refusals.pop())
+        await append(worker, *arguments, **conditions)
+
+    await client.admin.set_topic(topic, max_attempts=1)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(_worker.Worker, "_record", record)
+        spawn(turns.serve(echo))
+        await device.sees(await turns.send("c", "hello"), status="completed", text="hello")
 
 
 async def test_answers_go_on_while_each_broker_is_killed_in_turn(tmp_path: Path, topic: str) -> None:

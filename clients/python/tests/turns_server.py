@@ -6,6 +6,7 @@ handler. `clients/typescript/tests/turns-server.ts` does the same.
 
 import asyncio
 import itertools
+import os
 import socket
 import sys
 from collections.abc import AsyncIterator
@@ -24,6 +25,8 @@ async def answer(turn: Turn) -> AsyncIterator[str]:
     """Writes numbered words, each signed with the server's name, without end unless `words` says how many."""
     print("started", flush=True)
     try:
+        if turn.content.get("crash"):
+            os._exit(turn.failures)
         if turn.attempt == 1 and "postpone" in turn.content:
             raise Postpone(turn.content["postpone"] / 1000)
         first = turn.resume().count(" ") if turn.content.get("resume") else 0

@@ -29,6 +29,7 @@ const ANSWERS = {
   suspend: "paused",
   resume: "done",
   fail: "paused",
+  skip: "done",
   read: "page",
   inspect: "channel",
   delete: "done",

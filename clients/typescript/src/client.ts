@@ -265,6 +265,16 @@ export class Client implements AsyncDisposable {
     );
   }
 
+  /**
+   * As an operator, commits a group's first unread message, and ends its back-off or parking. It is refused with
+   * `WRONG_POSITION` unless that message is the one named. Without a group, it is for the default one.
+   */
+  skip(channel: string, message: Message | Position, options: GroupOptions = {}): Promise<void> {
+    return limits.attemptWith(options, limits.GROUP_OPTIONS, () =>
+      this.#ask(channel, { $case: "skip", value: limits.position(message) }, ignore, options, options.group),
+    );
+  }
+
   /** Replays one page, and moves nothing. */
   read(channel: string, options: ReadOptions = {}): Promise<Page> {
     return limits.attemptWith(options, READ_OPTIONS, () => {

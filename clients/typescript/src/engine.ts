@@ -47,6 +47,8 @@ export class Engine implements Owner {
   readonly pools = new Set<{ learn(description: Description): void; leave(failure?: Refused): void }>();
   isRunning = true;
   lastMember = 0n;
+  /** The borrow that has the client's one place for an isolated loan. All members share it. */
+  isolatedBorrow: object | undefined;
   readonly #sessions = new Map<number, Session>();
   /** Calls that wait for the description. */
   readonly #unrouted = new Set<Call>();
@@ -262,7 +264,7 @@ export class Engine implements Owner {
         const session = this.#openOn(connection, value.shard);
         const member = session?.members.get(value.member);
         if (session && member) return member.handleOffer(session, value);
-        return session?.tell({ $case: "pass", value: { ...value, leave: true } });
+        return session?.tell({ $case: "pass", value: { ...value, leave: true, hasIsolated: false } });
       }
       case "rejoin": {
         const session = this.#openOn(connection, value.shard);

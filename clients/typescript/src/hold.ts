@@ -8,6 +8,11 @@ import type { Holding } from "./holding.js";
 import * as limits from "./limits.js";
 import { Finished, type Held, Message, type Paused, type Position, pausedFrom, textFrom } from "./values.js";
 
+export interface FailOptions extends CallOptions {
+  /** What `inspect` shows to an operator. Its first 256 bytes are kept. */
+  reason?: string | undefined;
+}
+
 export interface WaitOptions {
   /** Ends the wait by throwing the signal's reason. That loses nothing. */
   signal?: AbortSignal | undefined;
@@ -148,9 +153,9 @@ export class Hold implements AsyncIterable<Message>, AsyncDisposable {
    * Says that the first uncommitted message could not be handled. It comes again after a back-off, with
    * all that follow it. After the topic's `maxAttempts` the channel is parked until a resume.
    */
-  fail(options: CallOptions = {}): Promise<Paused> {
-    return limits.attemptWith(options, limits.CALL_OPTIONS, () =>
-      this.#pause({ $case: "fail", value: {} }, options),
+  fail(options: FailOptions = {}): Promise<Paused> {
+    return limits.attemptWith(options, limits.FAIL_OPTIONS, () =>
+      this.#pause({ $case: "fail", value: limits.failure(options.reason) }, options),
     );
   }
 

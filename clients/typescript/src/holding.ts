@@ -22,6 +22,8 @@ export const ENDINGS = new Set<wire.Code>(["DISPLACED", "HOLD_LOST", "LOAN_ENDED
 export class Holding implements SessionHold {
   readonly subject: limits.Subject;
   readonly held: Held;
+  /** Whether this is a loan that must be the client's only isolated one. */
+  readonly isIsolated: boolean;
   readonly changed = new Waiters();
   lost: HoldLost | undefined;
   isLetGo = false;
@@ -56,6 +58,7 @@ export class Holding implements SessionHold {
     const { topic, channel, group } = attach.wire;
     this.subject = { topic, channel, group, token: held.token };
     this.held = heldFrom(held);
+    this.isIsolated = held.isolated;
     this.deadline = attach.kind.value.loan?.deadline ?? 0;
     if (this.deadline) this.#renewed = performance.now();
     this.#engine = engine;

@@ -3,7 +3,7 @@
 import { type AnswerTo, Call, type CallOptions } from "./calls.js";
 import type { Engine } from "./engine.js";
 import { Refused, ignore } from "./errors.js";
-import type { SuspendOptions } from "./hold.js";
+import type { FailOptions, SuspendOptions } from "./hold.js";
 import * as limits from "./limits.js";
 import { FOLLOW_OPTIONS, type FollowOptions, type Followed, follow } from "./streams.js";
 import { type Held, type Message, type Paused, type Position, pausedFrom } from "./values.js";
@@ -70,9 +70,9 @@ export class Lease {
   }
 
   /** See `Hold.fail`. */
-  fail(options: CallOptions = {}): Promise<Paused> {
-    return limits.attemptWith(options, limits.CALL_OPTIONS, () =>
-      this.#ask({ $case: "fail", value: {} }, pausedFrom, options),
+  fail(options: FailOptions = {}): Promise<Paused> {
+    return limits.attemptWith(options, limits.FAIL_OPTIONS, () =>
+      this.#ask({ $case: "fail", value: limits.failure(options.reason) }, pausedFrom, options),
     );
   }
 

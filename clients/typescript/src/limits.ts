@@ -26,6 +26,7 @@ export const MAX_WINDOW = 16 << 20;
 export const DEFAULT_TIMEOUT_MS = 10_000;
 /** What a message costs its hold's window beside its bytes. */
 export const MESSAGE_OVERHEAD = 64;
+const MAX_REASON_BYTES = 256;
 export const MAX_UINT32 = 2 ** 32 - 1;
 /** About 25 days. Node fires a longer timer at once. */
 const MAX_TIMER = 2 ** 31 - 1;
@@ -39,6 +40,7 @@ const HEADERS_RULE = "headers must be an object or a list of [name, value] pairs
 /** The keys of the options that every call takes, that a call on a channel takes, and that a call for a group takes. */
 export const CALL_OPTIONS = ["timeout", "signal"];
 export const CHANNEL_OPTIONS = [...CALL_OPTIONS, "topic"];
+export const FAIL_OPTIONS = [...CALL_OPTIONS, "reason"];
 export const GROUP_OPTIONS = [...CHANNEL_OPTIONS, "group"];
 
 /** Text is sent as UTF-8. */
@@ -120,6 +122,13 @@ export function position(of: Message | Position): wire.Position {
     throw new Refused("BAD_REQUEST", `${of} is not a Position; \`Position.parse\` reads one from text`);
   const { life, seq } = "position" in of ? of.position : of;
   return { life: BigInt(integer("a life", life)), seq: BigInt(integer("a seq", seq)) };
+}
+
+/** Cuts a reason to what the broker keeps. No text is refused, since the attempt must be counted. */
+export function failure(reason = ""): wire.Fail {
+  if (typeof reason !== "string") throw new Refused("BAD_REQUEST", "a reason must be a string");
+  const kept = Buffer.alloc(MAX_REASON_BYTES);
+  return { reason: kept.subarray(0, kept.write(reason)) };
 }
 
 /** The name of a topic or a group. */

@@ -79,8 +79,10 @@ export class Member implements SessionMember {
   }
 
   handleOffer(session: Session, offer: wire.Offer): void {
+    if (offer.isolated && this.#engine.isolatedBorrow)
+      return session.tell({ $case: "pass", value: { ...offer, leave: false, hasIsolated: true } });
     if (this.#takeRoom()) return void this.#borrow(session, offer);
-    session.tell({ $case: "pass", value: { ...offer, leave: false } });
+    session.tell({ $case: "pass", value: { ...offer, leave: false, hasIsolated: false } });
     this.#passed.add(session);
   }
 
@@ -118,7 +120,14 @@ export class Member implements SessionMember {
     for (const session of this.#sessions) {
       session.members.delete(member);
       this.#forgetJoin(session);
-      const pass = { shard: session.shard, member, channel: NOTHING, offer: 0n, leave: true };
+      const pass = {
+        shard: session.shard,
+        member,
+        channel: NOTHING,
+        offer: 0n,
+        leave: true,
+        hasIsolated: false,
+      };
       session.tell({ $case: "pass", value: pass });
     }
     for (const loan of this.#loans.keys()) loan.release();
@@ -132,7 +141,10 @@ export class Member implements SessionMember {
     call.session = session;
     const since = now();
     let hasRoom = true;
+    const engine = this.#engine;
+    if (offer.isolated) engine.isolatedBorrow = call;
     const giveUpRoom = () => {
+      if (engine.isolatedBorrow === call) engine.isolatedBorrow = undefined;
       if (!hasRoom) return;
       hasRoom = false;
       this.#freeRoom();
@@ -147,8 +159,14 @@ export class Member implements SessionMember {
     } finally {
       clearTimeout(timer);
     }
-    if (this.hasLeft || !(hasRoom || this.#takeRoom())) return loan.release();
-    loan.onLetGo = () => this.#freeRoom();
+    // The answer may be late, or the channel may have become isolated since the offer.
+    const hasRival = loan.isIsolated && (engine.isolatedBorrow ?? call) !== call;
+    if (this.hasLeft || hasRival || !(hasRoom ||= this.#takeRoom())) {
+      loan.release();
+      return giveUpRoom();
+    }
+    if (loan.isIsolated) engine.isolatedBorrow = call;
+    loan.onLetGo = giveUpRoom;
     this.#loans.set(loan, since);
     this.changed.wake();
   }

@@ -1,5 +1,7 @@
 /** The application's side of a pool: loans, one after another or each with a handler of its own. */
 
+import { inspect } from "node:util";
+
 import { onAbort } from "./aborts.js";
 import type { CallOptions } from "./calls.js";
 import { RunnelError, ignore } from "./errors.js";
@@ -16,6 +18,11 @@ import type { Member } from "./member.js";
  * commit and then suspend, use `suspend(end, { commit })`, for a commit of its own may end the loan.
  */
 export class Loan extends Hold {
+  /** Which attempt at its first message this loan is: 1, plus each `fail` and worker's death so far. */
+  get attempt(): number {
+    return this.holding.held.paused.attempts + 1;
+  }
+
   /** Starts the deadline afresh, as a commit does. If one is given, that is the deadline from now on. */
   extend(deadline = this.holding.deadline, options: CallOptions = {}): Promise<void> {
     return attemptWith(options, CALL_OPTIONS, () => {
@@ -32,6 +39,11 @@ export interface RunOptions {
   signal?: AbortSignal | undefined;
   /** Hears what a handler threw. The default writes it to the console. If this throws, so does `run`. */
   onError?: ((error: unknown, loan: Loan) => unknown) | undefined;
+}
+
+/** A handler can throw anything, even a value that `String` refuses. */
+function describe(error: unknown): string {
+  return error instanceof Error ? `${error.name}: ${error.message}` : inspect(error);
 }
 
 function report(error: unknown, loan: Loan): void {
@@ -79,7 +91,7 @@ export class Pool implements AsyncIterable<Loan>, AsyncDisposable {
         if (loan.lost?.code === "LOAN_ENDED" && error instanceof RunnelError && ENDINGS.has(error.code))
           return;
         // Whatever becomes of this, the uncommitted messages come again.
-        await loan.fail().catch(ignore);
+        await loan.fail({ reason: describe(error) }).catch(ignore);
         await onError(error, loan);
       } finally {
         loan.release();

@@ -140,6 +140,8 @@ export interface GroupInfo {
   /** The name of the holder's client. */
   readonly holder: string | undefined;
   readonly paused: Paused;
+  /** Why the latest of `paused.attempts` failed. It is empty if no reason was given. */
+  readonly failureReason: string;
 }
 
 /** Where a channel lives. */
@@ -244,10 +246,18 @@ export function pageFrom(page: wire.Page): Page {
 }
 
 export function channelFrom(info: wire.ChannelInfo): ChannelInfo {
-  const groups = info.groups.map(({ name, committed, unread, holder, paused }): [string, GroupInfo] => [
-    name,
-    { committed: positionFrom(committed), unread: Number(unread), holder, paused: pausedFrom(paused) },
-  ]);
+  const groups = info.groups.map(
+    ({ name, committed, unread, holder, paused, failureReason }): [string, GroupInfo] => [
+      name,
+      {
+        committed: positionFrom(committed),
+        unread: Number(unread),
+        holder,
+        paused: pausedFrom(paused),
+        failureReason,
+      },
+    ],
+  );
   return {
     name: textFrom(info.name),
     exists: info.exists,

@@ -130,7 +130,7 @@ test("a handler that never waits lets the event loop turn during a backlog", asy
 function offer(name: string): EventKind {
   return {
     $case: "offer",
-    value: { shard: 1, member: 1n, channel: Buffer.from(name), token: 3n, offer: 5n },
+    value: { shard: 1, member: 1n, channel: Buffer.from(name), token: 3n, offer: 5n, isolated: false },
   };
 }
 

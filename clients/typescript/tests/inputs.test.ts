@@ -100,7 +100,7 @@ test("an unknown option is refused", async () => {
     () => untyped.admin.createTopic("misspelt", { addGroups: ["audit"] }),
     () => untyped.admin.setTopic("default", { groups: ["audit"] }),
     () => hold.next({ timeout: 100 }),
-    () => hold.fail({ reason: "none" }),
+    () => hold.fail({ cause: "none" }),
   ]);
   throws(() => untyped.join({ room: 1 }), BAD_REQUEST);
   throws(() => new Client(undefined, { tls_name: "runnel" } as object), BAD_REQUEST);

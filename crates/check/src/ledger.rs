@@ -17,6 +17,8 @@ pub struct Wait {
     /// What shows its unread message.
     pub witness: Event,
     pub span: Span,
+    /// Whether enough workers may have died with the channel for its loans to be isolated.
+    pub may_be_isolated: bool,
 }
 
 impl Ledger {

@@ -39,6 +39,8 @@ pub enum Command<'a> {
     Describe(&'a [u8]),
     /// Ends a loan, if the group still has it. The record is written in any case, which is all that token 0 does.
     Recall(Key<'a>, GroupId, Token),
+    /// Ends a loan whose worker has died, if the group still has it, and counts that as an attempt.
+    Abandon(Key<'a>, GroupId, Token),
     /// Counts a follow as activity, if the channel has a `ttl`. Nothing else is written.
     Touch(Key<'a>),
     /// Makes a lease last at least until then, if the group still has it.
@@ -69,7 +71,7 @@ pub enum Action<'a> {
     Send(&'a [u8]),
     /// An encoded [`Append`].
     Append(&'a [u8]),
-    Change(Key<'a>, GroupId, Token, Change),
+    Change(Key<'a>, GroupId, Token, Change<'a>),
     /// An encoded `Admin`.
     Admin(&'a [u8]),
     /// Nothing. Like every call, it lets its session drop the outcomes that are no longer awaited.
@@ -78,14 +80,18 @@ pub enum Action<'a> {
 
 /// The calls that change a channel without adding to it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Change {
+pub enum Change<'a> {
     Commit(Position),
     Attach,
     Detach,
     SuspendUntil(LogTime),
     SuspendFor(u64),
     Resume,
-    Fail,
+    Fail {
+        reason: &'a str,
+    },
+    /// An operator commits the group's first unread message, if it is this one.
+    Skip(Position),
     Delete {
         force: bool,
     },
@@ -123,6 +129,7 @@ mod tag {
     pub const RELEASE: u8 = 40;
     /// Precedes the tag of a call whose `Origin::previous` is not 0, so that other calls pay nothing for it.
     pub const PREVIOUS: u8 = 50;
+    pub const ABANDON: u8 = 180;
 }
 
 impl<'a> Command<'a> {
@@ -155,8 +162,8 @@ impl<'a> Command<'a> {
                 out.push(tag::DESCRIBE);
                 out.string(cluster);
             }
-            Command::Recall(key, group, token) => {
-                out.push(tag::RECALL);
+            Command::Recall(key, group, token) | Command::Abandon(key, group, token) => {
+                out.number(if matches!(self, Command::Recall(..)) { tag::RECALL } else { tag::ABANDON });
                 out.number(key.topic.0);
                 out.string(key.name);
                 out.number(group.0);
@@ -204,8 +211,10 @@ impl<'a> Command<'a> {
                 out.number(group.0);
                 out.number(token.0);
                 change.to_numbers().into_iter().for_each(|number| out.number(number));
-                if let Change::CommitAndSuspend { end, .. } = change {
-                    out.number(end);
+                match change {
+                    Change::CommitAndSuspend { end, .. } => out.number(end),
+                    Change::Fail { reason } if !reason.is_empty() => out.string(reason.as_bytes()),
+                    _ => {}
                 }
             }
         }
@@ -219,9 +228,10 @@ impl<'a> Command<'a> {
             tag::FORGET => return Ok(Command::Forget(SessionId(reader.number()?))),
             tag::TOPICS => return Ok(Command::Topics(reader.string()?)),
             tag::DESCRIBE => return Ok(Command::Describe(reader.string()?)),
-            tag::RECALL => {
+            tag::RECALL | tag::ABANDON => {
                 let key = Key { topic: TopicId(reader.number()?), name: reader.string()? };
-                return Ok(Command::Recall(key, GroupId(reader.number()?), Token(reader.number()?)));
+                let command = if tag == tag::RECALL { Command::Recall } else { Command::Abandon };
+                return Ok(command(key, GroupId(reader.number()?), Token(reader.number()?)));
             }
             tag::TOUCH => {
                 return Ok(Command::Touch(Key { topic: TopicId(reader.number()?), name: reader.string()? }));
@@ -269,7 +279,7 @@ impl<'a> Command<'a> {
     pub fn key(&self) -> Result<Option<Key<'a>>, Malformed> {
         Ok(match *self {
             Command::Call(_, Action::Change(key, ..)) | Command::Recall(key, ..) => Some(key),
-            Command::Touch(key) | Command::Renew(key, ..) => Some(key),
+            Command::Touch(key) | Command::Renew(key, ..) | Command::Abandon(key, ..) => Some(key),
             Command::Call(_, Action::Send(message)) => {
                 let message = Stored::decode(message)?;
                 Some(Key { topic: message.topic, name: message.channel })
@@ -280,7 +290,7 @@ impl<'a> Command<'a> {
     }
 }
 
-impl Change {
+impl<'a> Change<'a> {
     /// Whether its answer tells the caller that some deliveries have stopped.
     pub fn stops_deliveries(self) -> bool {
         !matches!(self, Change::Commit(_) | Change::Detach | Change::Resume)
@@ -297,7 +307,14 @@ impl Change {
 
     /// Whether a token in it names the hold on whose behalf it is made.
     pub fn is_a_holder_s(self) -> bool {
-        !matches!(self, Change::Attach | Change::Borrow { .. } | Change::Lease { .. } | Change::Delete { .. })
+        !matches!(
+            self,
+            Change::Attach
+                | Change::Borrow { .. }
+                | Change::Lease { .. }
+                | Change::Delete { .. }
+                | Change::Skip(_)
+        )
     }
 
     fn to_numbers(self) -> [u64; 3] {
@@ -308,7 +325,8 @@ impl Change {
             Change::SuspendUntil(time) => [4, time, 0],
             Change::SuspendFor(duration) => [5, duration, 0],
             Change::Resume => [6, 0, 0],
-            Change::Fail => [7, 0, 0],
+            Change::Fail { reason } => [7, (!reason.is_empty()).into(), 0],
+            Change::Skip(position) => [180, position.life, position.seq],
             Change::Delete { force } => [8, force.into(), 0],
             Change::Borrow { turn } => [9, turn, 0],
             Change::Lease { span } => [12, span.into(), 0],
@@ -319,7 +337,7 @@ impl Change {
     }
 
     #[inline(always)]
-    fn from_numbers([kind, first, second]: [u64; 3], rest: &mut Reader) -> Result<Change, Malformed> {
+    fn from_numbers([kind, first, second]: [u64; 3], rest: &mut Reader<'a>) -> Result<Change<'a>, Malformed> {
         Ok(match kind {
             1 => Change::Commit(Position::new(first, second)),
             2 => Change::Attach,
@@ -327,7 +345,9 @@ impl Change {
             4 => Change::SuspendUntil(first),
             5 => Change::SuspendFor(first),
             6 => Change::Resume,
-            7 => Change::Fail,
+            7 if first == 0 => Change::Fail { reason: "" },
+            7 => Change::Fail { reason: str::from_utf8(rest.string()?).map_err(|_| Malformed)? },
+            180 => Change::Skip(Position::new(first, second)),
             8 => Change::Delete { force: first != 0 },
             9 => Change::Borrow { turn: first },
             10 | 11 => Change::CommitAndSuspend {
@@ -420,7 +440,7 @@ mod tests {
         fn commands_round_trip(time: u64, [a, b, c]: [u64; 3], small: u32, kind in 1..=11u64, bytes: Vec<u8>) {
             let origin = Origin { session: SessionId(a), number: b, awaited: small, fingerprint: Fingerprint([1, 2, 3, 4]), previous: 0 };
             let key = Key { topic: TopicId(small), name: &bytes };
-            let change = Change::from_numbers([kind, b, c], &mut Reader(&[5])).unwrap();
+            let change = Change::from_numbers([kind, b, c], &mut Reader(&[1, 5])).unwrap();
             let commands = [
                 Command::Open([3; 16], SubjectId(a)),
                 Command::Call(origin, Action::Release),
@@ -428,6 +448,8 @@ mod tests {
                 Command::Topics(&bytes),
                 Command::Describe(&bytes),
                 Command::Recall(key, GroupId(small), Token(a)),
+                Command::Abandon(key, GroupId(small), Token(a)),
+                Command::Call(origin, Action::Change(key, GroupId(small), Token(0), Change::Skip(Position::new(b, c)))),
                 Command::Touch(key),
                 Command::Renew(key, GroupId(small), Token(a), b),
                 Command::Call(origin, Action::Change(key, GroupId(small), Token(0), Change::Lease { span: small })),

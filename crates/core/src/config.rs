@@ -103,6 +103,8 @@ pub struct Config {
     pub follow_bytes: usize,
     /// A holder that has lost its connection, or its leader, has this long before a pool may take its channels.
     pub absence: Duration,
+    /// A pool worker whose end of a connection has closed is taken for dead unless it is back within this time.
+    pub reconnect_grace: Duration,
     /// How many deferred holds a session is invited to reattach at a time.
     pub invitation_batch: u32,
     /// A node invites one idle hold in this time, and as many holds with unread messages.
@@ -142,6 +144,7 @@ impl Default for Config {
             recent_bytes: 32 << 10,
             follow_bytes: 1 << 20,
             absence: Duration::from_secs(3),
+            reconnect_grace: millis(500),
             invitation_batch: 16,
             invitation_interval: Duration::from_micros(20),
             invited_tokens: 1 << 16,

@@ -57,6 +57,8 @@ counters! {
     loans,
     /// Loans recalled at their deadlines.
     overruns,
+    /// Loans ended because their workers had died.
+    abandoned_loans,
     /// Sweeps of the index that a pool has begun, for channels that were not in memory.
     sweeps,
     /// Sweeps of a whole topic that have ended, after a change of its settings.

@@ -77,7 +77,7 @@ mod tests {
             of_kind(call::Kind::Commit(Position::new(1, 1))),
             of_kind(call::Kind::Commit(Position::new(1, 2))),
             of_kind(call::Kind::Detach(Empty {})),
-            of_kind(call::Kind::Fail(Empty {})),
+            of_kind(call::Kind::Fail(Default::default())),
         ];
         let fingerprints: BTreeSet<_> = calls.iter().map(|call| Fingerprint::of(call).0).collect();
         assert_eq!(fingerprints.len(), calls.len());

@@ -18,11 +18,21 @@ function pause(group, now) {
   return [suspended, group.attempts && plural(group.attempts, "failed attempt"), retry].filter(Boolean).join(", ");
 }
 
-function groups(channel, now) {
+/** The latest reason why a group's attempts failed, and a button to give up that message. */
+function failure(group, channel, skip) {
+  if (!group.unread || !(group.attempts || group.parked)) return [];
+  const message = position({ life: channel.last.life, seq: readUpTo(group, channel.last) + 1 });
+  return [
+    h(".note", h("bdi", group.failure_reason || "No reason was given.")),
+    h("button", { click: () => skip(group.name, message) }, `Skip message ${message}`),
+  ];
+}
+
+function groups(channel, now, skip) {
   const holder = ({ holder }) => (holder == null ? h("span.muted", "Nobody") : h("span.name", holder || "(no name)"));
   return table([
     ["Group", "", (group) => h("span.name", group.name)],
-    ["State", "", (group) => [pill(stateOf(group, now)), " ", note(pause(group, now))]],
+    ["State", "", (group) => [pill(stateOf(group, now)), " ", note(pause(group, now)), ...failure(group, channel, skip)]],
     ["Holder", "", holder],
     ["Committed", "number", (group) => position(group.committed)],
     ["Unread", "number.wide", (group) => count(group.unread)],
@@ -73,11 +83,15 @@ export function channel(main, query) {
   // Without `from`, the page follows the channel's end.
   let [info, now, from, shown, messages, refreshing] = [null, 0, null, null, [], Promise.resolve()];
 
-  async function act(verb, done) {
+  async function act(verb, done, details = {}) {
     outcome.textContent = "…";
-    const order = { ...query, group: group.value || null, seconds: Number(length.value) || null };
+    const order = { ...query, group: group.value || null, seconds: Number(length.value) || null, ...details };
     outcome.textContent = await post(verb, order).then(() => done, (error) => error.message);
     await refresh();
+  }
+
+  function skip(group, message) {
+    if (confirm(`The group ${group} will never get message ${message}. Skip it?`)) act("skip", "Skipped.", { group, message });
   }
 
   function turnTo(seq) {
@@ -111,7 +125,7 @@ export function channel(main, query) {
   async function look() {
     info = await get("channel", query);
     fill(summary, figures(info, now));
-    fill(standing, groups(info, now));
+    fill(standing, groups(info, now, skip));
     fill(group, h("option", { value: "" }, "Every group"), info.groups.map(({ name }) => h("option", { value: name }, name)));
     group.hidden = info.groups.length < 2;
     await read();

@@ -38,6 +38,7 @@ const COUNTERS: &[(&str, &str)] = &[
     ("displacements", "Holds ended by a newer attach."),
     ("loans", "Channels lent to members of pools."),
     ("overruns", "Loans recalled at their deadlines."),
+    ("abandoned_loans", "Loans ended because their workers had died."),
     ("repeats", "Retries that were answered with their first outcome."),
     ("shed", "Calls refused for overload or a full disk."),
     ("refused_tokens", "Connections and renewals refused for a missing, bad or expired access token."),

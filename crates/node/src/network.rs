@@ -436,7 +436,7 @@ impl Network {
         self.half_sent -= connection.half_sent;
         connection.dialled.into_iter().for_each(|node| self.dial_ended(node));
         match connection.party {
-            Party::Client(id) => broker.handle_disconnected(id),
+            Party::Client(id) => broker.handle_hung_up(id),
             Party::Node(node) => {
                 let peer = self.peers.entry(node).or_default();
                 peer.links.retain(|&link| link != key);

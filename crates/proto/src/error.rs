@@ -109,7 +109,7 @@ impl Code {
             Code::EpochBegunLate => "a producer's new epoch must begin with seq 0",
             Code::Gap => "an earlier append of the producer is missing; send that first",
             Code::WrongPosition => {
-                "the channel's last position is not the expected one; read what is new, and try again"
+                "the channel is not at the position that the call expects; read what is new, and try again"
             }
             Code::ChannelExists => "the channel exists already, so the messages were not added",
         }

@@ -11,6 +11,8 @@ pub const MAX_MESSAGE_BYTES: usize = 1 << 20;
 pub const MAX_HEADERS: usize = 64;
 /// The longest name of a channel, topic, group or client.
 pub const MAX_NAME_BYTES: usize = 255;
+/// How much of the reason for a `fail` is kept.
+pub const MAX_REASON_BYTES: usize = 256;
 /// How far a call's number may lie above the lowest that its client still awaits in the shard.
 pub const MAX_AWAITED: u32 = 65_535;
 /// How many outcomes a shard always has room for in each session. Any more count against its subject's budget.
@@ -37,6 +39,11 @@ pub const MAX_WAIT: u32 = 30_000;
 pub const DEFAULT_LEASE: u32 = 60_000;
 /// The longest lease.
 pub const MAX_LEASE: u32 = 3_600_000;
+
+/// The part of a `fail`'s reason that is kept.
+pub fn kept_reason(reason: &str) -> &str {
+    &reason[..reason.floor_char_boundary(MAX_REASON_BYTES)]
+}
 
 /// The size of an append's messages, which has the same limit as that of one.
 pub fn append_bytes(messages: &[Send]) -> usize {

@@ -273,6 +273,24 @@ class Client:
         return self._ask(pb.Call(resume=pb.Empty()), DONE, channel, topic, group, timeout)
 
     @refuses_through_future
+    def skip(
+        self,
+        channel: str,
+        message: Message | Position,
+        *,
+        topic: str = DEFAULT,
+        group: str = DEFAULT,
+        timeout: float | None = None,
+    ) -> asyncio.Future[None]:
+        """As an operator, commits a group's first unread message, and ends its back-off or parking.
+
+        It is refused with `WRONG_POSITION` unless that message is the one named.
+        """
+        wire = pb.Call()
+        limits.put_position(wire.skip, message)
+        return self._ask(wire, DONE, channel, topic, group, timeout)
+
+    @refuses_through_future
     def read(
         self,
         channel: str,

@@ -64,6 +64,8 @@ class Engine:
         # Each pool that has been joined, as two callbacks: for a new description, and for the client's end.
         self.pools: dict[int, tuple[Callable[[Description], None], Callable[[Error | None], None]]] = {}
         self.last_member = 0
+        # The borrow that has the client's one place for an isolated loan. All members share it.
+        self.isolated_borrow: object | None = None
         # Why no node would have the client, when that last happened.
         self.shut_out: Error | None = None
         self._bearer = Bearer(settings.token, self._show_token)
@@ -452,8 +454,10 @@ if hasattr(os, "register_at_fork"):
     os.register_at_fork(after_in_child=_abort_inherited_clients)
 
 
-def decline(shard: int, member: int, offer: pb.Offer | None, leave: bool) -> pb.Request:
-    wire = pb.Pass(shard=shard, member=member, leave=leave)
+def decline(
+    shard: int, member: int, offer: pb.Offer | None, leave: bool, has_isolated: bool = False
+) -> pb.Request:
+    wire = pb.Pass(shard=shard, member=member, leave=leave, has_isolated=has_isolated)
     if offer is not None:
         wire.channel, wire.offer = offer.channel, offer.offer
     request = pb.Request()

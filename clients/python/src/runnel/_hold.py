@@ -13,7 +13,7 @@ from ._calls import DONE, PAUSED
 from ._engine import Engine
 from ._errors import EndOfChannel, HoldLost
 from ._holding import Attach, Holding
-from ._limits import DEFAULT, Duration, put_position, suspension
+from ._limits import DEFAULT, Duration, failure, put_position, suspension
 from ._refusals import refuses_through_future
 from ._threads import callable_from_any_thread
 from ._values import Finished, Held, Message, Paused, Position
@@ -139,14 +139,14 @@ class Hold:
         wire.resume.SetInParent()
         return self._holding.ask(wire, DONE, timeout)
 
-    def fail(self, *, timeout: float | None = None) -> asyncio.Future[Paused]:
+    def fail(self, reason: str = "", *, timeout: float | None = None) -> asyncio.Future[Paused]:
         """Says that the first uncommitted message could not be handled.
 
         It comes again after a back-off, with all that follow it. After the topic's `max_attempts` the
-        channel is parked until a resume.
+        channel is parked until a resume. `inspect` shows the first 256 bytes of the reason to an operator.
         """
         wire = self._holding.wire()
-        wire.fail.SetInParent()
+        wire.fail.CopyFrom(failure(reason))
         return self._pause(wire, timeout)
 
     def detach(self, *, timeout: float | None = None) -> asyncio.Future[None]:

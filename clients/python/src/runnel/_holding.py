@@ -33,7 +33,7 @@ _START = Position()
 class Holding:
     __slots__ = (
         *("engine", "session", "topic", "channel", "group", "held", "tape", "lost", "is_let_go", "deadline"),
-        *("on_let_go", "_renewed", "_renewals", "finished", "_coming_end"),
+        *("on_let_go", "_renewed", "_renewals", "finished", "_coming_end", "is_isolated"),
         *("_round", "_taken", "_uncredited", "_messages", "_handed_back", "_reattach", "_waiters"),
     )
 
@@ -45,6 +45,8 @@ class Holding:
         # For a loan: its latest deadline, and what frees its room.
         self.deadline = attach.attach.loan.deadline
         self.on_let_go: Callable[[], None] | None = None
+        # Whether this is a loan that must be the client's only isolated one.
+        self.is_isolated = False
         # For a loan: when it was granted or its last commit or extend ended, and how many are awaited.
         self._renewed, self._renewals = engine.loop.time() if self.deadline else 0.0, 0
         self._round = held.round
@@ -303,4 +305,6 @@ class Attach(Call[Holding]):
 
     def _hold(self, answer: pb.Answer) -> Holding:
         assert self.session is not None
-        return Holding(self._engine, self.session, self.wire, held_from(answer.held), self.tape)
+        holding = Holding(self._engine, self.session, self.wire, held_from(answer.held), self.tape)
+        holding.is_isolated = answer.held.isolated
+        return holding

@@ -10,7 +10,7 @@ from . import _streams as streams
 from ._calls import DONE, PAUSED, Call
 from ._engine import Engine
 from ._errors import Refused
-from ._limits import NUMBER_LIMIT, Duration, flag, integer, put_position, suspension
+from ._limits import NUMBER_LIMIT, Duration, failure, flag, integer, put_position, suspension
 from ._refusals import refuses_through_future
 from ._streams import Followed
 from ._threads import callable_from_any_thread
@@ -90,9 +90,9 @@ class Lease:
         """See `Hold.resume`."""
         return self._engine.ask(Call(self._wire(resume=pb.Empty()), DONE), timeout)
 
-    def fail(self, *, timeout: float | None = None) -> asyncio.Future[Paused]:
+    def fail(self, reason: str = "", *, timeout: float | None = None) -> asyncio.Future[Paused]:
         """See `Hold.fail`."""
-        return self._engine.ask(Call(self._wire(fail=pb.Empty()), PAUSED), timeout)
+        return self._engine.ask(Call(self._wire(fail=failure(reason)), PAUSED), timeout)
 
     def detach(self, *, timeout: float | None = None) -> asyncio.Future[None]:
         """Ends the lease. If that is unknown, it lapses by itself."""

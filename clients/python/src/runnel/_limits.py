@@ -31,6 +31,7 @@ DEFAULT_WINDOW = 256 << 10
 MAX_WINDOW = 16 << 20
 # What a message costs its hold's window beside its bytes.
 MESSAGE_OVERHEAD = 64
+MAX_REASON_BYTES = 256
 MAX_UINT32 = (1 << 32) - 1
 # Every number on the wire but NEVER is below NUMBER_LIMIT.
 NUMBER_LIMIT = 1 << 53
@@ -173,3 +174,11 @@ def fill(send: pb.Send, body: object, headers: Headers) -> int:
         message = f"a message may have {MAX_MESSAGE_BYTES} bytes with its headers, and this one has {size}"
         raise Refused(Code.MESSAGE_TOO_LARGE, message)
     return size
+
+
+def failure(reason: str) -> pb.Fail:
+    """Cuts a reason to what the broker keeps. No text is refused, since the attempt must be counted."""
+    if not isinstance(reason, str):
+        raise Refused(Code.BAD_REQUEST, f"a reason must be a string, not {type(reason).__name__}")
+    kept = reason[:MAX_REASON_BYTES].encode(errors="replace")[:MAX_REASON_BYTES]
+    return pb.Fail(reason=kept.decode(errors="ignore").encode())

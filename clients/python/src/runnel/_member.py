@@ -87,6 +87,9 @@ class Member:
         return wanted in ((it.name.encode(), group.name.encode()) for it in topics for group in it.groups)
 
     def handle_offer(self, session: Session, offer: pb.Offer) -> None:
+        if offer.isolated and self.engine.isolated_borrow is not None:
+            session.tell(decline(session.shard, self._number, offer, leave=False, has_isolated=True))
+            return
         if not self.take_room():
             session.tell(decline(session.shard, self._number, offer, leave=False))
             self._passed.setdefault(session)
@@ -98,7 +101,7 @@ class Member:
         call = Attach(self.engine, wire)
         call.session = session
         # The shard bounds its offers, and none may go unanswered.
-        self.engine.ask(call, None, is_bounded=False).add_done_callback(_Borrow(self).handle_ending)
+        self.engine.ask(call, None, is_bounded=False).add_done_callback(_Borrow(self, offer).handle_ending)
 
     def take_room(self) -> bool:
         if not self._free:
@@ -157,22 +160,31 @@ class Member:
 class _Borrow:
     """An offer that has been taken, and the room that is kept for it."""
 
-    def __init__(self, member: Member) -> None:
+    def __init__(self, member: Member, offer: pb.Offer) -> None:
         self._member, self._since, self._has_room = member, now(), True
         self._timer = member.engine.loop.call_later(PATIENCE, self._give_up_room)
+        if offer.isolated:
+            member.engine.isolated_borrow = self
 
     def handle_ending(self, future: asyncio.Future[Holding]) -> None:
         self._timer.cancel()
         if future.exception() is not None:
             return self._give_up_room()
         member, loan = self._member, future.result()
-        if member.has_left or not (self._has_room or member.take_room()):
-            return loan.release()
-        loan.on_let_go = member.free_room
+        # The answer may be late, or the channel may have become isolated since the offer.
+        has_rival = loan.is_isolated and member.engine.isolated_borrow not in (None, self)
+        if member.has_left or has_rival or not (self._has_room or member.take_room()):
+            loan.release()
+            return self._give_up_room()
+        if loan.is_isolated:
+            member.engine.isolated_borrow = self
+        self._has_room, loan.on_let_go = True, self._give_up_room
         member.loans.append((loan, self._since))
         member.changed.set()
 
     def _give_up_room(self) -> None:
+        if self._member.engine.isolated_borrow is self:
+            self._member.engine.isolated_borrow = None
         if self._has_room:
             self._has_room = False
             self._member.free_room()

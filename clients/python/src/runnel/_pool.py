@@ -34,6 +34,11 @@ class Loan(Hold):
 
     __slots__ = ()
 
+    @property
+    def attempt(self) -> int:
+        """Which attempt at its first message this loan is: 1, plus each `fail` and worker's death so far."""
+        return self._holding.held.paused.attempts + 1
+
     @refuses_through_future
     def extend(
         self, deadline: Duration | None = None, *, timeout: float | None = None
@@ -62,9 +67,9 @@ class Pool:
     async def run(self, handler: Callable[[Loan], Awaitable[object]]) -> None:
         """Calls the handler with each loan, in a task of its own, and lets go of the loan when it returns.
 
-        If it raises, that is logged and the loan is failed, so its first uncommitted message comes again
-        after a back-off. Once the pool is closed this waits for the handlers and returns. Cancelling it
-        cancels them, and closes the pool.
+        If it raises, that is logged and the loan is failed with the exception as the reason, so its first
+        uncommitted message comes again after a back-off. Once the pool is closed this waits for the handlers
+        and returns. Cancelling it cancels them, and closes the pool.
         """
         tasks: set[asyncio.Task[None]] = set()
 
@@ -131,4 +136,4 @@ async def _handle(handler: Callable[[Loan], Awaitable[object]], loan: Loan) -> N
         log.exception("the handler of %r failed", loan.channel)
         # Whatever becomes of this, the uncommitted messages come again.
         with contextlib.suppress(Error):
-            await loan.fail()
+            await loan.fail(f"{type(error).__name__}: {error}")

@@ -130,6 +130,8 @@ class GroupInfo:
     # The name of the holder's client.
     holder: str | None
     paused: Paused
+    # Why the latest of `paused.attempts` failed. It is empty if no reason was given.
+    failure_reason: str = ""
 
 
 @dataclass(frozen=True, slots=True)
@@ -209,6 +211,7 @@ def channel_from(wire: pb.ChannelInfo) -> ChannelInfo:
             group.unread,
             group.holder if group.HasField("holder") else None,
             paused_from(group.paused),
+            group.failure_reason,
         )
         for group in wire.groups
     }

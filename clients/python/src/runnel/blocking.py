@@ -185,6 +185,8 @@ class Hold(_Wrapper[runnel.Hold]):
 class Loan(Hold):
     """A hold that a pool has lent. Iterating ends when the channel is caught up or has had its turn."""
 
+    attempt = _Field[int]()
+
     extend = _waits(runnel.Loan.extend)
 
 
@@ -289,6 +291,7 @@ class Client(_Wrapper[runnel.Client]):
     join = _wraps(runnel.Client.join, Pool)
     suspend = _waits(runnel.Client.suspend)
     resume = _waits(runnel.Client.resume)
+    skip = _waits(runnel.Client.skip)
     read = _waits(runnel.Client.read)
     replay = _iterates(runnel.Client.replay)
     follow = _waits(runnel.Client.follow)

@@ -5,7 +5,8 @@
  * `src/turns/browser.ts`, and the Python client ships a compiled copy.
  */
 
-export type Status = "queued" | "running" | "postponed" | "completed" | "stopped" | "interrupted" | "failed";
+export type Status =
+  "queued" | "running" | "postponed" | "parked" | "completed" | "stopped" | "interrupted" | "failed";
 
 /** One message and its answer, as watchers see them. */
 export interface TurnState<Content = unknown> {
@@ -41,7 +42,7 @@ const FIRST_PAUSE_MS = 100;
 const LONGEST_PAUSE_MS = 2_000;
 /** A message or a stop is repeated for this long before its failure is reported. */
 const REPEAT_FOR_MS = 30_000;
-const UNFINISHED: readonly Status[] = ["queued", "running", "postponed"];
+const UNFINISHED: readonly Status[] = ["queued", "running", "postponed", "parked"];
 
 /** The server answered with an error. A message that was rejected because a turn is unfinished gets 409. */
 export class HttpError extends Error {

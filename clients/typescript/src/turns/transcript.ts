@@ -11,6 +11,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { Waiters } from "../aborts.js";
 import type { Client } from "../client.js";
 import { RunnelError } from "../errors.js";
+import { DEFAULT } from "../limits.js";
 import type { AppendOptions, Followed, Outgoing } from "../streams.js";
 import { type Message, Position } from "../values.js";
 import type { Code } from "../wire/runnel.js";
@@ -40,8 +41,8 @@ export interface Unfinished<Content> {
 }
 
 /** A follow that is in flight, or has ended and not been applied yet. */
-interface Following {
-  readonly page: Promise<Followed>;
+interface Following<Page = Followed> {
+  readonly page: Promise<Page>;
   isDone: boolean;
 }
 
@@ -73,6 +74,8 @@ export class Transcript<Content> {
   output: string | undefined;
   #outputPosition: Position | undefined;
   readonly #unfinished = new Map<string, Unfinished<Content>>();
+  /** The turn at which the broker has parked the conversation. No record says so, only an inspect. */
+  #parked: TurnState<Content> | undefined;
 
   constructor(
     readonly client: Client,
@@ -138,22 +141,37 @@ export class Transcript<Content> {
     return events;
   }
 
+  /** Copies the turns for a reader, with the running attempt's text and any parking. */
+  async snapshot(): Promise<TurnState<Content>[]> {
+    await this.catchUpOutput();
+    if (this.#mayBeParked()) this.#applyParking(await this.#isParked());
+    return Array.from(this.turns.values(), (state) => this.#shown(state));
+  }
+
   /** Gives a snapshot, and then an event for each change. */
   async *watch(): AsyncGenerator<TurnEvent<Content>, never> {
-    await this.catchUpOutput();
-    yield { type: "snapshot", turns: Array.from(this.turns.values(), (state) => ({ ...state })) };
+    yield { type: "snapshot", turns: await this.snapshot() };
+    let parking: Following<boolean> | undefined;
     const changed = new Waiters();
     let records: Following | undefined;
     let output: Following | undefined;
     for (;;) {
       records ??= track(this.#follow(Infinity), changed);
       if (this.output !== undefined) output ??= track(this.#followOutput(this.output, Infinity), changed);
-      if (!records.isDone && !output?.isDone) {
+      if (!records.isDone && !output?.isDone && !parking?.isDone) {
         const heartbeat = setTimeout(() => changed.wake(), HEARTBEAT_MS);
         await changed.wait();
         clearTimeout(heartbeat);
       }
       const events: TurnEvent<Content>[] = [];
+      if (parking?.isDone) {
+        // A failed inspect is made again after the next silence.
+        const isParked = await parking.page.catch(() => undefined);
+        if (isParked !== undefined) events.push(...this.#applyParking(isParked));
+        parking = undefined;
+      } else if (!records.isDone && !output?.isDone && this.#mayBeParked()) {
+        parking ??= track(this.#isParked(), changed);
+      }
       if (output?.isDone) {
         events.push(...(await this.#applyOutput(output.page)));
         output = undefined;
@@ -183,7 +201,29 @@ export class Transcript<Content> {
     this.position = message.position;
     const record = decode<ConversationRecord>(message);
     const changed = record ? this.#applyRecord(record, message) : [];
+    if (changed.some((state) => state === this.#parked)) this.#parked = undefined;
     return changed.map((state) => ({ type: "turn", turn: { ...state } }));
+  }
+
+  /** Whether a turn is waiting for a worker or running. */
+  #mayBeParked(): boolean {
+    return this.current !== undefined && this.current.state.status !== "postponed";
+  }
+
+  async #isParked(): Promise<boolean> {
+    const info = await this.client.inspect(this.conversation, { topic: this.topic, signal: this.signal });
+    return info.groups.get(DEFAULT)?.paused.parked ?? false;
+  }
+
+  #applyParking(isParked: boolean): TurnEvent<Content>[] {
+    const before = this.#parked;
+    this.#parked = isParked ? this.current?.state : undefined;
+    const changed = this.#parked === before ? [] : [before, this.#parked];
+    return changed.flatMap((state) => (state ? [{ type: "turn", turn: this.#shown(state) }] : []));
+  }
+
+  #shown(state: TurnState<Content>): TurnState<Content> {
+    return { ...state, status: state === this.#parked ? "parked" : state.status };
   }
 
   /** Returns the turns that the record has changed. */
@@ -295,7 +335,7 @@ export class Transcript<Content> {
 }
 
 /** Used in place of `Promise.race`, which would keep a callback on the slower follow for every token. */
-function track(page: Promise<Followed>, changed: Waiters): Following {
+function track<Page>(page: Promise<Page>, changed: Waiters): Following<Page> {
   const following = { page, isDone: false };
   const finish = () => {
     following.isDone = true;

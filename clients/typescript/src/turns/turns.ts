@@ -29,6 +29,8 @@ export interface TurnsOptions {
   topic?: string;
   /** For how many milliseconds a new topic keeps a conversation after its last turn. Default 30 days. */
   idle?: number;
+  /** A new topic parks a conversation once one message has killed more servers than this. Default 3. */
+  maxAttempts?: number;
 }
 
 export interface SendTurnOptions {
@@ -68,11 +70,11 @@ export class Turns<Content = unknown> {
 
   /** Creates the topic and its companion `TOPIC.output` if they are missing, which needs `admin`. */
   static async open<Content = unknown>(client: Client, options: TurnsOptions = {}): Promise<Turns<Content>> {
-    limits.checkOptions(options, ["topic", "idle"]);
-    const { topic = "turns", idle = DEFAULT_IDLE_MS } = options;
+    limits.checkOptions(options, ["topic", "idle", "maxAttempts"]);
+    const { topic = "turns", idle = DEFAULT_IDLE_MS, maxAttempts = 3 } = options;
     const wanted = new Map([
-      [topic, { groups: [limits.DEFAULT], idle, history: Infinity }],
-      [outputTopic(topic), { groups: [], idle: HOUR_MS, history: Infinity }],
+      [topic, { groups: [limits.DEFAULT], idle, history: Infinity, maxAttempts }],
+      [outputTopic(topic), { groups: [], idle: HOUR_MS, history: Infinity, maxAttempts: 0 }],
     ]);
     let { topics } = await client.ready();
     const missing = [...wanted].filter(([name]) => !topics.some((each) => each.name === name));
@@ -128,8 +130,7 @@ export class Turns<Content = unknown> {
   async read(conversation: string): Promise<TurnState<Content>[]> {
     const transcript = this.#transcript(conversation);
     await transcript.catchUp();
-    await transcript.catchUpOutput();
-    return [...transcript.turns.values()];
+    return transcript.snapshot();
   }
 
   /**

@@ -29,6 +29,19 @@ const OUTPUT_RENEWAL_MS = 600_000;
  * the message's fault, so the loan is given back without being failed.
  */
 const HANDOVERS = ["DISPLACED", "STALE_EPOCH", "UNAVAILABLE", "DEADLINE"] as const;
+/**
+ * These errors mean that the cluster is in trouble. Failing the loan for them would park innocent conversations,
+ * so it is suspended for a while instead.
+ */
+const SETBACKS = [
+  "OVERLOADED",
+  "DISK_FULL",
+  "TOPIC_FULL",
+  "TOO_MANY_CHANNELS",
+  "DAMAGED",
+  "SESSION_FORGOTTEN",
+] as const;
+const SETBACK_MS = 1_000;
 
 /** What a handler is asked to answer. */
 export interface Turn<Content = unknown> {
@@ -41,6 +54,8 @@ export interface Turn<Content = unknown> {
   readonly history: readonly TurnState<Content>[];
   /** 1 the first time, and one more after each takeover or postponement. */
   readonly attempt: number;
+  /** How many earlier attempts the broker has counted as failed, nearly always because their servers died. */
+  readonly failures: number;
   /** What earlier attempts wrote. It is discarded at the first `yield`, unless `resume` has been called. */
   readonly textSoFar: string;
   /** Aborted when the turn is stopped or taken over. Pass it to the model's request. */
@@ -115,7 +130,10 @@ export class Worker<Content> {
       const delay = delayOf(transcript.current);
       if (delay) await loan.suspend(delay);
     } catch (error) {
-      if (!loan.lost && !hasCode(error, ...HANDOVERS)) throw error;
+      if (loan.lost || hasCode(error, ...HANDOVERS)) return;
+      if (!hasCode(error, ...SETBACKS)) throw error;
+      this.settings.onError(error, loan.channel);
+      await loan.suspend(SETBACK_MS).catch(ignore);
     } finally {
       clearInterval(keepAlive);
       clearInterval(renewal);
@@ -165,6 +183,8 @@ export class Worker<Content> {
       headers: Object.fromEntries(message.headers.map(([name, value]) => [name, value.toString()])),
       history: states.slice(0, states.indexOf(state)),
       attempt: state.attempt + 1,
+      // A commit clears the count, which then belonged to an earlier record.
+      failures: this.#committed.compare(this.loan.committed) === 0 ? this.loan.attempt - 1 : 0,
       textSoFar,
       signal: this.#cancellation.signal,
       resume: () => {

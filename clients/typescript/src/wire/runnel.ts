@@ -474,7 +474,7 @@ export interface Call {
     | { $case: "detach"; value: Empty }
     | { $case: "suspend"; value: Suspend }
     | { $case: "resume"; value: Empty }
-    | { $case: "fail"; value: Empty }
+    | { $case: "fail"; value: Fail }
     | { $case: "read"; value: Read }
     | { $case: "inspect"; value: Empty }
     | { $case: "delete"; value: Delete }
@@ -485,6 +485,7 @@ export interface Call {
     | { $case: "follow"; value: Follow }
     | { $case: "lease"; value: number }
     | { $case: "release"; value: Empty }
+    | { $case: "skip"; value: Position }
     | { $case: "admin"; value: Admin }
     | { $case: "describe"; value: Empty }
     | undefined;
@@ -560,6 +561,7 @@ export interface Held {
   committed: Position | undefined;
   round: bigint;
   paused: Paused | undefined;
+  isolated: boolean;
 }
 
 export interface Delivery {
@@ -585,6 +587,10 @@ export interface Credit {
 export interface Suspend {
   end: { $case: "until"; value: bigint } | { $case: "duration"; value: bigint } | undefined;
   commit: Position | undefined;
+}
+
+export interface Fail {
+  reason: Uint8Array;
 }
 
 export interface Paused {
@@ -797,6 +803,7 @@ export interface Offer {
   channel: Uint8Array;
   token: bigint;
   offer: bigint;
+  isolated: boolean;
 }
 
 export interface Loan {
@@ -811,6 +818,7 @@ export interface Pass {
   channel: Uint8Array;
   offer: bigint;
   leave: boolean;
+  hasIsolated: boolean;
 }
 
 export interface Rejoin {
@@ -853,6 +861,7 @@ export interface GroupInfo {
   unread: bigint;
   holder?: string | undefined;
   paused: Paused | undefined;
+  failureReason: string;
 }
 
 export interface Delete {
@@ -2397,7 +2406,7 @@ export const Call: MessageFns<Call> = {
         Empty.encode(message.kind.value, writer.uint32(114).fork()).join();
         break;
       case "fail":
-        Empty.encode(message.kind.value, writer.uint32(122).fork()).join();
+        Fail.encode(message.kind.value, writer.uint32(122).fork()).join();
         break;
       case "read":
         Read.encode(message.kind.value, writer.uint32(130).fork()).join();
@@ -2428,6 +2437,9 @@ export const Call: MessageFns<Call> = {
         break;
       case "release":
         Empty.encode(message.kind.value, writer.uint32(330).fork()).join();
+        break;
+      case "skip":
+        Position.encode(message.kind.value, writer.uint32(1442).fork()).join();
         break;
       case "admin":
         Admin.encode(message.kind.value, writer.uint32(162).fork()).join();
@@ -2585,7 +2597,7 @@ export const Call: MessageFns<Call> = {
               break;
             }
 
-            message.kind = { $case: "fail", value: Empty.decode(reader, reader.uint32()) };
+            message.kind = { $case: "fail", value: Fail.decode(reader, reader.uint32()) };
             continue;
           }
           case 16: {
@@ -2666,6 +2678,14 @@ export const Call: MessageFns<Call> = {
             }
 
             message.kind = { $case: "release", value: Empty.decode(reader, reader.uint32()) };
+            continue;
+          }
+          case 180: {
+            if (tag !== 1442) {
+              break;
+            }
+
+            message.kind = { $case: "skip", value: Position.decode(reader, reader.uint32()) };
             continue;
           }
           case 20: {
@@ -3443,7 +3463,7 @@ export const Deferred: MessageFns<Deferred> = {
 };
 
 function createBaseHeld(): Held {
-  return { token: 0n, committed: undefined, round: 0n, paused: undefined };
+  return { token: 0n, committed: undefined, round: 0n, paused: undefined, isolated: false };
 }
 
 export const Held: MessageFns<Held> = {
@@ -3465,6 +3485,9 @@ export const Held: MessageFns<Held> = {
     }
     if (message.paused !== undefined) {
       Paused.encode(message.paused, writer.uint32(34).fork()).join();
+    }
+    if (message.isolated !== false) {
+      writer.uint32(1440).bool(message.isolated);
     }
     return writer;
   },
@@ -3512,6 +3535,14 @@ export const Held: MessageFns<Held> = {
             }
 
             message.paused = Paused.decode(reader, reader.uint32());
+            continue;
+          }
+          case 180: {
+            if (tag !== 1440) {
+              break;
+            }
+
+            message.isolated = reader.bool();
             continue;
           }
         }
@@ -3823,6 +3854,52 @@ export const Suspend: MessageFns<Suspend> = {
             }
 
             message.commit = Position.decode(reader, reader.uint32());
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseFail(): Fail {
+  return { reason: new Uint8Array(0) };
+}
+
+export const Fail: MessageFns<Fail> = {
+  encode(message: Fail, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.reason.length !== 0) {
+      writer.uint32(1442).bytes(message.reason);
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): Fail {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseFail();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 180: {
+            if (tag !== 1442) {
+              break;
+            }
+
+            message.reason = reader.bytes();
             continue;
           }
         }
@@ -4649,7 +4726,7 @@ export const Join: MessageFns<Join> = {
 };
 
 function createBaseOffer(): Offer {
-  return { shard: 0, member: 0n, channel: new Uint8Array(0), token: 0n, offer: 0n };
+  return { shard: 0, member: 0n, channel: new Uint8Array(0), token: 0n, offer: 0n, isolated: false };
 }
 
 export const Offer: MessageFns<Offer> = {
@@ -4677,6 +4754,9 @@ export const Offer: MessageFns<Offer> = {
         throw new globalThis.Error("value provided for field message.offer of type uint64 too large");
       }
       writer.uint32(40).uint64(message.offer);
+    }
+    if (message.isolated !== false) {
+      writer.uint32(1440).bool(message.isolated);
     }
     return writer;
   },
@@ -4732,6 +4812,14 @@ export const Offer: MessageFns<Offer> = {
             }
 
             message.offer = reader.uint64() as bigint;
+            continue;
+          }
+          case 180: {
+            if (tag !== 1440) {
+              break;
+            }
+
+            message.isolated = reader.bool();
             continue;
           }
         }
@@ -4819,7 +4907,7 @@ export const Loan: MessageFns<Loan> = {
 };
 
 function createBasePass(): Pass {
-  return { shard: 0, member: 0n, channel: new Uint8Array(0), offer: 0n, leave: false };
+  return { shard: 0, member: 0n, channel: new Uint8Array(0), offer: 0n, leave: false, hasIsolated: false };
 }
 
 export const Pass: MessageFns<Pass> = {
@@ -4844,6 +4932,9 @@ export const Pass: MessageFns<Pass> = {
     }
     if (message.leave !== false) {
       writer.uint32(40).bool(message.leave);
+    }
+    if (message.hasIsolated !== false) {
+      writer.uint32(1440).bool(message.hasIsolated);
     }
     return writer;
   },
@@ -4899,6 +4990,14 @@ export const Pass: MessageFns<Pass> = {
             }
 
             message.leave = reader.bool();
+            continue;
+          }
+          case 180: {
+            if (tag !== 1440) {
+              break;
+            }
+
+            message.hasIsolated = reader.bool();
             continue;
           }
         }
@@ -5322,7 +5421,7 @@ export const ChannelInfo: MessageFns<ChannelInfo> = {
 };
 
 function createBaseGroupInfo(): GroupInfo {
-  return { name: "", committed: undefined, unread: 0n, holder: undefined, paused: undefined };
+  return { name: "", committed: undefined, unread: 0n, holder: undefined, paused: undefined, failureReason: "" };
 }
 
 export const GroupInfo: MessageFns<GroupInfo> = {
@@ -5344,6 +5443,9 @@ export const GroupInfo: MessageFns<GroupInfo> = {
     }
     if (message.paused !== undefined) {
       Paused.encode(message.paused, writer.uint32(42).fork()).join();
+    }
+    if (message.failureReason !== "") {
+      writer.uint32(1442).string(message.failureReason);
     }
     return writer;
   },
@@ -5399,6 +5501,14 @@ export const GroupInfo: MessageFns<GroupInfo> = {
             }
 
             message.paused = Paused.decode(reader, reader.uint32());
+            continue;
+          }
+          case 180: {
+            if (tag !== 1442) {
+              break;
+            }
+
+            message.failureReason = reader.string();
             continue;
           }
         }

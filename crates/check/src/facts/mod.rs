@@ -3,6 +3,7 @@
 //! Nothing here passes judgement. Every bound errs towards "may": an unknown call may take effect at any
 //! time until something proves that it no longer can, and overlapping calls in either order.
 
+mod deaths;
 mod groups;
 mod holds;
 mod lives;
@@ -14,6 +15,7 @@ mod steps;
 
 use runnel_proto::Position;
 
+pub use deaths::Deaths;
 pub use groups::Group;
 pub use holds::{Hold, Taken};
 pub use lives::{Life, Lives, Look, Shown};

@@ -27,6 +27,8 @@ pub struct Run {
     gone: HashMap<Name, Micros>,
     /// From the beginning and from each fault, until the next healing.
     unhealed: Spans<Span>,
+    /// The part of that time which follows a fault of the network or an overload.
+    disrupted: Spans<Span>,
     stalls: Spans<Stall>,
     stalls_by_client: HashMap<Name, Spans<Stall>>,
 }
@@ -94,6 +96,8 @@ impl Run {
         }
         let index =
             |stalls: Vec<&Stall>| stalls.into_iter().map(|stall| (span_of(stall), stall.clone())).collect();
+        let disruptions =
+            faults.iter().filter(|(_, kind)| matches!(kind, FaultKind::Network | FaultKind::Overload));
         Ok(Run {
             clock_tolerance,
             cluster_tolerance: largest(|header| header.cluster_tolerance_us) + CLUSTER_TICK,
@@ -106,7 +110,12 @@ impl Run {
             members: Members::new(events, &gone)?,
             topics,
             gone,
-            unhealed: unhealed(faults.iter().map(|(at, _)| *at), healings, clock_tolerance),
+            disrupted: until_healed(disruptions.map(|(at, _)| *at), healings.clone(), clock_tolerance),
+            unhealed: until_healed(
+                faults.iter().map(|(at, _)| *at).chain([-FOREVER]),
+                healings,
+                clock_tolerance,
+            ),
             stalls: index(stalls),
             stalls_by_client: by_client.into_iter().map(|(client, stalls)| (client, index(stalls))).collect(),
         })
@@ -147,6 +156,15 @@ impl Run {
         self.disturbances(client, channel, Span::new(span.start - self.patience, span.end)).next().is_some()
     }
 
+    /// The times within a span at which a living client may have lost a connection and been slow to make another.
+    /// A node's crash, pause or bad disk is not among them.
+    pub fn disconnections(&self, client: &str, span: Span) -> impl Iterator<Item = Span> {
+        let stalls =
+            self.stalls_by_client.get(client).into_iter().flat_map(move |stalls| stalls.touching(span));
+        let frozen = stalls.filter(|stall| stall.channel.is_none()).map(span_of);
+        self.disrupted.touching(span).copied().chain(frozen)
+    }
+
     /// A stall of another client or channel within the span.
     pub fn stall_elsewhere(&self, client: &str, channel: &str, span: Span) -> Option<&Stall> {
         self.stalls.touching(span).find(|stall| !concerns(stall, client, channel))
@@ -161,7 +179,7 @@ fn span_of(stall: &Stall) -> Span {
     Span::new(moment(stall.start), moment(stall.end))
 }
 
-fn unhealed(
+fn until_healed(
     faults: impl Iterator<Item = Micros>,
     mut healings: Vec<Micros>,
     tolerance: Micros,
@@ -172,7 +190,7 @@ fn unhealed(
         let healed = healings.get(healings.partition_point(|healed| *healed <= fault));
         Span::new(fault - tolerance, healed.map_or(FOREVER, |healed| healed + tolerance))
     };
-    faults.chain([-FOREVER]).map(span).map(|span| (span, span)).collect()
+    faults.map(span).map(|span| (span, span)).collect()
 }
 
 impl Settings {

@@ -6,7 +6,7 @@
 
 use runnel_proto::Position;
 
-use crate::facts::{Channel, Group, Member, Pause, Run, Step};
+use crate::facts::{Channel, Deaths, Group, Member, Pause, Run, Step};
 use crate::ledger::{Ledger, Wait};
 use crate::promise::Promise;
 use crate::tally::Tally;
@@ -33,6 +33,7 @@ pub fn note_waits<'a>(channel: &Channel<'a>, group: &Group<'a>, tally: &mut Tall
         tally.exercised(Promise::Lending);
     }
 
+    let deaths = std::cell::LazyCell::new(|| Deaths::new(channel, group));
     let mut above = Position::START;
     while let Some(entry) = channel.log.first_above(above) {
         above = entry.position;
@@ -43,14 +44,18 @@ pub fn note_waits<'a>(channel: &Channel<'a>, group: &Group<'a>, tally: &mut Tall
             continue;
         }
         let paused = group.pauses.suspensions.touching(span).chain(group.pauses.backoffs.touching(span));
-        let busy: Vec<Span> =
+        let mut busy: Vec<Span> =
             paused.map(Pause::span).chain(held.touching(span).copied()).chain(run.unhealed(span)).collect();
+        if span.clear_stretch(run.patience, busy.iter().copied()).is_some() {
+            busy.extend(deaths.pauses());
+        }
         while let Some(stretch) = span.clear_stretch(run.patience, busy.iter().copied()) {
             let last =
                 tally.ledger.waits.last().filter(|wait| wait.witness.channel() == entry.witness.channel());
             if !last.is_some_and(|wait| wait.span.end == stretch.end && *wait.group == *group.name) {
                 let (group, witness) = (group.name.into(), entry.witness.clone());
-                tally.ledger.waits.push(Wait { group, witness, span: stretch });
+                let may_be_isolated = deaths.may_isolate(stretch);
+                tally.ledger.waits.push(Wait { group, witness, span: stretch, may_be_isolated });
             }
             span.start = stretch.end;
         }
@@ -69,14 +74,16 @@ pub fn conclude(run: &Run, tally: &mut Tally) {
     }
     let idle: Spans<(&Member, Span)> =
         idle.into_iter().map(|(member, span)| (span, (member, span))).collect();
-    for Wait { group, witness, span } in &waits {
+    for Wait { group, witness, span, may_be_isolated } in &waits {
         let (topic, name) = witness.channel().expect("a message is in a channel");
         let sat_idle = |(member, idle): &&(&Member, Span)| {
             let both = Span::new(span.start.max(idle.start), span.end.min(idle.end));
-            member.covers(topic, group, name)
-                && both
-                    .clear_stretch(run.patience, run.disturbances(&member.join.client, name, both))
-                    .is_some()
+            // An isolated channel waits for a client that has no other isolated loan, which any loan may be.
+            let is_clients = |place: u32| run.members.all[place as usize].join.client == member.join.client;
+            let rivals = if *may_be_isolated { &loans[..] } else { &[] };
+            let rivals = rivals.iter().filter(|(place, _)| is_clients(*place)).map(|(_, span)| *span);
+            let busy = run.disturbances(&member.join.client, name, both).chain(rivals);
+            member.covers(topic, group, name) && both.clear_stretch(run.patience, busy).is_some()
         };
         if let Some((member, _)) = idle.touching(*span).find(sat_idle) {
             let what = "a channel was not lent, though a member had room and nothing to do";

@@ -2,7 +2,7 @@
 
 use runnel_proto::Code;
 
-use crate::facts::{Channel, Ending, Group, Pause, Retry, Step};
+use crate::facts::{Channel, Deaths, Ending, Group, Pause, Retry, Step};
 use crate::history::{Operation, Outcome, Paused};
 use crate::promise::Promise;
 use crate::tally::Tally;
@@ -13,7 +13,7 @@ pub fn check<'a>(channel: &Channel<'a>, group: &Group<'a>, tally: &mut Tally) {
         if let Some(paused) = paused_in_answer(step, group.name) {
             check_suspension(channel, group, step, paused, tally);
             if let Some(retry) = channel.settings.retry {
-                check_attempts(group, step, paused, retry, tally);
+                check_attempts(channel, group, step, paused, retry, tally);
                 check_backoff(channel, group, step, paused, retry, tally);
             }
         }
@@ -83,7 +83,14 @@ fn check_suspension<'a>(
     tally.violated(promise, what, suspend.map(|suspend| suspend.event).into_iter().chain([step.event]));
 }
 
-fn check_attempts<'a>(group: &Group<'a>, step: &Step<'a>, paused: &Paused, retry: Retry, tally: &mut Tally) {
+fn check_attempts<'a>(
+    channel: &Channel<'a>,
+    group: &Group<'a>,
+    step: &Step<'a>,
+    paused: &Paused,
+    retry: Retry,
+    tally: &mut Tally,
+) {
     let possible = || group.pauses.attempts.touching(step.span);
     let certain = || {
         possible().filter(|attempt| {
@@ -104,16 +111,31 @@ fn check_attempts<'a>(group: &Group<'a>, step: &Step<'a>, paused: &Paused, retry
         may_have_parked && !still_counts
     });
     let attempts = paused.attempts as usize;
+    let deaths = std::cell::LazyCell::new(|| Deaths::new(channel, group));
+    let parking_agrees = || match (paused.parked, retry.parks(paused.attempts)) {
+        (true, false) => {
+            may_be_left_parked
+                || deaths.parkings().any(|it| it.start <= step.span.end && step.span.start <= it.end)
+        }
+        // A death parks later than a fail does: not before the third attempt, nor before one more than the limit.
+        (false, true) => {
+            let is_fail = matches!(step.operation(), Operation::Fail { .. });
+            let is_last_chance = paused.attempts <= retry.max_attempts.max(2) || possible().next().is_some();
+            !is_fail && is_last_chance && deaths.most_counted(step.span) > 0
+        }
+        _ => true,
+    };
     if attempts < certain().count() && !retry.parks(paused.attempts) {
         let events = certain().take(attempts + 1).map(|attempt| attempt.step.event).chain([step.event]);
         tally.violated(Promise::Fail, "a fail was not counted", events);
-    } else if attempts > possible().count() {
+    } else if attempts > possible().count() && attempts > possible().count() + deaths.most_counted(step.span)
+    {
         tally.violated(
             Promise::Fail,
             "more attempts were counted than there were fails since the last reset",
             [step.event],
         );
-    } else if paused.parked != retry.parks(paused.attempts) && !(paused.parked && may_be_left_parked) {
+    } else if !parking_agrees() {
         tally.violated(
             Promise::Fail,
             "parking does not agree with the attempts and their limit",

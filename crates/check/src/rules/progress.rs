@@ -5,7 +5,7 @@
 
 use runnel_proto::Position;
 
-use crate::facts::{Channel, Group, Hold, Pause, Taken};
+use crate::facts::{Channel, Deaths, Group, Hold, Pause, Taken};
 use crate::history::Event;
 use crate::promise::Promise;
 use crate::tally::Tally;
@@ -113,9 +113,14 @@ impl<'a> Wait<'_, 'a> {
             let life = channel.lives.of(entry.position);
             let due = Span::new(entry.span.end.max(since), self.span.end.min(life.may_end_at));
             let paused = group.pauses.suspensions.touching(due).chain(group.pauses.backoffs.touching(due));
-            let busy =
-                paused.map(Pause::span).chain(channel.run.disturbances(hold.client, channel.name, due));
-            if let Some(stretch) = due.clear_stretch(channel.run.patience, busy) {
+            let mut busy: Vec<Span> = paused
+                .map(Pause::span)
+                .chain(channel.run.disturbances(hold.client, channel.name, due))
+                .collect();
+            if due.clear_stretch(channel.run.patience, busy.iter().copied()).is_some() {
+                busy.extend(Deaths::new(channel, group).pauses());
+            }
+            if let Some(stretch) = due.clear_stretch(channel.run.patience, busy.into_iter()) {
                 return Some((entry.witness, stretch));
             }
             above = life.last.value;

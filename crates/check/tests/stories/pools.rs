@@ -207,3 +207,24 @@ fn a_channel_is_forgotten() {
         borrow(story, "b", at(0));
     });
 }
+
+#[test]
+fn an_attempt_without_a_fail_needs_a_worker_that_may_have_died() {
+    let gone = |story: &mut Story| story.events.push(Event::Gone { client: "a".into(), at: story.now() });
+    let shows = |story: &mut Story, paused| story.inspect(at(0), at(1)).groups[0].paused = paused;
+    plant(Fail, "more attempts", |story, bug| {
+        lent(story, 1);
+        gone(story);
+        shows(story, Paused { attempts: 1 + u32::from(bug), ..Paused::default() });
+    });
+    plant(Fail, "more attempts", |story, bug| {
+        lent(story, 1);
+        story.fault(if bug { FaultKind::Crash } else { FaultKind::Network });
+        shows(story, Paused { attempts: 1, ..Paused::default() });
+    });
+    plant(Fail, "parking does not agree", |story, bug| {
+        lent(story, 1);
+        gone(story);
+        shows(story, Paused { attempts: 1, parked: bug, ..Paused::default() });
+    });
+}

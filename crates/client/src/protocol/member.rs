@@ -36,6 +36,8 @@ pub(super) struct Member {
     pub postponed: Vec<ShardId>,
     borrows: Asked,
     late_borrows: Asked,
+    /// The latest borrow of an offer that was marked as isolated.
+    isolated_borrow: Option<(ShardId, CallNumber)>,
 }
 
 /// What a hold has if it is a loan.
@@ -44,6 +46,8 @@ pub(super) struct Terms {
     pub member: MemberId,
     /// In milliseconds, as last asked for.
     pub deadline: u32,
+    /// Whether the broker has marked the loan as isolated. A client has one such loan at a time.
+    pub is_isolated: bool,
     /// When it was granted, or its last commit or extend ended, in whatever way.
     renewed: Instant,
     /// The commits and extends that are awaited.
@@ -51,8 +55,8 @@ pub(super) struct Terms {
 }
 
 impl Terms {
-    pub fn new(now: Instant, member: MemberId, deadline: u32) -> Terms {
-        Terms { member, deadline, renewed: now, renewals: 0 }
+    pub fn new(now: Instant, member: MemberId, deadline: u32, is_isolated: bool) -> Terms {
+        Terms { member, deadline, is_isolated, renewed: now, renewals: 0 }
     }
 
     pub fn begin_renewal(&mut self) {
@@ -73,8 +77,20 @@ impl Terms {
 impl Member {
     pub fn new(pool: Pool) -> Member {
         let (waiting, joins, passed, postponed, borrows, late_borrows) = Default::default();
-        let (loans, announced, ended) = (0, false, None);
-        Member { pool, loans, waiting, announced, ended, joins, passed, postponed, borrows, late_borrows }
+        let (loans, announced, ended, isolated_borrow) = (0, false, None, None);
+        Member {
+            pool,
+            loans,
+            waiting,
+            announced,
+            ended,
+            joins,
+            passed,
+            postponed,
+            borrows,
+            late_borrows,
+            isolated_borrow,
+        }
     }
 
     /// How many more offers it can take.
@@ -86,8 +102,16 @@ impl Member {
         self.joins.insert(shard, (number, now + PATIENCE));
     }
 
-    pub fn borrowing(&mut self, now: Instant, call: (ShardId, CallNumber)) {
+    pub fn borrowing(&mut self, now: Instant, call: (ShardId, CallNumber), is_isolated: bool) {
         self.borrows.insert(call, now);
+        if is_isolated {
+            self.isolated_borrow = Some(call);
+        }
+    }
+
+    /// Whether it has asked for an isolated loan, and the answer is not late yet.
+    pub fn expects_isolated_loan(&self) -> bool {
+        self.isolated_borrow.is_some_and(|call| self.borrows.contains_key(&call))
     }
 
     /// A borrow has been answered. Gives when it was made, if there is still room for the loan.

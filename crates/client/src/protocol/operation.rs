@@ -37,6 +37,10 @@ pub enum Operation {
     Suspend(Channel, Suspension),
     /// Resumes the channel as an operator.
     Resume(Channel),
+    /// Skips the first unread message of the channel's group, which must be this one.
+    Skip(Channel, Position),
+    /// Fails the lease with this token, and says why.
+    FailLease(Channel, Token, String),
     /// Reads a page of at most so many messages.
     Read(Channel, Start, u32),
     /// Describes the channel.
@@ -141,6 +145,13 @@ fn millis(span: Duration) -> u64 {
     }
 }
 
+/// A `fail`, with as much of its reason as the broker keeps.
+pub(super) fn fail(reason: &str) -> Kind {
+    Kind::Fail(wire::Fail {
+        reason: Bytes::copy_from_slice(runnel_proto::limits::kept_reason(reason).as_bytes()),
+    })
+}
+
 impl HoldOperation {
     pub(super) fn into_kind(self) -> Kind {
         match self {
@@ -149,7 +160,7 @@ impl HoldOperation {
             HoldOperation::CommitAndSuspend(position, suspension) => suspension.into_kind(Some(position)),
             HoldOperation::Extend(deadline) => Kind::Extend(loan_millis(deadline)),
             HoldOperation::Resume => Kind::Resume(Empty {}),
-            HoldOperation::Fail => Kind::Fail(Empty {}),
+            HoldOperation::Fail => fail(""),
         }
     }
 }
@@ -180,6 +191,11 @@ impl Operation {
             Operation::Attach(channel) => (channel, Kind::Attach(wire::Attach { window, loan: None })),
             Operation::Suspend(channel, suspension) => (channel, suspension.into_kind(None)),
             Operation::Resume(channel) => (channel, Kind::Resume(Empty {})),
+            Operation::Skip(channel, message) => (channel, Kind::Skip(message)),
+            Operation::FailLease(channel, token, reason) => {
+                let call = leased(channel, token, LeaseOperation::Hold(HoldOperation::Fail))?;
+                return Ok(wire::Call { kind: Some(fail(&reason)), ..call });
+            }
             Operation::Read(channel, start, limit) => (channel, read(start, limit)),
             Operation::Inspect(channel) => (channel, Kind::Inspect(Empty {})),
             Operation::Delete { channel, force } => (channel, Kind::Delete(wire::Delete { force })),

@@ -303,6 +303,12 @@ impl Client {
         self.call(Operation::Resume(channel.into()), DONE)
     }
 
+    /// As an operator, commits the first unread message of the channel's group, and ends the back-off or parking that it
+    /// caused. It is refused with `WRONG_POSITION` unless that message is the one named.
+    pub fn skip(&self, channel: impl Into<Channel>, message: Position) -> Pending<()> {
+        self.call(Operation::Skip(channel.into(), message), DONE)
+    }
+
     /// Replays up to `limit` messages, and moves nothing. A page holds at most 1,000, which is also what 0
     /// means, and about 1 MiB. Go on from [`Page::next_start`].
     pub fn read(&self, channel: impl Into<Channel>, start: Start, limit: u32) -> Pending<Page> {

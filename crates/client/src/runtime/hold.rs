@@ -78,7 +78,14 @@ impl Holder {
     /// Says that the first uncommitted message could not be handled. It comes again after a back-off,
     /// with all that follow it. After the topic's `max_attempts` the channel is parked until a resume.
     pub fn fail(&self) -> Pending<Paused> {
-        self.call(HoldOperation::Fail, PAUSED)
+        self.fail_with("")
+    }
+
+    /// Like [`fail`](Self::fail), with a reason that `inspect` shows to an operator. Its first 256 bytes are kept.
+    pub fn fail_with(&self, reason: &str) -> Pending<Paused> {
+        Pending::new(self.handle(), self.patience, PAUSED, |state, now, deadline| {
+            state.machine.fail_hold(now, deadline, self.id, reason)
+        })
     }
 
     /// Ends the hold, after the calls made before. If it ends as unknown, the client goes on trying by

@@ -55,6 +55,12 @@ impl Lease {
         self.as_holder(HoldOperation::Fail, PAUSED)
     }
 
+    /// See [`Holder::fail_with`](crate::Holder::fail_with).
+    pub fn fail_with(&self, reason: &str) -> Pending<Paused> {
+        let operation = Operation::FailLease(self.channel.clone(), self.token, reason.into());
+        Pending::call(&self.handle, self.patience, PAUSED, operation)
+    }
+
     /// Ends the lease.
     pub fn detach(&self) -> Pending<()> {
         self.call(self.patience, LeaseOperation::Detach, DONE)

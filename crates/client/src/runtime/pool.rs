@@ -127,6 +127,11 @@ impl Loan {
         &self.lent.channel
     }
 
+    /// 1 for the first attempt at the first unread message, and one more for each `fail` or worker's death since.
+    pub fn attempt(&self) -> u32 {
+        self.lent.held.paused.attempts.saturating_add(1)
+    }
+
     /// The loan as it began.
     pub fn lent(&self) -> &Lent {
         &self.lent

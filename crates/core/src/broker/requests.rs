@@ -38,6 +38,25 @@ impl Broker {
         self.host.clients.all.remove(&id);
     }
 
+    /// A client's connection has been closed from the other end, or has broken. If the client is a pool worker and
+    /// does not come back, that counts as its death.
+    pub fn handle_hung_up(&mut self, id: ConnectionId) {
+        if self
+            .host
+            .clients
+            .all
+            .get(&id)
+            .is_some_and(|connection| !connection.is_relayed && !connection.closing)
+        {
+            for replica in self.replicas.all.iter_mut().flatten() {
+                if let Some(mut leading) = replica.leading(&mut self.host) {
+                    leading.note_departure(id);
+                }
+            }
+        }
+        self.handle_disconnected(id);
+    }
+
     /// Says how much of what was polled for a client the socket has yet to take.
     pub fn handle_backlog(&mut self, id: ConnectionId, bytes: usize) {
         self.host.clients.set_backlog(id, bytes);
@@ -181,6 +200,7 @@ impl Broker {
         if let Some(connection) = self.host.clients.all.get_mut(&id) {
             (connection.client, connection.name) = (Some(client), hello.name);
             connection.grants = grants.map(Box::new);
+            connection.is_relayed = hello.relay_hops > 0;
             connection.cluster_version = hello.cluster_version.max(cluster.version);
         }
         self.host.clients.send(id, event::Kind::Welcome(welcome));

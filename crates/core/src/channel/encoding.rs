@@ -5,8 +5,9 @@
 //! counts  stamps + 16 * parts + 128 if it has [extras](super::form)
 //! part    messages | bytes | active_at - since
 //! stamp   last - seq | active_at - time
-//! cursor  group | last - committed | token | session | lease | rare
+//! cursor  group | last - committed | token | session | lease | failure? | rare
 //! lease   span | lapses_at, only if there is a token and the session is 0
+//! failure 6 | worker_deaths | reason, only if there is either
 //! rare    0, or 1 + parked | round | suspended_until | retry_at | attempts,
 //!         or under an operator's suspension 4 + parked | the same | operator_suspended_until,
 //!         or for a loan 3 | round | lent_until | attempts
@@ -25,6 +26,8 @@ use crate::message::{Address, Location};
 const LOAN: u8 = 3;
 /// The first tag of a cursor that an operator has suspended. It is one higher if the cursor is parked too.
 const SUSPENDED_BY_OPERATOR: u8 = 4;
+/// Precedes the other tags of a cursor that has a failure's reason, or a count of workers' deaths.
+const FAILURE: u8 = 6;
 /// Above any count of stamps and parts, so that only a record with extras takes a second byte for it.
 const HAS_EXTRAS: u8 = 128;
 
@@ -82,6 +85,12 @@ impl Record {
                     .into_iter()
                     .for_each(|number: u64| out.number(number));
             }
+            let reason = self.failure_reason(cursor);
+            if cursor.worker_deaths != 0 || !reason.is_empty() {
+                out.push(FAILURE);
+                out.number(cursor.worker_deaths);
+                out.string(reason.as_bytes());
+            }
             let rare = [cursor.round, cursor.suspended_until, cursor.retry_at, cursor.attempts.into()];
             if cursor.lent_until != 0 {
                 out.push(LOAN);
@@ -132,6 +141,7 @@ impl Record {
         self.stamps.clear();
         self.cursors.clear();
         self.tail.clear();
+        self.reasons.clear();
         let record = self;
         let reader = &mut Reader(bytes);
         let era: u32 = reader.number()?;
@@ -157,7 +167,13 @@ impl Record {
                     return Err(Malformed);
                 }
             }
-            let paused = reader.number::<u8>()?;
+            let mut paused = reader.number::<u8>()?;
+            if paused == FAILURE {
+                cursor.worker_deaths = reader.number()?;
+                let reason = str::from_utf8(reader.string()?).map_err(|_| Malformed)?;
+                record.set_failure_reason(cursor.group, reason);
+                paused = reader.number()?;
+            }
             if paused == LOAN {
                 (cursor.round, cursor.lent_until) = (reader.number()?, reader.number()?);
                 cursor.attempts = reader.number()?;

@@ -6,6 +6,7 @@
 #[cfg(test)]
 mod append_tests;
 mod appending;
+mod attempts;
 mod backlog;
 mod encoding;
 mod eras;
@@ -71,6 +72,8 @@ pub struct Record {
     tail: Run,
     /// The present life's form, order and producers, if it has any.
     extras: Option<Box<form::Extras>>,
+    /// Why each group's latest attempt failed. Read it with [`Record::failure_reason`], which ignores stale entries.
+    reasons: Vec<(GroupId, Box<str>)>,
 }
 
 /// The locations of consecutive messages, the last one last.
@@ -96,9 +99,11 @@ pub struct Cursor {
     pub operator_suspended_until: LogTime,
     /// The end of the latest back-off.
     pub retry_at: LogTime,
-    /// Failures since the position last advanced.
+    /// Failed attempts since the position last advanced.
     pub attempts: u32,
-    /// Waits for `resume`.
+    /// How many of those attempts ended with the death of a pool worker.
+    pub worker_deaths: u8,
+    /// Waits for `resume` or `skip`.
     pub parked: bool,
     /// If the hold is a loan, the last message that it may have. Otherwise 0.
     pub lent_until: u64,
@@ -217,7 +222,14 @@ impl Record {
     /// What a holder is told of its hold.
     pub fn to_held(&self, cursor: &Cursor) -> wire::Held {
         let committed = self.exists().then(|| self.position(cursor.committed));
-        wire::Held { token: cursor.token.0, committed, round: cursor.round, paused: Some(cursor.paused()) }
+        let isolated = cursor.lent_until != 0 && cursor.needs_isolation();
+        wire::Held {
+            token: cursor.token.0,
+            committed,
+            round: cursor.round,
+            paused: Some(cursor.paused()),
+            isolated,
+        }
     }
 
     /// The newest messages and where they lie.

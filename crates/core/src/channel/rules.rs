@@ -236,7 +236,7 @@ impl Record {
         }
         if life != 0 && position.life == life {
             if position.seq > cursor.committed {
-                (cursor.committed, cursor.attempts) = (position.seq, 0);
+                (cursor.committed, cursor.attempts, cursor.worker_deaths) = (position.seq, 0, 0);
             }
             if cursor.lent_until != 0 && cursor.committed >= cursor.lent_until.min(last) {
                 cursor.release();
@@ -245,26 +245,6 @@ impl Record {
             self.backlog.keep(last - self.read_by_all());
         }
         Ok(())
-    }
-
-    /// Counts an attempt at a hold's next message, and backs off or parks.
-    pub fn fail(
-        &mut self,
-        hold: (GroupId, Token, SessionId),
-        topic: &Topic,
-        now: LogTime,
-    ) -> Result<Cursor, Code> {
-        let last = self.last;
-        let cursor = self.held(hold.0, hold.1, hold.2)?;
-        if cursor.committed == last {
-            return Err(Code::NothingUnread);
-        }
-        let backoff = topic.backoff.saturating_mul(1 << cursor.attempts.min(40)).min(topic.max_backoff);
-        cursor.attempts = cursor.attempts.saturating_add(1);
-        cursor.parked |= topic.max_attempts != 0 && cursor.attempts >= topic.max_attempts;
-        cursor.retry_at = now.saturating_add(backoff).saturating_add(1);
-        cursor.hand_back();
-        Ok(*cursor)
     }
 
     /// Ends the present life and any suspension. Holds go on, but must drop what they have of that life.
@@ -304,7 +284,7 @@ impl Cursor {
 
     /// Only a hold has rounds. A count without one would be lost on a replica that has dropped the
     /// record as vacant, and kept on another. A loan ends instead, so that its member can take another.
-    fn hand_back(&mut self) {
+    pub(super) fn hand_back(&mut self) {
         if self.lent_until != 0 {
             self.release();
         }
@@ -321,6 +301,7 @@ impl Cursor {
             operator_suspended_until: 0,
             retry_at: 0,
             attempts: 0,
+            worker_deaths: 0,
             parked: false,
             ..*self
         };

@@ -84,7 +84,11 @@ impl Shard {
             "operator_suspend" => record.cursors[0].suspend(Requester::Operator, a),
             "operator_resume" => record.cursors[0].resume(Requester::Operator)?,
             "resume" => record.held(hold.0, hold.1, hold.2)?.resume(Requester::Holder)?,
-            "fail" => drop(record.fail(hold, &settings, now)?),
+            "fail" => drop(record.fail(hold, "", &settings, now)?),
+            "abandon" => {
+                record.abandon(hold.0, hold.1, &settings, now).then_some(()).ok_or(Code::HoldLost)?
+            }
+            "skip" => record.skip(GroupId(1), runnel_proto::Position::new(a, b), now)?,
             "delete" => record.delete(a == 1)?,
             other => panic!("no such verb as {other}"),
         }

@@ -66,6 +66,8 @@ pub struct Connection {
     pub verifying: Option<Box<Verifying>>,
     /// Set in place of `client` if its `Hello` is for another node, until the driver takes the connection.
     pub relay: Option<Box<Relay>>,
+    /// It has come through a relay, whose failure looks the same as the client's.
+    pub is_relayed: bool,
     /// It has shown a node's certificate.
     pub is_node: bool,
     /// In all shards: its holds, its queries that wait, and how many of those may become holds.

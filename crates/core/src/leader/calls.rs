@@ -131,6 +131,7 @@ impl Leading<'_> {
         if token != Token(0) {
             self.recall_long_overruns();
         }
+        let reason;
         let change = match kind {
             call::Kind::Send(send) => return self.send(asker, call, send),
             call::Kind::Append(append) => return self.append(asker, call, append),
@@ -144,7 +145,11 @@ impl Leading<'_> {
             call::Kind::Detach(_) => Change::Detach,
             call::Kind::Suspend(suspend) => self.suspension(suspend, token)?,
             call::Kind::Resume(_) => Change::Resume,
-            call::Kind::Fail(_) => Change::Fail,
+            call::Kind::Fail(fail) => {
+                reason = String::from_utf8_lossy(&fail.reason);
+                Change::Fail { reason: limits::kept_reason(&reason) }
+            }
+            call::Kind::Skip(message) => Change::Skip(*message),
             call::Kind::Delete(delete) => Change::Delete { force: delete.force },
             call::Kind::Release(_) => return self.log(asker, call, Action::Release),
             call::Kind::Admin(admin) => {
@@ -183,7 +188,7 @@ impl Leading<'_> {
         slot.is_some_and(|slot| self.leader.holds.find(&self.state.table, slot, target.group).is_some())
     }
 
-    fn suspension(&mut self, suspend: &Suspend, token: Token) -> Result<Change, Error> {
+    fn suspension(&mut self, suspend: &Suspend, token: Token) -> Result<Change<'static>, Error> {
         let (end, is_time) = match suspend.end {
             Some(suspend::End::Until(time)) => (time, true),
             Some(suspend::End::Duration(duration)) => {
@@ -309,7 +314,9 @@ impl Leading<'_> {
         self.host.counters.repeats += 1;
         let condition = match kind {
             _ if attaches(kind) => Condition::Fence,
-            call::Kind::Suspend(_) | call::Kind::Fail(_) | call::Kind::Delete(_) => Condition::Fence,
+            call::Kind::Suspend(_) | call::Kind::Fail(_) | call::Kind::Skip(_) | call::Kind::Delete(_) => {
+                Condition::Fence
+            }
             call::Kind::Admin(_) => Condition::Spread,
             _ => Condition::None,
         };

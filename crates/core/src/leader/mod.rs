@@ -15,6 +15,7 @@ mod batch;
 mod budget;
 mod calls;
 mod delivery;
+mod departures;
 mod follows;
 mod holds;
 mod invitations;
@@ -53,6 +54,7 @@ use crate::ids::{ConnectionId, LogTime, Map, ReplicaId, TopicId};
 use crate::state::State;
 use crate::storage::JobId;
 use batch::Batches;
+use departures::Departures;
 use follows::Follows;
 use holds::Holds;
 use invitations::Invitations;
@@ -99,6 +101,7 @@ pub struct Leader {
     invitations: Invitations,
     follows: Follows,
     pools: Pools,
+    departures: Departures,
     /// The newest messages that no holder took at once.
     untaken: Recent,
     recount: Option<Recount>,
@@ -148,6 +151,7 @@ impl Leader {
             invitations: Invitations::default(),
             follows: Follows::default(),
             pools: Pools::default(),
+            departures: Departures::default(),
             untaken: Recent::default(),
             recount: None,
             full: Map::default(),
@@ -208,6 +212,7 @@ impl Leader {
             && self.recount.is_none()
             && !self.invitations.is_sweeping()
             && self.pools.is_empty()
+            && self.departures.is_empty()
             && self.holds.loans.is_empty()
             && self.holds.next_due(latest).is_none()
             && self.holds.reminders.next_due(latest).is_none()
@@ -354,6 +359,7 @@ impl Leading<'_> {
         self.tick_follows();
         self.tick_abandonments();
         self.recall_overruns();
+        self.abandon_loans_of_dead_workers();
         self.tick_invitations();
         self.tick_pools();
         self.tick_recount();

@@ -323,6 +323,7 @@ impl Leading<'_> {
                         .map(|connection| connection.name.clone())
                         .or_else(|| cursor.is_leased().then(|| LEASE_HOLDER.into())),
                     paused: Some(cursor.paused()),
+                    failure_reason: record.failure_reason(cursor).into(),
                 }
             },
         );

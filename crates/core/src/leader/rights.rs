@@ -20,7 +20,7 @@ fn check(grants: &Grants, call: &Call, kind: &call::Kind) -> Result<(), Error> {
     let (action, scope) = match kind {
         Send(_) | Append(_) => (Action::Send, channel),
         Suspend(_) | Resume(_) if call.token == 0 => (Action::Admin, channel),
-        Delete(_) => (Action::Admin, channel),
+        Delete(_) | Skip(_) => (Action::Admin, channel),
         Read(_) | Inspect(_) => (Action::Read, channel),
         // With a fencing token, a follow renews a lease and takes its deliveries.
         Follow(_) if call.token == 0 => (Action::Read, channel),

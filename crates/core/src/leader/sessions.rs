@@ -114,6 +114,7 @@ impl Bindings {
 
 impl Leading<'_> {
     pub fn open(&mut self, connection: ConnectionId, open: Open) {
+        self.note_return(connection);
         if open.term > self.leader.term {
             self.close(connection);
         } else {

@@ -10,7 +10,7 @@ use crate::command::{Action, Change};
 use crate::counters::Counters;
 use crate::host::Host;
 use crate::ids::{GroupId, SessionId};
-use crate::state::{Applied, Observer, SlotId, State, Subject};
+use crate::state::{Applied, Observer, Outcome, SlotId, State, Subject};
 
 /// Watches a replica apply its entries. On a follower it does nothing.
 pub struct Watch<'a> {
@@ -43,6 +43,15 @@ impl Observer for Watch<'_> {
         if let Some(leader) = self.leader.as_deref_mut() {
             let mut leading = Leading { leader, state, host: self.host };
             leading.changed(subject, Some(Code::LoanOverrun));
+            leading.reconsider(subject.slot, subject.record);
+        }
+    }
+
+    fn abandoned(&mut self, state: &mut State, subject: Subject) {
+        if let Some(leader) = self.leader.as_deref_mut() {
+            self.host.counters.abandoned_loans += 1;
+            let mut leading = Leading { leader, state, host: self.host };
+            leading.changed(subject, Some(Code::LoanEnded));
             leading.reconsider(subject.slot, subject.record);
         }
     }
@@ -88,6 +97,9 @@ impl Leading<'_> {
         let Some(subject) = subject else { return };
         if let Action::Change(key, group, _, Change::Borrow { .. }) = action {
             self.leader.pools.forget(key, group);
+            if let Outcome::Attached(token) = outcome {
+                self.leader.departures.add_unseen_loan(origin.session, key, group, token);
+            }
         }
         if outcome.is_effective() {
             if is_birth {
@@ -136,7 +148,7 @@ impl Leading<'_> {
                 counters.suspensions +=
                     u64::from(commits || matches!(change, Change::SuspendFor(_) | Change::SuspendUntil(_)));
                 counters.loans += u64::from(matches!(change, Change::Borrow { .. }));
-                counters.failures += u64::from(change == Change::Fail);
+                counters.failures += u64::from(matches!(change, Change::Fail { .. }));
                 if matches!(change, Change::Delete { .. }) {
                     self.count_deaths();
                 }

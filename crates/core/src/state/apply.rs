@@ -44,6 +44,7 @@ pub trait Observer {
     fn expect(&mut self, _: &State, _: &[SlotId]) {}
     fn call_applied(&mut self, state: &mut State, applied: Applied);
     fn recalled(&mut self, _: &mut State, _: Subject) {}
+    fn abandoned(&mut self, _: &mut State, _: Subject) {}
     fn renewed(&mut self, _: &mut State, _: Subject) {}
     fn groups_removed(&mut self, state: &mut State, groups: &[GroupId]);
 }
@@ -171,6 +172,16 @@ impl State {
                         true
                     });
                     observer.recalled(self, Subject { slot, record: &record });
+                }
+                Command::Abandon(key, group, token) => {
+                    let (_, slot) = slots.next().expect(CHECKED);
+                    let (mut record, now) = (self.record(slot), self.summary.time);
+                    let before = self.counted(key.topic, &record);
+                    let eras = self.summary.eras(key.topic);
+                    if eras.is_some_and(|eras| record.abandon(group, token, eras.topic(), now)) {
+                        self.put(slot, &mut record, before);
+                        observer.abandoned(self, Subject { slot, record: &record });
+                    }
                 }
                 Command::Touch(_) => {
                     let (_, slot) = slots.next().expect(CHECKED);
@@ -352,7 +363,10 @@ impl State {
                     cursor.resume(by)?;
                 }
             }
-            Change::Fail => return Ok(record.fail(hold, eras.topic(), now)?.paused().into()),
+            Change::Fail { reason } => {
+                return Ok(record.fail(hold, reason, eras.topic(), now)?.paused().into());
+            }
+            Change::Skip(message) => record.skip(group, message, now)?,
             Change::Delete { force } => record.delete(force)?,
         }
         Ok(Outcome::Done)

@@ -34,6 +34,8 @@ pub struct Named {
     group: Option<String>,
     /// For a suspend. Until a resume if absent.
     seconds: Option<u64>,
+    /// For a skip: the position of the group's first unread message.
+    message: Option<String>,
 }
 
 impl Named {
@@ -128,6 +130,18 @@ pub async fn resume(
     let lookout = lookouts.visit()?;
     lookout.client.resume(named.channel()).await?;
     changed(&lookout, &named, by, "resumed").await
+}
+
+pub async fn skip(
+    State(lookouts): State<Lookouts>,
+    Extension(by): Extension<Subject>,
+    Json(named): Json<Named>,
+) -> Result<Written, Problem> {
+    let message = named.message.as_deref().unwrap_or_default().parse::<Position>();
+    let message = message.map_err(|error| Problem::new(StatusCode::BAD_REQUEST, error.to_string()))?;
+    let lookout = lookouts.visit()?;
+    lookout.client.skip(named.channel(), message).await?;
+    changed(&lookout, &named, by, &format!("moved past its message {message}")).await
 }
 
 async fn changed(

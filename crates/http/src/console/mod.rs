@@ -31,6 +31,7 @@ pub fn api(lookouts: Lookouts) -> Router {
         .route("/api/messages", get(channels::read))
         .route("/api/suspend", post(channels::suspend))
         .route("/api/resume", post(channels::resume))
+        .route("/api/skip", post(channels::skip))
         .with_state(lookouts)
 }
 

@@ -37,6 +37,7 @@ pub fn describe(topic: &str, channel: &ChannelInfo) -> Value {
             "retry_at": paused.retry_at,
             "attempts": paused.attempts,
             "parked": paused.parked,
+            "failure_reason": group.failure_reason,
         })
     };
     let form = channel.form.clone().unwrap_or_default();

@@ -3,7 +3,9 @@
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
-use runnel_client::{Append, AppendMode, ChannelInfo, Client, Expiry, Form, NEVER, Paused};
+use runnel_client::{
+    Append, AppendMode, ChannelInfo, Client, Expiry, Form, GroupInfo, NEVER, Paused, Position,
+};
 use runnel_proto::name::DEFAULT;
 use serde_json::json;
 
@@ -25,6 +27,17 @@ pub enum Command {
         #[command(flatten)]
         named: Named,
         /// Only this group, and not all
+        #[arg(long, short)]
+        group: Option<String>,
+    },
+    /// Give up a group's first unread message, and end the back-off or parking that it caused
+    Skip {
+        #[command(flatten)]
+        named: Named,
+        /// The message's position, as `inspect` shows it. Any other message is not skipped
+        #[arg(value_parser = str::parse::<Position>)]
+        position: Position,
+        /// The group that is not to get the message
         #[arg(long, short)]
         group: Option<String>,
     },
@@ -81,6 +94,11 @@ pub async fn run(command: Command, connection: &Connection) -> Result<()> {
             client.resume(named.for_group(group)).await?;
             connection.answer(format!("{} is resumed.", named.channel), json::done())
         }
+        Command::Skip { named, position, group } => {
+            client.skip(named.for_group(group), position).await?;
+            let text = format!("Message {} of {} is skipped.", units::position(position), named.channel);
+            connection.answer(text, json::done())
+        }
         Command::Close(named) => close(client, named, connection).await,
         Command::Delete { named, force } => {
             client.delete(named.channel(), force).await?;
@@ -121,7 +139,18 @@ async fn inspect(client: &Client, named: Named, connection: &Connection) -> Resu
             describe_pause(&paused).unwrap_or("-".into()),
         ]
     });
-    output::table(["GROUP", "COMMITTED", "UNREAD", "ATTEMPTS", "HOLDER", "PAUSED"], groups)
+    output::table(["GROUP", "COMMITTED", "UNREAD", "ATTEMPTS", "HOLDER", "PAUSED"], groups)?;
+    channel.groups.iter().try_for_each(show_failure)
+}
+
+/// Names the message at which a group's attempts have failed, and the latest reason.
+fn show_failure(group: &GroupInfo) -> Result<()> {
+    let Some(committed) = group.committed.filter(|_| group.paused.is_some_and(|it| it.attempts > 0)) else {
+        return Ok(());
+    };
+    let message = units::position(Position::new(committed.life, committed.seq + 1));
+    let reason = if group.failure_reason.is_empty() { "no reason was given" } else { &group.failure_reason };
+    say!("\nGroup {} failed at message {message}: {}", group.name, printable(reason.as_bytes()))
 }
 
 fn show_form(form: &Form) -> Result<()> {

@@ -60,6 +60,7 @@ fn group(group: &GroupInfo) -> Value {
         "unread": group.unread,
         "holder": group.holder,
         "paused": paused(&group.paused.unwrap_or_default()),
+        "failure_reason": Some(&group.failure_reason).filter(|reason| !reason.is_empty()),
     })
 }
 

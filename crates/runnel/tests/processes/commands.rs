@@ -323,3 +323,29 @@ async fn wrong_usage_is_explained_and_completion_knows_the_commands() {
         assert_says(&run(&format!("completion {shell}")).await.ok(), &["vouch", "no-commit"]);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_operator_sees_why_a_message_failed_and_skips_only_that_one() {
+    let mut shell = Shell::start();
+    let client = shell.0.client().await;
+    shell.run("topic set default --max-attempts 1").await.ok();
+    let (bad, good) = (client.send("chat", "bad").await.unwrap(), client.send("chat", "good").await.unwrap());
+    let reason = format!("no such order {}", "€".repeat(100));
+    let hold = client.attach("chat").await.unwrap();
+    assert!(hold.fail_with(&reason).await.unwrap().parked);
+    hold.detach().await.unwrap();
+    shell.0.kill_all();
+    shell.0.start_all();
+    assert_eq!(group(&client, "chat").await.failure_reason, reason[..254]);
+
+    let named = format!("{}-{}", bad.life, bad.seq);
+    assert_says(&shell.run("channel inspect chat").await.ok(), &[&format!("{named}: no such order")]);
+    shell.run(&format!("channel skip chat {good}")).await.failed(REFUSED, "WRONG_POSITION");
+    shell.run(&format!("channel skip chat {named}")).await.ok();
+    shell.run(&format!("channel skip chat {named}")).await.failed(REFUSED, "WRONG_POSITION");
+    let after = group(&client, "chat").await;
+    assert_eq!(
+        (after.committed, after.paused, &*after.failure_reason),
+        (Some(bad), Some(Default::default()), "")
+    );
+}

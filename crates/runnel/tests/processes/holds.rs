@@ -98,7 +98,8 @@ async fn a_displaced_holder_changes_nothing() {
             end: Some(suspend::End::Duration(3_600_000)),
             ..Default::default()
         });
-        let (fail, reattach) = (call::Kind::Fail(Empty {}), call::Kind::Reattach(Reattach::default()));
+        let (fail, reattach) =
+            (call::Kind::Fail(Default::default()), call::Kind::Reattach(Reattach::default()));
         for kind in [call::Kind::Commit(sent[1]), suspend, fail, call::Kind::Resume(Empty {}), reattach] {
             let answer = session.call("chat", token, kind.clone());
             assert!(matches!(answer, Err(Code::Displaced | Code::HoldLost)), "{kind:?} got {answer:?}");

@@ -70,6 +70,7 @@ fn rule_of_call(kind: &mut call::Kind, is_holders: bool) -> Rule {
             (if is_holders { Action::Consume } else { Action::Admin }, Reach::Channel)
         }
         Resume(_) => (if is_holders { Action::Consume } else { Action::Admin }, Reach::Channel),
+        Skip(_) => (Action::Admin, Reach::Channel),
         Delete(delete) => {
             delete.force = true;
             (Action::Admin, Reach::Channel)

@@ -36,6 +36,8 @@ pub struct Cursor {
     pub paused: Paused,
     /// The end of the latest suspension by an operator, which may have passed.
     pub operator_until: u64,
+    /// How many of the attempts were deaths of workers.
+    pub deaths: u32,
 }
 
 /// What goes when a channel dies.
@@ -67,6 +69,20 @@ pub struct Channel {
 impl Cursor {
     pub fn opens_at(&self) -> u64 {
         if self.paused.parked { NEVER } else { self.paused.suspended_until.max(self.paused.retry_at) }
+    }
+
+    /// Counts the death of the worker that has this loan, if it still does.
+    pub fn abandon(&mut self, token: u64, topic: &Topic, now: u64) {
+        if self.hold.take_if(|hold| hold.token == token && matches!(hold.owner, Owner::Loan(..))).is_none() {
+            return;
+        }
+        let paused = &mut self.paused;
+        self.deaths += 1;
+        if self.deaths >= 2 {
+            paused.retry_at = now + 1 + (topic.backoff << paused.attempts.min(20)).min(topic.max_backoff);
+        }
+        paused.parked |= self.deaths >= 3 && (1..=paused.attempts).contains(&topic.max_attempts);
+        paused.attempts += 1;
     }
 
     pub fn hand_back(&mut self) {

@@ -113,6 +113,12 @@ impl Replay {
                 let is_it = |hold: &mut Hold| hold.token == token.0 && matches!(hold.owner, Owner::Loan(..));
                 channel.cursors.entry(group.0).and_modify(|cursor| _ = cursor.hold.take_if(is_it));
             }),
+            Command::Abandon(key, group, token) => self.amend(key, coverage, |channel| {
+                channel
+                    .cursors
+                    .entry(group.0)
+                    .and_modify(|cursor| cursor.abandon(token.0, &channel.topic, now));
+            }),
             Command::Touch(key) => {
                 *self.touches.entry(Bytes::copy_from_slice(key.name)).or_default() += 1;
                 self.amend(key, coverage, |channel| {
@@ -304,7 +310,7 @@ impl Replay {
             life.active_at = if life.number == 0 { 0 } else { now };
             return Ok(answer::Kind::Held(Held { token: self.tokens, ..Held::default() }));
         }
-        if token != 0 {
+        if token != 0 && !matches!(change, Change::Skip(_)) {
             cursor.fence(token, |owner| match owner {
                 Owner::Session(owner) | Owner::Loan(owner, _) => owner == session,
                 Owner::Lease { .. } => true,
@@ -317,7 +323,7 @@ impl Replay {
             }
             if life.number != 0 && position.life == life.number {
                 if position.seq > cursor.committed {
-                    (cursor.committed, cursor.paused.attempts) = (position.seq, 0);
+                    (cursor.committed, cursor.paused.attempts, cursor.deaths) = (position.seq, 0, 0);
                 }
                 let has_had = |until: u64| cursor.committed >= until.min(life.last);
                 cursor.hold.take_if(|hold| matches!(hold.owner, Owner::Loan(_, until) if has_had(until)));
@@ -335,8 +341,20 @@ impl Replay {
             Change::SuspendFor(span) | Change::CommitAndSuspend { end: span, .. } => {
                 suspend(cursor, span.saturating_add(now + 1), is_operator, now)
             }
-            Change::Fail if cursor.committed == life.last => return Err(Code::NothingUnread),
-            Change::Fail => {
+            Change::Fail { .. } | Change::Skip(_) if cursor.committed == life.last => {
+                return Err(Code::NothingUnread);
+            }
+            Change::Skip(it) if (it.life, it.seq) != (life.number, cursor.committed + 1) => {
+                return Err(Code::WrongPosition);
+            }
+            Change::Skip(message) => {
+                cursor.paused =
+                    Paused { suspended_until: cursor.paused.suspended_until, ..Paused::default() };
+                (cursor.committed, cursor.deaths, life.active_at) = (message.seq, 0, now);
+                cursor.hand_back();
+                done
+            }
+            Change::Fail { .. } => {
                 let paused = &mut cursor.paused;
                 paused.retry_at = now + 1 + (topic.backoff << paused.attempts.min(20)).min(topic.max_backoff);
                 paused.attempts += 1;
@@ -347,11 +365,15 @@ impl Replay {
             _ => done,
         };
         match change {
-            Change::Resume => (cursor.paused, cursor.operator_until) = (Paused::default(), 0),
+            Change::Resume => {
+                (cursor.paused, cursor.operator_until, cursor.deaths) = (Paused::default(), 0, 0)
+            }
             Change::Detach => cursor.hold = None,
             _ => {}
         }
-        cursor.renew(token, now, 0);
+        if !matches!(change, Change::Skip(_)) {
+            cursor.renew(token, now, 0);
+        }
         Ok(answer)
     }
 }

@@ -60,6 +60,11 @@ pub struct Hold {
 }
 
 impl Hold {
+    /// The channel that it is on.
+    pub fn subject(&self) -> &Subject {
+        &self.subject
+    }
+
     pub(super) fn new(client: ClientId, subject: Subject, group: Name) -> Hold {
         let (live, stalled_since, held, taken, lost) = Default::default();
         let (is_loan, reached) = (false, Position::START);

@@ -275,7 +275,7 @@ impl World {
     }
 
     /// Closes a client in good order.
-    pub(crate) fn close_client(&mut self, id: ClientId) {
+    pub fn close_client(&mut self, id: ClientId) {
         self.leave(id);
         self.holds_of(id).into_iter().for_each(|hold| self.let_go(hold, HoldEndReason::Released));
         let now = self.instant();

@@ -327,7 +327,7 @@ impl World {
                 Input::Drained(connection) => {
                     broker.handle_backlog(connection, self.connections.backlog(connection, &self.setup))
                 }
-                Input::Disconnected(connection) => broker.handle_disconnected(connection),
+                Input::Disconnected(connection) => broker.handle_hung_up(connection),
                 Input::Requests(connection, requests) => {
                     callers.push(connection);
                     for request in requests {

@@ -4,7 +4,7 @@ use runnel_core::ids::ConnectionId;
 use runnel_proto::wire::call::Kind;
 use runnel_proto::wire::follow::Start;
 use runnel_proto::wire::form::Expiry;
-use runnel_proto::wire::{self, Call, Empty, Follow, Form, answer, event, request};
+use runnel_proto::wire::{self, Call, Follow, Form, answer, event, request};
 use runnel_proto::{Code, Position};
 
 use crate::node::{Node, SHARD};
@@ -133,7 +133,7 @@ fn what_was_read_for_a_lease_is_judged_again_before_it_goes_out() {
         (false, suspend(), &[][..]),
         (false, Kind::Attach(wire::Attach::default()), &["DISPLACED"]),
         (false, Kind::Delete(wire::Delete { force: true }), &[]),
-        (true, Kind::Fail(Empty {}), &[]),
+        (true, Kind::Fail(Default::default()), &[]),
         (true, commit, &["[2]"]),
     ];
     for ((is_the_holder_s, change, answers), goes_on) in

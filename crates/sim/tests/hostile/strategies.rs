@@ -98,7 +98,7 @@ fn call_kind() -> impl Strategy<Value = call::Kind> {
         1 => label().prop_map(admin::Kind::DeleteTopic),
         2 => member_change(),
     ];
-    let plain = [Kind::Detach, Kind::Resume, Kind::Fail, Kind::Fail, Kind::Inspect, Kind::Describe];
+    let plain = [Kind::Detach, Kind::Resume, Kind::Inspect, Kind::Describe];
     let prefix = || prop_oneof![Just(Bytes::new()), channel()];
     let loan = (number(), small_number(), small_number()).prop_map(|(member, deadline, turn)| wire::Loan {
         member,
@@ -126,7 +126,9 @@ fn call_kind() -> impl Strategy<Value = call::Kind> {
         1 => (prefix(), channel(), small_number())
             .prop_map(|(prefix, after, limit)| Kind::List(wire::List { prefix, after, limit, unread: limit % 2 == 1 })),
         3 => option::weighted(0.9, admin).prop_map(|kind| Kind::Admin(wire::Admin { kind })),
-        6 => select(plain.map(|kind| kind(Empty {})).to_vec()),
+        2 => channel().prop_map(|reason| Kind::Fail(wire::Fail { reason })),
+        1 => position().prop_map(Kind::Skip),
+        4 => select(plain.map(|kind| kind(Empty {})).to_vec()),
     ]
 }
 
@@ -178,7 +180,14 @@ pub fn request() -> impl Strategy<Value = request::Kind> {
     let deferred = small_number().prop_map(|holds| Kind::Deferred(wire::Deferred { shard: SHARD, holds }));
     let pass = (option::weighted(0.1, small_number()), number(), channel(), number(), any::<bool>())
         .prop_map(|(shard, member, channel, offer, leave)| {
-            Kind::Pass(wire::Pass { shard: shard.unwrap_or(SHARD), member, channel, offer, leave })
+            Kind::Pass(wire::Pass {
+                shard: shard.unwrap_or(SHARD),
+                member,
+                channel,
+                offer,
+                leave,
+                has_isolated: offer % 2 == 1,
+            })
         });
     let plain = [Kind::Ping, Kind::Vouch, Kind::Cluster].map(|kind| kind(Empty {}));
     let statuses = [false, true].map(|probe| Kind::Status(wire::StatusRequest { probe }));

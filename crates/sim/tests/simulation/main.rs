@@ -27,6 +27,7 @@ mod syncs;
 mod thrifty;
 mod unread;
 mod witnesses;
+mod worker_deaths;
 mod zones;
 
 #[global_allocator]

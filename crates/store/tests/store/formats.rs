@@ -93,7 +93,7 @@ fn the_commands_of_an_entry() {
         change(Change::SuspendUntil(5)),
         change(Change::SuspendFor(5)),
         change(Change::Resume),
-        change(Change::Fail),
+        change(Change::Fail { reason: "" }),
         change(Change::Delete { force: true }),
         change(Change::Borrow { turn: 5 }),
         change(Change::CommitAndSuspend { position: Position::new(5, 6), end: 7, is_time: true }),
@@ -103,6 +103,9 @@ fn the_commands_of_an_entry() {
         Command::Renew(key, GroupId(2), Token(4), 5),
         Command::Swept(TopicId(1), 2),
         Command::Full(TopicId(1), Full { of_channels: true, of_bytes: false }),
+        change(Change::Fail { reason: "r" }),
+        change(Change::Skip(Position::new(5, 6))),
+        Command::Abandon(key, GroupId(2), Token(4)),
     ];
     let encoded = commands.map(|command| {
         let mut bytes = Vec::new();
@@ -133,6 +136,9 @@ fn the_commands_of_an_entry() {
         "0f010463686174020405",
         "0b0102",
         "0c010100",
+        "05020301f1f2f3f401046368617402040701000172",
+        "05020301f1f2f3f40104636861740204b4010506",
+        "b4010104636861740204",
     ];
     assert_eq!(encoded, expected);
 }

@@ -8,6 +8,7 @@ the same however many tokens its answers had.
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import json
 import math
 from collections.abc import AsyncGenerator
@@ -15,12 +16,13 @@ from dataclasses import dataclass
 from typing import Any, Literal, TypedDict
 
 from .._client import Client
-from .._errors import Refused
+from .._errors import Error, Refused
+from .._limits import DEFAULT
 from .._streams import Followed, Outgoing
-from .._values import Message, Position
+from .._values import ChannelInfo, Message, Position
 from ..wire.codes import Code
 
-Status = Literal["queued", "running", "postponed", "completed", "stopped", "interrupted", "failed"]
+Status = Literal["queued", "running", "postponed", "parked", "completed", "stopped", "interrupted", "failed"]
 Resumed = Literal["continued", "restarted"]
 # A record is stored in a channel, and an event is given to a watcher. Both are JSON objects with a "type".
 Record = dict[str, Any]
@@ -90,6 +92,8 @@ class Transcript:
         self.output: str | None = None
         self._output_position: Position | None = None
         self._unfinished: dict[str, Unfinished] = {}
+        # The turn at which the broker has parked the conversation. No record says so, only an inspect.
+        self._parked: TurnState | None = None
 
     @property
     def current(self) -> Unfinished | None:
@@ -140,10 +144,17 @@ class Transcript:
                 break
         return events
 
+    async def snapshot(self) -> list[TurnState]:
+        """Copies the turns for a reader, with the running attempt's text and any parking."""
+        await self.catch_up_output()
+        if inspection := self._inspect():
+            self._apply_parking(await inspection)
+        return [self._shown(state) for state in self.turns.values()]
+
     async def watch(self) -> AsyncGenerator[Event, None]:
         """Gives a snapshot, and then an event for each change."""
-        await self.catch_up_output()
-        yield {"type": "snapshot", "turns": [state.copy() for state in self.turns.values()]}
+        yield {"type": "snapshot", "turns": await self.snapshot()}
+        inspection: asyncio.Future[ChannelInfo] | None = None
         records: asyncio.Future[Followed] | None = None
         output: asyncio.Future[Followed] | None = None
         try:
@@ -151,9 +162,18 @@ class Transcript:
                 records = records or self._follow(wait=math.inf)
                 if output is None and self.output is not None:
                     output = self._follow_output(self.output, wait=math.inf)
-                follows = [records, output] if output else [records]
-                await asyncio.wait(follows, timeout=HEARTBEAT_SECONDS, return_when=asyncio.FIRST_COMPLETED)
+                calls: list[asyncio.Future[Any]] = [each for each in (records, output, inspection) if each]
+                done, _ = await asyncio.wait(
+                    calls, timeout=HEARTBEAT_SECONDS, return_when=asyncio.FIRST_COMPLETED
+                )
                 events: list[Event] = []
+                if not done:
+                    inspection = inspection or self._inspect()
+                elif inspection and inspection.done():
+                    # A failed inspect is made again after the next silence.
+                    with contextlib.suppress(Error):
+                        events += self._apply_parking(inspection.result())
+                    inspection = None
                 if output and output.done():
                     events += await self._apply_output(output)
                     output = None
@@ -171,6 +191,7 @@ class Transcript:
                 for event in events or [{"type": "heartbeat"}]:
                     yield event
         finally:
+            _abandon(inspection)
             _abandon(records)
             _abandon(output)
 
@@ -206,7 +227,24 @@ class Transcript:
         elif kind == "end" and turn:
             self._end(turn, record)
             changed.append(turn.state)
+        if any(state is self._parked for state in changed):
+            self._parked = None
         return [{"type": "turn", "turn": state.copy()} for state in changed]
+
+    def _inspect(self) -> asyncio.Future[ChannelInfo] | None:
+        """Asks whether the conversation is parked, unless no turn is waiting for a worker or running."""
+        if self.current is None or self.current.state["status"] == "postponed":
+            return None
+        return self.client.inspect(self.conversation, topic=self.topic)
+
+    def _apply_parking(self, info: ChannelInfo) -> list[Event]:
+        group, before = info.groups.get(DEFAULT), self._parked
+        self._parked = self.current.state if self.current and group and group.paused.parked else None
+        changed = [] if self._parked is before else [before, self._parked]
+        return [{"type": "turn", "turn": self._shown(state)} for state in changed if state]
+
+    def _shown(self, state: TurnState) -> TurnState:
+        return {**state, "status": "parked"} if state is self._parked else state.copy()
 
     def _start(self, state: TurnState, record: Record) -> None:
         state.update({"status": "running", "text": record["text"], "resumed": None, "until": None})
@@ -268,7 +306,7 @@ class Transcript:
         return self.client.follow(output, self._output_position, wait=wait, goes_on=wait > 0, topic=topic)
 
 
-def _abandon(follow: asyncio.Future[Followed] | None) -> None:
+def _abandon(follow: asyncio.Future[Any] | None) -> None:
     """Drops a follow without asyncio logging that its failure was never retrieved."""
     if follow is not None and not follow.cancel() and not follow.cancelled():
         follow.exception()

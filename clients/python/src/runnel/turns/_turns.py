@@ -22,6 +22,7 @@ WhenBusy = Literal["queue", "interrupt", "reject"]
 
 DEFAULT_TOPIC = "turns"
 DEFAULT_IDLE = timedelta(days=30)
+DEFAULT_MAX_ATTEMPTS = 3
 DEFAULT_CONCURRENCY = 256
 DEFAULT_DEADLINE = 4.0
 OUTPUT_IDLE = timedelta(hours=1)
@@ -41,20 +42,28 @@ class Turns:
 
     @classmethod
     async def open(
-        cls, client: Client, topic: str = DEFAULT_TOPIC, *, idle: limits.Duration = DEFAULT_IDLE
+        cls,
+        client: Client,
+        topic: str = DEFAULT_TOPIC,
+        *,
+        idle: limits.Duration = DEFAULT_IDLE,
+        max_attempts: int = DEFAULT_MAX_ATTEMPTS,
     ) -> Turns:
         """Creates the topic and its companion `TOPIC.output` if they are missing, which needs `admin`.
 
         Args:
             idle: How long a new topic keeps a conversation after its last turn.
+            max_attempts: A new topic parks a conversation once one message has killed more servers than this.
         """
-        wanted = {topic: ([limits.DEFAULT], idle), output_topic(topic): ([], OUTPUT_IDLE)}
+        wanted = {topic: ([limits.DEFAULT], idle, max_attempts), output_topic(topic): ([], OUTPUT_IDLE, 0)}
         topics = (await client.ready()).topics
         if missing := wanted.keys() - {each.name for each in topics}:
             for name in missing:
-                groups, span = wanted[name]
+                groups, span, attempts = wanted[name]
                 try:
-                    await client.admin.create_topic(name, groups=groups, idle=span, history=math.inf)
+                    await client.admin.create_topic(
+                        name, groups=groups, idle=span, history=math.inf, max_attempts=attempts
+                    )
                 except Refused as error:
                     if error.code != Code.TOPIC_EXISTS:
                         raise
@@ -120,8 +129,7 @@ class Turns:
         """The conversation's turns as they are now, oldest first."""
         transcript = self._transcript(conversation)
         await transcript.catch_up()
-        await transcript.catch_up_output()
-        return list(transcript.turns.values())
+        return await transcript.snapshot()
 
     async def watch(self, conversation: str) -> AsyncGenerator[Event, None]:
         """Gives a `snapshot` event, and then `turn`, `text` and `heartbeat` events without end.

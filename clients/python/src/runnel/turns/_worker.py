@@ -10,6 +10,7 @@ conversation exactly while it has work, and the first unread message is always t
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import logging
 import time
 from collections.abc import AsyncIterator, Callable, Coroutine
@@ -37,6 +38,19 @@ OUTPUT_RENEWAL_SECONDS = 600.0
 # These errors mean that the turn has passed to another worker, or that a shard was out of reach. They are
 # not the message's fault, so the loan is given back without being failed.
 _HANDOVERS = frozenset({Code.DISPLACED, Code.STALE_EPOCH, Code.UNAVAILABLE, Code.DEADLINE})
+# These errors mean that the cluster is in trouble. Failing the loan for them would park innocent
+# conversations, so it is suspended for a while instead.
+_SETBACKS = frozenset(
+    {
+        Code.OVERLOADED,
+        Code.DISK_FULL,
+        Code.TOPIC_FULL,
+        Code.TOO_MANY_CHANNELS,
+        Code.DAMAGED,
+        Code.SESSION_FORGOTTEN,
+    }
+)
+SETBACK_SECONDS = 1.0
 
 
 @dataclass(slots=True)
@@ -54,6 +68,8 @@ class Turn:
     attempt: int
     # What earlier attempts wrote. It is discarded at the first `yield`, unless `resume` has been called.
     text_so_far: str
+    # How many earlier attempts the broker has counted as failed, nearly always because their servers died.
+    failures: int = 0
     _is_resumed: bool = field(default=False, init=False, repr=False)
 
     def resume(self) -> str:
@@ -99,7 +115,11 @@ class Worker:
         try:
             await _race(self._work(), self._keep_alive())
         except Error as error:
-            if self._loan.lost is None and error.code not in _HANDOVERS:
+            if self._loan.lost is None and error.code in _SETBACKS:
+                log.warning("putting off the conversation %r: %s", self._loan.channel, error)
+                with contextlib.suppress(Error):
+                    await self._loan.suspend(SETBACK_SECONDS)
+            elif self._loan.lost is None and error.code not in _HANDOVERS:
                 raise
             log.info("leaving the conversation %r to another worker: %s", self._loan.channel, error)
 
@@ -160,6 +180,8 @@ class Worker:
             history=states[: states.index(state)],
             attempt=state["attempt"] + 1,
             text_so_far=state["text"],
+            # A commit clears the count, which then belonged to an earlier record.
+            failures=self._loan.attempt - 1 if self._committed == self._loan.committed else 0,
         )
 
     async def _answer(self, turn: Turn) -> None:

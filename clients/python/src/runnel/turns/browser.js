@@ -10,7 +10,7 @@ const FIRST_PAUSE_MS = 100;
 const LONGEST_PAUSE_MS = 2_000;
 /** A message or a stop is repeated for this long before its failure is reported. */
 const REPEAT_FOR_MS = 30_000;
-const UNFINISHED = ["queued", "running", "postponed"];
+const UNFINISHED = ["queued", "running", "postponed", "parked"];
 /** The server answered with an error. A message that was rejected because a turn is unfinished gets 409. */
 export class HttpError extends Error {
     status;

@@ -272,7 +272,7 @@ class Opened(_message.Message):
     def __init__(self, shard: _Optional[int] = ..., term: _Optional[int] = ..., session: _Optional[int] = ..., attempt: _Optional[int] = ..., last_call: _Optional[int] = ..., invites: bool = ...) -> None: ...
 
 class Call(_message.Message):
-    __slots__ = ("shard", "number", "awaited", "topic", "channel", "group", "token", "salt", "previous", "send", "commit", "attach", "reattach", "detach", "suspend", "resume", "fail", "read", "inspect", "delete", "list", "join", "extend", "append", "follow", "lease", "release", "admin", "describe")
+    __slots__ = ("shard", "number", "awaited", "topic", "channel", "group", "token", "salt", "previous", "send", "commit", "attach", "reattach", "detach", "suspend", "resume", "fail", "read", "inspect", "delete", "list", "join", "extend", "append", "follow", "lease", "release", "skip", "admin", "describe")
     SHARD_FIELD_NUMBER: _ClassVar[int]
     NUMBER_FIELD_NUMBER: _ClassVar[int]
     AWAITED_FIELD_NUMBER: _ClassVar[int]
@@ -300,6 +300,7 @@ class Call(_message.Message):
     FOLLOW_FIELD_NUMBER: _ClassVar[int]
     LEASE_FIELD_NUMBER: _ClassVar[int]
     RELEASE_FIELD_NUMBER: _ClassVar[int]
+    SKIP_FIELD_NUMBER: _ClassVar[int]
     ADMIN_FIELD_NUMBER: _ClassVar[int]
     DESCRIBE_FIELD_NUMBER: _ClassVar[int]
     shard: int
@@ -318,7 +319,7 @@ class Call(_message.Message):
     detach: Empty
     suspend: Suspend
     resume: Empty
-    fail: Empty
+    fail: Fail
     read: Read
     inspect: Empty
     delete: Delete
@@ -329,9 +330,10 @@ class Call(_message.Message):
     follow: Follow
     lease: int
     release: Empty
+    skip: Position
     admin: _cluster_pb2.Admin
     describe: Empty
-    def __init__(self, shard: _Optional[int] = ..., number: _Optional[int] = ..., awaited: _Optional[int] = ..., topic: _Optional[bytes] = ..., channel: _Optional[bytes] = ..., group: _Optional[bytes] = ..., token: _Optional[int] = ..., salt: _Optional[int] = ..., previous: _Optional[int] = ..., send: _Optional[_Union[Send, _Mapping]] = ..., commit: _Optional[_Union[Position, _Mapping]] = ..., attach: _Optional[_Union[Attach, _Mapping]] = ..., reattach: _Optional[_Union[Reattach, _Mapping]] = ..., detach: _Optional[_Union[Empty, _Mapping]] = ..., suspend: _Optional[_Union[Suspend, _Mapping]] = ..., resume: _Optional[_Union[Empty, _Mapping]] = ..., fail: _Optional[_Union[Empty, _Mapping]] = ..., read: _Optional[_Union[Read, _Mapping]] = ..., inspect: _Optional[_Union[Empty, _Mapping]] = ..., delete: _Optional[_Union[Delete, _Mapping]] = ..., list: _Optional[_Union[List, _Mapping]] = ..., join: _Optional[_Union[Join, _Mapping]] = ..., extend: _Optional[int] = ..., append: _Optional[_Union[Append, _Mapping]] = ..., follow: _Optional[_Union[Follow, _Mapping]] = ..., lease: _Optional[int] = ..., release: _Optional[_Union[Empty, _Mapping]] = ..., admin: _Optional[_Union[_cluster_pb2.Admin, _Mapping]] = ..., describe: _Optional[_Union[Empty, _Mapping]] = ...) -> None: ...
+    def __init__(self, shard: _Optional[int] = ..., number: _Optional[int] = ..., awaited: _Optional[int] = ..., topic: _Optional[bytes] = ..., channel: _Optional[bytes] = ..., group: _Optional[bytes] = ..., token: _Optional[int] = ..., salt: _Optional[int] = ..., previous: _Optional[int] = ..., send: _Optional[_Union[Send, _Mapping]] = ..., commit: _Optional[_Union[Position, _Mapping]] = ..., attach: _Optional[_Union[Attach, _Mapping]] = ..., reattach: _Optional[_Union[Reattach, _Mapping]] = ..., detach: _Optional[_Union[Empty, _Mapping]] = ..., suspend: _Optional[_Union[Suspend, _Mapping]] = ..., resume: _Optional[_Union[Empty, _Mapping]] = ..., fail: _Optional[_Union[Fail, _Mapping]] = ..., read: _Optional[_Union[Read, _Mapping]] = ..., inspect: _Optional[_Union[Empty, _Mapping]] = ..., delete: _Optional[_Union[Delete, _Mapping]] = ..., list: _Optional[_Union[List, _Mapping]] = ..., join: _Optional[_Union[Join, _Mapping]] = ..., extend: _Optional[int] = ..., append: _Optional[_Union[Append, _Mapping]] = ..., follow: _Optional[_Union[Follow, _Mapping]] = ..., lease: _Optional[int] = ..., release: _Optional[_Union[Empty, _Mapping]] = ..., skip: _Optional[_Union[Position, _Mapping]] = ..., admin: _Optional[_Union[_cluster_pb2.Admin, _Mapping]] = ..., describe: _Optional[_Union[Empty, _Mapping]] = ...) -> None: ...
 
 class Answer(_message.Message):
     __slots__ = ("shard", "number", "sent", "done", "held", "paused", "page", "channel", "listing", "cluster", "refused", "appended", "followed")
@@ -442,16 +444,18 @@ class Deferred(_message.Message):
     def __init__(self, shard: _Optional[int] = ..., holds: _Optional[int] = ...) -> None: ...
 
 class Held(_message.Message):
-    __slots__ = ("token", "committed", "round", "paused")
+    __slots__ = ("token", "committed", "round", "paused", "isolated")
     TOKEN_FIELD_NUMBER: _ClassVar[int]
     COMMITTED_FIELD_NUMBER: _ClassVar[int]
     ROUND_FIELD_NUMBER: _ClassVar[int]
     PAUSED_FIELD_NUMBER: _ClassVar[int]
+    ISOLATED_FIELD_NUMBER: _ClassVar[int]
     token: int
     committed: Position
     round: int
     paused: Paused
-    def __init__(self, token: _Optional[int] = ..., committed: _Optional[_Union[Position, _Mapping]] = ..., round: _Optional[int] = ..., paused: _Optional[_Union[Paused, _Mapping]] = ...) -> None: ...
+    isolated: bool
+    def __init__(self, token: _Optional[int] = ..., committed: _Optional[_Union[Position, _Mapping]] = ..., round: _Optional[int] = ..., paused: _Optional[_Union[Paused, _Mapping]] = ..., isolated: bool = ...) -> None: ...
 
 class Delivery(_message.Message):
     __slots__ = ("shard", "token", "message")
@@ -496,6 +500,12 @@ class Suspend(_message.Message):
     duration: int
     commit: Position
     def __init__(self, until: _Optional[int] = ..., duration: _Optional[int] = ..., commit: _Optional[_Union[Position, _Mapping]] = ...) -> None: ...
+
+class Fail(_message.Message):
+    __slots__ = ("reason",)
+    REASON_FIELD_NUMBER: _ClassVar[int]
+    reason: bytes
+    def __init__(self, reason: _Optional[bytes] = ...) -> None: ...
 
 class Paused(_message.Message):
     __slots__ = ("suspended_until", "retry_at", "attempts", "parked")
@@ -648,18 +658,20 @@ class Join(_message.Message):
     def __init__(self, member: _Optional[int] = ..., prefix: _Optional[bytes] = ..., room: _Optional[int] = ...) -> None: ...
 
 class Offer(_message.Message):
-    __slots__ = ("shard", "member", "channel", "token", "offer")
+    __slots__ = ("shard", "member", "channel", "token", "offer", "isolated")
     SHARD_FIELD_NUMBER: _ClassVar[int]
     MEMBER_FIELD_NUMBER: _ClassVar[int]
     CHANNEL_FIELD_NUMBER: _ClassVar[int]
     TOKEN_FIELD_NUMBER: _ClassVar[int]
     OFFER_FIELD_NUMBER: _ClassVar[int]
+    ISOLATED_FIELD_NUMBER: _ClassVar[int]
     shard: int
     member: int
     channel: bytes
     token: int
     offer: int
-    def __init__(self, shard: _Optional[int] = ..., member: _Optional[int] = ..., channel: _Optional[bytes] = ..., token: _Optional[int] = ..., offer: _Optional[int] = ...) -> None: ...
+    isolated: bool
+    def __init__(self, shard: _Optional[int] = ..., member: _Optional[int] = ..., channel: _Optional[bytes] = ..., token: _Optional[int] = ..., offer: _Optional[int] = ..., isolated: bool = ...) -> None: ...
 
 class Loan(_message.Message):
     __slots__ = ("member", "deadline", "turn")
@@ -672,18 +684,20 @@ class Loan(_message.Message):
     def __init__(self, member: _Optional[int] = ..., deadline: _Optional[int] = ..., turn: _Optional[int] = ...) -> None: ...
 
 class Pass(_message.Message):
-    __slots__ = ("shard", "member", "channel", "offer", "leave")
+    __slots__ = ("shard", "member", "channel", "offer", "leave", "has_isolated")
     SHARD_FIELD_NUMBER: _ClassVar[int]
     MEMBER_FIELD_NUMBER: _ClassVar[int]
     CHANNEL_FIELD_NUMBER: _ClassVar[int]
     OFFER_FIELD_NUMBER: _ClassVar[int]
     LEAVE_FIELD_NUMBER: _ClassVar[int]
+    HAS_ISOLATED_FIELD_NUMBER: _ClassVar[int]
     shard: int
     member: int
     channel: bytes
     offer: int
     leave: bool
-    def __init__(self, shard: _Optional[int] = ..., member: _Optional[int] = ..., channel: _Optional[bytes] = ..., offer: _Optional[int] = ..., leave: bool = ...) -> None: ...
+    has_isolated: bool
+    def __init__(self, shard: _Optional[int] = ..., member: _Optional[int] = ..., channel: _Optional[bytes] = ..., offer: _Optional[int] = ..., leave: bool = ..., has_isolated: bool = ...) -> None: ...
 
 class Rejoin(_message.Message):
     __slots__ = ("shard", "member")
@@ -741,18 +755,20 @@ class ChannelInfo(_message.Message):
     def __init__(self, name: _Optional[bytes] = ..., exists: bool = ..., first: _Optional[_Union[Position, _Mapping]] = ..., last: _Optional[_Union[Position, _Mapping]] = ..., active_at: _Optional[int] = ..., groups: _Optional[_Iterable[_Union[GroupInfo, _Mapping]]] = ..., shard: _Optional[int] = ..., leader: _Optional[int] = ..., nodes: _Optional[_Iterable[int]] = ..., unread_bytes: _Optional[int] = ..., unread_since: _Optional[int] = ..., form: _Optional[_Union[Form, _Mapping]] = ...) -> None: ...
 
 class GroupInfo(_message.Message):
-    __slots__ = ("name", "committed", "unread", "holder", "paused")
+    __slots__ = ("name", "committed", "unread", "holder", "paused", "failure_reason")
     NAME_FIELD_NUMBER: _ClassVar[int]
     COMMITTED_FIELD_NUMBER: _ClassVar[int]
     UNREAD_FIELD_NUMBER: _ClassVar[int]
     HOLDER_FIELD_NUMBER: _ClassVar[int]
     PAUSED_FIELD_NUMBER: _ClassVar[int]
+    FAILURE_REASON_FIELD_NUMBER: _ClassVar[int]
     name: str
     committed: Position
     unread: int
     holder: str
     paused: Paused
-    def __init__(self, name: _Optional[str] = ..., committed: _Optional[_Union[Position, _Mapping]] = ..., unread: _Optional[int] = ..., holder: _Optional[str] = ..., paused: _Optional[_Union[Paused, _Mapping]] = ...) -> None: ...
+    failure_reason: str
+    def __init__(self, name: _Optional[str] = ..., committed: _Optional[_Union[Position, _Mapping]] = ..., unread: _Optional[int] = ..., holder: _Optional[str] = ..., paused: _Optional[_Union[Paused, _Mapping]] = ..., failure_reason: _Optional[str] = ...) -> None: ...
 
 class Delete(_message.Message):
     __slots__ = ("force",)

@@ -65,6 +65,15 @@ impl Machine {
         caller.id
     }
 
+    /// Like [`call_hold`](Self::call_hold) with [`HoldOperation::Fail`], and says why.
+    pub fn fail_hold(&mut self, now: Instant, deadline: Instant, id: HoldId, reason: &str) -> CallId {
+        let caller = self.new_caller(deadline);
+        if self.enqueue_for_hold(now, id, crate::protocol::operation::fail(reason), caller) {
+            self.restart(now, id);
+        }
+        caller.id
+    }
+
     /// Ends a hold, with a call whose ending is reported. The id is free from now on.
     pub fn detach(&mut self, now: Instant, deadline: Instant, id: HoldId) -> CallId {
         let caller = self.new_caller(deadline);

@@ -92,9 +92,12 @@ impl Machine {
     pub(super) fn handle_offer(&mut self, now: Instant, offer: wire::Offer) {
         let (id, shard, window) = (MemberId(offer.member), ShardId(offer.shard), self.config.window);
         let number = self.session(shard).next_number();
+        let has_isolated = offer.isolated
+            && (self.has_isolated_loan() || self.members.values().any(Member::expects_isolated_loan));
         let leave = match self.live_member(id) {
+            Some(_) if has_isolated => false,
             Some(member) if member.free() > 0 => {
-                member.borrowing(now, (shard, number));
+                member.borrowing(now, (shard, number), offer.isolated);
                 let borrow = member.pool.borrow(&offer, window);
                 return self.enqueue(now, shard, Call::new(borrow, None));
             }
@@ -107,7 +110,12 @@ impl Machine {
             None => true,
         };
         let wire::Offer { shard, member, channel, offer, .. } = offer;
-        self.pass(wire::Pass { shard, member, channel, offer, leave });
+        self.pass(wire::Pass { shard, member, channel, offer, leave, has_isolated });
+    }
+
+    /// The limit is the client's and not a member's, because all of a client's members die together.
+    fn has_isolated_loan(&self) -> bool {
+        self.loans.values().any(|terms| terms.is_isolated)
     }
 
     /// Only a member's latest join in a shard is awaited, so this is the answer to that one.
@@ -144,15 +152,21 @@ impl Machine {
         let call = (ShardId(borrow.wire.shard), CallNumber(borrow.wire.number));
         let asked = self.live_member(id).and_then(|member| member.borrowed(call));
         if let Some(answer::Kind::Held(held)) = answer {
+            // The answer may be late, or the channel may have become isolated since the offer.
+            let is_isolated = held.isolated;
+            let asked = asked.filter(|_| !(is_isolated && self.has_isolated_loan()));
             let held = Held::from_wire(call.0, held);
             let hold = self.add_hold(&borrow.wire, &held);
-            let Some(asked) = asked else { return self.release(now, hold) };
+            let Some(asked) = asked else {
+                self.release(now, hold);
+                return self.tell_of_room(now, id);
+            };
             let member = self.member(id);
             let (channel, deadline) =
                 (member.pool.channel(borrow.wire.channel.clone()), member.pool.deadline);
             member.loans += 1;
             member.waiting.push_back((hold, Lent { channel, held, asked }));
-            self.loans.insert(hold, Terms::new(now, id, deadline));
+            self.loans.insert(hold, Terms::new(now, id, deadline, is_isolated));
             self.announce_member(id);
         }
         self.tell_of_room(now, id);

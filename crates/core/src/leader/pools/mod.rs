@@ -168,8 +168,13 @@ impl Leading<'_> {
     pub fn pass(&mut self, connection: ConnectionId, pass: &Pass) {
         let id = (connection, pass.member);
         let Some(pool) = self.leader.pools.of(id) else { return };
-        self.host.counters.offers_withdrawn += u64::from(pool.waiting.withdraw(&pass.channel, pass.offer));
-        pool.members.answered(id, true);
+        // A member with an isolated loan keeps its room, so it could be offered the same channel again at once.
+        // The offer is therefore left to lapse, which also keeps it out of the other channels' way.
+        if !pass.has_isolated {
+            self.host.counters.offers_withdrawn +=
+                u64::from(pool.waiting.withdraw(&pass.channel, pass.offer));
+        }
+        pool.members.answered(id, !pass.has_isolated);
         if pass.leave {
             self.dismiss_member(id);
         }
@@ -218,6 +223,7 @@ impl Leading<'_> {
         if slot.is_some_and(|slot| self.leader.holds.find(&self.state.table, slot, group).is_some()) {
             return None;
         }
+        let is_isolated = cursor.needs_isolation();
         if cursor.is_leased() {
             let open_at = cursor.open_at().max(cursor.lapses_at);
             return Some(Candidate {
@@ -225,6 +231,7 @@ impl Leading<'_> {
                 session: None,
                 absent_until: Instant::ZERO,
                 open_at,
+                is_isolated,
             });
         }
         // A token without a hold is one whose attach has yet to be answered, or whose holder may be back.
@@ -235,7 +242,7 @@ impl Leading<'_> {
             .saturating_sub(self.leader.bindings.away_for(cursor.session, self.host.now));
         let absent_until = if cursor.token == Token(0) { Instant::ZERO } else { self.host.now + left };
         let session = cursor.is_held_by_session().then_some(cursor.session);
-        Some(Candidate { token: cursor.token, session, absent_until, open_at: cursor.open_at() })
+        Some(Candidate { token: cursor.token, session, absent_until, open_at: cursor.open_at(), is_isolated })
     }
 
     /// Whether the holder whose fencing token was offered may have opened the shard since, and deferred that hold.
@@ -260,7 +267,7 @@ impl Leading<'_> {
             while let Some(id) = pool.members.next() {
                 pool.waiting
                     .skip_expected(now, |session| invitations.expected_until(session, bindings, self.host));
-                let Some((channel, Token(token))) = pool.waiting.offer(*offers + 1) else { break };
+                let Some((channel, candidate)) = pool.waiting.offer(*offers + 1) else { break };
                 *offers += 1;
                 self.host.counters.offers += 1;
                 pool.members.offered(id);
@@ -270,7 +277,8 @@ impl Leading<'_> {
                     channel: channel.clone(),
                     at: self.host.now,
                 });
-                let offer = Offer { shard: shard.0, member: id.1, channel, token, offer: *offers };
+                let (token, isolated) = (candidate.token.0, candidate.is_isolated);
+                let offer = Offer { shard: shard.0, member: id.1, channel, token, offer: *offers, isolated };
                 self.host.clients.send(id.0, event::Kind::Offer(offer));
             }
         }

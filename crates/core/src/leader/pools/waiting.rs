@@ -22,6 +22,8 @@ pub struct Candidate {
     pub absent_until: Instant,
     /// The end of its suspension, back-off or lease.
     pub open_at: LogTime,
+    /// Its loan must be its worker's only isolated one.
+    pub is_isolated: bool,
 }
 
 /// The present on both clocks.
@@ -87,6 +89,7 @@ impl Waiting {
         if let Some((known, stage)) = self.all.get_mut(name) {
             if known.token == candidate.token {
                 candidate.absent_until = candidate.absent_until.min(known.absent_until);
+                known.is_isolated = candidate.is_isolated;
                 if !matches!(stage, Stage::Later { .. }) && candidate.due(now).is_none()
                     || *known == candidate
                 {
@@ -158,12 +161,12 @@ impl Waiting {
         self.all.get(name).map(|&(candidate, _)| candidate)
     }
 
-    /// The channel that has waited longest, and the token that a loan would replace.
-    pub fn offer(&mut self, offer: u64) -> Option<(Bytes, Token)> {
+    /// The channel that has waited longest, and what is known of it.
+    pub fn offer(&mut self, offer: u64) -> Option<(Bytes, Candidate)> {
         let (place, name) = self.ready.pop_first()?;
         let (candidate, stage) = self.all.get_mut(&name).expect("it is listed");
         *stage = Stage::Offered { place, offer };
-        Some((name, candidate.token))
+        Some((name, *candidate))
     }
 
     /// Puts a channel back where it was, unless something has happened to it since that offer. Says whether it did.
@@ -192,8 +195,13 @@ impl Waiting {
 mod tests {
     use super::*;
 
-    const FREE: Candidate =
-        Candidate { token: Token(0), session: None, absent_until: Instant::ZERO, open_at: 0 };
+    const FREE: Candidate = Candidate {
+        token: Token(0),
+        session: None,
+        absent_until: Instant::ZERO,
+        open_at: 0,
+        is_isolated: false,
+    };
 
     fn at(time: LogTime) -> Now {
         Now { time, instant: Instant::from_millis(time) }

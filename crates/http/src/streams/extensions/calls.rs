@@ -77,7 +77,10 @@ pub async fn make_call(
         (Call::Suspend, None) => return suspend_as_operator(client, asked).await.map(paused),
         (Call::Resume, Some((token, _))) => lease(token)?.resume().await?,
         (Call::Resume, None) => client.resume(hold::channel(asked, Action::Admin)?).await?,
-        (Call::Fail, Some((token, _))) => return Ok(paused(lease(token)?.fail().await?)),
+        (Call::Fail, Some((token, _))) => {
+            let reason = asked.parameter("reason")?.unwrap_or_default();
+            return Ok(paused(lease(token)?.fail_with(reason).await?));
+        }
         (Call::Detach, Some((token, _))) => lease(token)?.detach().await?,
         (Call::Commit | Call::Fail | Call::Detach, None) => return Err(no_hold()),
     }

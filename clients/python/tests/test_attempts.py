@@ -1,0 +1,72 @@
+"""Attempts in a pool, against a real cluster: reasons, the deaths of workers, and isolated loans."""
+
+from __future__ import annotations
+
+import asyncio
+import sys
+import uuid
+
+import pytest
+from cluster import PATIENCE, Cluster
+
+import runnel
+
+# This worker borrows two channels and dies.
+VICTIM = """
+import asyncio, os, sys, runnel
+
+async def main():
+    async with runnel.Client(timeout=60) as client, client.join(topic=sys.argv[1]) as pool:
+        loans = [await anext(pool), await anext(pool)]
+        os._exit(0)
+
+asyncio.run(main())
+"""
+
+
+@pytest.fixture
+async def topic(client: runnel.Client) -> str:
+    name = f"attempts-{uuid.uuid4().hex}"
+    await client.admin.create_topic(name, backoff=0.05)
+    return name
+
+
+async def test_a_handler_s_exception_is_the_reason(client: runnel.Client, topic: str) -> None:
+    retries: asyncio.Queue[tuple[int, str]] = asyncio.Queue()
+
+    async def handle(loan: runnel.Loan) -> None:
+        if loan.attempt == 1:
+            raise ValueError("\ud83d" + "é" * 1_000)
+        group = (await client.inspect("c", topic=topic)).groups["default"]
+        await loan.commit(await loan.next())
+        retries.put_nowait((loan.attempt, group.failure_reason))
+
+    await client.send("c", "hello", topic=topic)
+    async with client.join(topic=topic) as pool:
+        running = asyncio.create_task(pool.run(handle))
+        assert await asyncio.wait_for(retries.get(), PATIENCE) == (2, "ValueError: ?" + "é" * 121)
+    await running
+
+
+async def test_channels_that_two_workers_died_with_are_lent_one_to_a_client(
+    cluster: Cluster, client: runnel.Client, topic: str
+) -> None:
+    for name in ("a", "b"):
+        await client.send(name, "hello", topic=topic)
+    for _ in range(2):
+        victim = await asyncio.create_subprocess_exec(
+            sys.executable, "-c", VICTIM, topic, env=cluster.environment()
+        )
+        await asyncio.wait_for(victim.wait(), PATIENCE)
+    async with client.join(topic=topic) as pool:
+        async with await asyncio.wait_for(anext(pool), PATIENCE) as first:
+            assert first.attempt >= 2
+            # The other channel is offered several times meanwhile.
+            await asyncio.sleep(1)
+            await client.send("fresh", "hello", topic=topic)
+            async with await asyncio.wait_for(anext(pool), PATIENCE) as fresh:
+                assert (fresh.channel, fresh.attempt) == ("fresh", 1)
+                await fresh.commit(await fresh.next())
+            await first.commit(await first.next())
+        async with await asyncio.wait_for(anext(pool), PATIENCE) as second:
+            assert {first.channel, second.channel} == {"a", "b"}

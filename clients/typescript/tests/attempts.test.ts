@@ -1,0 +1,106 @@
+/** Attempts in a pool, against a real cluster: reasons, skips, the deaths of workers, and isolated loans. */
+
+import { deepEqual, equal, rejects } from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { randomUUID } from "node:crypto";
+import { once } from "node:events";
+import { after, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import type { Loan } from "../dist/index.js";
+import { type TurnState, Turns, applyEvent } from "../dist/turns/index.js";
+import { Cluster, until } from "./cluster.js";
+
+const cluster = await Cluster.start();
+const client = cluster.client();
+after(async () => {
+  await client.close();
+  await cluster[Symbol.asyncDispose]();
+});
+
+/** Runs a worker that borrows two channels and dies. */
+async function loseWorker(topic: string): Promise<void> {
+  const script = `
+    import { connect } from "${new URL("../dist/index.js", import.meta.url)}";
+    const client = await connect(undefined, { timeout: 60000 });
+    const loans = [];
+    for await (const loan of client.join({ topic: "${topic}" })) if (loans.push(loan) === 2) process.exit(0);`;
+  const env = { ...process.env, RUNNEL_SERVERS: cluster.servers.join() };
+  const worker = spawn(process.execPath, ["--input-type=module", "-e", script], { env, stdio: "inherit" });
+  deepEqual(await once(worker, "exit"), [0, null]);
+}
+
+test("a handler's error is the reason, and an operator skips only the message that failed", async () => {
+  const topic = `attempts-${randomUUID()}`;
+  await client.admin.createTopic(topic, { maxAttempts: 2, backoff: 50 });
+  const bad = await client.send("c", "bad", { topic });
+  const good = await client.send("c", "good", { topic });
+  const group = async () => (await client.inspect("c", { topic })).groups.get("default")!;
+  const attempts: number[] = [];
+  async function handle(loan: Loan) {
+    attempts.push(loan.attempt);
+    if (loan.committed.seq === 0) throw new RangeError("é".repeat(1_000));
+    await loan.commit(good);
+  }
+  const pool = client.join({ topic });
+  const running = pool.run(handle, { onError: () => {} });
+  await until(async () => (await group()).paused.parked);
+  equal((await group()).failureReason, `RangeError: ${"é".repeat(122)}`);
+  await rejects(client.skip("c", good, { topic }), { code: "WRONG_POSITION" });
+  await client.skip("c", bad, { topic });
+  await until(async () => (await group()).unread === 0);
+  deepEqual(attempts, [1, 2, 1]);
+  pool.close();
+  await running;
+});
+
+test("channels that two workers died with are lent one to a client", async () => {
+  const topic = `attempts-${randomUUID()}`;
+  await client.admin.createTopic(topic, { backoff: 50 });
+  for (const name of ["a", "b"]) await client.send(name, "hello", { topic });
+  await loseWorker(topic);
+  await loseWorker(topic);
+  await using pool = client.join({ topic });
+  const loans = pool.loans();
+  const next = async () => (await loans.next()).value as Loan;
+  const first = await next();
+  // The other channel is offered several times meanwhile.
+  await sleep(1_000);
+  await client.send("fresh", "hello", { topic });
+  await using fresh = await next();
+  deepEqual([fresh.channel, fresh.attempt], ["fresh", 1]);
+  await first.commit(await first.next());
+  first.release();
+  await using second = await next();
+  deepEqual([first.channel, second.channel].sort(), ["a", "b"]);
+});
+
+test("a watcher sees that a conversation is parked, and that its turn fails when it is skipped", async () => {
+  const topic = `attempts-${randomUUID()}`;
+  const turns = await Turns.open<string>(client, { topic, maxAttempts: 1 });
+  await turns.send("c", "poison");
+  await turns.send("c", "hello");
+  const end = new AbortController();
+  let shown: TurnState<string>[] = [];
+  const sees = (statuses: string) => until(() => shown.map(({ status }) => status).join() === statuses);
+  async function watch() {
+    for await (const event of turns.watch("c", { signal: end.signal })) shown = applyEvent(shown, event);
+  }
+  async function* answer(turn: { failures: number }) {
+    yield `${turn.failures} failures`;
+  }
+  const running = [watch()];
+  await sees("queued,queued");
+  const hold = await client.attach("c", { topic });
+  const poison = await hold.next();
+  await hold.fail();
+  await hold.detach();
+  await sees("parked,queued");
+  deepEqual(await turns.read("c"), shown);
+  running.push(turns.serve(answer, { signal: end.signal }));
+  await client.skip("c", poison, { topic });
+  await sees("failed,completed");
+  equal(shown[1]!.text, "0 failures");
+  end.abort();
+  await Promise.all(running);
+});

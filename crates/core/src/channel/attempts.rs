@@ -1,0 +1,114 @@
+//! Failed attempts at a group's first unread message: counting them, backing off, parking and skipping.
+//!
+//! An attempt fails when its holder calls `fail`, or when its pool worker dies. A worker has many loans, and its death
+//! does not say which of them killed it. So deaths count against a channel more slowly than calls of `fail` do:
+//!
+//! 1. After the first death the channel is lent again at once.
+//! 2. After the second it backs off, and its loans are **isolated**: a worker takes only one such loan at a time.
+//!    That separates the message that kills workers from those that have merely shared two workers with it.
+//! 3. Only the death of an isolated loan's worker can park the channel, and the first death is not held against it.
+
+use runnel_proto::wire::Topic;
+use runnel_proto::{Code, Position, Token};
+
+use super::{Cursor, Record};
+use crate::ids::{GroupId, LogTime, SessionId};
+
+/// A channel's loans are isolated once this many workers have died with its first unread message.
+const DEATHS_BEFORE_ISOLATION: u8 = 2;
+const WORKER_DIED: &str = "the worker died, or its connection closed and it did not reconnect";
+
+impl Record {
+    /// Counts an attempt at a hold's next message, and backs off or parks.
+    pub fn fail(
+        &mut self,
+        hold: (GroupId, Token, SessionId),
+        reason: &str,
+        topic: &Topic,
+        now: LogTime,
+    ) -> Result<Cursor, Code> {
+        let last = self.last;
+        let cursor = self.held(hold.0, hold.1, hold.2)?;
+        if cursor.committed == last {
+            return Err(Code::NothingUnread);
+        }
+        cursor.back_off(topic, now);
+        cursor.attempts = cursor.attempts.saturating_add(1);
+        cursor.parked |= topic.max_attempts != 0 && cursor.attempts >= topic.max_attempts;
+        cursor.hand_back();
+        let failed = *cursor;
+        self.set_failure_reason(hold.0, reason);
+        Ok(failed)
+    }
+
+    /// Ends a loan whose worker has died, and counts an attempt. Returns false if the loan had ended already.
+    pub fn abandon(&mut self, group: GroupId, token: Token, topic: &Topic, now: LogTime) -> bool {
+        let is_that_loan =
+            |cursor: &&mut Cursor| cursor.group == group && cursor.token == token && cursor.lent_until != 0;
+        let Some(cursor) = self.cursors.iter_mut().find(is_that_loan) else { return false };
+        if cursor.worker_deaths > 0 {
+            cursor.back_off(topic, now);
+        }
+        cursor.attempts = cursor.attempts.saturating_add(1);
+        let is_over_limit = topic.max_attempts != 0 && cursor.attempts > topic.max_attempts;
+        cursor.parked |= is_over_limit && cursor.needs_isolation();
+        cursor.worker_deaths = cursor.worker_deaths.saturating_add(1);
+        cursor.release();
+        self.set_failure_reason(group, WORKER_DIED);
+        true
+    }
+
+    /// Commits a group's first unread message for an operator, and ends the back-off or parking that it caused.
+    ///
+    /// The operator names the message, so that two operators who skip the same one do not skip two.
+    pub fn skip(&mut self, group: GroupId, message: Position, now: LogTime) -> Result<(), Code> {
+        let cursor =
+            self.cursors.iter_mut().find(|cursor| cursor.group == group).ok_or(Code::UnknownGroup)?;
+        if cursor.committed == self.last {
+            return Err(Code::NothingUnread);
+        }
+        if message != Position::new(self.life, cursor.committed + 1) {
+            return Err(Code::WrongPosition);
+        }
+        *cursor = Cursor {
+            committed: message.seq,
+            attempts: 0,
+            worker_deaths: 0,
+            retry_at: 0,
+            parked: false,
+            ..*cursor
+        };
+        cursor.hand_back();
+        self.set_failure_reason(group, "");
+        self.active_at = now;
+        self.backlog.keep(self.last - self.read_by_all());
+        Ok(())
+    }
+
+    /// Why the latest of a cursor's attempts failed. It is empty if there is none, or if no reason was given.
+    #[inline]
+    pub fn failure_reason(&self, cursor: &Cursor) -> &str {
+        let found = self.reasons.iter().find(|(group, _)| *group == cursor.group && cursor.attempts != 0);
+        found.map_or("", |(_, reason)| reason)
+    }
+
+    pub(super) fn set_failure_reason(&mut self, group: GroupId, reason: &str) {
+        self.reasons.retain(|(other, _)| *other != group);
+        if !reason.is_empty() {
+            self.reasons.push((group, reason.into()));
+        }
+    }
+}
+
+impl Cursor {
+    /// Whether a loan of this cursor must be its worker's only isolated one.
+    pub fn needs_isolation(&self) -> bool {
+        self.worker_deaths >= DEATHS_BEFORE_ISOLATION
+    }
+
+    /// Starts the back-off for an attempt that has not been counted yet.
+    fn back_off(&mut self, topic: &Topic, now: LogTime) {
+        let backoff = topic.backoff.saturating_mul(1 << self.attempts.min(40)).min(topic.max_backoff);
+        self.retry_at = now.saturating_add(backoff).saturating_add(1);
+    }
+}

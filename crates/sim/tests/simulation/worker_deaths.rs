@@ -1,0 +1,235 @@
+//! The death of a pool worker counts as an attempt, and nothing else that ends a connection does.
+
+use std::time::Duration;
+
+use runnel_client::protocol::{HoldOperation, Operation};
+use runnel_client::{Paused, TopicChange};
+use runnel_sim::{ClientId, HoldId, Subject, Terms, WorkerId, World};
+
+use crate::cast::*;
+
+const fn millis(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+fn hire(world: &mut World) -> (ClientId, WorkerId) {
+    let client = world.add_client();
+    (client, world.join_pool(client, Terms { room: 8, ..Terms::new("default", GROUP) }))
+}
+
+fn await_loans(world: &mut World, worker: WorkerId, count: usize, within: Duration) -> HoldId {
+    world.run_until("a worker has its loans", within, |world| world.worker(worker).loans.len() >= count);
+    world.worker(worker).loans[count - 1]
+}
+
+/// Sends a message, and has a new worker borrow its channel.
+fn busy_worker(world: &mut World, sender: ClientId) -> (ClientId, HoldId) {
+    world.sent(sender);
+    let (client, worker) = hire(world);
+    (client, await_loans(world, worker, 1, seconds(1)))
+}
+
+fn paused(world: &mut World, client: ClientId, subject: &Subject) -> Paused {
+    world.inspect(client, subject).unwrap().groups[0].paused.unwrap()
+}
+
+fn send_to(world: &mut World, client: ClientId, subject: &Subject) {
+    let send = world.send(client, subject, 100);
+    world.outcome(send).unwrap();
+}
+
+fn commit_all(world: &mut World, loan: HoldId) {
+    world.run_until("a loan has its message", seconds(1), |world| !world.hold(loan).taken.is_empty());
+    let commit = world.call_hold(loan, HoldOperation::Commit(*world.hold(loan).taken.last().unwrap()));
+    world.outcome(commit).unwrap();
+}
+
+/// Has a new worker borrow so many channels, and die.
+fn lose_a_worker(world: &mut World, loans: usize) {
+    let (client, worker) = hire(world);
+    await_loans(world, worker, loans, seconds(10));
+    world.kill_client(client);
+}
+
+#[test]
+fn a_dead_worker_s_channel_is_lent_within_a_second_and_a_commit_clears_the_attempt() {
+    play(3, |world, client| {
+        let ((victim, _), (_, heir)) = (busy_worker(world, client), hire(world));
+        world.kill_client(victim);
+        let loan = await_loans(world, heir, 1, millis(700));
+        assert_eq!(world.hold(loan).held.unwrap().paused, Paused { attempts: 1, ..Paused::default() });
+        commit_all(world, loan);
+        assert_eq!(paused(world, client, &chat()), Paused::default());
+    });
+}
+
+#[test]
+fn a_message_that_kills_workers_is_parked_and_those_that_shared_its_workers_are_not() {
+    for (max_attempts, expected_deaths) in [(1, 3), (2, 3), (3, 4)] {
+        let setup = |seed| runnel_sim::Setup::plain(3, seed);
+        play_so_often(5, setup, |world, client| {
+            let change = TopicChange {
+                name: "default".into(),
+                max_attempts: Some(max_attempts),
+                ..Default::default()
+            };
+            assert_eq!(world.ask(client, Operation::SetTopic(change)), Ok(()));
+            let others = ["a", "b", "c"].map(|name| Subject::new("default", name));
+            others.iter().chain([&chat()]).for_each(|subject| send_to(world, client, subject));
+            // The other channels take a second each, and `chat` kills its worker in half of that.
+            let (mut deaths, (mut member, mut worker), mut handled) = (0, hire(world), 0);
+            let end = world.now() + seconds(30);
+            while world.now() < end {
+                world.run_for(millis(500));
+                let loans = world.worker(worker).loans[handled..].to_vec();
+                handled += loans.len();
+                if loans.iter().any(|&loan| *world.hold(loan).subject() == chat()) {
+                    world.kill_client(member);
+                    (deaths, (member, worker), handled) = (deaths + 1, hire(world), 0);
+                    world.run_for(millis(400));
+                } else {
+                    loans.into_iter().for_each(|loan| commit_all(world, loan));
+                }
+            }
+            assert_eq!((deaths, paused(world, client, &chat()).parked), (expected_deaths, true));
+            for subject in &others {
+                assert_eq!(world.inspect(client, subject).unwrap().groups[0].unread, 0);
+            }
+            world.leave_pool(worker);
+        });
+    }
+}
+
+#[test]
+fn a_client_has_one_isolated_loan_at_a_time_and_ordinary_ones_beside_it() {
+    play(3, |world, client| {
+        let [second, fresh] = ["second", "fresh"].map(|name| Subject::new("default", name));
+        [&chat(), &second].into_iter().for_each(|subject| send_to(world, client, subject));
+        lose_a_worker(world, 2);
+        lose_a_worker(world, 2);
+        let (member, worker) = hire(world);
+        let twin = world.join_pool(member, Terms::new("default", GROUP));
+        let loans = |world: &World| {
+            let mut loans = [&world.worker(worker).loans[..], &world.worker(twin).loans].concat();
+            loans.sort();
+            loans
+        };
+        world.run_for(seconds(20));
+        assert_eq!(loans(world).len(), 1);
+        send_to(world, client, &fresh);
+        world.run_until("an ordinary channel is lent", millis(150), |world| loans(world).len() == 2);
+        let isolated = loans(world)[0];
+        commit_all(world, isolated);
+        world.run_until("the other isolated one is lent", seconds(1), |world| loans(world).len() == 3);
+        loans(world)[1..].iter().for_each(|&loan| commit_all(world, loan));
+    });
+}
+
+#[test]
+fn a_worker_that_reconnects_keeps_its_loan_even_while_the_log_is_stalled() {
+    play(3, |world, client| {
+        let (member, loan) = busy_worker(world, client);
+        [A, B, C].into_iter().for_each(|node| world.slow_disk(node, Some(millis(700))));
+        world.send(client, &chat(), 100);
+        world.run_for(millis(10));
+        world.break_connection(member, A);
+        world.run_for(seconds(2));
+        world.heal();
+        world.run_for(seconds(2));
+        assert_eq!((paused(world, client, &chat()).attempts, world.hold(loan).lost), (0, None));
+    });
+}
+
+#[test]
+fn a_relay_s_death_is_not_a_worker_s() {
+    play(3, |world, client| {
+        let (member, loan) = busy_worker(world, client);
+        world.cut_client(member, A);
+        world.cut_client(member, C);
+        let position = world.sent(member);
+        world.await_message(loan, position);
+        // The worker can reach no other node, so it stays away for longer than a dead one is awaited.
+        world.kill(B);
+        world.run_for(seconds(5));
+        assert_eq!(paused(world, client, &chat()).attempts, 0);
+    });
+}
+
+#[test]
+fn a_new_leader_waits_as_long_as_ever_and_counts_no_attempt() {
+    play(3, |world, client| {
+        let ((member, _), (_, heir)) = (busy_worker(world, client), hire(world));
+        // In a cluster that has only just started, the shard may change leader twice, and each leader waits afresh.
+        world.run_for(seconds(5));
+        world.freeze(member);
+        world.kill(A);
+        world.run_until("B leads", seconds(5), |world| world.leader(SHARD) == Some(B));
+        world.run_for(millis(2_600));
+        assert_eq!(world.worker(heir).loans, []);
+        let loan = await_loans(world, heir, 1, seconds(1));
+        assert_eq!(world.hold(loan).held.unwrap().paused.attempts, 0);
+    });
+}
+
+#[test]
+fn a_leader_that_was_paused_counts_no_attempt() {
+    // The connection breaks during the pause, or just before it. The worker is then slow to try again.
+    for breaks_first in [false, true] {
+        play(1, |world, client| {
+            let (member, loan) = busy_worker(world, client);
+            if !breaks_first {
+                world.pause(A);
+            }
+            world.freeze(member);
+            world.break_connection(member, A);
+            world.run_for(millis(100));
+            if breaks_first {
+                world.pause(A);
+            }
+            world.run_for(seconds(1));
+            world.unpause(A);
+            world.run_for(seconds(1));
+            world.thaw(member);
+            world.run_for(seconds(1));
+            assert_eq!((paused(world, client, &chat()).attempts, world.hold(loan).lost), (0, None));
+        });
+    }
+}
+
+#[test]
+fn a_graceful_stop_counts_no_attempt_at_any_moment_of_a_borrow() {
+    for delay in (0..40).map(|step| Duration::from_micros(step * 500)) {
+        play_so_often(
+            3,
+            |seed| runnel_sim::Setup::plain(3, seed),
+            |world, client| {
+                let (member, _) = hire(world);
+                world.run_for(seconds(1));
+                world.send(client, &chat(), 100);
+                world.run_for(delay);
+                world.close_client(member);
+                world.run_for(seconds(2));
+                assert_eq!(paused(world, client, &chat()).attempts, 0);
+            },
+        );
+    }
+}
+
+#[test]
+fn a_worker_that_dies_at_any_moment_of_a_borrow_is_replaced_within_a_second() {
+    for delay in (0..40).map(|step| Duration::from_micros(step * 500)) {
+        play_so_often(
+            3,
+            |seed| runnel_sim::Setup::plain(3, seed),
+            |world, client| {
+                let (member, _) = hire(world);
+                world.run_for(seconds(1));
+                world.send(client, &chat(), 100);
+                world.run_for(delay);
+                world.kill_client(member);
+                let (_, heir) = hire(world);
+                await_loans(world, heir, 1, millis(700));
+            },
+        );
+    }
+}
