@@ -112,7 +112,7 @@ fn a_leader_that_grows_later_and_later_is_kept() {
 
 #[test]
 fn after_one_mistaken_election_the_whole_cluster_sits_out_such_stalls_for_an_hour() {
-    let mut world = World::ready(Setup { shards: 6, ..Setup::plain(6, 1) });
+    let mut world = World::ready(Setup { shards: 9, ..Setup::plain(9, 1) });
     let handovers =
         |world: &World| world.node_ids().into_iter().map(|id| world.gauge(id, "handovers")).sum::<u64>();
     let mut is_replaced = |node: NodeId, rest: Duration| {
@@ -126,7 +126,8 @@ fn after_one_mistaken_election_the_whole_cluster_sits_out_such_stalls_for_an_hou
         handovers(&world) > before
     };
     assert!(is_replaced(A, seconds(1)));
-    for node in 2..=6 {
+    // The first of these shares no shard with A, so its followers know of the mistake only from heartbeats.
+    for node in [5, 2, 8] {
         assert!(!is_replaced(NodeId(node), seconds(1)), "node {node}");
     }
     assert!(is_replaced(B, seconds(3_500)));
