@@ -10,8 +10,8 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 use runnel_core::Chore;
 
 const THREADS: usize = 3;
-/// A thread is woken for each so many bytes of entries, which are about a millisecond's work at most.
-const SHARE_BYTES: u64 = 192 << 10;
+/// A thread is woken for each so many bytes of entries. With the smallest messages they are about half a millisecond's work.
+const SHARE_BYTES: u64 = 64 << 10;
 
 pub struct Crew(ThreadPool, usize);
 

@@ -22,7 +22,7 @@ pub use table::{Eviction, HoldId, SlotId, Table};
 use crate::channel::{Key, Record, Run};
 use crate::codec::Malformed;
 use crate::command::{self, Membership};
-use crate::ids::SpaceId;
+use crate::ids::{Map, SpaceId};
 use crate::message::{Address, Location};
 use crate::notes::LogEnd;
 use crate::storage::{Changes, EntryHeader, Placed, Records, Saved};
@@ -192,15 +192,7 @@ impl State {
 
     /// Hands over what has changed since the last call, for a checkpoint.
     pub fn take_changes(&mut self) -> Changes {
-        let placed = std::mem::take(&mut self.placed).into_iter().map(|(slot, placed)| {
-            let is_unread = |record: Record| {
-                record.life == placed.position.life && placed.position.seq > record.read_by_all()
-            };
-            let stored =
-                || Record::decode(self.table.get(slot).1).expect("a record is checked when it is loaded");
-            Placed { unread: self.table.has_unread(slot) && is_unread(stored()), ..placed }
-        });
-        let placed = placed.collect();
+        let placed = self.take_placed();
         self.saving_index = self.summary.index;
         self.saving_runs = std::mem::take(&mut self.runs);
         let (records, unread) = self.table.begin_saving();
@@ -213,6 +205,25 @@ impl State {
             runs: self.saving_runs.iter().map(|(end, run)| (*end, run.clone())).collect(),
             placed,
         }
+    }
+
+    /// The locations of the messages since the last checkpoint, each marked as read or unread.
+    fn take_placed(&mut self) -> Vec<Placed> {
+        // A channel that streams tokens has hundreds of these messages, so its record is decoded only once.
+        let mut read_through: Map<SlotId, Position> = Map::default();
+        let mut is_unread = |slot: SlotId, position: Position| {
+            let read = read_through.entry(slot).or_insert_with(|| {
+                let record =
+                    Record::decode(self.table.get(slot).1).expect("a record is checked when it is loaded");
+                record.position(record.read_by_all())
+            });
+            position.life == read.life && position.seq > read.seq
+        };
+        let mark = |(slot, placed): (SlotId, Placed)| Placed {
+            unread: self.table.has_unread(slot) && is_unread(slot, placed.position),
+            ..placed
+        };
+        std::mem::take(&mut self.placed).into_iter().map(mark).collect()
     }
 
     /// The last changes that were taken are durable.
