@@ -227,7 +227,6 @@ impl Broker {
             self.continue_checkpoint(log);
         }
         self.follow_description(&mut tally.over(log, now));
-        self.host.clients.release_unhurried(now);
         self.send_beats();
         self.tally = tally;
         self.ticks.is_quiet = self.ticks.is_quiet && self.is_quiet(has_touched);
@@ -389,12 +388,7 @@ impl Broker {
             return self.host.now;
         }
         let Host { urgent_lane, background_lane, clients, .. } = &self.host;
-        let lanes = [
-            urgent_lane.due_at(),
-            background_lane.due_at(),
-            clients.resumed_due_at(),
-            clients.unhurried_due_at(),
-        ];
+        let lanes = [urgent_lane.due_at(), background_lane.due_at(), clients.resumed_due_at()];
         let paced = lanes.into_iter().flatten().filter(|_| self.host.health.serving);
         self.lingering.values().copied().chain(paced).fold(self.ticks.next_at(), Instant::min)
     }

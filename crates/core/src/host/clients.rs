@@ -91,10 +91,6 @@ pub struct Connection {
     pages: VecDeque<(ShardId, Turn)>,
     /// Holds whose pause has ended, and that wait to enter `ready`.
     resumed: VecDeque<(ShardId, HoldId)>,
-    /// Whether the connection is in `with_output`.
-    is_due_to_write: bool,
-    /// When `out` must be written if it has only unhurried events.
-    write_by: Instant,
     reads: u32,
     listed: bool,
 }
@@ -107,8 +103,6 @@ pub struct Clients {
     pub forbidden: u64,
     room: usize,
     with_output: Vec<ConnectionId>,
-    /// Connections whose output is in no hurry, each with the moment when it must be written, earliest first.
-    unhurried: VecDeque<(Instant, ConnectionId)>,
     /// Those whose ready sets may be worth serving.
     to_serve: VecDeque<ConnectionId>,
     /// Those that have resumed holds, each behind its [rank](Self::ranked).
@@ -124,7 +118,6 @@ impl Clients {
             forbidden: 0,
             room,
             with_output: Vec::new(),
-            unhurried: VecDeque::new(),
             to_serve: VecDeque::new(),
             resuming: Lane::new(TICK),
             seed,
@@ -134,7 +127,7 @@ impl Clients {
     #[inline]
     pub fn send(&mut self, to: ConnectionId, kind: event::Kind) {
         if let Some(connection) = self.all.get_mut(&to).filter(|connection| !connection.closing) {
-            if !std::mem::replace(&mut connection.is_due_to_write, true) {
+            if connection.out.is_empty() {
                 self.with_output.push(to);
             }
             if let Some(version) = connection.offer.take() {
@@ -144,39 +137,6 @@ impl Clients {
             let kind = if connection.closing { event::Kind::Fatal(asked_too_much()) } else { kind };
             connection.out.push(&Event { kind: Some(kind) });
         }
-    }
-
-    /// Sends an event with the connection's next packet, or at `due_at` if there has been none by then.
-    #[inline]
-    pub fn send_unhurried(&mut self, to: ConnectionId, kind: event::Kind, due_at: Instant) {
-        match self.all.get_mut(&to) {
-            Some(connection) if !connection.closing && connection.out.len() < 4096 => {
-                if connection.out.is_empty() {
-                    connection.write_by = due_at;
-                    self.unhurried.push_back((due_at, to));
-                }
-                connection.out.push(&Event { kind: Some(kind) });
-            }
-            _ => self.send(to, kind),
-        }
-    }
-
-    /// Has the unhurried events written whose time has come.
-    pub fn release_unhurried(&mut self, now: Instant) {
-        while let Some((due_at, id)) = self.unhurried.pop_front_if(|(due_at, _)| *due_at <= now) {
-            if let Some(connection) = self.all.get_mut(&id)
-                && connection.write_by == due_at
-                && !connection.out.is_empty()
-                && !std::mem::replace(&mut connection.is_due_to_write, true)
-            {
-                self.with_output.push(id);
-            }
-        }
-    }
-
-    /// When the next unhurried event must be written.
-    pub fn unhurried_due_at(&self) -> Option<Instant> {
-        self.unhurried.front().map(|&(due_at, _)| due_at)
     }
 
     /// Sends to every connection that has been welcomed.
@@ -323,7 +283,6 @@ impl Clients {
         loop {
             let id = self.with_output.pop()?;
             if let Some(connection) = self.all.get_mut(&id) {
-                connection.is_due_to_write = false;
                 connection.backlog += connection.out.len();
                 return Some((id, connection.out.take(), connection.closing));
             }

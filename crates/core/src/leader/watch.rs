@@ -1,7 +1,6 @@
 //! What the leader does as each call is applied: answer it, and push to the channel's holders.
 
 use bytes::Bytes;
-use runnel_proto::wire::{Answer, event};
 use runnel_proto::{Code, Token};
 
 use super::holds::Holds;
@@ -92,17 +91,7 @@ impl Leading<'_> {
             .filter(|binding| answered_here && origin.number > binding.inherited)
             .and_then(|binding| binding.connection)
         {
-            if self.host.is_busy && matches!(action, Action::Change(.., Change::Commit(_))) {
-                let answer = Answer {
-                    shard: self.leader.shard.0,
-                    number: origin.number,
-                    kind: Some(to_answer(outcome)),
-                };
-                let due_at = self.host.now + 2 * self.host.config.commit_delay;
-                self.host.clients.send_unhurried(connection, event::Kind::Answer(answer), due_at);
-            } else {
-                self.answer(connection, origin.number, to_answer(outcome));
-            }
+            self.answer(connection, origin.number, to_answer(outcome));
         }
 
         let Some(subject) = subject else { return };
