@@ -22,13 +22,14 @@ trip of 600 ms. Witnesses must record a write within 900 ms, and seeds with 910 
 
 ## What it found
 
-The first 1,400 seeds found four defects in the broker. Each has a script or a unit test, and a mutant.
+The first 2,500 seeds found five defects in the broker. Each has a script or a unit test, and a mutant.
 
 | Defect | Fix |
 |---|---|
 | A leader that lacked witnesses and reached one follower kept its shard for good. It could not count its own copy, while the two followers reached each other. | Such a node is reluctant to lead, like one whose disk hangs, and hands over. |
 | A leader had excused its only reachable follower as a witness. It ignored that follower's confirmations, but stayed in office on its heartbeats. | An excused node's heartbeats no longer count towards a quorum, so the leader steps down. |
 | Elections that failed over slow links backed off for up to 34 s, and the back-off outlasted the fault. | It is at most 6 s. |
+| A new leader fitted its lease to a quick follower whose disk hung, and which therefore granted none. The other follower's grants came too late, so sends were acknowledged and never delivered. Status named the stalled lease. | The lease is fitted to the followers that have confirmed an entry. |
 | A node that had waited to start took its peers' clock readings from 9 s earlier as exact. With a fast monotonic clock its time ran 0.7 s ahead, and a suspension ended early. | Old readings are widened by the possible drift. |
 
 For the second, any leader that has committed nothing for 3 s could have been made to step down. That was rejected without being built: when every disk is slow,

@@ -188,7 +188,7 @@ When you add an entry, add one line for it under its subject.
 - [159](159-the-log-as-the-order.md) The simulator checks streams by replaying the log against a model.
 - [187](187-what-a-mutant-costs.md) Why mutants are built with the usual optimised profile, and what one costs.
 - [188](188-a-test-for-each-old-bug.md) Each bug that a seed found, or that was planted by hand, has a mutant and a deterministic test.
-- [257](257-judging-availability-during-faults.md) Promises 11 and 12 are judged from the injected faults while those last, which found four defects.
+- [257](257-judging-availability-during-faults.md) Promises 11 and 12 are judged from the injected faults while those last, which found five defects.
 
 ## Independent audits and reviews
 

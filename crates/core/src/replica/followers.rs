@@ -220,12 +220,23 @@ impl Replica {
     /// How long this replica takes to hear back from a majority of the voters, going by one extreme of each peer's
     /// recent round trips. It is unknown while no majority is within reach.
     fn quorum_round_trip(&self, host: &Host, extreme: fn(Extremes) -> Duration) -> Option<Duration> {
+        self.quorum_round_trip_among(host, extreme, |_| true)
+    }
+
+    /// Like [`Replica::quorum_round_trip`], with only those of the other voters that `counts` picks.
+    fn quorum_round_trip_among(
+        &self,
+        host: &Host,
+        extreme: fn(Extremes) -> Duration,
+        counts: impl Fn(ReplicaId) -> bool,
+    ) -> Option<Duration> {
         let round_trip = |voter: u64| {
             let node = ReplicaId(voter).node();
             if node == host.node {
                 return Duration::ZERO;
             }
             let peer = host.peers.all.get(&node).filter(|peer| peer.heard_within(host.now, SILENCE));
+            let peer = peer.filter(|_| counts(ReplicaId(voter)));
             peer.and_then(|peer| peer.round_trips.extremes(host.now)).map_or(Duration::MAX, extreme)
         };
         let [old, new] = self.state.summary.majorities().map(|voters| {
@@ -242,7 +253,12 @@ impl Replica {
     }
 
     pub(super) fn fit_lease(&mut self, host: &Host) {
-        self.leases.fit_to(self.quorum_round_trip(host, |it| it.longest).unwrap_or_default(), host.now);
+        // A follower grants no lease until it has confirmed an entry, which one with a hung disk never does.
+        let can_grant =
+            |id| self.consensus.followers().any(|follower| follower.id == id && follower.matched > 0);
+        let round_trip = self.quorum_round_trip_among(host, |it| it.longest, can_grant);
+        let round_trip = round_trip.or_else(|| self.quorum_round_trip(host, |it| it.longest));
+        self.leases.fit_to(round_trip.unwrap_or_default(), host.now);
     }
 
     pub(super) fn follower_reported(

@@ -57,6 +57,17 @@ fn a_leader_that_reaches_only_the_follower_that_it_has_excused_steps_down() {
 }
 
 #[test]
+fn a_new_leader_fits_its_lease_to_the_slow_follower_while_the_quick_one_has_a_hung_disk() {
+    watch(3, |world, watch| {
+        [(B, C), (C, B)]
+            .into_iter()
+            .for_each(|(from, to)| world.slow_link(from, to, Duration::from_millis(200)));
+        world.hang_disk(A);
+        watch.run_for(world, LASTING);
+    });
+}
+
+#[test]
 fn a_client_that_reaches_one_node_is_served_and_told_the_truth_through_it() {
     watch(5, |world, watch| {
         [A, B, C, D].into_iter().for_each(|node| world.cut_client(watch.client(), node));
