@@ -14,6 +14,7 @@ import shlex
 import shutil
 import signal
 import subprocess
+import sys
 from collections.abc import AsyncIterator, Iterator
 from pathlib import Path
 
@@ -40,7 +41,9 @@ def running_servers(folder: Path, files: dict[str, str], servers: str, port: int
         (folder / name).write_text(text.replace(PACE, GATE))
     (command,) = [line.replace("8000", str(port)) for line in COMMANDS if line.startswith("uvicorn")]
     environment = {**os.environ, "RUNNEL_SERVERS": servers}
-    with subprocess.Popen(shlex.split(command), cwd=folder, env=environment, start_new_session=True) as group:
+    with subprocess.Popen(
+        [sys.executable, "-m", *shlex.split(command)], cwd=folder, env=environment, start_new_session=True
+    ) as group:
         try:
             yield
         finally:
