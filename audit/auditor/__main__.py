@@ -36,6 +36,7 @@ from .full_disks import FullDisks
 from .intruders import Intruded
 from .libraries import Libraries
 from .members import Members
+from .outages import Crowded, Outages, Relays
 from .pool import Pools
 from .record import Record, load
 from .secured import Secured
@@ -46,11 +47,15 @@ from .workload import Workload
 # Each act has a cluster of its own.
 ACTS = {"faults": Cluster, "members": Upheavals, "salvage": Disaster, "secured": Secured, "http": WithHttp}
 ACTS |= {"failovers": Failovers, "overload": Overload, "full": FullDisks}
+ACTS |= {"outages": Outages, "relays": Relays, "crowded": Crowded}
 RECORDERS = {"r0": [], "r1": [], "p0": ["--pools"]}
 SECURED_RECORDERS = {"r0": [], "x0": ["--intruders"], "p0": ["--pools"]}
 OWN_RECORDERS = {"secured": SECURED_RECORDERS, "http": {f"h{number}": ["--http"] for number in range(4)}}
 OWN_RECORDERS["failovers"] = {"r0": [], "p0": ["--pools"], "t0": ["--trials", "all"]}
 OWN_RECORDERS["overload"] = {f"o{number}": ["--trials", "pipelines"] for number in range(2)}
+OWN_RECORDERS |= {act: {"r0": [], "p0": ["--pools"]} for act in ("outages", "relays")}
+# `runnel send --lines` rightly ends at its first refusal.
+OWN_RECORDERS["crowded"] = {"r0": ["--no-command-line"], "p0": ["--pools"]}
 # How long recorders may take to start, and to settle and read back.
 RECORDER_TIMEOUT = 300
 
@@ -107,7 +112,7 @@ async def record(options):
         commands = asyncio.create_task(workers.run(options.runnel, workload.steady, out, stop))
     else:
         commands = asyncio.create_task(
-            CommandLine(options.runnel, workload.steady.addresses, options.name, out).run(stop)
+            CommandLine(options.runnel, workload.steady.servers, options.name, out).run(stop)
         )
     loading = asyncio.create_task(workload.run(stop))
     if not options.pools:
@@ -122,6 +127,8 @@ async def record(options):
 
 async def harm(options, act, folder):
     out = Record(folder / "faults.jsonl")
+    if act == "relays":
+        os.environ["AUDIT_OPERATOR"] = "1"
     cluster = ACTS[act](options, folder, out, random.Random(options.seed))
     for node in cluster.nodes:
         node.start()
@@ -149,6 +156,7 @@ async def harm(options, act, folder):
         await cluster.conclude()
     finally:
         os.environ.pop("AUDIT_KEYS", None)
+        os.environ.pop("AUDIT_OPERATOR", None)
         for node in cluster.nodes:
             node.stop()
         for recorder in recorders:
@@ -212,6 +220,8 @@ def verdict(paths, verbose):
         tally.require("pipelines", "the act `overload` overloads the nodes", overloaded)
     elif not any(path.name == "record-t0.jsonl" for path in paths):
         unaimed += judge.TRIALS
+    if not any(path.name == "record-pulse.jsonl" for path in paths):
+        unaimed += ["12"]
     passed = judge.report(tally, verbose, unaimed)
     if passed:
         # None says that a record had no place for the plant, which another record then must have.
@@ -245,9 +255,9 @@ def main():
         command.add_argument("--verbose", action="store_true", help="count the checks of each rule")
     running.add_argument("--nodes", type=int, default=5, choices=range(3, 10))
     running.add_argument("--shards", help="fewer than the default make moves, and so a run, shorter")
-    running.add_argument("--act", choices=ACTS, action="append", help="only this act, and not all eight")
+    running.add_argument("--act", choices=ACTS, action="append", help="only this act, and not all eleven")
     running.add_argument("--short", action="store_true", help="only the act `faults`, with six of its faults")
-    running.add_argument("--step", action="append", help="in `members`, only `grow` and this step")
+    running.add_argument("--step", action="append", help="only this step, after the one that the act must begin with")
     running.add_argument("--no-zones", dest="zones", action="store_false", help="change members without zones")
     running.add_argument("--keep", action="store_true", help="keep the records of a run that passes too")
     recording.add_argument("--servers", required=True, help="every node's address, with commas between")

@@ -8,7 +8,7 @@ import itertools
 import os
 
 from . import credentials, wire
-from .link import Link
+from .link import Link, balancer, source
 from .record import digest, now, summary
 
 DEADLINE = 90
@@ -130,6 +130,10 @@ class Client:
     def addresses(self):
         return [member["address"].decode() for member in self.cluster["members"]]
 
+    def servers(self):
+        """What a command is given as `--servers`."""
+        return [balancer()] if balancer() else self.addresses()
+
     def on_cluster(self, cluster):
         if cluster.get("version", 0) <= self.cluster.get("version", -1):
             return
@@ -222,11 +226,12 @@ class Client:
             (link.transport.pause_reading if frozen else link.transport.resume_reading)()
 
     async def stay_connected(self, address):
-        host, port = address.rsplit(":", 1)
+        host, port = (balancer() or address).rsplit(":", 1)
+        relay_to = balancer() and self.cluster["members"][self.addresses().index(address)]["id"]
         while self.alive and (self.stubborn or address in self.addresses()):
             try:
-                loop, new_link = asyncio.get_running_loop(), functools.partial(Link, self, host, now())
-                connecting = loop.create_connection(new_link, host, port, ssl=credentials.tls())
+                loop, new_link = asyncio.get_running_loop(), functools.partial(Link, self, host, now(), relay_to)
+                connecting = loop.create_connection(new_link, host, port, ssl=credentials.tls(), local_addr=source())
                 _, link = await asyncio.wait_for(connecting, 1)
             except (OSError, asyncio.TimeoutError):
                 await asyncio.sleep(0.1)

@@ -27,7 +27,14 @@ def hello_was_lost(fatal, harms):
     )
 
 
+def relay_failed(fatal, harms):
+    """docs/protocol.md, "Relays": the relay could not reach the member, which takes a fault."""
+    faults = (event for event in harms if event["kind"] == "fault")
+    amid_a_fault = any(fault["start"] <= fatal["at"] and fatal["dialled"] <= fault["at"] for fault in faults)
+    return fatal.get("relay_to") and fatal["code"] == "UNAVAILABLE" and not fatal["welcomed"] and amid_a_fault
+
+
 def judge(events, harms, require):
     for event in events:
         if event["kind"] == "fatal":
-            require("calls", RULE, hello_was_lost(event, harms), event)
+            require("calls", RULE, hello_was_lost(event, harms) or relay_failed(event, harms), event)

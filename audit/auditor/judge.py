@@ -18,6 +18,7 @@ PROMISES = {
     "9": "Slow channels pause themselves",
     "10": "Bad disks catch up; no damage delivered",
     "11": "A majority serves",
+    "12": "Status is truthful",
     "pipelines": "Pipelined sends leave no holes",
     "copies": "A copy's call is not taken for a retry",
     "conditions": "An append can require the last position",
@@ -43,6 +44,7 @@ TRIALS = ["11", "pipelines", "copies", "conditions", "outrank", "fences"]
 DISK_FAULTS = ("wipe", "roll_back", "ambush_empty", "ambush_old", "truncate", "flip_bits")
 DISK_FAULTS += ("heal_rolled_back", "heal_empty", "heal_or_wipe", "move_and_wipe", "move_and_roll_back")
 DISK_FAULTS += ("wipe_and_roll_back", "roll_back_while_down")
+DISK_FAULTS += ("empty_while_down", "damage_while_down", "damage_the_only_copy")
 EXAMPLES = 2
 
 
@@ -98,6 +100,15 @@ def sessions(events, salvaged, require):
             require("3", "a session outlasts a short absence", caused, event)
 
 
+def note_lack_of_room(events, harms):
+    """Marks the calls that would store something new while their shard had no majority with room."""
+    for span in (event for event in harms if event["kind"] == "no_room"):
+        for call in events:
+            if call.get("operation") in ("send", "attach", "suspend", "resume") and call["shard"] in span["shards"]:
+                if span["start"] <= call["end"] and call["start"] <= span["end"]:
+                    call["lacked_room"] = True
+
+
 def salvage_of(harms):
     return next((event for event in harms if event["kind"] == "salvage"), None)
 
@@ -108,6 +119,7 @@ def judge(events, harms, tally):
     finished = any(event["kind"] == "end" for event in events)
     tally.require("nodes", "the recorder gets to the end", finished)
     expectations(events, tally.require)
+    note_lack_of_room(events, harms)
     for own, topic in by_channel(events):
         judge_channel(own, topic, finished, tally, salvage_of(harms))
     sessions(events, salvage_of(harms), tally.require)

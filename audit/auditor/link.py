@@ -11,13 +11,25 @@ from .record import now
 REQUESTS_PER_FRAME = 3  # of up to 1 MiB each, where a frame holds 4
 # Linux's `tcp_info`, as far as `tcpi_bytes_acked`, in which the SYN counts as one.
 BYTES_ACKED = struct.Struct("120xQ")
+# In the act `relays` the filter hides the nodes from the clients' host, so the audit's own connections come from this one.
+OPERATOR = "127.0.0.2"
+
+
+def source():
+    return (OPERATOR, 0) if "AUDIT_OPERATOR" in os.environ else None
+
+
+def balancer():
+    """The address at which this process's clients must ask for relays, if it has been given one."""
+    return os.environ.get("AUDIT_BALANCER")
 
 
 async def ask_node(address, request):
     """Greets a node and returns its first `welcome` or `status`, or None if it gives none."""
 
     async def converse():
-        reader, writer = await asyncio.open_connection(*address.rsplit(":", 1), ssl=credentials.tls())
+        options = {"ssl": credentials.tls(), "local_addr": source()}
+        reader, writer = await asyncio.open_connection(*address.rsplit(":", 1), **options)
         try:
             hello = {"client": os.urandom(16), **credentials.hello("operator")}
             writer.write(wire.MAGIC + wire.frame([{"hello": hello}, {"status": {}}]))
@@ -38,7 +50,8 @@ async def ask_node(address, request):
 class Link(asyncio.Protocol):
     """One connection to one address. Its node is whoever the `Welcome` says."""
 
-    def __init__(self, client, host, dialled):
+    def __init__(self, client, host, dialled, relay_to):
+        self.relay_to = relay_to
         self.client, self.host, self.node = client, host, None
         self.dialled = self.greeted = self.unacknowledged = dialled
         self.received, self.waiting = bytearray(), []
@@ -48,6 +61,7 @@ class Link(asyncio.Protocol):
     def connection_made(self, transport):
         self.transport = transport
         hello = {"client": self.client.id, "name": self.client.name, "cluster_id": self.client.cluster["id"]}
+        hello |= {"relay_to": self.relay_to} if self.relay_to else {}
         transport.write(wire.MAGIC + wire.frame([{"hello": hello | credentials.hello(self.client.name)}]))
         self.greeted = now()
 
@@ -63,7 +77,7 @@ class Link(asyncio.Protocol):
         self.watch_hello()
         self.client.record.write(
             "fatal",
-            **{"client": self.client.name, "host": self.host, "welcomed": bool(self.node)},
+            **{"client": self.client.name, "host": self.host, "welcomed": bool(self.node), "relay_to": self.relay_to},
             **{"code": wire.CODES[error.get("code", 0)], "message": error.get("message", b"").decode()},
             **{"dialled": self.dialled, "greeted": self.greeted, "unacknowledged": self.unacknowledged},
         )

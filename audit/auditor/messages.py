@@ -142,6 +142,7 @@ def refusals(channel, require):
     for call in channel.calls.values():
         if call["outcome"] == "refused":
             allowed = ("OVERLOADED", *causes.get(call["operation"], stale if call["token"] else ()))
+            allowed += ("DISK_FULL",) * call.get("lacked_room", False)
             require("calls", "a refusal has a cause", call["code"] in allowed, call)
 
 

@@ -2,11 +2,11 @@
 
 import copy
 
-from . import farewells, operations, planted, workers
-from .channel import Tally, ok
+from . import farewells, messages, operations, planted, workers
+from .channel import Channel, Tally, ok
 from .cluster import CLIENTS
 from .holds import suspended_until
-from .judge import by_channel, salvage_of, sessions
+from .judge import by_channel, note_lack_of_room, salvage_of, sessions
 from .loans import holdings
 from .planted import change, first, tried
 from .salvage import seen_before
@@ -229,12 +229,33 @@ FAREWELLS = {
     "refuse_for_another_limit": {"message": "--max-connections"},
     "refuse_with_another_code": {"code": "BAD_FRAME"},
 }
+FAILED_RELAY = LOST_HELLO | {"code": "UNAVAILABLE", "relay_to": 2, "at": 11}
+FAULT = [{"kind": "fault", "start": 10, "at": 12}]
+RELAYS = {
+    "refuse_a_relay_without_a_fault": {"dialled": 13, "at": 14},
+    "refuse_a_direct_connection": {"relay_to": None},
+    "end_a_relayed_connection": {"welcomed": True},
+}
+NO_ROOM = [{"kind": "no_room", "shards": [1], "start": 10, "end": 12}]
+FULL_SEND = {"kind": "call", "id": 1, "operation": "send", "digest": "", "token": 0, "shard": 1, "start": 11, "end": 11}
+FULL_SEND |= {"outcome": "refused", "code": "DISK_FULL"}
+FULL_DISKS = {
+    "refuse_a_shard_with_room": {"shard": 2},
+    "refuse_before_the_disks_fill": {"start": 9, "end": 9},
+    "refuse_after_room_returns": {"start": 13, "end": 13},
+    "refuse_a_read_for_room": {"operation": "read"},
+}
 
 
 def breaks(rule, judge, *arguments):
     tally = Tally()
     judge(*arguments, tally.require)
     return any(broken == rule for _, broken in tally.broken)
+
+
+def is_uncaused(call):
+    note_lack_of_room([call], NO_ROOM)
+    return breaks("a refusal has a cause", messages.refusals, Channel([call], {"add_groups": []}, True))
 
 
 def other_plants(events, harms):
@@ -257,6 +278,11 @@ def other_plants(events, harms):
     excused = not breaks(farewells.RULE, farewells.judge, [LOST_HELLO], CUT)
     for name, fields in FAREWELLS.items():
         yield name, excused and breaks(farewells.RULE, farewells.judge, [LOST_HELLO | fields], CUT)
+    excused = not breaks(farewells.RULE, farewells.judge, [FAILED_RELAY], FAULT)
+    for name, fields in RELAYS.items():
+        yield name, excused and breaks(farewells.RULE, farewells.judge, [FAILED_RELAY | fields], FAULT)
+    for name, fields in FULL_DISKS.items():
+        yield name, not is_uncaused(dict(FULL_SEND)) and is_uncaused(FULL_SEND | fields)
     forgetting = {"kind": "forgetting", "shard": -1, "at": events[-1]["at"]}
     yield "forget_session", breaks("a session outlasts a short absence", sessions, [forgetting], salvage_of(harms))
 

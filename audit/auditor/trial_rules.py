@@ -2,6 +2,7 @@
 
 import collections
 
+from . import pulse_rules
 from .channel import CLOCK_ERROR, Highest, ok, possible
 from .failovers import SERVES_WITHIN
 
@@ -162,6 +163,7 @@ def serve(trial, require):
 
 
 RULES = {rule.__name__: rule for rule in (pipeline, lines, copy, fork, idle, race, lives, outrank, fence, serve)}
+RULES |= {"pulse": pulse_rules.pulse, "marker": pulse_rules.marker}
 
 
 def judge_trial(trial, tally):
@@ -182,6 +184,8 @@ def counts(trials):
             if failed := next((send for send in round["sends"] if send["outcome"] != "ok"), None):
                 found[f"{trial['library']} pipelines stopped by {failed['code']}"] += 1
         found.update(f"copies told by {how}" for how in trial.get("told", ()) if how)
+        if trial["story"] == "pulse":
+            pulse_rules.count(trial, found)
         if trial["story"] == "fence":
             at_old = any(request["node"] == trial["old_leader"] for request in late_requests(trial))
             found["late requests to an old leader"] += at_old

@@ -29,7 +29,7 @@ async def run(runnel, client, record, stop):
                 printed[group].add(output["body"])
 
     async def start(group):
-        options = ["--servers", ",".join(client.addresses()), "--deadline", "90s", "--json", "--group", group]
+        options = ["--servers", ",".join(client.servers()), "--deadline", "90s", "--json", "--group", group]
         pipes = {"stdin": subprocess.DEVNULL, "stdout": subprocess.PIPE}
         process = await asyncio.create_subprocess_exec(runnel, "work", "--topic", TOPIC, *options, **pipes)
         workers.append((process, asyncio.create_task(follow(process, group))))

@@ -43,10 +43,10 @@ async function attach(client, { topic, channel }) {
   return null;
 }
 
-// The text of the hold's next message, or why there is none.
-async function receive(client, { channel }) {
+// The text of the hold's next message, or why there is none. The hold then ends, unless it is to be kept.
+async function receive(client, { channel, keep }) {
   const hold = holds.get(channel);
-  holds.delete(channel);
+  if (!keep) holds.delete(channel);
   try {
     return (await hold.next({ signal: AbortSignal.timeout(PATIENCE_MS) })).text;
   } catch (error) {
@@ -54,7 +54,7 @@ async function receive(client, { channel }) {
     if (error.name === "TimeoutError") return null;
     throw error;
   } finally {
-    hold.release();
+    if (!keep) hold.release();
   }
 }
 

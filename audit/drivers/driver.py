@@ -4,6 +4,7 @@ It uses only what the library's README describes.
 """
 
 import asyncio
+import contextlib
 import json
 import os
 import sys
@@ -77,9 +78,9 @@ async def attach(client, topic, channel):
     holds[channel] = await client.attach(channel, topic=topic, timeout=PATIENCE)
 
 
-async def receive(client, topic, channel):
-    """The text of the hold's next message, or why there is none."""
-    async with holds.pop(channel) as hold:
+async def receive(client, topic, channel, keep=False):
+    """The text of the hold's next message, or why there is none. The hold then ends, unless it is to be kept."""
+    async with contextlib.nullcontext(holds[channel]) if keep else holds.pop(channel) as hold:
         try:
             return (await asyncio.wait_for(hold.next(), PATIENCE)).text
         except runnel.HoldLost as error:
