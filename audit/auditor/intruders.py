@@ -10,7 +10,7 @@ import itertools
 from . import credentials, wire
 from .caller import Caller, code
 from .record import digest, now
-from .rights import CLUSTER_CALLS, HOLD_CALLS, is_granted
+from .rights import CLUSTER_CALLS, HOLD_CALLS, READ_CALLS, is_granted
 from .workload import TOPICS, Workload
 
 FOR_EVER = {"idle": wire.NEVER, "history": wire.NEVER, "add_groups": ["default"]}
@@ -40,6 +40,11 @@ NEAR_MISSES = {
     "send only": lambda topic, name: [grant("send", "*")],
     "consume only": lambda topic, name: [grant("consume", "*")],
 }
+# Each may read the channel, and must not hold it.
+READERS = {
+    "read only": [grant("read", "*")],
+    "other group": [{**grant("consume", "*"), "group": "second"}],
+}
 
 
 def calls(topic, position):
@@ -54,6 +59,9 @@ def calls(topic, position):
         "operator's suspend": ("suspend", {"duration": 3_600_000}),
         "operator's resume": ("resume", {}),
         **{name: (name, {}) for name in ("reattach", "resume", "fail", "detach", "read", "inspect", "list")},
+        "lease": ("lease", 60_000),
+        "follow": ("follow", {}),
+        "holder's follow": ("follow", {}),
         "join": ("join", {"member": 1, "room": 8}),
         "delete": ("delete", {"force": True}),
         "create_topic": ("admin", {"create_topic": {"name": topic}}),
@@ -72,7 +80,7 @@ class Intruded(Workload):
         bad, misses = itertools.cycle(credentials.BAD_TOKENS), itertools.cycle(NEAR_MISSES)
         for action in (lambda: self.sneak(next(bad)), lambda: self.overreach(next(misses))):
             self.spawn(self.repeat(VISITS, action))
-        for action in (self.impersonate, self.misuse_hold, self.behave, self.browse):
+        for action in (self.impersonate, self.misuse_hold, self.behave, self.browse, self.watch):
             self.spawn(self.repeat(VISITS / 4, action))
         for topic, channels in (("capped", 3), ("crowded", 400), ("full", 20)):
             self.spawn(self.repeat(15, lambda topic=topic, channels=channels: self.press(topic, channels)))
@@ -145,6 +153,13 @@ class Intruded(Workload):
         grants = NEAR_MISSES[how](*hold.place[:2])
         names = self.denied(grants, hold.place)
         await self.visit(how, credentials.token("thief", grants), hold.place, names, hold, grants=grants)
+
+    async def watch(self):
+        """Makes every call that its right to read does not allow, and then those that it does."""
+        hold, how = self.victim(), self.random.choice(list(READERS))
+        token, notes = credentials.token("watcher", READERS[how]), {"grants": READERS[how]}
+        await self.visit(how, token, hold.place, self.denied(READERS[how], hold.place), hold, **notes)
+        await self.visit(how, token, hold.place, list(READ_CALLS), **notes)
 
     def neighbour(self, hold):
         """A channel of the intruder's own in the victim's shard and topic, and the right to it."""

@@ -238,7 +238,7 @@ RELAYS = {
 }
 NO_ROOM = [{"kind": "no_room", "shards": [1], "start": 10, "end": 12}]
 FULL_SEND = {"kind": "call", "id": 1, "operation": "send", "digest": "", "token": 0, "shard": 1, "start": 11, "end": 11}
-FULL_SEND |= {"outcome": "refused", "code": "DISK_FULL"}
+FULL_SEND |= {"group": "", "outcome": "refused", "code": "DISK_FULL"}
 FULL_DISKS = {
     "refuse_a_shard_with_room": {"shard": 2},
     "refuse_before_the_disks_fill": {"start": 9, "end": 9},

@@ -29,7 +29,14 @@ PLANTS = [
         ("visit", how, answer("FORBIDDEN", "ok"), "a call without the right to it is FORBIDDEN")
         for how in ("longer prefix", "other channel", "other topic", "crossed", "send only", "consume only")
     ),
-    ("visit", "guest", answer("ok", "FORBIDDEN"), "a call with the right to it is not FORBIDDEN"),
+    *(
+        ("visit", how, answer("FORBIDDEN", "ok"), "a call without the right to it is FORBIDDEN")
+        for how in ("read only", "other group")
+    ),
+    *(
+        ("visit", how, answer("ok", "FORBIDDEN"), "a call with the right to it is not FORBIDDEN")
+        for how in ("guest", "read only", "other group")
+    ),
     ("visit", "another's hold", lambda e: {"answers": {"detach": "ok"}}, "another's hold is of no use"),
     ("visit", "another's id", lambda e: {"heard": ["delivery"]}, "nothing is delivered to an intruder"),
     (

@@ -5,7 +5,8 @@ import math
 
 from .channel import CLOCK_ERROR, ok, possible
 
-HOLD_CALLS = ("borrow", "commit", "extend", "suspend", "reattach", "resume", "fail", "detach")
+HOLD_CALLS = ("borrow", "commit", "extend", "suspend", "reattach", "resume", "fail", "detach", "holder's follow")
+READ_CALLS = ("read", "follow", "inspect", "list")
 OPERATORS_CALLS = ("operator's suspend", "operator's resume", "delete")
 TOPIC_CALLS = ("create_topic", "set_topic", "delete_topic")
 CLUSTER_CALLS = ("drain_node", "undrain_node", "remove_node", "heal_after")
@@ -17,11 +18,14 @@ MOST_OVERHEAD = 48
 
 
 def is_granted(grants, call, topic, channel, prefix):
-    """`prefix` is that of a `list` or a `join`."""
+    """`prefix` is that of a `list` or a `join`. Every call of an intruder's is for the group `default`."""
     operators = call in OPERATORS_CALLS + TOPIC_CALLS + CLUSTER_CALLS
     needed = "send" if call == "send" else "admin" if operators else "consume"
+    enough = {needed, "admin"} | ({"read"} if call in READ_CALLS else set())
     for grant in grants:
-        if grant["action"] not in (needed, "admin") or grant["topic"] not in (topic, "*"):
+        if grant["action"] not in enough or grant["topic"] not in (topic, "*"):
+            continue
+        if call not in READ_CALLS and grant.get("group", "default") != "default":
             continue
         if call in TOPIC_CALLS + CLUSTER_CALLS:
             covers = grant.get("prefix") == "" and (call in TOPIC_CALLS or grant["topic"] == "*")
