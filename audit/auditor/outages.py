@@ -72,7 +72,10 @@ class Watched(Cluster):
         able = {id for id, own in witnesses.items() if 2 * len(up.intersection(own)) >= len(own)}
         return [shard["id"] for shard in self.shards if len(able.intersection(shard["nodes"])) >= 2]
 
-    async def window(self, what, owed, harmed=(), causes=(), repaired=(), no_room=(), ready=()):
+    def except_for(self, shards):
+        return [shard["id"] for shard in self.shards if shard["id"] not in shards]
+
+    async def window(self, what, owed, harmed=(), causes=(), repaired=(), ready=()):
         """Leaves things as they are until status has been asked after 10 s, and the owed pulses are done or overdue.
 
         `repaired` shards must serve again in the end, and `ready` nodes must stay in a load balancer.
@@ -89,9 +92,10 @@ class Watched(Cluster):
         while self.pulses.is_behind(repaired, start) and now() < start + PATIENCE:
             await asyncio.sleep(0.05)
         window = {"what": what, "start": start, "end": end, "at": now(), "causes": causes}
-        window |= {"harmed": [node.number for node in harmed], "owed": owed, "repaired": repaired, "no_room": no_room}
+        window |= {"harmed": [node.number for node in harmed], "owed": owed, "repaired": repaired, "no_room": []}
         self.pulses.windows.append(window)
         print(f"    {what}: {len(owed)} shards must serve, and {len(stopped)} stopped", flush=True)
+        return window
 
     async def check_alarms(self, what, start, stopped, ready):
         async def scrape(node):
@@ -207,8 +211,7 @@ class Outages(Watched):
         down.stop()
         await asyncio.sleep(EXCUSED_AFTER)
         owed = self.majority_without(down, self.damaged, down=[down])
-        repaired = [shard["id"] for shard in self.shards if shard["id"] not in owed]
-        expected = (owed, [down, self.damaged], ["down", "damage", "catching_up"], repaired)
+        expected = (owed, [down, self.damaged], ["down", "damage", "catching_up"], self.except_for(owed))
 
         found = self.findings()
         await asyncio.to_thread(self.damage_markers)
@@ -320,18 +323,27 @@ class Crowded(Watched, FullDisks):
     """Disks fill until shards have no majority with room. Only those shards may refuse calls with `DISK_FULL`."""
 
     def steps(self):
-        faults = [self.fill_two, self.fill_while_down, self.lose_one_beside_a_full_disk, self.fill_all_and_restart]
+        faults = [self.fill_one, self.fill_two, self.fill_while_down]
+        faults += [self.lose_one_beside_a_full_disk, self.fill_all_and_restart]
         self.random.shuffle(faults)
         return faults
 
     async def crowd(self, what, full, down=()):
-        """Fills these disks, and returns the shards that then have no majority with room."""
-        for node in full:
-            await asyncio.to_thread(self.fill, node, NEARLY_FULL)
-        owed = self.majority_without(*full, *down, down=down)
-        no_room = [shard["id"] for shard in self.shards if shard["id"] not in owed]
-        await self.window(what, owed, full, ["disk_full"], no_room=no_room)
-        return no_room
+        """Fills these disks, and returns the shards that had no majority with room at some time.
+
+        A full node gives replicas away, so each placement counts that status has shown since just before the filling.
+        """
+        first, out = max(0, len(self.pulses.reports) - 2), {node.number for node in (*full, *down)}
+
+        def no_room():
+            statuses = (report["status"] for report in self.pulses.reports[first:] if report["status"])
+            lines = (line for status in statuses for line in status["shards"] if line["shard"])
+            return sorted({line["shard"] for line in lines if len(set(line["nodes"]) - out) < 2})
+
+        await asyncio.gather(*(asyncio.to_thread(self.fill, node, NEARLY_FULL) for node in full))
+        window = await self.window(what, self.except_for(no_room()), full, ["disk_full"])
+        window.update(no_room=no_room(), owed=self.except_for(no_room()))
+        return window["no_room"]
 
     async def make_room(self, start, shards, full, down=()):
         for node in full:
@@ -341,14 +353,19 @@ class Crowded(Watched, FullDisks):
         for node in down:
             node.start()
 
+    async def fill_one(self, node, *_):
+        await self.crowd("one full disk", [node])
+        await self.free(node)
+
     async def fill_two(self, first, second, _):
-        await self.crowd("one full disk", [first])
-        await self.make_room(now(), await self.crowd("two full disks", [first, second]), [first, second])
+        start, full = now(), [first, second]
+        await self.make_room(start, await self.crowd("two full disks", full), full)
 
     async def fill_while_down(self, full, down, _):
+        start = now()
         down.stop()
         await self.make_room(
-            now(), await self.crowd("a disk fills while a node is down", [full], [down]), [full], [down]
+            start, await self.crowd("a disk fills while a node is down", [full], [down]), [full], [down]
         )
 
     async def lose_one_beside_a_full_disk(self, full, down, _):

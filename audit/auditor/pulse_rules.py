@@ -159,9 +159,9 @@ PLANTS = [
     ("pulse repaired", stall("repaired", "pulses"), "a damaged replica is repaired while another node is down"),
     ("pulse no_room", stall("no_room", "commits"), "commits go on in a shard without room"),
     ("pulse", misreport(was_serving, state=None), "status answers while a node does"),
-    ("pulse", misreport(had_stopped, state="serving"), "status names a shard that has stopped for 10 s"),
-    ("pulse", misreport(had_stopped, remedies=0), "status gives a cause and a remedy"),
-    ("pulse", misreport(had_stopped, causes=ANOTHER_FAULT), "status blames the fault that there is"),
+    ("pulse stopped", misreport(had_stopped, state="serving"), "status names a shard that has stopped for 10 s"),
+    ("pulse stopped", misreport(had_stopped, remedies=0), "status gives a cause and a remedy"),
+    ("pulse stopped", misreport(had_stopped, causes=ANOTHER_FAULT), "status blames the fault that there is"),
     ("pulse", misreport(was_serving, state="leaderless"), "status calls no shard stopped that is serving"),
     ("pulse", lose_a_pulse, "just the acknowledged pulses are stored, once and in order"),
     ("pulse library", repeat_a_pulse, "a library's holder gets each pulse next, through relays"),
@@ -174,6 +174,7 @@ def kinds(trial):
     windows = trial.get("windows", ())
     found = [kind for kind in ("owed", "repaired", "no_room") if any(trial["shard"] in w[kind] for w in windows)]
     found += ["library"] * bool(windows and trial["library"])
+    found += ["stopped"] * any(window_of(trial, r) and had_stopped(trial, r) for r in trial.get("reports", ()))
     return [trial["story"], *(f"pulse {kind}" for kind in found)]
 
 
