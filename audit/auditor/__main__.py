@@ -27,6 +27,7 @@ from . import (
     web_judge,
     workers,
 )
+from .agents import Agents
 from .channel import Tally
 from .cluster import Cluster, become_whole
 from .command_line import CommandLine
@@ -47,7 +48,7 @@ from .workload import Workload
 # Each act has a cluster of its own.
 ACTS = {"faults": Cluster, "members": Upheavals, "salvage": Disaster, "secured": Secured, "http": WithHttp}
 ACTS |= {"failovers": Failovers, "overload": Overload, "full": FullDisks}
-ACTS |= {"outages": Outages, "relays": Relays, "crowded": Crowded}
+ACTS |= {"outages": Outages, "relays": Relays, "crowded": Crowded, "agents": Cluster}
 RECORDERS = {"r0": [], "r1": [], "p0": ["--pools"]}
 SECURED_RECORDERS = {"r0": [], "x0": ["--intruders"], "p0": ["--pools"]}
 OWN_RECORDERS = {"secured": SECURED_RECORDERS, "http": {f"h{number}": ["--http"] for number in range(4)}}
@@ -56,6 +57,7 @@ OWN_RECORDERS["overload"] = {f"o{number}": ["--trials", "pipelines"] for number 
 OWN_RECORDERS |= {act: {"r0": [], "p0": ["--pools"]} for act in ("outages", "relays")}
 # `runnel send --lines` rightly ends at its first refusal.
 OWN_RECORDERS["crowded"] = {"r0": ["--no-command-line"], "p0": ["--pools"]}
+OWN_RECORDERS["agents"] = {"a0": ["--trials", "agents"], "p0": ["--pools"]}
 # How long recorders may take to start, and to settle and read back.
 RECORDER_TIMEOUT = 300
 
@@ -81,10 +83,14 @@ async def record_trials(options):
     gc.disable()
     addresses, out = options.servers.split(","), Record(options.out)
     await become_whole(addresses)
-    trials = Libraries(addresses, options.name, out, random.Random(f"{options.seed}{options.name}"))
+    kind = Agents if options.trials == "agents" else Libraries
+    trials = kind(addresses, options.name, out, random.Random(f"{options.seed}{options.name}"))
     await trials.prepare()
-    await trials.start_drivers(options.runnel)
-    rates = [(trials.pipeline, 12), (trials.send_lines, 0.5)]
+    if kind is Agents:
+        rates = [(trials.poison, 1), (trials.survive, 3), (trials.converse, 4), (trials.harm_server, 0.4)]
+    else:
+        await trials.start_drivers(options.runnel)
+        rates = [(trials.pipeline, 12), (trials.send_lines, 0.5)]
     if options.trials == "all":
         rates += [(trials.copy_a_client, 4), (trials.fork, 1), (trials.outrank, 4)]
         rates += [(trials.race_appends, 3), (trials.append_across_lives, 2), (trials.idle_hold, 40)]
@@ -222,6 +228,8 @@ def verdict(paths, verbose):
         unaimed += judge.TRIALS
     if not any(path.name == "record-pulse.jsonl" for path in paths):
         unaimed += ["12"]
+    # The act `agents` has only the pools for a load, in which nothing expires.
+    unaimed += ["8"] if any(path.name == "record-a0.jsonl" for path in paths) else ["agents"]
     passed = judge.report(tally, verbose, unaimed)
     if passed:
         # None says that a record had no place for the plant, which another record then must have.
@@ -255,7 +263,7 @@ def main():
         command.add_argument("--verbose", action="store_true", help="count the checks of each rule")
     running.add_argument("--nodes", type=int, default=5, choices=range(3, 10))
     running.add_argument("--shards", help="fewer than the default make moves, and so a run, shorter")
-    running.add_argument("--act", choices=ACTS, action="append", help="only this act, and not all eleven")
+    running.add_argument("--act", choices=ACTS, action="append", help="only this act, and not all twelve")
     running.add_argument("--short", action="store_true", help="only the act `faults`, with six of its faults")
     running.add_argument("--step", action="append", help="only this step, after the one that the act must begin with")
     running.add_argument("--no-zones", dest="zones", action="store_false", help="change members without zones")
@@ -264,7 +272,7 @@ def main():
     recording.add_argument("--name", default="r0", help="different for each recorder that a cluster ever has")
     recording.add_argument("--pools", action="store_true", help="the load of pools, and not of conversations")
     recording.add_argument("--http", action="store_true", help="the load over HTTP, on port 7480 of each server")
-    recording.add_argument("--trials", choices=("all", "pipelines"), help="these trials, and no other load")
+    recording.add_argument("--trials", choices=("all", "pipelines", "agents"), help="these trials, and no other load")
     recording.add_argument("--intruders", action="store_true", help="only in the act `secured`")
     recording.add_argument("--no-command-line", action="store_true", help="leave out the Rust client")
     recording.add_argument("--out", required=True)

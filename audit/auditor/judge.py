@@ -30,6 +30,7 @@ PROMISES = {
     "fail": "fail backs off and parks",
     "nodes": "Nodes recover unaided",
     "pools": "Pools lend as they say",
+    "agents": "Deaths count; turns are answered once",
     "streams": "Producers, order, closure and lives",
     "leases": "Leases last, and lapse",
     "members": "Members change; outages stop nothing",

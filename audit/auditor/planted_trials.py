@@ -5,7 +5,7 @@ Each plant changes the trial in place and returns a true value, or returns nothi
 
 import copy
 
-from . import pulse_rules
+from . import agents, pulse_rules
 from .channel import Tally, ok
 from .planted import change, first
 from .trial_rules import SERVES_WITHIN, judge_trial, late_requests
@@ -174,7 +174,7 @@ PLANTS = [
 def caught(trials):
     """For each plant whose story the record has, whether its rule caught it, or None if no trial suited it."""
     results = {}
-    for story, plant, rule in PLANTS + pulse_rules.PLANTS:
+    for story, plant, rule in PLANTS + pulse_rules.PLANTS + agents.PLANTS:
         name, tally = f"{plant.__name__} ({rule})", Tally()
         for trial in (copy.deepcopy(trial) for trial in trials if story in pulse_rules.kinds(trial)):
             results[name] = None

@@ -2,7 +2,7 @@
 
 import collections
 
-from . import pulse_rules
+from . import agents, pulse_rules
 from .channel import CLOCK_ERROR, Highest, ok, possible
 from .failovers import SERVES_WITHIN
 
@@ -163,7 +163,7 @@ def serve(trial, require):
 
 
 RULES = {rule.__name__: rule for rule in (pipeline, lines, copy, fork, idle, race, lives, outrank, fence, serve)}
-RULES |= {"pulse": pulse_rules.pulse, "marker": pulse_rules.marker}
+RULES |= {"pulse": pulse_rules.pulse, "marker": pulse_rules.marker} | agents.RULES
 
 
 def judge_trial(trial, tally):
@@ -184,6 +184,7 @@ def counts(trials):
             if failed := next((send for send in round["sends"] if send["outcome"] != "ok"), None):
                 found[f"{trial['library']} pipelines stopped by {failed['code']}"] += 1
         found.update(f"copies told by {how}" for how in trial.get("told", ()) if how)
+        agents.count(trial, found)
         if trial["story"] == "pulse":
             pulse_rules.count(trial, found)
         if trial["story"] == "fence":

@@ -13,6 +13,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "clients/python/src"))
 import runnel
+from runnel.turns import Turns
 
 PATIENCE = 90
 holds = {}
@@ -89,8 +90,45 @@ async def receive(client, topic, channel, keep=False):
             return None
 
 
+async def open_turns(client, **_):
+    """Servers are killed so often that a turn would be parked, although it is not poisonous."""
+    global turns
+    turns = await Turns.open(client, max_attempts=0)
+
+
+async def converse(client, topic, channel, contents):
+    """Returns each text that a reader had for each turn, as docs/turns.md, "Events", builds it, and the last turns."""
+    seen, error = [], None
+
+    async def watch():
+        known = {}
+        async for event in turns.watch(channel):
+            if event["type"] == "snapshot":
+                known = {turn["id"]: dict(turn) for turn in event["turns"]}
+            elif event["type"] == "turn":
+                known[event["turn"]["id"]] = dict(event["turn"])
+            elif event["type"] == "text":
+                known[event["id"]]["text"] += event["text"]
+            texts = dict(seen)
+            seen.extend((n, turn["text"]) for n, turn in enumerate(known.values()) if texts.get(n) != turn["text"])
+            if sum(turn["status"] in ("completed", "failed") for turn in known.values()) == len(contents):
+                return
+
+    try:
+        async with asyncio.timeout(2 * PATIENCE), asyncio.TaskGroup() as tasks:
+            tasks.create_task(watch())
+            for content in contents:
+                await turns.send(channel, content)
+    except (ExceptionGroup, TimeoutError) as raised:
+        error = repr(raised)
+    return {"seen": seen, "error": error, "final": await turns.read(channel)}
+
+
+COMMANDS = {command.__name__: command for command in (pipeline, fork, attach, receive, open_turns, converse)}
+
+
 async def obey(client, command, **order):
-    result = await {"pipeline": pipeline, "fork": fork, "attach": attach, "receive": receive}[command](client, **order)
+    result = await COMMANDS[command](client, **order)
     print(json.dumps({"channel": order["channel"], "result": result}), flush=True)
 
 
