@@ -103,7 +103,7 @@ def possible_deaths(channel, group):
     attaches = channel.all("attach", group=group)
     deaths = []
     for loan in possible(attaches):
-        if (time := loan.get("hung_up", math.inf)) < math.inf:
+        if (time := min(loan.get("hang_ups", ()), default=math.inf)) < math.inf:
             replaced = (other["end"] for other in ok(attaches) if other["start"] > over_by(loan))
             if time < min(replaced, default=math.inf):
                 deaths.append(time)

@@ -50,7 +50,7 @@ EXAMPLES = 2
 
 
 def by_channel(events):
-    """Each channel's events, with its topic's settings. Each borrow is told when its client next closed a connection."""
+    """Each channel's events, with its topic's settings. Each borrow is told when its client later closed connections."""
     topics = {event["name"]: event for event in events if event["kind"] == "topic"}
     channels = collections.defaultdict(list)
     hang_ups = collections.defaultdict(list)
@@ -60,8 +60,7 @@ def by_channel(events):
     for event in events:
         if event.get("topic") in topics:
             if "loan" in event:
-                later = (time for time in hang_ups[event["client"]] if time > event["start"])
-                event["hung_up"] = min(later, default=float("inf"))
+                event["hang_ups"] = [time for time in hang_ups[event["client"]] if time > event["start"]]
             channels[event["topic"], event["channel"]].append(event)
     return [(own, topics[topic]) for (topic, _), own in channels.items()]
 

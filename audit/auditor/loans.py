@@ -57,7 +57,9 @@ class Holding:
         return time >= max(call["start"] for call in [self.attach, *ok(self.calls)]) + ABSENCE * RATE
 
     def may_have_died(self, time):
-        return time >= self.attach.get("hung_up", math.inf) + RECONNECT_GRACE * RATE
+        """A loan has outlived each closed connection that came before a call of its that was ok."""
+        alive = max(call["start"] for call in [self.attach, *ok(self.calls)])
+        return any(alive < closed <= time - RECONNECT_GRACE * RATE for closed in self.attach.get("hang_ups", ()))
 
     def may_have_ended(self, time):
         if self.let_go(time) or self.may_have_died(time):
