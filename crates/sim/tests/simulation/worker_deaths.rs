@@ -173,15 +173,14 @@ fn a_new_leader_waits_as_long_as_ever_and_counts_no_attempt() {
 
 #[test]
 fn a_leader_that_was_paused_counts_no_attempt() {
-    // The connection breaks during the pause, or just before it. The worker is then slow to try again.
+    // The connection closes during the pause, or just before it. The leader cannot tell whether the worker gave up on it.
     for breaks_first in [false, true] {
         play(1, |world, client| {
-            let (member, loan) = busy_worker(world, client);
+            let ((member, _), (_, heir)) = (busy_worker(world, client), hire(world));
             if !breaks_first {
                 world.pause(A);
             }
-            world.freeze(member);
-            world.break_connection(member, A);
+            world.kill_client(member);
             world.run_for(millis(100));
             if breaks_first {
                 world.pause(A);
@@ -189,9 +188,9 @@ fn a_leader_that_was_paused_counts_no_attempt() {
             world.run_for(seconds(1));
             world.unpause(A);
             world.run_for(seconds(1));
-            world.thaw(member);
-            world.run_for(seconds(1));
-            assert_eq!((paused(world, client, &chat()).attempts, world.hold(loan).lost), (0, None));
+            assert_eq!(world.worker(heir).loans, []);
+            let loan = await_loans(world, heir, 1, seconds(3));
+            assert_eq!(world.hold(loan).held.unwrap().paused.attempts, 0);
         });
     }
 }
