@@ -135,14 +135,16 @@ async def serve(load: Load, server: int) -> None:
             await client.close_channel(loan.channel, topic="streams")
             await loan.commit(message)
 
+    # A takeover must not wait for room, even on the last server and with a fault's backlog of answers.
+    concurrency = 10 * load.answers
     parent = multiprocessing.parent_process()
     assert parent is not None
     asyncio.get_running_loop().add_reader(parent.sentinel, os._exit, 0)
     async with runnel.Client(load.servers, timeout=60) as client:
         turns = await Turns.open(client)
         await asyncio.gather(
-            turns.serve(answer_turn, concurrency=load.answers),
-            client.join(topic=QUESTIONS, concurrency=load.answers, deadline=120).run(answer_bare),
+            turns.serve(answer_turn, concurrency=concurrency),
+            client.join(topic=QUESTIONS, concurrency=concurrency, deadline=120).run(answer_bare),
             client.send("ready", str(server), topic="streams"),
         )
 
