@@ -6,11 +6,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use runnel_client::protocol::{HoldOperation, Operation};
 use runnel_client::{NodeId, NodeState, ShardId};
+use runnel_core::config::BEAT;
 use runnel_proto::name::DEFAULT;
 use runnel_proto::wire::ReplicaStatus;
 use runnel_proto::wire::replica_status::Repair;
 
 use crate::agenda::{micros, millis};
+use crate::audit::witness_lists;
 use crate::chance::Chance;
 use crate::record::{PATIENCE, Subject};
 use crate::world::{ClientId, Damage, World};
@@ -36,10 +38,13 @@ impl World {
         if is_behind {
             self.isolate(good);
         }
+        let began = self.now();
         for _ in 0..chance.within(0..20) {
             self.send(client, &chance.pick(&subjects), 100);
             self.run_for(chance.span(micros(100)..millis(200)));
         }
+        // The last answer came up to a heartbeat before the isolation, and a clock may run a tenth fast.
+        let may_be_excused = (self.now() - began + BEAT) * 11 / 10 >= self.setup().config.excuse_after;
         match chance.within(0..4) {
             0 => self.kill(absent),
             1 => self.cut_power(absent),
@@ -64,7 +69,11 @@ impl World {
             }
             // Promise 11 excepts a node that excused the isolated witness, and then lost the one that it relied on.
             self.run_for(millis(4_000));
+            // An excuse that was only pledged binds the node too, once it has started again with a new index.
+            // The faults must allow that, or a node that waits needlessly would excuse itself.
             let is_stranded = is_behind
+                && (may_be_excused || matches!(damage, Damage::Index))
+                && self.lacks_witnesses_without(damaged, [good, absent])
                 && ["excused_witnesses", "lacking_witnesses"]
                     .iter()
                     .all(|name| self.gauge(damaged, name) > 0);
@@ -89,13 +98,28 @@ impl World {
         subjects
     }
 
+    fn lacks_witnesses_without(&self, node: NodeId, others: [NodeId; 2]) -> bool {
+        let has_too_few = |witnesses: &Vec<u32>| {
+            let left = witnesses.iter().filter(|&&witness| !others.contains(&NodeId(witness)));
+            2 * left.count() < witnesses.len()
+        };
+        self.cluster().member(node).is_some_and(|member| witness_lists(member).any(has_too_few))
+    }
+
     fn assert_repaired_or_waiting(&mut self, damaged: NodeId, absent: NodeId) {
         let must_wait = |world: &World, replica: &ReplicaStatus| {
-            let others = world.node_ids().into_iter().filter(|node| ![damaged, absent].contains(node));
-            let mut others = others.filter_map(|node| world.replica(node, ShardId(replica.shard)));
-            // An entry at the same index may be of an earlier term.
-            others
-                .all(|other| other.last_index < replica.applied_index || other.last_term < replica.last_term)
+            let (shard, needed) = (ShardId(replica.shard), replica.applied_index);
+            let term_on = |node| world.audit.copies.highest_term(node, shard, needed, replica.term);
+            let lacks_entry = |node: NodeId| {
+                world.replica(node, shard).is_none_or(|other| {
+                    // An entry at the same index may be of an earlier term.
+                    let has_another = other.applied_index < needed
+                        && other.last_term < replica.last_term
+                        && term_on(node) != term_on(damaged);
+                    other.last_index < needed || has_another
+                })
+            };
+            world.node_ids().into_iter().filter(|node| ![damaged, absent].contains(node)).all(lacks_entry)
         };
         let is_settled = |world: &mut World| {
             let status = world.status(damaged).expect("a damaged node keeps running");

@@ -2,6 +2,8 @@
 //!
 //! SIGKILL spares what a node has written and not synced. The tests in `power.rs` discard that too.
 
+use std::collections::BTreeSet;
+
 use futures_util::future::try_join_all;
 use runnel_client::{NodeId, NodeState, ShardId};
 use runnel_proto::wire::answer;
@@ -184,6 +186,21 @@ async fn with_one_of_three_away_for_long_the_others_restart_unaided() {
     ledger.verify(&client).await;
 }
 
+/// The shards that the printed status gives this reason for, as in "Shards 1-3 and 7 have no leader, because ...".
+fn shards_blamed_on(status: &str, reason: &str) -> Vec<String> {
+    let mut shards = BTreeSet::new();
+    for (_, rest) in
+        status.lines().filter(|line| line.contains(reason)).filter_map(|it| it.split_once("Shard"))
+    {
+        for word in rest.split([' ', ',']).skip(1).filter(|word| !["", "and"].contains(word)) {
+            let (first, last) = word.split_once('-').unwrap_or((word, word));
+            let (Ok(first), Ok(last)) = (first.parse::<u32>(), last.parse()) else { break };
+            shards.extend(first..=last);
+        }
+    }
+    shards.iter().map(u32::to_string).collect()
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn status_names_the_shards_whose_majority_lacks_witnesses() {
     let mut cluster = Cluster::start_sharded(5, 10, 0);
@@ -200,7 +217,10 @@ async fn status_names_the_shards_whose_majority_lacks_witnesses() {
             shard["shard"] != 0 && shard["waiting"].as_array().is_some_and(|nodes| !nodes.is_empty())
         });
         waiting.map(|shard| shard["shard"].to_string()).eq(shards.iter().cloned())
-            && cluster.run("cluster status").await.ok().contains("nodes 1 and 2 lack disk witnesses")
+            && shards_blamed_on(
+                &cluster.run("cluster status").await.ok(),
+                "nodes 1 and 2 lack disk witnesses",
+            ) == shards
     };
     until("status names them", names_them).await;
     let detail = cluster.status(running[0]).await.detail;

@@ -51,6 +51,14 @@ impl Copies {
         }
     }
 
+    /// The highest term, up to `limit`, in which a node has synced an entry at this index.
+    pub fn highest_term(&self, node: NodeId, shard: ShardId, index: u64, limit: u64) -> Option<u64> {
+        let has_synced = |&term: &u64| {
+            self.entries.get(&(shard, index, term)).is_some_and(|(_, nodes)| nodes.contains(&node))
+        };
+        (1..=limit).rev().find(has_synced)
+    }
+
     fn add(&mut self, node: NodeId, shard: ShardId, header: EntryHeader, data: Bytes, is_lone: bool) {
         let EntryHeader { index, term, commit, .. } = header;
         if commit == index {

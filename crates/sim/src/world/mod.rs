@@ -124,7 +124,7 @@ pub struct World {
     pub commits_loans: bool,
     bad_disk: Option<BadDisk>,
     bodies: u64,
-    audit: Audit,
+    pub(crate) audit: Audit,
     pub(crate) news: VecDeque<News>,
     pub(crate) history: Vec<history::Event>,
     pub(crate) coverage: Coverage,

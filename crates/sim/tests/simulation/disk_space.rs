@@ -60,7 +60,9 @@ fn two_replicas_with_room_go_on_without_a_full_one_which_catches_up_from_the_log
                 assert!(world.used_bytes(B) > DISK / 2);
                 crowd.watch.run_for(world, seconds(20));
                 assert_eq!(refusals(crowd), before);
-                assert!(world.counter(full, "replicas_without_room") >= 3);
+                for shard in (1..=3).map(ShardId) {
+                    assert!(world.replica(full, shard).unwrap().lacks_room, "shard {shard} does not wait");
+                }
                 // The control group lacks no entry, so it pauses only while reclaiming has not lifted the disk above its reserve.
                 world.run_until("all four replicas wait for room", seconds(1), |world| {
                     if world.free_bytes(full) > RESERVE {
@@ -419,4 +421,28 @@ fn a_follower_catches_up_although_entries_that_were_read_back_for_it_are_lost() 
             world.run_until("C has caught up", seconds(10), |world| world.counter(C, "entries") >= 400);
         },
     );
+}
+
+#[test]
+fn a_shard_that_cannot_catch_up_keeps_no_room_from_one_that_relies_on_the_same_node() {
+    for spare in [RESERVE * 3 / 4, RESERVE] {
+        play_crowded(
+            (3, 2),
+            |it| it,
+            |world, crowd| {
+                let (client, large) = (world.add_client(), world.one_in_each_shard("large").remove(0));
+                world.kill(C);
+                for _ in 0..64 {
+                    let send = world.send(client, &large, 24 << 10);
+                    world.outcome(send).unwrap();
+                }
+                // C's disk could just hold the first shard, but not beside its reserve.
+                world.leave_free(C, 64 * (24 << 10) + spare);
+                leave_behind(world, crowd, C);
+                crowd.watch.run_for(world, seconds(10));
+                world.kill(B);
+                crowd.watch.run_for(world, seconds(20));
+            },
+        );
+    }
 }

@@ -134,6 +134,20 @@ fn a_log_only_replica_stands_in_for_each_of_the_others_in_turn() {
 }
 
 #[test]
+fn a_second_full_replica_keeps_its_copy_beside_a_log_only_one() {
+    play(|world, crowd| {
+        let mut reader = until_log_only(world, crowd, B);
+        (0..10).for_each(|_| reader.commit_one(world));
+        world.leave_free(B, RESERVE / 4);
+        world.start(B);
+        crowd.watch.run_for(world, seconds(20));
+        world.kill(C);
+        crowd.watch.run_for(world, seconds(20));
+        assert_eq!(world.counter(B, "copies_discarded"), 0);
+    });
+}
+
+#[test]
 fn a_lost_disk_is_rebuilt_although_another_replica_has_no_room_to_catch_up() {
     play(|world, crowd| {
         let mut reader = leave_c_behind(world, crowd);

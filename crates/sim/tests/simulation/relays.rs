@@ -95,3 +95,20 @@ fn a_node_that_returns_out_of_its_clients_reach_leads_again_and_serves_them() {
         });
     }
 }
+
+/// This is the slowest case. The holder finds the silence only by its pings, and has just changed its connection.
+#[test]
+fn an_idle_holder_is_served_within_ten_seconds_when_its_new_relay_fails_at_once() {
+    for fault in [World::cut_power, World::pause, World::isolate] {
+        play(3, |world, holder| {
+            let (hold, sender) = (world.attached(holder), world.add_client());
+            world.cut_client(holder, A);
+            world.cut_client(holder, C);
+            round_trip(world, sender, hold);
+            world.unstall(holder);
+            world.cut_client(holder, A);
+            fault(world, B);
+            assert!(round_trip(world, sender, hold) < seconds(10));
+        });
+    }
+}
