@@ -118,7 +118,8 @@ impl Leader {
             Service::NoLease
         } else if is_stalled(self.reads.values().map(|&(_, began)| began).min()) {
             Service::NotReading
-        } else if self.ration.is_disk_full() {
+        } else if self.ration.is_disk_full() || state.summary.disk_full {
+            // A leader also stops refusing when the full node dies, so the shortage is over only once the log says so.
             Service::NoRoom
         } else if is_shedding && self.shard != ShardId::CONTROL {
             Service::Shedding
@@ -186,6 +187,15 @@ mod tests {
             assert_eq!([STALL / 2, STALL].map(|after| service(after, stall)), [Service::Serving, expected]);
         }
         assert_eq!(service(EVIDENCE_LIFETIME, |_| {}), Service::Unproven);
+    }
+
+    #[test]
+    fn a_shortage_of_room_is_reported_until_its_end_has_been_committed() {
+        let cluster = crate::control::found(1, vec![Member::default(); 3], 1);
+        let mut host = Host::new(NodeId(1), Config::default(), cluster, 0, Instant::ZERO);
+        let state = State::new(host.new_space(), Summary { disk_full: true, ..Summary::default() }, 0);
+        let leader = Leader::new(ShardId(1), 1, 0, Instant::ZERO, Instant::ZERO);
+        assert_eq!(leader.service(&Progress::default(), &state, &host), Service::NoRoom);
     }
 
     #[test]
