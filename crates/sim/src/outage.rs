@@ -4,15 +4,15 @@
 use std::time::Duration;
 
 use runnel_client::protocol::HoldOperation;
-use runnel_client::{NodeId, NodeState};
+use runnel_client::{Code, Failure, NodeId, NodeState};
 use runnel_proto::name::DEFAULT;
 use runnel_proto::wire::Shard;
 
-use crate::agenda::millis;
+use crate::agenda::{Moment, millis};
 use crate::audit::witness_lists;
 use crate::chance::Chance;
 use crate::record::{PATIENCE, Subject};
-use crate::world::{ClientId, World};
+use crate::world::{ClientId, HoldId, World};
 
 /// A witness that has returned must count again within this time.
 const RESTORED_WITHIN: Duration = Duration::from_secs(1);
@@ -22,7 +22,7 @@ impl World {
     pub(crate) fn assert_restarts_in_an_outage(&mut self, chance: &mut Chance) -> Vec<Subject> {
         let (subjects, client) = (self.one_in_each_shard("outage"), self.add_client());
 
-        let down = self.choose_outage(chance);
+        let (down, mut failed_at) = (self.choose_outage(chance), self.now());
         for &node in &down {
             match chance.within(0..4) {
                 0 => self.kill(node),
@@ -32,13 +32,14 @@ impl World {
             }
         }
         self.run_for(PATIENCE);
-        self.assert_majorities_serve(client, &subjects, &down);
+        self.assert_majorities_serve(client, &subjects, &down, failed_at);
 
         for _ in 0..chance.within(1..4) {
             let Some(node) = chance.pick_any(&self.witnessed_nodes(&down)) else { break };
             if self.gauge(node, "excused_witnesses") > 0 {
                 self.coverage.reach("restarts_without_excused_witnesses");
             }
+            failed_at = self.now();
             match chance.within(0..3) {
                 0 => self.kill(node),
                 1 => self.cut_power(node),
@@ -53,7 +54,7 @@ impl World {
             self.run_until("a node restarts unaided while others are down", PATIENCE, |world| {
                 world.status(node).is_some_and(|status| status.state() != NodeState::Waiting)
             });
-            self.assert_majorities_serve(client, &subjects, &down);
+            self.assert_majorities_serve(client, &subjects, &down, failed_at);
         }
 
         self.heal();
@@ -85,7 +86,13 @@ impl World {
             .collect()
     }
 
-    fn assert_majorities_serve(&mut self, client: ClientId, subjects: &[Subject], down: &[NodeId]) {
+    fn assert_majorities_serve(
+        &mut self,
+        client: ClientId,
+        subjects: &[Subject],
+        down: &[NodeId],
+        failed_at: Moment,
+    ) {
         let (witnessed, began) = (self.witnessed_nodes(down), self.now());
         for node in self.member_ids().into_iter().filter(|it| !down.contains(it) && !witnessed.contains(it)) {
             let is_reported = self.status(node).is_none() || self.gauge(node, "lacking_witnesses") > 0;
@@ -104,7 +111,7 @@ impl World {
             let shard = cluster.shard_of(subject.topic.as_bytes(), subject.channel.as_bytes());
             if shard.and_then(|shard| cluster.shard(shard)).is_some_and(has_majority) {
                 // A short session may not have outlasted the restart, and its holds end with it.
-                let hold = self.insist_on_hold(client, subject, DEFAULT);
+                let hold = self.hold_after_a_failure(client, subject, failed_at);
                 let position = self.assert_sent_in_time(client, subject);
                 let has_it = |world: &mut World| world.hold(hold).reached >= position;
                 self.run_until("a message is delivered in an outage", PATIENCE, has_it);
@@ -112,6 +119,26 @@ impl World {
             }
         }
         assert!(self.now() < began + PATIENCE, "a majority is slow to serve\n{}", self.describe_nodes());
+    }
+
+    /// Attaches for a client that may not have noticed the failure yet, and so may write its attach to a dead connection.
+    /// Promise 3 makes that attach unknown if the session has run out meanwhile. Only then is it made again, and only once.
+    fn hold_after_a_failure(&mut self, client: ClientId, subject: &Subject, failed_at: Moment) -> HoldId {
+        let mut hold = HoldId::default();
+        let outcome = self.insist(|world| {
+            let ticket;
+            (ticket, hold) = world.attach(client, subject, DEFAULT);
+            ticket
+        });
+        // A leader's clock may run a tenth fast.
+        let may_be_forgotten = (self.now() - failed_at) * 11 / 10 >= self.setup().config.session_age;
+        if may_be_forgotten
+            && matches!(&outcome, Err(Failure::Unknown(it)) if it.code() == Code::SessionForgotten)
+        {
+            return self.insist_on_hold(client, subject, DEFAULT);
+        }
+        outcome.expect("an attach is taken");
+        hold
     }
 
     /// One of the sizes in a node's status, or 0 if the node is down.
