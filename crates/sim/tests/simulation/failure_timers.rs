@@ -127,7 +127,7 @@ fn after_one_mistaken_election_the_whole_cluster_sits_out_such_stalls_for_an_hou
     };
     assert!(is_replaced(A, seconds(1)));
     // The first of these shares no shard with A, so its followers know of the mistake only from heartbeats.
-    for node in [5, 2, 8] {
+    for node in [5, 2, 3, 4, 6, 7, 8, 9] {
         assert!(!is_replaced(NodeId(node), seconds(1)), "node {node}");
     }
     assert!(is_replaced(B, seconds(3_500)));
