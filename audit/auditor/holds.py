@@ -101,11 +101,13 @@ def suspensions(channel, require):
 def possible_deaths(channel, group):
     """The times at which a member closed a connection while it may still have had a loan of this channel."""
     attaches = channel.all("attach", group=group)
+    # Another attach ends a loan, and so does a pause. A suspension must not pass for a death that came after it.
+    endings = ok(attaches + channel.all("suspend", "fail", group=group))
     deaths = []
     for loan in possible(attaches):
         if (time := min(loan.get("hang_ups", ()), default=math.inf)) < math.inf:
-            replaced = (other["end"] for other in ok(attaches) if other["start"] > over_by(loan))
-            if time < min(replaced, default=math.inf):
+            ended = (call["end"] for call in endings if call["start"] > over_by(loan))
+            if time < min(ended, default=math.inf):
                 deaths.append(time)
     return deaths
 

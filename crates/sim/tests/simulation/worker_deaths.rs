@@ -172,6 +172,31 @@ fn a_new_leader_waits_as_long_as_ever_and_counts_no_attempt() {
 }
 
 #[test]
+fn a_living_worker_keeps_its_loan_through_a_pause_of_its_leader() {
+    // The connection breaks during the pause, or just before it. The worker is then slow to try again.
+    for breaks_first in [false, true] {
+        play(1, |world, client| {
+            let (member, loan) = busy_worker(world, client);
+            if !breaks_first {
+                world.pause(A);
+            }
+            world.freeze(member);
+            world.break_connection(member, A);
+            world.run_for(millis(100));
+            if breaks_first {
+                world.pause(A);
+            }
+            world.run_for(seconds(1));
+            world.unpause(A);
+            world.run_for(seconds(1));
+            world.thaw(member);
+            world.run_for(seconds(1));
+            assert_eq!((paused(world, client, &chat()).attempts, world.hold(loan).lost), (0, None));
+        });
+    }
+}
+
+#[test]
 fn a_leader_that_was_paused_counts_no_attempt() {
     // The connection closes during the pause, or just before it. The leader cannot tell whether the worker gave up on it.
     for breaks_first in [false, true] {
