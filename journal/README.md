@@ -133,6 +133,7 @@ When you add an entry, add one line for it under its subject.
 - [272](272-a-resumable-stream-on-one-channel.md) The replacement for `resumable-stream`, whose readers close a stream when its writer has died.
 - [273](273-tasks-and-transcripts-as-records.md) How the adapters store A2A tasks and Claude transcripts, and why a cancel needs no version.
 - [274](274-the-clients-counters.md) The clients count queued calls apart from calls in flight, and only when asked.
+- [288](288-a-newcomer-s-chat.md) A chat built from the documents alone and tried in a browser under faults, and what that changed in the documents.
 - [290](290-the-first-hour.md) How the tutorial and the snippets are tested, why the API references are not committed, and a mistake in the benchmark of turns.
 
 ## Streams and HTTP
