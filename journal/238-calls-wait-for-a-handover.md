@@ -27,3 +27,11 @@ Both passed, with 250,755 and 219,784 sends. The moment is narrow, so the script
 
 The test `a_full_disk_refuses_whatever_would_create_a_record_until_a_delete_makes_room` then failed in 12 of 48 runs: a send was refused, and the next attach made a record.
 A new leader refuses sends at once, but it wrote that to its log only at its first tick. It now does so before its first call.
+
+On a busier machine the same test then failed in about a third of its runs, after its restart of all nodes, for two more reasons.
+
+- A node could serve before its store had first said that the disk was nearly full. The store now says so with its first report of the room, and a restart does not end that state.
+- A thrifty leader had kept the last entry from one follower, and its log began after that entry when it restarted. The transfer did not fit. A leader is no longer thrifty while it refuses sends.
+
+With both changes it failed in 1 of 59 runs, six at a time, at a load average of about 90 on 32 cores. That run ended as the second kind did: a replica had no room to catch up after the restart.
+Presumably it was behind when all nodes were killed. That is not fixed.

@@ -159,7 +159,8 @@ impl Store {
     /// Reports the free room and the sizes of the spaces, if they have changed or the disk is nearly full.
     /// Call it after each step of reclaiming, which is what measures the spaces.
     pub fn room(&self, done: &mut Vec<Done>) -> Result<(), Error> {
-        done.extend(self.reclaimer.lock().report_room(&self.parts)?.map(Done::Room));
+        let room = self.reclaimer.lock().report_room(&self.parts, done)?;
+        done.extend(room.map(Done::Room));
         Ok(())
     }
 

@@ -306,7 +306,10 @@ impl Leading<'_> {
         while self.leader.batches.due().is_some_and(|due| due <= now) {
             let time = self.time();
             // On a busy node every packet and sync is shared anyway, and the faster of two answers is worth more.
-            let is_thrifty = !self.host.is_busy && self.leader.shard != ShardId::CONTROL;
+            // On full disks, a follower that lacks an entry when the leader restarts may have no room for a transfer.
+            let is_thrifty = !self.host.is_busy
+                && self.leader.shard != ShardId::CONTROL
+                && !self.leader.ration.is_disk_full();
             let index = self.leader.batches.seal(time, |data| {
                 if is_thrifty { consensus.propose_thriftily(data) } else { consensus.propose(data, false) }
             });

@@ -42,6 +42,7 @@ const REPORT_DIVISOR: u64 = 64;
 #[derive(Default)]
 pub struct Reclaimer {
     nearly_full: bool,
+    has_watched_room: bool,
     pressure: Pressure,
     /// Room is wanted at once, so every segment is looked at after each checkpoint.
     is_impatient: bool,
@@ -119,9 +120,13 @@ impl Reclaimer {
     }
 
     /// See [`crate::Store::room`].
-    pub fn report_room(&mut self, parts: &Parts) -> Result<Option<Room>, Error> {
+    pub fn report_room(&mut self, parts: &Parts, done: &mut Vec<Done>) -> Result<Option<Room>, Error> {
         let (view, logged) = (parts.ledger.view(), parts.counters.log_bytes.get());
         let mut room = measure_room(parts)?;
+        // A node asks for its room before it serves, which can be long before the first step of reclaiming.
+        if !self.has_watched_room {
+            self.judge_fullness(room.free_bytes, room.threshold_bytes, done);
+        }
         room.spaces = self.sizes.of_spaces(&view.catalog, view.index.bytes());
         let is_news = self.reported.as_ref().is_none_or(|(before, logged_before)| {
             let change = before.free_bytes.abs_diff(room.free_bytes).saturating_add(logged - logged_before);
@@ -136,15 +141,25 @@ impl Reclaimer {
     }
 
     /// It takes a quarter more room to stop being nearly full, so that the news does not flap.
-    fn watch_room(&mut self, parts: &Parts, wanted: RoomWanted, done: &mut Vec<Done>) -> Result<(), Error> {
-        let Room {
-            free_bytes: free, threshold_bytes: threshold, merge_bytes, reserve_bytes: reserve, ..
-        } = measure_room(parts)?;
-        let needed = if self.nearly_full { threshold.saturating_add(threshold / 4) } else { threshold };
+    fn judge_fullness(&mut self, free: u64, threshold: u64, done: &mut Vec<Done>) {
+        // The disk may have been nearly full before this start, and a restart must not end that.
+        let is_first_look = !std::mem::replace(&mut self.has_watched_room, true);
+        let needed = if self.nearly_full || is_first_look {
+            threshold.saturating_add(threshold / 4)
+        } else {
+            threshold
+        };
         if self.nearly_full != (free < needed) {
             self.nearly_full = !self.nearly_full;
             done.push(Done::NearlyFull(self.nearly_full));
         }
+    }
+
+    fn watch_room(&mut self, parts: &Parts, wanted: RoomWanted, done: &mut Vec<Done>) -> Result<(), Error> {
+        let Room {
+            free_bytes: free, threshold_bytes: threshold, merge_bytes, reserve_bytes: reserve, ..
+        } = measure_room(parts)?;
+        self.judge_fullness(free, threshold, done);
         let headroom = free.saturating_sub(merge_bytes + reserve / 2);
         // A nearly full node leads only shards that refuse sends anyway, and moving those is what makes room.
         self.has_room_for_transfers =
