@@ -60,6 +60,7 @@ When you add an entry, add one line for it under its subject.
 - [238](238-calls-wait-for-a-handover.md) Calls wait briefly, instead of being refused, while a leader with a full disk hands over.
 - [239](239-a-replica-that-keeps-only-the-log.md) A full replica that is far behind keeps only the log, so that commits and deletes go on while another is down.
 - [240](240-review-of-discarded-copies.md) The review of replicas that discard their copy and keep their vote, and what seeds with second faults found.
+- [241](241-a-restart-keeps-what-a-follower-lacks.md) While disks are short of room, a checkpoint keeps the entries that a follower lacks, so that it needs no transfer after a restart.
 - [216](216-catching-up-in-the-room-that-there-is.md) How a replica gets a new copy of a shard when its disk has no room for two.
 - [217](217-the-places-of-old-entries.md) The places of old entries are archived in the log, so that a node which was long away needs no transfer.
 

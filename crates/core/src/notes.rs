@@ -115,6 +115,9 @@ pub struct CheckpointNote {
     /// The last entry that the checkpoint reflects.
     #[prost(message, required, tag = "2")]
     pub last_applied: LogEnd,
+    /// The entry before those that the checkpoint has left in the replayed log for a member that may lack them.
+    #[prost(message, optional, tag = "3")]
+    pub kept_after: Option<LogEnd>,
 }
 
 /// The last entry of a log. Of two logs, the one with the greater end is the more up to date in an election.

@@ -32,7 +32,7 @@ pub struct Checkpoints {
     early: u32,
     /// What recovery replayed, which counts towards the first one.
     pub replayed_bytes: u64,
-    /// A replica has been deleted or testimony outdone, and only a checkpoint lets the store drop either.
+    /// A replica has been deleted, testimony outdone or entries kept for a member. Only a checkpoint lets the store drop those.
     pub has_garbage: bool,
     /// Where each replica stood when the checkpoint that is being collected came to it.
     collected: Vec<CheckpointNote>,
@@ -114,14 +114,23 @@ impl Broker {
             if let Some(unapplied) = replica.unapplied_from(stale, &mut self.host, log) {
                 checkpoint.replay_from = checkpoint.replay_from.min(unapplied);
             }
-            self.checkpoints.collected.push(replica.checkpoint_note());
+            let mut note = replica.checkpoint_note();
+            // Entries are kept through one checkpoint only, so a member that stays behind holds up no reclaiming.
+            if let Some((before, address)) =
+                replica.entries_to_keep(&self.host).filter(|&(_, it)| it >= stale)
+            {
+                checkpoint.replay_from = checkpoint.replay_from.min(address);
+                note.kept_after = Some(before);
+            }
+            self.checkpoints.collected.push(note);
             if replica.state.has_changes() {
                 checkpoint.changes.push(replica.state.take_changes());
                 self.checkpoints.phase = Phase::Collecting(checkpoint, at + 1, stale);
                 return;
             }
         }
-        self.checkpoints.has_garbage = false;
+        self.checkpoints.has_garbage =
+            self.checkpoints.collected.iter().any(|note| note.kept_after.is_some());
         checkpoint.spaces = self.replicas.iter().flat_map(Replica::spaces).collect();
         checkpoint.changes.retain(|changes| checkpoint.spaces.contains(&changes.space));
         let unfollowed = self.replicas.iter().filter(|replica| !replica.is_feeding(self.host.now));

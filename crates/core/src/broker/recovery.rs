@@ -64,8 +64,7 @@ impl Broker {
                         entrusted = note.entrusted;
                     }
                     for noted in note.checkpoints {
-                        replays.entry(SpaceId(noted.space)).or_default().checkpoint =
-                            Some(noted.last_applied);
+                        replays.entry(SpaceId(noted.space)).or_default().note_checkpoint(noted);
                     }
                     saved_clock = note.clock.or(saved_clock);
                     excuse = note.excuse.map_or(excuse, Excuse::from_note);

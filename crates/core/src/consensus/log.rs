@@ -78,6 +78,11 @@ impl EntryLog {
         &self.entries[(index - self.last_archived() - 1) as usize]
     }
 
+    /// Where an entry is in the node's log, unless its place has been archived or forgotten.
+    pub fn address_of(&self, index: u64) -> Option<Address> {
+        (self.last_archived() + 1..=self.last()).contains(&index).then(|| self.at(index).address)
+    }
+
     /// An entry's term, and whether it changes the members.
     fn describe(&self, index: u64) -> (u64, bool) {
         if index > self.last_archived() {

@@ -9,7 +9,7 @@ use crate::consensus::{Consensus, EntryLog, Vote};
 use crate::host::Host;
 use crate::ids::{ReplicaId, SpaceId};
 use crate::message::Address;
-use crate::notes::{Identity, LogEnd};
+use crate::notes::{CheckpointNote, Identity, LogEnd};
 use crate::state::State;
 use crate::storage::{EntryHeader, Saved};
 use crate::summary::Summary;
@@ -20,7 +20,9 @@ pub struct Replay {
     entries: Vec<(EntryHeader, Address, Bytes)>,
     commit: u64,
     /// The last entry that the space's newest checkpoint reflects, according to the notes.
-    pub checkpoint: Option<LogEnd>,
+    checkpoint: Option<LogEnd>,
+    /// Entries that checkpoints have named as the one before those which they kept for other members.
+    kept_after: Vec<LogEnd>,
 }
 
 impl Replay {
@@ -36,6 +38,12 @@ impl Replay {
             None => self.entries.clear(),
         }
         self.entries.push((header, address, data));
+    }
+
+    /// Takes what a note says about one of the space's checkpoints.
+    pub fn note_checkpoint(&mut self, note: CheckpointNote) {
+        self.checkpoint = Some(note.last_applied);
+        self.kept_after.extend(note.kept_after);
     }
 
     /// The checkpoint that the entries follow, if the index should have had it and does not.
@@ -105,9 +113,17 @@ impl Replica {
 
         // Entries from before the checkpoint are kept too: they spare a slow follower a transfer.
         let mut entries = replay.entries.into_iter().peekable();
-        let mut log = match entries.next_if(|(first, ..)| first.index <= applied) {
-            Some((first, ..)) => EntryLog::after(first.index, first.term),
+        let first_header = entries.peek().map(|&(first, ..)| first).filter(|first| first.index <= applied);
+        let mut log = match first_header {
             None => EntryLog::after(applied, applied_term),
+            Some(first) => match replay.kept_after.iter().find(|before| before.index + 1 == first.index) {
+                Some(before) => EntryLog::after(before.index, before.term),
+                // An entry can be sent only with the term of the one before it, so the first serves as the base.
+                None => {
+                    entries.next();
+                    EntryLog::after(first.index, first.term)
+                }
+            },
         };
         let mut last_term = applied_term;
         for (header, address, data) in entries {

@@ -97,7 +97,11 @@ impl Replica {
 
     /// What the log must say of a checkpoint that is taken now, in case the index loses it.
     pub fn checkpoint_note(&self) -> CheckpointNote {
-        CheckpointNote { space: self.state.space.0, last_applied: LogEnd::of(&self.state.summary) }
+        CheckpointNote {
+            space: self.state.space.0,
+            last_applied: LogEnd::of(&self.state.summary),
+            kept_after: None,
+        }
     }
 
     /// Acts on what another node's report says about damage there, or about a good copy there.

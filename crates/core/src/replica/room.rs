@@ -20,6 +20,7 @@ use crate::consensus::{Consensus, EntryLog};
 use crate::control::REPLICAS;
 use crate::host::Host;
 use crate::ids::ReplicaId;
+use crate::message::Address;
 use crate::notes::LogEnd;
 use crate::peer::{CatchUp, Health};
 use crate::state::State;
@@ -166,6 +167,23 @@ impl Replica {
         let log = self.consensus.log();
         let replaced = log.bytes_after(last_index).saturating_sub(log.bytes_after(self.state.saved_index()));
         host.room.size_of(self.state.space) < replaced
+    }
+
+    /// The last entry that every member is known to have, and the address of the next, if this replica has applied
+    /// that one and another member is short of room. A restart must not forget the entries from there on, because a
+    /// member that lacked even one of them would need a transfer.
+    pub fn entries_to_keep(&self, host: &Host) -> Option<(LogEnd, Address)> {
+        let (log, shard_bytes) = (self.consensus.log(), host.room.size_of(self.state.space));
+        let is_short_of_room = |node: NodeId| {
+            let peer = host.peers.all.get(&node).filter(|peer| peer.heard_within(host.now, SILENCE));
+            peer.is_some_and(|peer| peer.health.room_for_moves <= shard_bytes)
+        };
+        let index = self.everywhere.max(log.base());
+        if index >= self.state.summary.index || !self.member_nodes().any(is_short_of_room) {
+            return None;
+        }
+        let term = raft::Storage::term(log, index).ok()?;
+        Some((LogEnd { term, index }, log.address_of(index + 1)?))
     }
 
     /// Whether Raft has this replica as the leader, even if it is handing over.

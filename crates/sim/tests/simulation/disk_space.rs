@@ -446,3 +446,43 @@ fn a_shard_that_cannot_catch_up_keeps_no_room_from_one_that_relies_on_the_same_n
         );
     }
 }
+
+#[test]
+fn a_follower_that_lacks_one_entry_when_all_nodes_restart_on_full_disks_needs_no_transfer() {
+    play_crowded(
+        (3, 1),
+        |it| it,
+        |world, crowd| {
+            let client = world.add_client();
+            let send = world.send(client, &chat(), 10);
+            world.outcome(send).unwrap();
+            crowd.send(world, DISK / 2);
+            // Another program also takes the room that the nodes reclaim.
+            for _ in 0..5 {
+                for node in world.node_ids() {
+                    world.leave_free(node, world.free_bytes(node).min(RESERVE));
+                }
+                world.run_for(seconds(2));
+            }
+            let leader = world.leader(SHARD).unwrap();
+            let others: Vec<_> = world.node_ids().into_iter().filter(|&node| node != leader).collect();
+            let (ahead, behind) = (others[0], others[1]);
+
+            // The other two save a checkpoint with an entry that has not reached the third.
+            let checkpoints = |world: &World| [leader, ahead].map(|node| world.counter(node, "checkpoints"));
+            let before = checkpoints(world);
+            world.kill(behind);
+            let delete =
+                world.call(client, &chat(), None, |channel| Operation::Delete { channel, force: true });
+            assert!(world.outcome(delete).is_ok());
+            world.run_until("both have saved a checkpoint", seconds(2), |world| {
+                checkpoints(world).iter().zip(before).all(|(&now, before)| now > before)
+            });
+            [leader, ahead].into_iter().for_each(|node| world.kill(node));
+            world.node_ids().into_iter().for_each(|node| world.start(node));
+            world.run_for(seconds(8));
+            assert!(!world.replica(behind, SHARD).unwrap().lacks_room);
+            assert_eq!(world.counter(behind, "transfers"), 0);
+        },
+    );
+}
