@@ -4,7 +4,7 @@
 //! taking it or by saying that it is full. Those with the fewest offers unanswered come first, so one
 //! that has frozen soon gets no more.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
 use crate::ids::{ConnectionId, Map};
 
@@ -18,14 +18,14 @@ pub type MemberId = (ConnectionId, u64);
 struct Member {
     room: u32,
     unanswered: u32,
-    /// When it last joined, answered or was offered something, by a count.
+    /// Its place in the rotation: a random 32-bit number at first, and then a count above all of those.
     turn: u64,
 }
 
 #[derive(Default)]
 pub struct Members {
     all: Map<MemberId, Member>,
-    with_room: BTreeMap<(u32, u64), MemberId>,
+    with_room: BTreeSet<(u32, u64, MemberId)>,
     turns: u64,
 }
 
@@ -44,12 +44,21 @@ impl Members {
 
     /// The member that gets the next offer.
     pub fn next(&self) -> Option<MemberId> {
-        self.with_room.first_key_value().map(|(_, &id)| id)
+        self.with_room.first().map(|&(_, _, id)| id)
     }
 
-    pub fn join(&mut self, id: MemberId, room: u32) {
-        self.all.entry(id).or_default();
-        self.change(id, |member| member.room = room.clamp(1, MAX_OFFERS));
+    /// Adds a member, or takes its word that it has room again.
+    ///
+    /// A new member gets a `random` place among those that have had no offer yet. Members join all shards in the
+    /// same order, so in that order a light load would go to the first few of them.
+    pub fn join(&mut self, id: MemberId, room: u32, random: u32) {
+        let room = room.clamp(1, MAX_OFFERS);
+        if self.contains(id) {
+            return self.change(id, |member| member.room = room);
+        }
+        let member = Member { room, unanswered: 0, turn: random.into() };
+        self.all.insert(id, member);
+        self.with_room.insert((0, member.turn, id));
     }
 
     pub fn offered(&mut self, id: MemberId) {
@@ -65,18 +74,38 @@ impl Members {
 
     pub fn remove(&mut self, id: MemberId) {
         if let Some(member) = self.all.remove(&id) {
-            self.with_room.remove(&(member.unanswered, member.turn));
+            self.with_room.remove(&(member.unanswered, member.turn, id));
         }
     }
 
     fn change(&mut self, id: MemberId, change: impl FnOnce(&mut Member)) {
         let Some(member) = self.all.get_mut(&id) else { return };
-        self.with_room.remove(&(member.unanswered, member.turn));
+        self.with_room.remove(&(member.unanswered, member.turn, id));
         change(member);
         self.turns += 1;
-        member.turn = self.turns;
+        member.turn = u64::from(u32::MAX) + self.turns;
         if member.unanswered < member.room {
-            self.with_room.insert((member.unanswered, member.turn), id);
+            self.with_room.insert((member.unanswered, member.turn, id));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn new_members_are_served_in_their_random_order_and_then_in_rotation() {
+        let mut members = Members::default();
+        for (number, random) in [(1, 30), (2, 10), (3, 20), (4, 20)] {
+            members.join((ConnectionId(number), 0), 8, random);
+        }
+        let mut lend = || {
+            let id = members.next().unwrap();
+            members.offered(id);
+            members.answered(id, false);
+            id.0.0
+        };
+        assert_eq!([(); 8].map(|()| lend()), [2, 3, 4, 1, 2, 3, 4, 1]);
     }
 }

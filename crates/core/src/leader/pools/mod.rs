@@ -160,7 +160,9 @@ impl Leading<'_> {
                 (Waiting::new(self.host.config.pool_channels), Members::default(), VecDeque::new());
             pools.all.push(Pool { scope: scope.clone(), members, waiting, offers, sweep: None });
         }
-        pools.all.iter_mut().filter(|pool| pool.scope == scope).for_each(|pool| pool.members.join(id, room));
+        if let Some(pool) = pools.all.iter_mut().find(|pool| pool.scope == scope) {
+            pool.members.join(id, room, self.host.random() as u32);
+        }
         Ok(())
     }
 
