@@ -24,13 +24,14 @@ OPEN = ["GET /healthz", "GET /readyz", "GET /", "GET /console/main.js", "GET /v1
 # These go by a channel's rights, and the Rust tests `stream_access` and `http_calls` try them.
 STREAMS = {"/v1/stream/{*channel}", "/v1/topics/{topic}/{*channel}"}
 NAMED = "?topic=default&name=alice/chat"
-GUARDED = ["GET /metrics", "GET /api/cluster", "POST /api/resume", "POST /api/suspend"]
+GUARDED = ["GET /metrics", "GET /api/cluster", "POST /api/skip", "POST /api/resume", "POST /api/suspend"]
 GUARDED += [f"GET /api/{route}{NAMED}" for route in ["search", "channel", "messages"]]
 
 
 class Node:
     def __init__(self, folder: Path) -> None:
         self.folder, (self.port, self.http) = folder, free_ports(2)
+        self.position = ""
         self.run("certs create 127.0.0.1")
         self.run("token add-key")
 
@@ -49,7 +50,7 @@ class Node:
 
     def ask(self, route: str, token: str | None) -> tuple[int, str]:
         with contextlib.closing(self.connect()) as connection:
-            return ask(connection, route, token)
+            return ask(connection, route, token, self.position)
 
     def is_suspended(self) -> bool:
         group = json.loads(self.call("channel inspect alice/chat --json"))["groups"][0]
@@ -62,7 +63,7 @@ class Node:
         with open(self.folder / "log", "ab") as log:
             process = subprocess.Popen([PROGRAM, *words.split(), *flags], cwd=self.folder, stderr=log)
         try:
-            self.call(f"send alice/chat {BODY}")
+            self.position = self.call(f"send alice/chat {BODY}")
             await until(lambda: self.ask("GET /readyz", None)[0] == 200)
             yield self
         finally:
@@ -70,11 +71,16 @@ class Node:
             process.wait()
 
 
-def ask(connection: http.client.HTTPConnection, route: str, token: str | None) -> tuple[int, str]:
+def ask(
+    connection: http.client.HTTPConnection, route: str, token: str | None, skipped: str = ""
+) -> tuple[int, str]:
     method, path = route.split()
     headers = {"Runnel-Console": "1", "Content-Type": "application/json"}
     headers |= {} if token is None else {"Authorization": f"Bearer {token}"}
-    order = json.dumps({"topic": "default", "name": "alice/chat"}) if method == "POST" else None
+    fields = {"topic": "default", "name": "alice/chat"} | (
+        {"message": skipped} if path == "/api/skip" else {}
+    )
+    order = json.dumps(fields) if method == "POST" else None
     connection.request(method, path, order, headers)
     response = connection.getresponse()
     return response.status, response.read().decode()
