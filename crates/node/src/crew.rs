@@ -22,9 +22,10 @@ impl Crew {
         Ok(Crew(pool.map_err(io::Error::other)?, spare_cores.min(THREADS)))
     }
 
-    pub fn run(&self, chores: &mut [Chore]) {
+    /// Without a spare core the engine does all the chores itself, since it would wait for a helper that waits for a core.
+    pub fn run(&self, chores: &mut [Chore], has_spare_cores: bool) {
         let helpers = self.1.min((chores.iter().map(Chore::bytes).sum::<u64>() / SHARE_BYTES) as usize);
-        if helpers == 0 {
+        if helpers == 0 || !has_spare_cores {
             return chores.iter_mut().for_each(Chore::run);
         }
         let chores = Mutex::new(chores.iter_mut());

@@ -174,7 +174,7 @@ impl Engine<'_> {
             })?;
             self.network.write_to_nodes(&mut self.broker, &report_dial);
             self.network.write_to_clients(&mut self.broker, pace.has_spare_cores());
-            self.broker.do_chores(|chores| crew.run(chores));
+            self.broker.do_chores(|chores| crew.run(chores, pace.has_spare_cores()));
             std::iter::from_fn(|| self.broker.poll_job()).for_each(|job| self.disk.run(job));
             self.disk.wake(self.broker.is_busy());
 
