@@ -206,13 +206,32 @@ mod tests {
     use crate::peer::{CatchUp, Lead, Report};
     use crate::storage::{Mark, Recovered};
 
-    /// Whether shard 2's small backlog is paused, after shard 1, which needs this node, has asked for all of its room.
-    fn is_small_backlog_paused(is_relied_on: bool, large_starts_after: u64) -> bool {
+    /// The broker of node 3, just started in a cluster of three nodes and two shards.
+    fn started_broker() -> Broker {
         let cluster = crate::control::found(1, vec![Member { founding_disk: 7, ..Member::default() }; 3], 2);
         let (config, node) = (Config::default(), NodeId(3));
         let start = Start { config, cluster, node, disk: 7, seed: 0, now: Instant::ZERO, boot: None };
         let recovered = Recovered { mark: Mark::default(), spaces: Vec::new(), log: Vec::new() };
-        let mut broker = Broker::start(start, recovered).unwrap();
+        Broker::start(start, recovered).unwrap()
+    }
+
+    #[test]
+    fn a_backlog_of_unknown_size_waits_for_room_even_before_the_store_calls_the_disk_nearly_full() {
+        for (free_bytes, is_paused) in [(4_500, true), (7_500, false)] {
+            let mut broker = started_broker();
+            let room = Room { free_bytes, threshold_bytes: 4_000, reserve_bytes: 2_000, ..Room::default() };
+            broker.room_reported(room);
+            assert!(!broker.host.health.nearly_full);
+            let demand = &broker.replicas.get(ShardId(1)).unwrap().demand;
+            assert_eq!(demand.catch_up.log_bytes, None);
+            assert_eq!(demand.is_paused, is_paused, "with {free_bytes} bytes free");
+        }
+    }
+
+    /// Whether shard 2's small backlog is paused, after shard 1, which needs this node, has asked for all of its room.
+    fn is_small_backlog_paused(is_relied_on: bool, large_starts_after: u64) -> bool {
+        let mut broker = started_broker();
+        let node = broker.host.node;
         broker.host.room.reported(Room { free_bytes: 1_000, reserve_bytes: 200, ..Room::default() }, 0);
         let large = CatchUp { log_bytes: Some(850), is_needed: true, ..CatchUp::default() };
         let small = CatchUp { log_bytes: Some(10), is_relied_on, ..CatchUp::default() };
