@@ -204,6 +204,7 @@ When you add an entry, add one line for it under its subject.
 - [056](056-audit-of-http.md) The audit of the HTTP interface.
 - [057](057-audit-after-streams.md) The audit repeated after streams were added, which found a wrong notice to a pool worker.
 - [232](232-audit-of-pipelines-and-failovers.md) The audit of pipelined sends, copies of a client, quick failovers and full disks.
+- [285](285-audit-of-serving-and-status.md) The audit of serving and status during faults, relays, deaths of workers and turns.
 - [115](115-second-review-of-changed-tests.md) The second review of changed tests.
 - [139](139-third-review-of-changed-tests.md) The third review of changed tests, and an attack on the rule that a cluster bootstraps only once.
 - [185](185-three-fault-tests-restored.md) Three fault tests that had been made easier are restored, and an overloaded node now serves its operator.
