@@ -27,6 +27,8 @@ When you add an entry, add one line for it under its subject.
 - [225](225-inviting-holds-back.md) After a failover the leader invites holds back, those with news first, so that the stall does not grow with their number.
 - [220](220-timeouts-that-follow-the-heartbeats.md) The election timeout follows the measured gaps between heartbeats, which beat short fixed timers.
 - [221](221-leases-that-followers-grant.md) Followers grant each lease and report it with their votes, so the fence is short and slow links deliver.
+- [197](197-handing-a-shard-back.md) A shard is handed back only to a node that has caught up and is at rest.
+- [198](198-the-long-run.md) The first long run on 40 machines, and a floor for the election timeout after a mistaken election.
 
 ## Lost, old and damaged disks
 
@@ -73,6 +75,7 @@ When you add an entry, add one line for it under its subject.
 - [193](193-zeros-ahead-of-the-log.md) The log is written ahead with zeros again, in small pieces, which halves the time of a sync.
 - [194](194-a-thrifty-leader.md) At light load a leader sends an entry at once to only one follower.
 - [195](195-the-tail-of-dense.md) Three attempts on the tail latency of `dense`, and what is left to try.
+- [196](196-the-index-is-synced-in-pieces.md) A checkpoint delayed the log through the disk, so the index is synced in small pieces.
 - [071](071-a-backlog-through-a-small-window.md) Why a backlog drained slowly through a small flow-control window.
 - [078](078-the-soak-and-its-host.md) The CPU steps in the soak test came from the virtual machine's host.
 - [086](086-direct-or-relayed.md) Clients connect directly to shard leaders, because relaying would take more packets.
