@@ -26,7 +26,7 @@ The waits are those of five of the 15 parts, in windows of 10 s that do not over
 
 ## Healthy leaders were taken for dead
 
-In the first 36 minutes, followers gave up a healthy leader at seven different moments, and at five of those two followers did. The target is one node an hour. The longest waits in that time were about 1 s.
+In the first 36 minutes, followers gave up a healthy leader at seven different moments, and at four or more of those, two followers did. The target is one node an hour. The longest waits in that time were about 1 s.
 
 We had expected stalled hosts. A process that only slept on each machine overslept by 175 ms at most, and not at those moments. We did see TCP retransmission timeouts, which take
 at least 200 ms, and engines that waited over 100 ms for a core. Either one, added to a heartbeat's 100 ms, comes close to the timeout of 280 ms. Each time the timeout was at its minimum, because the node had been punctual for
