@@ -33,4 +33,4 @@ All runs are from a quiet 32-core EPYC machine. The first two rows ran alternate
 | Two shortened trials with only the kill | **557**, 124 ms | | |
 
 The 750 ms came 5 s after the cut had healed, and the 557 ms came 6 s after the restart. So a hand-back still stalls now and then, and we have not found why.
-`rolling` had a longest stall of **172 ms** in one run at `09fab60`, against a target of 100. A trial of `tidewell-failover` with only the kill had 119 ms, against 150.
+`rolling` had a longest stall of **172 ms** in one run at `09fab60`, against a target of 100. In two runs of `tidewell-failover` at `7f70b17`, the kill stalled channels for 95 and 68 ms, where it had taken 189 ms.
