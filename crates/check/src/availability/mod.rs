@@ -51,9 +51,9 @@ pub struct Judge {
 /// Counts the times that a promise applied to a shard. A run in which these are zero has shown nothing.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Exercised {
-    /// The shard had been obliged to serve for 10 s, and one of its nodes had a fault.
+    /// How many checks of promise 11 found a shard that had been obliged to serve for 10 s while one of its nodes had a fault.
     pub service_beside_a_fault: u64,
-    /// The shard had not served for 10 s, and status named it.
+    /// How many checks of promise 12 found a shard that had not served for 10 s, and that the cluster's status named.
     pub outages_named: u64,
     /// The same with no change of faults for 10 s, so that the causes were judged too. By each cause that status gave.
     pub causes: BTreeMap<String, u64>,

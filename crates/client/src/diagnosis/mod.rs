@@ -179,7 +179,7 @@ impl Problem {
         self.shards.as_ref().map_or(&[], |(_, ids)| ids)
     }
 
-    /// The cause that is named first.
+    /// The first of the causes that were found, in the order in which [`Cause`] sorts, or [`Cause::Unknown`] if none was.
     pub fn main_cause(&self) -> Cause {
         self.causes.keys().next().copied().unwrap_or(Cause::Unknown)
     }

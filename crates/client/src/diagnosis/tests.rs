@@ -16,7 +16,7 @@ fn cluster() -> Cluster {
     }
 }
 
-/// What the nodes say while all is well. Each shard's first node leads it.
+/// Each node's status in a healthy test cluster, in which every shard is led by the first node in its placement.
 fn statuses() -> Vec<NodeStatus> {
     let status = |node: u32| {
         let replica = |shard: &Shard| {

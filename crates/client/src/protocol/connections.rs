@@ -109,7 +109,7 @@ impl Connections {
         }
     }
 
-    /// A node has become a leader. Connects to it without delay, by every path that may work.
+    /// Connects without delay to a node that has just become a shard's leader, directly or through a relay.
     pub fn connect_to_leader(&mut self, node: NodeId, cluster: &Cluster, agenda: &mut Agenda) {
         if self.welcomed(node).is_none() {
             self.connect_now(node, cluster, agenda);

@@ -59,7 +59,8 @@ pub struct Holds {
     /// Those that wait for the lease.
     pub unleased: Vec<HoldId>,
     pub loans: Loans,
-    /// For the holds whose channel closes if its writer falls silent.
+    /// The times at which to wake holds whose channels may have been abandoned. No log entry marks an abandonment,
+    /// so nothing else would tell their holders.
     pub reminders: Reminders,
 }
 

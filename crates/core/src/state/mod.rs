@@ -207,7 +207,8 @@ impl State {
         }
     }
 
-    /// The locations of the messages since the last checkpoint, each marked as read or unread.
+    /// Takes the log locations of the messages that were applied since the last checkpoint, for the next one to store.
+    /// Each is marked unread unless every group has committed it, so that reclaiming knows which it must look up.
     fn take_placed(&mut self) -> Vec<Placed> {
         // A channel that streams tokens has hundreds of these messages, so its record is decoded only once.
         let mut read_through: Map<SlotId, Position> = Map::default();

@@ -37,7 +37,7 @@ impl Network {
         Some(SocketAddr::new(ip, port).to_string())
     }
 
-    /// The relay's counters, for the node's status.
+    /// The names and values of the metrics about client connections that this node relays to other nodes.
     pub fn counters(&self) -> [(&'static str, u64); 4] {
         self.relays.counters()
     }

@@ -74,7 +74,7 @@ pub struct Node {
     pub has_power: bool,
     /// How often its machine has come back from a loss of power.
     reboots: u64,
-    /// How often its process has been started.
+    /// How many times this simulated node's process has been started.
     pub starts: u64,
     /// How far its wall clock is out when it is healthy, and how far it has been stepped, in milliseconds.
     skew: i64,

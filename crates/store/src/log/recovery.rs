@@ -181,7 +181,8 @@ pub fn check(disk: &dyn Disk, catalog: &Catalog) -> Result<Replay, Error> {
     Ok(replay)
 }
 
-/// Does a [`check`], makes the end of the log durable, and removes what a crash left over.
+/// Prepares the node's log for use at a start, and returns what must be replayed. It verifies the log with [`check`],
+/// syncs the log's end, and removes what a crash left over.
 pub fn recover(disk: &dyn Disk, catalog: &Catalog) -> Result<Replay, Error> {
     let mut replay = check(disk, catalog)?;
     // The last batch may be only in the system's cache. If its sync failed, the system may even
