@@ -215,3 +215,8 @@ When you add an entry, add one line for it under its subject.
 - [230](230-fourth-review-of-changed-tests.md) The fourth review of changed tests, which made eight checks strict again and closed a hole in TypeScript's pipelined sends.
 - [287](287-fifth-review-of-changed-tests.md) The fifth review of changed tests, which made eight checks strict again and found status calling a stopped shard serving.
 - [233](233-a-paused-leader-and-a-late-commit.md) A paused leader accepts a loan's calls for at most 1 s after its deadline.
+
+## Bugs
+
+Each of these entries says how one bug showed, what caused it, how it was fixed and which test shows it.
+
