@@ -65,6 +65,10 @@ impl Leading<'_> {
         else {
             return;
         };
+        // The client is back already. Its new connection's `Open` was read first, and waits for the log.
+        if binding.opener.is_some_and(|new| new != connection && self.host.clients.all.contains_key(&new)) {
+            return;
+        }
         let holds = &self.leader.holds;
         let loans = binding.holds.iter().filter(|&&id| holds.loans.contains(id)).map(|&id| &holds[id]);
         let loans: Vec<LostLoan> = loans
@@ -81,6 +85,9 @@ impl Leading<'_> {
         let client = self.host.clients.all.get(&connection).and_then(|connection| connection.client);
         if let Some(session) = client.and_then(|client| self.state.sessions.of_client(&client)) {
             self.leader.departures.0.remove(&session);
+            if let Some(binding) = self.leader.bindings.by_session.get_mut(&session) {
+                binding.opener = Some(connection);
+            }
         }
     }
 

@@ -29,6 +29,8 @@ const HASTE: u32 = 10;
 #[derive(Default)]
 pub struct Binding {
     pub connection: Option<ConnectionId>,
+    /// The connection of the latest `Open` that has been read. It takes the place of `connection` once it is bound.
+    pub opener: Option<ConnectionId>,
     /// Rises with each `Open`, after which the client asks again for whatever it still awaits.
     pub generation: u64,
     /// The highest call that is in the log, or on its way there.

@@ -73,6 +73,8 @@ pub struct Connections {
     pub stalled: BTreeSet<(ClientId, NodeId, Direction)>,
     /// No relay can connect a client to these nodes.
     pub unrelayable: BTreeSet<(ClientId, NodeId)>,
+    /// A node hears this much later that a client's connection has closed, as through a proxy that lingers.
+    pub close_delay: Duration,
 }
 
 impl Connections {
@@ -120,8 +122,9 @@ impl World {
         if let (Direction::ToClient, Piece::Bytes(bytes)) = (direction, &piece) {
             connection.bytes_to_client += bytes.len();
         }
+        let is_late = matches!((direction, &piece), (Direction::ToNode, Piece::Close));
         connection.pieces[direction as usize].push_back(piece);
-        let latency = self.latency();
+        let latency = self.latency() + if is_late { self.connections.close_delay } else { Duration::ZERO };
         self.later(latency, Event::Carry(id, direction));
     }
 

@@ -141,6 +141,23 @@ fn a_worker_that_reconnects_keeps_its_loan_even_while_the_log_is_stalled() {
 }
 
 #[test]
+fn a_worker_that_is_back_before_its_old_connection_is_seen_to_close_keeps_its_loan() {
+    play(3, |world, client| {
+        let (member, loan) = busy_worker(world, client);
+        // The new connection's `Open` waits for this send's round through the log.
+        [A, B, C].into_iter().for_each(|node| world.slow_disk(node, Some(millis(700))));
+        world.send(client, &chat(), 100);
+        world.run_for(millis(10));
+        world.delay_closes(millis(250));
+        world.break_connection(member, A);
+        world.run_for(seconds(2));
+        world.heal();
+        world.run_for(seconds(2));
+        assert_eq!((paused(world, client, &chat()).attempts, world.hold(loan).lost), (0, None));
+    });
+}
+
+#[test]
 fn a_relay_s_death_is_not_a_worker_s() {
     play(3, |world, client| {
         let (member, loan) = busy_worker(world, client);
