@@ -220,3 +220,5 @@ When you add an entry, add one line for it under its subject.
 
 Each of these entries says how one bug showed, what caused it, how it was fixed and which test shows it.
 
+- [430](430-a-copy-from-before-a-node-was-given-up.md) An old disk passed the witnesses of a node that had missed being given up.
+- [431](431-a-worker-that-was-already-back.md) A pool worker that had already reconnected was taken for dead.

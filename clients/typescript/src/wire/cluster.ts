@@ -25,6 +25,7 @@ export interface Member {
   witnesses: number[];
   nextWitnesses: number[];
   witnessesVersion: bigint;
+  emptiedVersion: bigint;
 }
 
 export interface Shard {
@@ -244,6 +245,7 @@ function createBaseMember(): Member {
     witnesses: [],
     nextWitnesses: [],
     witnessesVersion: 0n,
+    emptiedVersion: 0n,
   };
 }
 
@@ -289,6 +291,12 @@ export const Member: MessageFns<Member> = {
         throw new globalThis.Error("value provided for field message.witnessesVersion of type uint64 too large");
       }
       writer.uint32(72).uint64(message.witnessesVersion);
+    }
+    if (message.emptiedVersion !== 0n) {
+      if (BigInt.asUintN(64, message.emptiedVersion) !== message.emptiedVersion) {
+        throw new globalThis.Error("value provided for field message.emptiedVersion of type uint64 too large");
+      }
+      writer.uint32(80).uint64(message.emptiedVersion);
     }
     return writer;
   },
@@ -396,6 +404,14 @@ export const Member: MessageFns<Member> = {
             }
 
             message.witnessesVersion = reader.uint64() as bigint;
+            continue;
+          }
+          case 10: {
+            if (tag !== 80) {
+              break;
+            }
+
+            message.emptiedVersion = reader.uint64() as bigint;
             continue;
           }
         }

@@ -227,8 +227,7 @@ impl Broker {
     /// Replicas must not leap with the mark, or a copy from after the leap would pass for their latest.
     pub(super) fn drop_outrun_replicas(&mut self, log: &mut impl Log) {
         if take(&mut self.must_drop_replicas) {
-            let shards: Vec<ShardId> = self.replicas.iter().map(|replica| replica.shard).collect();
-            shards.into_iter().for_each(|shard| self.delete_replica(shard, log));
+            self.delete_all_replicas(log);
         }
     }
 

@@ -1,8 +1,8 @@
 //! What a node does about a new description of the cluster: it makes and deletes replicas, changes its
 //! witnesses and peers, and tells its clients.
 //!
-//! A replica is deleted only when the description no longer has the shard on this node at all. By then
-//! its removal is committed, and every remaining voter durably knows so.
+//! A replica is deleted only when some description since it was made has not had the shard on this node at all.
+//! By then its removal is committed, and every remaining voter durably knows so.
 
 use std::collections::BTreeSet;
 
@@ -37,7 +37,13 @@ impl Broker {
         }
         self.joiners.forget_members(&cluster);
         self.witnessing.follow(&cluster, self.host.node);
-        let is_dead = cluster.member(self.host.node).is_some_and(|member| member.dead);
+        let member = cluster.member(self.host.node);
+        // The former witnesses were never told of their relief, and would vouch for any copy of these replicas.
+        let was_emptied = member.is_some_and(|member| member.emptied_version > self.noted_version);
+        let is_dead = was_emptied || member.is_some_and(|member| member.dead);
+        if was_emptied {
+            self.delete_all_replicas(log);
+        }
         let address = Note { cluster: Some(cluster), ..Note::default() }.append(self.host.next_space, log);
         self.describing.push_back((address, self.followed.version));
         self.follow_salvages(log);
@@ -93,6 +99,11 @@ impl Broker {
             tracing::info!(shard = shard.0, "the shard has moved away: deleting its replica");
             self.delete_replica(shard, log);
         }
+    }
+
+    pub(super) fn delete_all_replicas(&mut self, log: &mut impl Log) {
+        let shards: Vec<ShardId> = self.replicas.iter().map(|replica| replica.shard).collect();
+        shards.into_iter().for_each(|shard| self.delete_replica(shard, log));
     }
 
     pub(super) fn delete_replica(&mut self, shard: ShardId, log: &mut impl Log) {

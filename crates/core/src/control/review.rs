@@ -164,7 +164,8 @@ fn change_witnesses(cluster: &mut Cluster, last_node: u32, news: &News) {
         let (sighting, node) = (news.of(member), NodeId(member.id));
         let (mut witnesses, mut next) = (member.witnesses.clone(), member.next_witnesses.clone());
         let needs_relief = member.witness_ids().any(|witness| going.contains(&witness.0));
-        if member.id > last_node || member.dead && !placed.contains(&node) {
+        let is_emptied = member.dead && !placed.contains(&node);
+        if member.id > last_node || is_emptied {
             // It has nothing that a rollback could harm.
             (witnesses, next) = (chosen, Vec::new());
         } else if !sighting.is_serving {
@@ -181,6 +182,9 @@ fn change_witnesses(cluster: &mut Cluster, last_node: u32, news: &News) {
         if (&witnesses, &next) != (&member.witnesses, &member.next_witnesses) {
             (member.witnesses, member.next_witnesses) = (witnesses, next);
             member.witnesses_version = cluster.version;
+            if is_emptied {
+                member.emptied_version = cluster.version;
+            }
         }
     }
 }

@@ -26,7 +26,7 @@ class Cluster(_message.Message):
     def __init__(self, id: _Optional[int] = ..., version: _Optional[int] = ..., members: _Optional[_Iterable[_Union[Member, _Mapping]]] = ..., shards: _Optional[_Iterable[_Union[Shard, _Mapping]]] = ..., topics: _Optional[_Iterable[_Union[Topic, _Mapping]]] = ..., last_id: _Optional[int] = ..., last_node: _Optional[int] = ..., heal_after: _Optional[int] = ...) -> None: ...
 
 class Member(_message.Message):
-    __slots__ = ("id", "address", "founding_disk", "zone", "draining", "dead", "witnesses", "next_witnesses", "witnesses_version")
+    __slots__ = ("id", "address", "founding_disk", "zone", "draining", "dead", "witnesses", "next_witnesses", "witnesses_version", "emptied_version")
     ID_FIELD_NUMBER: _ClassVar[int]
     ADDRESS_FIELD_NUMBER: _ClassVar[int]
     FOUNDING_DISK_FIELD_NUMBER: _ClassVar[int]
@@ -36,6 +36,7 @@ class Member(_message.Message):
     WITNESSES_FIELD_NUMBER: _ClassVar[int]
     NEXT_WITNESSES_FIELD_NUMBER: _ClassVar[int]
     WITNESSES_VERSION_FIELD_NUMBER: _ClassVar[int]
+    EMPTIED_VERSION_FIELD_NUMBER: _ClassVar[int]
     id: int
     address: str
     founding_disk: int
@@ -45,7 +46,8 @@ class Member(_message.Message):
     witnesses: _containers.RepeatedScalarFieldContainer[int]
     next_witnesses: _containers.RepeatedScalarFieldContainer[int]
     witnesses_version: int
-    def __init__(self, id: _Optional[int] = ..., address: _Optional[str] = ..., founding_disk: _Optional[int] = ..., zone: _Optional[str] = ..., draining: bool = ..., dead: bool = ..., witnesses: _Optional[_Iterable[int]] = ..., next_witnesses: _Optional[_Iterable[int]] = ..., witnesses_version: _Optional[int] = ...) -> None: ...
+    emptied_version: int
+    def __init__(self, id: _Optional[int] = ..., address: _Optional[str] = ..., founding_disk: _Optional[int] = ..., zone: _Optional[str] = ..., draining: bool = ..., dead: bool = ..., witnesses: _Optional[_Iterable[int]] = ..., next_witnesses: _Optional[_Iterable[int]] = ..., witnesses_version: _Optional[int] = ..., emptied_version: _Optional[int] = ...) -> None: ...
 
 class Shard(_message.Message):
     __slots__ = ("id", "first_hash", "nodes", "founders", "joining", "leaving", "moved_version", "salvaged_version", "salvaged_disk")

@@ -2,7 +2,8 @@
 //!
 //! The brokers and the control group's review are the real ones. Raft is left out, so that histories are
 //! cheap, and beats and descriptions come late, twice or never. A disk must not begin a run with its replicas
-//! if it lacks a write that the node took for witnessed. `WITNESS_SEEDS` says how many histories to try.
+//! if it lacks a write that the node took for witnessed. `WITNESS_SEEDS` says how many histories to try, and
+//! `WITNESS_FIRST` from which seed.
 
 mod machine;
 mod steps;
@@ -59,7 +60,8 @@ fn play(seed: u64, sizes: &[usize], phrases: &[&[Step]]) -> [usize; 4] {
 /// Plays many histories. Gives their number, and the sums of what [`play`] counts.
 fn play_many(sizes: &[usize], phrases: &[&[Step]]) -> (usize, [usize; 4]) {
     let seeds = std::env::var("WITNESS_SEEDS").map_or(2_000, |seeds| seeds.parse().expect("it is a number"));
-    let histories = (0..seeds).map(|seed| play(seed, sizes, phrases));
+    let first = std::env::var("WITNESS_FIRST").map_or(0, |seed| seed.parse().expect("it is a number"));
+    let histories = (first..first + seeds).map(|seed| play(seed, sizes, phrases));
     let reached = histories.fold([0; 4], |sum, one| std::array::from_fn(|at| sum[at] + one[at]));
     println!("writes witnessed, changes ended, disks found out and excused starts: {reached:?}");
     (seeds as usize, reached)
@@ -75,6 +77,12 @@ fn no_disk_that_lacks_a_witnessed_write_begins_a_run() {
 fn no_disk_that_lacks_a_witnessed_write_begins_a_run_by_excusing_witnesses() {
     let (seeds, [witnessed, _, found_out, excused_starts]) = play_many(&[3, 3, 5, 8], &EXCUSING);
     assert!(witnessed.min(found_out).min(excused_starts) > seeds / 4);
+}
+
+/// The node misses the descriptions in which it was given up, and must not use the replicas that it made before.
+#[test]
+fn a_copy_from_before_a_node_was_given_up_cannot_start_on_a_former_witness_s_word() {
+    play(122_741, &[3, 3, 5, 8], &EXCUSING);
 }
 
 /// For what is too long to come about by chance. The seeds still choose the cluster, and each step's particulars.
