@@ -16,7 +16,7 @@ struct Arguments {
     /// One seed, or ranges such as 0..1000,1000000..1001000. From 1000000 on, members change, from
     /// 2000000 on there are pools, from 4000000 on streams, from 7000000 on small disks,
     /// from 8000000 on slow links, from 9000000 on leaps of the clocks, from 12000000 on lasting faults,
-    /// and from 13000000 on much damage.
+    /// from 13000000 on much damage, and from 20000000 on faults of different kinds overlap.
     /// One seed is told of in full, as RUST_LOG says.
     #[arg(long, required = true, value_delimiter = ',', value_parser = parse_seeds)]
     seeds: Vec<Range<u64>>,

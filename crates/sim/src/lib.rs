@@ -40,8 +40,9 @@ pub use coverage::Coverage;
 pub use crowding::Crowd;
 pub use record::{EPOCH, Subject};
 pub use run::{
-    CHANGING, CROWDED, Campaign, DAMAGING, Failure, LASTING, LEAPING, POOLED, RESTORING, SECOND_FAULTS,
-    SLOW_LINKS, STREAMING, Transcript, UNREACHABLE, simulate, simulate_all,
+    CHANGING, CROWDED, CROWDED_STORMS, Campaign, DAMAGED_AGAIN, DAMAGING, Failure, LASTING, LEAPING,
+    LEAPS_AND_RESTARTS, LOW_LIMITS, MANY_BAD_DISKS, MORE_LASTING, OVERLAPPING, POOLED, RESTORING,
+    SECOND_FAULTS, SLOW_LINKS, STREAMING, Transcript, UNREACHABLE, simulate, simulate_all,
 };
 pub use service::ServiceWatch;
 pub use setup::Setup;

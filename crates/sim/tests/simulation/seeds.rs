@@ -1,7 +1,8 @@
 //! Drawn simulations. Look into a failure with `cargo run --release -p runnel-sim --example run -- --seeds N`.
 
 use runnel_sim::{
-    CHANGING, CROWDED, DAMAGING, LASTING, POOLED, RESTORING, SECOND_FAULTS, SLOW_LINKS, STREAMING,
+    CHANGING, CROWDED, CROWDED_STORMS, DAMAGED_AGAIN, DAMAGING, LASTING, LEAPS_AND_RESTARTS, LOW_LIMITS,
+    MANY_BAD_DISKS, MORE_LASTING, OVERLAPPING, POOLED, RESTORING, SECOND_FAULTS, SLOW_LINKS, STREAMING,
     UNREACHABLE, simulate, simulate_all,
 };
 
@@ -33,6 +34,20 @@ fn drawn_seeds_keep_every_promise_and_reach_every_rare_branch() {
 #[test]
 fn seeds_with_slow_links_keep_every_promise() {
     let campaign = simulate_all(std::slice::from_ref(&(SLOW_LINKS..SLOW_LINKS + 200)));
+    assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
+}
+
+#[test]
+fn seeds_with_overlapping_faults_keep_every_promise() {
+    let campaign = simulate_all(&[
+        OVERLAPPING..OVERLAPPING + 24,
+        CROWDED_STORMS..CROWDED_STORMS + 12,
+        MORE_LASTING..MORE_LASTING + 8,
+        LEAPS_AND_RESTARTS..LEAPS_AND_RESTARTS + 24,
+        DAMAGED_AGAIN..DAMAGED_AGAIN + 24,
+        MANY_BAD_DISKS..MANY_BAD_DISKS + 24,
+        LOW_LIMITS..LOW_LIMITS + 48,
+    ]);
     assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
 }
 
