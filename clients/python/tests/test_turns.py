@@ -24,7 +24,7 @@ from fastapi import Depends, FastAPI, HTTPException, Request
 
 import runnel
 from runnel.testing import LocalCluster
-from runnel.turns import Busy, Event, Postpone, Turn, Turns, _worker
+from runnel.turns import Busy, Event, Postpone, Turn, Turns, _outputs, _worker
 from runnel.turns._transcript import Transcript
 from runnel.turns.fastapi import router
 
@@ -447,6 +447,46 @@ async def test_a_watcher_outlasts_a_deletion(
 async def test_a_topic_that_would_trim_transcripts_is_refused(client: runnel.Client) -> None:
     with pytest.raises(runnel.Refused, match="set its history to never"):
         await Turns.open(client, "default")
+
+
+async def test_an_output_expires_only_once_it_is_not_the_only_copy_of_its_text(
+    client: runnel.Client, topic: str, turns: Turns, spawn: Spawn, device: Device
+) -> None:
+    async def outputs_are(*conversations: str) -> bool:
+        names = [each.name async for each in client.channels(topic=f"{topic}.output")]
+        return sorted(name.partition("/")[0] for name in names) == list(conversations)
+
+    async def is_written() -> bool:
+        return (await turns.read("deleted"))[0]["text"] == "hang"
+
+    server = spawn(turns.serve(echo))
+    await turns.send("deleted", "hang")
+    await device.sees(await turns.send("c", "hang"), text="hang")
+    await until(is_written)
+    server.cancel()
+    await asyncio.wait([server])
+    await client.delete("deleted", topic=topic, force=True)
+    await client.admin.set_topic(f"{topic}.output", idle=1)
+    await _outputs.sweep(client, topic, quiet_seconds=-PATIENCE)
+    await asyncio.sleep(1.5)
+    await until(lambda: outputs_are("c"))
+    assert (await turns.read("c"))[0]["text"] == "hang"
+
+    await client.admin.set_topic(f"{topic}.output", idle=3600)
+    await turns.stop("c")
+    spawn(turns.serve(echo))
+    await device.sees(await turns.send("c", "hello"), status="completed")
+    await client.admin.set_topic(f"{topic}.output", idle=1)
+    await until(outputs_are)
+    assert [turn["text"] for turn in await turns.read("c")] == ["hang", "hello"]
+
+
+async def test_an_output_topic_without_a_group_is_given_one(client: runnel.Client, topic: str) -> None:
+    await client.admin.create_topic(f"{topic}.output", groups=[], history=float("inf"))
+    await Turns.open(client, topic)
+    await Turns.open(client, topic)
+    [output] = [each for each in await client.admin.topics() if each.name == f"{topic}.output"]
+    assert [group.name for group in output.groups] == ["default"]
 
 
 async def events_from(http: aiohttp.ClientSession, url: str) -> AsyncIterator[Event]:

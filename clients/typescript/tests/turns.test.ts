@@ -13,6 +13,7 @@ import { Conversation } from "../dist/turns/browser.js";
 import type { Handler, ServeOptions, Turn, TurnEvent, TurnState } from "../dist/turns/index.js";
 import { Busy, Postpone, Turns, applyEvent, fetchHandler } from "../dist/turns/index.js";
 import { Cluster, PATIENCE_MS, ROOT, until } from "./cluster.js";
+import { sweep } from "../dist/turns/outputs.js";
 import { Transcript } from "../dist/turns/transcript.js";
 import { Worker } from "../dist/turns/worker.js";
 
@@ -406,4 +407,47 @@ test("watching creates no channel, and goes on if one is created without a messa
   await client.append("c", [], { topic });
   serve(echo);
   await sees(await turns.send("c", "hello"), { status: "completed", text: "hello" });
+});
+
+test("an output expires only once it is not the only copy of its text", async (t) => {
+  const { topic, turns, serve, sees } = await setUp(t);
+  async function outputs(): Promise<string> {
+    const conversations = [];
+    for await (const { name } of client.channels("", { topic: `${topic}.output` }))
+      conversations.push(name.split("/")[0]);
+    return conversations.join();
+  }
+  const stop = serve(echo);
+  await turns.send("deleted", "hang");
+  await sees(await turns.send("c", "hang"), { text: "hang" });
+  await until(async () => (await turns.read("deleted"))[0]?.text === "hang");
+  await stop();
+  await client.delete("deleted", { topic, force: true });
+  await client.admin.setTopic(`${topic}.output`, { idle: 1_000 });
+  await sweep(client, topic, -Infinity);
+  await sleep(1_500);
+  await until(async () => (await outputs()) === "c");
+  equal((await turns.read("c"))[0]?.text, "hang");
+
+  await client.admin.setTopic(`${topic}.output`, { idle: 3_600_000 });
+  await turns.stop("c");
+  serve(echo);
+  await sees(await turns.send("c", "hello"), { status: "completed" });
+  await client.admin.setTopic(`${topic}.output`, { idle: 1_000 });
+  await until(async () => (await outputs()) === "");
+  deepEqual(
+    (await turns.read("c")).map(({ text }) => text),
+    ["hang", "hello"],
+  );
+});
+
+test("an output topic without a group is given one", async () => {
+  const topic = `turns-${randomUUID()}`;
+  await client.admin.createTopic(`${topic}.output`, { groups: [], history: Infinity });
+  await Promise.all([Turns.open(client, { topic }), Turns.open(client, { topic })]);
+  const output = (await client.admin.describe()).topics.find(({ name }) => name === `${topic}.output`);
+  deepEqual(
+    output?.groups.map(({ name }) => name),
+    ["default"],
+  );
 });

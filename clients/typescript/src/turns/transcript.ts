@@ -2,8 +2,8 @@
  * What a conversation's records add up to. Senders, workers and watchers all read it through this module.
  *
  * A conversation's own channel has a few records for each turn. The text of a running turn goes to a separate
- * output channel, which expires, and the `end` record repeats it in one piece. So loading a conversation costs
- * the same however many tokens its answers had.
+ * output channel, which expires once the `end` record has repeated it in one piece. So loading a conversation
+ * costs the same however many tokens its answers had.
  */
 
 import { setTimeout as sleep } from "node:timers/promises";
@@ -292,7 +292,7 @@ export class Transcript<Content> {
       page = await follow;
     } catch (error) {
       if (!hasCode(error, "NO_SUCH_CHANNEL", "NOT_HELD")) throw error;
-      // The output has expired, because no worker has run for an hour.
+      // The output has expired, so it was empty, or a later record has its text.
       this.output = undefined;
       return [];
     }

@@ -13,6 +13,7 @@ import * as limits from "../limits.js";
 import type { Loan } from "../pool.js";
 import { millisFrom } from "../values.js";
 import type { TurnEvent, TurnState } from "./browser.js";
+import { keepSweeping } from "./outputs.js";
 import { type ConversationRecord, Transcript, hasCode, outputTopic } from "./transcript.js";
 import { type Handler, Worker } from "./worker.js";
 
@@ -74,7 +75,7 @@ export class Turns<Content = unknown> {
     const { topic = "turns", idle = DEFAULT_IDLE_MS, maxAttempts = 3 } = options;
     const wanted = new Map([
       [topic, { groups: [limits.DEFAULT], idle, history: Infinity, maxAttempts }],
-      [outputTopic(topic), { groups: [], idle: HOUR_MS, history: Infinity, maxAttempts: 0 }],
+      [outputTopic(topic), { groups: [limits.DEFAULT], idle: HOUR_MS, history: Infinity, maxAttempts: 0 }],
     ]);
     let { topics } = await client.ready();
     const missing = [...wanted].filter(([name]) => !topics.some((each) => each.name === name));
@@ -89,6 +90,15 @@ export class Turns<Content = unknown> {
         const why = `the topic ${name} would drop the start of a transcript; set its history to never`;
         throw new Refused("BAD_REQUEST", why);
       }
+    }
+    for (const { name, groups } of topics) {
+      // Only what some group has not committed is safe from expiry.
+      if (!wanted.has(name) || groups.some((group) => group.name === limits.DEFAULT)) continue;
+      await client.admin.setTopic(name, { addGroups: [limits.DEFAULT] }).catch((error) => {
+        if (!(error instanceof Refused)) throw error;
+        const why = `the topic ${name} needs the group \`default\`, which was refused: ${error.message}`;
+        throw new Refused(error.code, why);
+      });
     }
     return new Turns(client, topic);
   }
@@ -174,7 +184,12 @@ export class Turns<Content = unknown> {
         unwatch?.();
       }
     };
-    await pool.run(work, { signal, onError: (error, loan) => onError(error, loan.channel) });
+    const endSweeping = keepSweeping(this.#client, this.#topic);
+    try {
+      await pool.run(work, { signal, onError: (error, loan) => onError(error, loan.channel) });
+    } finally {
+      endSweeping();
+    }
   }
 
   #transcript(conversation: string, signal?: AbortSignal): Transcript<Content> {

@@ -14,6 +14,7 @@ import * as limits from "../limits.js";
 import type { Loan } from "../pool.js";
 import { Position } from "../values.js";
 import type { Status, TurnState } from "./browser.js";
+import { release } from "./outputs.js";
 import type { EndRecord, Ending, OutputRecord, Resumed, StartRecord, Unfinished } from "./transcript.js";
 import { type Transcript, hasCode, outputTopic } from "./transcript.js";
 
@@ -94,6 +95,8 @@ export class Worker<Content> {
   readonly #outputTopic: string;
   #committed: Position;
   #nextSeq = 0;
+  /** The outputs that this worker has closed, each with its last position. */
+  readonly #closedOutputs = new Map<string, Position>();
   /** The whole answer, and the record that has the part of it which has not been sent yet. */
   #text = "";
   #unsent: OutputRecord = { text: "" };
@@ -125,6 +128,11 @@ export class Worker<Content> {
     try {
       const turn = await this.#start();
       if (turn) await this.#answer(turn);
+      if (this.#nextSeq) {
+        // This worker's records have replaced the text of every output that it has closed.
+        for (const [output, last] of this.#closedOutputs)
+          await release(transcript.client, transcript.topic, output, last, loan.signal);
+      }
       await transcript.catchUp();
       await this.#commit();
       const delay = delayOf(transcript.current);
@@ -149,8 +157,9 @@ export class Worker<Content> {
       const { current } = transcript;
       if (!current || delayOf(current) || transcript.epoch > loan.token) return undefined;
       await this.#commit();
-      if (transcript.output !== undefined) {
-        await transcript.client.closeChannel(transcript.output, options);
+      const { output } = transcript;
+      if (output !== undefined) {
+        this.#closedOutputs.set(output, await transcript.client.closeChannel(output, options));
         await transcript.catchUpOutput();
       }
       const { id, text, resumed } = current.state;
@@ -271,7 +280,8 @@ export class Worker<Content> {
       this.#hasNews = false;
       try {
         const options = { mode: "existing", close: ending !== undefined, topic: this.#outputTopic } as const;
-        await this.transcript.client.append(this.#output, body, { ...options, signal });
+        const { end } = await this.transcript.client.append(this.#output, body, { ...options, signal });
+        if (ending) this.#closedOutputs.set(this.#output, end);
       } catch (error) {
         if (!hasCode(error, "CHANNEL_CLOSED", "NO_SUCH_CHANNEL")) throw error;
         throw new HoldLost("DISPLACED", "another worker has taken the turn over");

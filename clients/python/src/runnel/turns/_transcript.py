@@ -1,8 +1,8 @@
 """What a conversation's records add up to. Senders, workers and watchers all read it through this module.
 
 A conversation's own channel has a few records for each turn. The text of a running turn goes to a separate
-output channel, which expires, and the `end` record repeats it in one piece. So loading a conversation costs
-the same however many tokens its answers had.
+output channel, which expires once the `end` record has repeated it in one piece. So loading a conversation
+costs the same however many tokens its answers had.
 """
 
 from __future__ import annotations
@@ -276,7 +276,7 @@ class Transcript:
         except Refused as error:
             if error.code not in (Code.NO_SUCH_CHANNEL, Code.NOT_HELD):
                 raise
-            # The output has expired, because no worker has run for an hour.
+            # The output has expired, so it was empty, or a later record has its text.
             self.output = None
             return []
         self._output_position = page.next_after

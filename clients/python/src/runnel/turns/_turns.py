@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import asyncio
 import contextlib
 import math
 import uuid
@@ -15,6 +16,7 @@ from .._errors import ConditionFailed, Refused
 from .._pool import Loan
 from .._streams import Outgoing
 from ..wire.codes import Code
+from ._outputs import keep_sweeping
 from ._transcript import Event, Transcript, TurnState, encode, output_topic
 from ._worker import Handler, Worker
 
@@ -55,15 +57,13 @@ class Turns:
             idle: How long a new topic keeps a conversation after its last turn.
             max_attempts: A new topic parks a conversation once one message has killed more servers than this.
         """
-        wanted = {topic: ([limits.DEFAULT], idle, max_attempts), output_topic(topic): ([], OUTPUT_IDLE, 0)}
+        wanted = {topic: (idle, max_attempts), output_topic(topic): (OUTPUT_IDLE, 0)}
         topics = (await client.ready()).topics
         if missing := wanted.keys() - {each.name for each in topics}:
             for name in missing:
-                groups, span, attempts = wanted[name]
+                span, attempts = wanted[name]
                 try:
-                    await client.admin.create_topic(
-                        name, groups=groups, idle=span, history=math.inf, max_attempts=attempts
-                    )
+                    await client.admin.create_topic(name, idle=span, history=math.inf, max_attempts=attempts)
                 except Refused as error:
                     if error.code != Code.TOPIC_EXISTS:
                         raise
@@ -72,6 +72,14 @@ class Turns:
             if each.name in wanted and each.history < limits.NEVER:
                 why = f"the topic {each.name} would drop the start of a transcript; set its history to never"
                 raise Refused(Code.BAD_REQUEST, why)
+        for each in topics:
+            # Only what some group has not committed is safe from expiry.
+            if each.name in wanted and all(group.name != limits.DEFAULT for group in each.groups):
+                try:
+                    await client.admin.set_topic(each.name, add_groups=[limits.DEFAULT])
+                except Refused as error:
+                    why = f"the topic {each.name} needs the group `default`, which was refused: {error}"
+                    raise Refused(error.code, why) from None
         return cls(client, topic)
 
     async def send(
@@ -171,7 +179,11 @@ class Turns:
         # A loan must deliver a stop, however many records come before it.
         unlimited = limits.MAX_UINT32
         pool = self._client.join(topic=self._topic, concurrency=concurrency, deadline=seconds, turn=unlimited)
-        await pool.run(work)
+        sweeping = asyncio.create_task(keep_sweeping(self._client, self._topic))
+        try:
+            await pool.run(work)
+        finally:
+            sweeping.cancel()
 
     def _transcript(self, conversation: str) -> Transcript:
         if len(limits.text("a conversation's name", conversation, 1)) > MAX_NAME_BYTES:

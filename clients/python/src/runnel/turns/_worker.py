@@ -24,6 +24,7 @@ from .._pool import Loan
 from .._streams import Producer
 from .._values import Position
 from ..wire.codes import Code
+from ._outputs import release
 from ._transcript import Record, Resumed, Status, Transcript, TurnState, Unfinished, encode, output_topic
 
 log = logging.getLogger("runnel")
@@ -103,6 +104,8 @@ class Worker:
         self._output, self._output_topic = transcript.output_of(loan.token), output_topic(transcript.topic)
         self._committed = loan.committed
         self._next_seq = 0
+        # The outputs that this worker has closed, each with its last position.
+        self._closed_outputs: dict[str, Position] = {}
         # The whole answer, and the record that has the part of it which has not been sent yet.
         self._pieces: list[str] = []
         self._unsent: Record = {"text": ""}
@@ -126,6 +129,10 @@ class Worker:
     async def _work(self) -> None:
         if turn := await self._start():
             await self._answer(turn)
+        if self._next_seq:
+            # This worker's records have replaced the text of every output that it has closed.
+            for output, last in self._closed_outputs.items():
+                await release(self._client, self._transcript.topic, output, last)
         await self._transcript.catch_up()
         await self._commit()
         if delay := _delay_of(self._transcript.current):
@@ -149,8 +156,9 @@ class Worker:
             if current is None or _delay_of(current) or transcript.epoch > self._loan.token:
                 return None
             await self._commit()
-            if transcript.output is not None:
-                await self._client.close_channel(transcript.output, topic=self._output_topic)
+            if (output := transcript.output) is not None:
+                last = await self._client.close_channel(output, topic=self._output_topic)
+                self._closed_outputs[output] = last
                 await transcript.catch_up_output()
             state = current.state
             record: Record = {"id": state["id"], "text": state["text"]}
@@ -257,11 +265,14 @@ class Worker:
             body, self._unsent, is_last = encode(self._unsent), {"text": ""}, self._ending is not None
             try:
                 topic = self._output_topic
-                await self._client.append(self._output, body, mode="existing", close=is_last, topic=topic)
+                appended = await self._client.append(
+                    self._output, body, mode="existing", close=is_last, topic=topic
+                )
             except Refused as error:
                 if error.code in (Code.CHANNEL_CLOSED, Code.NO_SUCH_CHANNEL):
                     raise HoldLost(Code.DISPLACED, "another worker has taken the turn over") from None
                 raise
+        self._closed_outputs[self._output] = appended.end
 
     async def _watch_for_stop(self, handler: asyncio.Task[None]) -> None:
         """The loan delivers the conversation's new records, so a stop arrives while the handler is silent."""
