@@ -223,3 +223,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [430](430-a-copy-from-before-a-node-was-given-up.md) An old disk passed the witnesses of a node that had missed being given up.
 - [431](431-a-worker-that-was-already-back.md) A pool worker that had already reconnected was taken for dead.
 - [380](380-an-open-turn-lost-its-text.md) A turn that stayed open for an hour without a worker lost the text that readers had seen.
+- [381](381-an-adapters-topic-expired.md) The adapters wrote to topics that expired their data.

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import math
 import uuid
 from collections.abc import AsyncIterator
 
@@ -228,3 +229,11 @@ async def test_three_replicas_share_tasks_through_the_deaths_of_a_broker_and_a_r
         assert count_of(await b.get_task(GetTaskRequest(id=finished.task_id))) == 3
         listed = await b.list_tasks(ListTasksRequest())
         assert sorted(each.status.state for each in listed.tasks) == sorted([CANCELED, CANCELED, COMPLETED])
+
+
+async def test_a_topic_that_would_expire_tasks_is_refused(client: runnel.Client) -> None:
+    topic = uuid.uuid4().hex
+    await client.admin.create_topic(topic, groups=[], history=math.inf)
+    store = RunnelTaskStore(client, topic=topic)
+    with pytest.raises(runnel.Refused, match="set its idle to never"):
+        await store.save(task(WORKING), prev_version=TaskVersion.MISSING, context=CONTEXT)

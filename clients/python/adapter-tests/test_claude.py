@@ -3,9 +3,11 @@
 from __future__ import annotations
 
 import asyncio
+import math
 import uuid
 
 import claude_agent_sdk as sdk
+import pytest
 from claude_agent_sdk.testing import run_session_store_conformance
 from claude_writer import KEY, entry
 from conftest import PATIENCE, Spawn, kill_leader
@@ -108,3 +110,20 @@ async def test_a_session_outlives_a_broker_and_its_server(
         loaded = await store.load(KEY)
         assert len(loaded) > acknowledged
         assert loaded == [entry(number) for number in range(len(loaded))]
+
+
+async def test_a_topic_that_would_expire_entries_is_refused(client: runnel.Client) -> None:
+    topic, entries = uuid.uuid4().hex, [{"type": "user", "uuid": "1"}]
+    await client.admin.create_topic(topic, groups=[], idle=3600, history=math.inf)
+    for expires in (None, 3601):
+        with pytest.raises(runnel.Refused, match="set its idle to never"):
+            await RunnelSessionStore(client, topic=topic, expires=expires).append(KEY, entries)
+    await RunnelSessionStore(client, topic=topic, expires=3600).append(KEY, entries)
+
+    store = RunnelSessionStore(client, topic=topic)
+    await client.admin.set_topic(topic, idle=math.inf)
+    await store.append(KEY, entries)
+    await client.admin.set_topic(topic, history=3600)
+    await client.admin.describe()
+    with pytest.raises(runnel.Refused, match="set its history to never"):
+        await store.append(KEY, entries)

@@ -14,7 +14,8 @@ import { Client } from "./client.js";
 import { ConditionFailed, Refused, ignore } from "./errors.js";
 import * as limits from "./limits.js";
 import type { AppendOptions, Appended, Followed, Outgoing } from "./streams.js";
-import { type Message, Position } from "./values.js";
+import { type Message, Position, millisFrom } from "./values.js";
+import type { Cluster } from "./wire/cluster.js";
 
 /** A header of the first message, so that readers use the writer's setting and not their own. */
 const ABANDON_AFTER = "abandon-after";
@@ -32,7 +33,7 @@ export interface CreateResumableStreamContextOptions {
   client?: Client;
   /** A stream's channel is named `keyPrefix/streamId`. Default `resumable-stream`. */
   keyPrefix?: string;
-  /** A topic without groups. Default `streams`. */
+  /** A topic without groups, whose `history` is never and whose `idle` is at least `expires`. Default `streams`. */
   topic?: string;
   /** A stream is deleted this many milliseconds after it was last used. Default 24 hours. */
   expires?: number;
@@ -166,6 +167,7 @@ export class ResumableStreamContext {
   async #start(streamId: string, makeStream: MakeStream): Promise<ReadableStream<string> | undefined> {
     const { abandonAfter, expires, waitUntil } = this.#settings;
     const channel = this.#channel(streamId);
+    await checkTopic(channel, expires);
     const opening = { body: "", headers: { [ABANDON_AFTER]: `${abandonAfter}` } };
     const options = { expires, expectedLast: Position.START };
     const created = await append(channel, [opening], options).catch(ignoreUnmetCondition);
@@ -186,6 +188,18 @@ interface Channel {
   client: Client;
   name: string;
   topic: string;
+}
+
+/** Refuses a topic that would delete a stream's text sooner than `expires` says. */
+async function checkTopic({ client, topic }: Channel, expires: number): Promise<void> {
+  const keepsText = ({ topics }: Cluster) => {
+    const found = topics.find(({ name }) => name === topic);
+    return found && millisFrom(found.history) === Infinity && millisFrom(found.idle) >= expires;
+  };
+  // The client's copy of the description may be behind, so only a fresh one can refuse the topic.
+  if (keepsText(await client.ready()) || keepsText(await client.admin.describe()) !== false) return;
+  const advice = "set its history to never, and its idle to at least `expires`";
+  throw new Refused("BAD_REQUEST", `the topic ${topic} would expire a stream's text; ${advice}`);
 }
 
 /**

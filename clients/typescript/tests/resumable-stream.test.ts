@@ -152,3 +152,17 @@ test("a writer whose model is silent sends heartbeats, which readers do not see"
   model.finish();
   equal(await textOf(stream), "");
 });
+
+test("a topic that would expire a stream early is refused", async () => {
+  async function start(topic: string, expires: number): Promise<void> {
+    const model = new Model();
+    await createResumableStreamContext({ client, topic, expires }).createNewResumableStream("id", model.make);
+    model.finish();
+  }
+  await client.admin.createTopic("short-idle", { groups: [], idle: 60_000, history: Infinity });
+  await client.admin.createTopic("short-history", { groups: [], idle: Infinity, history: 60_000 });
+  await rejects(start("short-idle", 60_001), /would expire/);
+  await rejects(start("short-history", 60_000), /would expire/);
+  await start("short-idle", 60_000);
+  await until(async () => (await client.inspect("resumable-stream/id", { topic: "short-idle" })).form.closed);
+});

@@ -16,8 +16,9 @@ from typing import Literal, TypeVar
 
 from .._client import Client
 from .._errors import Refused
-from .._limits import Duration
+from .._limits import NEVER, Duration, millis
 from .._values import ChannelInfo, Message, Position
+from ..wire.cluster_pb2 import Cluster
 from ..wire.codes import Code
 
 T = TypeVar("T")
@@ -41,7 +42,7 @@ class Record:
 
 @dataclass(frozen=True)
 class RecordLog:
-    """One channel's records. The channel's topic must have no groups, and keep its history for ever."""
+    """One channel's records. `append` refuses a topic that would expire them."""
 
     client: Client
     topic: str
@@ -54,6 +55,7 @@ class RecordLog:
 
         With "any", the channel need only exist.
         """
+        await self._check_topic()
         headers: dict[str, str] = {}
         offsets = range(0, max(len(data), 1), PART_BYTES)
         for offset in offsets:
@@ -110,6 +112,25 @@ class RecordLog:
         except Refused as error:
             if error.code not in GONE:
                 raise
+
+    async def _check_topic(self) -> None:
+        """The client's copy of the description may be behind, so only a fresh one can refuse the topic."""
+        if self._flaw_of_topic(await self.client.ready()) and (
+            flaw := self._flaw_of_topic(await self.client.admin.describe())
+        ):
+            raise flaw
+
+    def _flaw_of_topic(self, cluster: Cluster) -> Refused | None:
+        topic = next((each for each in cluster.topics if each.name == self.topic), None)
+        if topic is None:
+            return Refused(Code.UNKNOWN_TOPIC, f"there is no topic {self.topic}")
+        if topic.history < NEVER:
+            advice = "set its history to never"
+        elif topic.idle < (NEVER if self.expires is None else millis(self.expires)):
+            advice = "set its idle to never, or give an `expires` that is no longer than its idle"
+        else:
+            return None
+        return Refused(Code.BAD_REQUEST, f"the topic {self.topic} would expire what is stored; {advice}")
 
     async def _append_part(
         self, part: tuple[bytes, dict[str, str]], after: Position | Literal["any"], close: bool

@@ -74,7 +74,8 @@ class RunnelTaskStore(VersionedTaskStore):
 
     Args:
         prefix: The start of the channels' names. Stores with different prefixes do not see each other.
-        topic: A topic that has no groups, and keeps its history for ever.
+        topic: A topic without groups, whose `history` is never, and whose `idle` is never or at least
+            `expires`. A save is refused if the topic would expire it sooner.
         expires: A task is deleted after so many seconds without a save or a new subscriber. By default it
             is kept.
         owner_resolver: Says whose tasks a request may see, as for the SDK's own stores.

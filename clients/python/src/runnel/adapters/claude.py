@@ -36,7 +36,8 @@ class RunnelSessionStore(SessionStore):
 
     Args:
         prefix: The start of the channels' names. Stores with different prefixes do not see each other.
-        topic: A topic that has no groups, and keeps its history for ever.
+        topic: A topic without groups, whose `history` is never, and whose `idle` is never or at least
+            `expires`. An append is refused if the topic would expire it sooner.
         expires: A transcript is deleted after so many seconds without an append. By default it is kept.
     """
 
