@@ -489,6 +489,18 @@ async def test_an_output_topic_without_a_group_is_given_one(client: runnel.Clien
     assert [group.name for group in output.groups] == ["default"]
 
 
+async def test_a_repeated_stop_with_a_key_ends_no_second_turn(
+    cluster: Cluster, topic: str, turns: Turns
+) -> None:
+    app = FastAPI()
+    app.include_router(router(None, topic=topic, connect=cluster.client))
+    async with serving(app) as http:
+        for _ in range(2):
+            await turns.send("c", "?")
+            await http.post("/c/stop", json={"key": "once"}, raise_for_status=True)
+    assert [turn["status"] for turn in await turns.read("c")] == ["stopped", "queued"]
+
+
 async def events_from(http: aiohttp.ClientSession, url: str) -> AsyncIterator[Event]:
     async with http.get(f"{url}/events") as response:
         assert response.content_type == "text/event-stream"

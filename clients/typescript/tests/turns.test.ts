@@ -451,3 +451,65 @@ test("an output topic without a group is given one", async () => {
     ["default"],
   );
 });
+
+/** A page whose POSTs go to `post`. Its events stop coming after a snapshot of `seen`, as a frozen server's do. */
+function openPage(
+  t: TestContext,
+  post: (request: Request) => Promise<Response>,
+  seen: TurnState[] = [],
+): Conversation {
+  const snapshot = Buffer.from(`data: ${JSON.stringify({ type: "snapshot", turns: seen })}\n\n`);
+  async function fetch(url: string, init: RequestInit): Promise<Response> {
+    if (init.method === "POST") return post(new Request(`http://app${url}`, init));
+    return new Response(
+      new ReadableStream({
+        start(stream) {
+          stream.enqueue(snapshot);
+          init.signal!.onabort = () => stream.close();
+        },
+      }),
+    );
+  }
+  const page = new Conversation("/c", () => {}, { fetch });
+  t.after(() => page.close());
+  return page;
+}
+
+test("a page is not told of a refusal while an earlier attempt may still be stored", async (t) => {
+  const statuses = [409, 503, 409, 409];
+  const page = openPage(t, async () => new Response("", { status: statuses.shift()! }));
+  await rejects(page.send("?", "a"), { name: "HttpError", status: 409 });
+  for (const _ of ["first", "again"]) await rejects(page.send("?", "a"), { name: "UnknownOutcome", id: "a" });
+});
+
+test("a page that is behind stops the oldest unfinished turn, and a late copy stops no other", async (t) => {
+  const { turns } = await setUp(t);
+  const [handle, stops] = [fetchHandler(turns), [] as Request[]];
+  const statuses = async () => (await turns.read("c")).map(({ status }) => status);
+  function post(request: Request): Promise<Response> {
+    if (request.url.endsWith("/stop")) stops.push(request.clone());
+    return handle(request);
+  }
+  await turns.send("c", "from another device");
+  const stale = openPage(t, post, await turns.read("c"));
+  await until(() => stale.current);
+  await openPage(t, post).stop();
+  deepEqual(await statuses(), ["stopped"]);
+  await stale.send("?");
+  await stale.stop();
+  await stale.send("?");
+  for (const stop of stops) equal((await handle(stop)).status, 204);
+  deepEqual(await statuses(), ["stopped", "stopped", "queued"]);
+});
+
+test("a page does not take a login page for the conversation's answer", async () => {
+  const [fetch, errors] = [async () => new Response("Please log in."), [] as unknown[]];
+  const page = new Conversation("/c", () => {}, { fetch, onError: (error) => errors.push(error) });
+  try {
+    await rejects(page.send("?"), /login page/);
+    await rejects(page.stop("a"), /login page/);
+    await until(() => errors.length);
+  } finally {
+    page.close();
+  }
+});

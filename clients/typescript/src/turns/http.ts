@@ -45,10 +45,10 @@ export function fetchHandler<Content>(
     if (action === "events") return eventResponse(turns, conversation);
 
     const body = await jsonOf(request);
-    // `send` and `stop` refuse an id that is not text.
+    // `send` and `stop` refuse an id or a key that is not text.
     const id = (body.id ?? undefined) as string | undefined;
     if (action === "stop") {
-      await turns.stop(conversation, id);
+      await turns.stop(conversation, id, { key: (body.key ?? undefined) as string | undefined });
       return new Response(null, { status: 204 });
     }
     if (!("content" in body)) throw new HttpError(400, "the body must have a `content`");

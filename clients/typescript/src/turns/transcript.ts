@@ -19,6 +19,8 @@ import type { Status, TurnEvent, TurnState } from "./browser.js";
 
 /** A watcher gets a heartbeat after this much silence, so that a browser can tell when its server has frozen. */
 const HEARTBEAT_MS = 2_000;
+/** A repeated stop is recognised among this many of the latest that had keys. All readers must agree on it. */
+const MAX_STOP_KEYS = 256;
 
 export type Resumed = TurnState["resumed"];
 export type StartRecord = { type: "start"; id: string; epoch: number; text: string };
@@ -26,7 +28,7 @@ export type Ending = { status: Status; until?: number };
 export type EndRecord = { type: "end"; id: string; text: string; resumed: Resumed } & Ending;
 export type ConversationRecord =
   | { type: "message"; id: string; content: unknown; interrupt: boolean }
-  | { type: "stop"; id: string | null }
+  | { type: "stop"; id: string | null; key?: string | undefined }
   | StartRecord
   | EndRecord;
 export type OutputRecord = { text: string; resumed?: Resumed };
@@ -74,6 +76,7 @@ export class Transcript<Content> {
   output: string | undefined;
   #outputPosition: Position | undefined;
   readonly #unfinished = new Map<string, Unfinished<Content>>();
+  readonly #stopKeys = new Set<string>();
   /** The turn at which the broker has parked the conversation. No record says so, only an inspect. */
   #parked: TurnState<Content> | undefined;
 
@@ -246,6 +249,7 @@ export class Transcript<Content> {
       this.#unfinished.set(id, { state, message });
       return [...stopped, state];
     }
+    if (record.type === "stop" && !this.#noteStopKey(record.key)) return [];
     const turn =
       record.type === "stop" && record.id == null ? this.current : this.#unfinished.get(record.id!);
     if (!turn) return [];
@@ -261,6 +265,15 @@ export class Transcript<Content> {
       default:
         return [];
     }
+  }
+
+  /** Returns false if an earlier stop had this key. */
+  #noteStopKey(key: unknown): boolean {
+    if (typeof key !== "string") return true;
+    if (this.#stopKeys.has(key)) return false;
+    this.#stopKeys.add(key);
+    if (this.#stopKeys.size > MAX_STOP_KEYS) this.#stopKeys.delete(this.#stopKeys.values().next().value!);
+    return true;
   }
 
   #start(state: TurnState<Content>, { text, epoch }: StartRecord): void {

@@ -130,10 +130,16 @@ export class Turns<Content = unknown> {
     }
   }
 
-  /** Stops a turn, wherever it runs, or else the oldest unfinished one. Its text so far is kept. */
-  async stop(conversation: string, id?: string): Promise<void> {
+  /**
+   * Stops a turn, wherever it runs, or else the oldest unfinished one. Its text so far is kept. A stop whose `key`
+   * an earlier one had is ignored, so that repeating a stop without an `id` does not end a second turn.
+   */
+  async stop(conversation: string, id?: string, options: { key?: string | undefined } = {}): Promise<void> {
+    limits.checkOptions(options, ["key"]);
+    const { key } = options;
+    if (key !== undefined) limits.name("a stop's key", key, 1);
     if (id !== undefined) limits.name("a turn's id", id, 1);
-    await this.#transcript(conversation).append([encode({ type: "stop", id: id ?? null })]);
+    await this.#transcript(conversation).append([encode({ type: "stop", id: id ?? null, key })]);
   }
 
   /** The conversation's turns as they are now, oldest first. */

@@ -11,6 +11,7 @@ import asyncio
 import contextlib
 import json
 import math
+from collections import deque
 from collections.abc import AsyncGenerator
 from dataclasses import dataclass
 from typing import Any, Literal, TypedDict
@@ -30,6 +31,8 @@ Event = dict[str, Any]
 
 # A watcher gets a heartbeat after this much silence, so that a browser can tell when its server has frozen.
 HEARTBEAT_SECONDS = 2.0
+# A repeated stop is recognised among this many of the latest that had keys. All readers must agree on it.
+MAX_STOP_KEYS = 256
 
 
 class TurnState(TypedDict):
@@ -92,6 +95,7 @@ class Transcript:
         self.output: str | None = None
         self._output_position: Position | None = None
         self._unfinished: dict[str, Unfinished] = {}
+        self._stop_keys: deque[str] = deque(maxlen=MAX_STOP_KEYS)
         # The turn at which the broker has parked the conversation. No record says so, only an inspect.
         self._parked: TurnState | None = None
 
@@ -219,8 +223,11 @@ class Transcript:
             )
             self._unfinished[id] = Unfinished(state, message)
             changed.append(state)
-        elif kind == "stop" and (turn := self.current if id is None else turn):
-            changed += self._stop(turn, "stopped")
+        elif kind == "stop" and (key := record.get("key")) not in self._stop_keys:
+            if isinstance(key, str):
+                self._stop_keys.append(key)
+            if turn := self.current if id is None else turn:
+                changed += self._stop(turn, "stopped")
         elif kind == "start" and turn:
             self._start(turn.state, record)
             changed.append(turn.state)

@@ -127,11 +127,20 @@ class Turns:
                 if error.code != Code.WRONG_POSITION:
                     raise
 
-    async def stop(self, conversation: str, id: str | None = None) -> None:
-        """Stops a turn, wherever it runs, or else the oldest unfinished one. Its text so far is kept."""
+    async def stop(self, conversation: str, id: str | None = None, *, key: str | None = None) -> None:
+        """Stops a turn, wherever it runs, or else the oldest unfinished one. Its text so far is kept.
+
+        Args:
+            key: A stop whose key an earlier one had is ignored, so that repeating a stop without an `id` does
+                not end a second turn.
+        """
         if id is not None:
             limits.text("a turn's id", id, 1)
-        await self._transcript(conversation).append([encode({"type": "stop", "id": id})])
+        record = {"type": "stop", "id": id}
+        if key is not None:
+            limits.text("a stop's key", key, 1)
+            record["key"] = key
+        await self._transcript(conversation).append([encode(record)])
 
     async def read(self, conversation: str) -> list[TurnState]:
         """The conversation's turns as they are now, oldest first."""

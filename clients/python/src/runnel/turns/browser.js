@@ -24,6 +24,18 @@ export class HttpError extends Error {
         return this.status < 500 && this.status !== 408 && this.status !== 429;
     }
 }
+/**
+ * A message or a stop has failed, but one of its attempts got no clear answer, and may have taken effect or may
+ * still do so. To find out about a message, send it again with this `id`. `cause` is the last attempt's error.
+ */
+export class UnknownOutcome extends Error {
+    id;
+    name = "UnknownOutcome";
+    constructor(id, cause) {
+        super("the request may have taken effect, or may still do so", { cause });
+        this.id = id;
+    }
+}
 /** Returns the turns after an event. It changes none of its arguments, and reuses the unchanged turns. */
 export function applyEvent(turns, event) {
     switch (event.type) {
@@ -49,6 +61,10 @@ export class Conversation {
     #connection;
     /** Requests are made one after another, so that they keep their order through retries. */
     #lastRequest = Promise.resolve();
+    /** The routes and ids of the requests that have had an attempt with an unknown outcome, and no success. */
+    #inDoubt = new Set();
+    /** The id of the latest message, unless that was refused. */
+    #lastSent;
     /**
      * @param url The conversation's address, such as `/chat/42`.
      * @param onChange Is called with all the turns when they have loaded, and after each change.
@@ -62,15 +78,32 @@ export class Conversation {
     get current() {
         return this.turns.find(({ status }) => UNFINISHED.includes(status));
     }
-    /** Sends a message, and answers with its turn's id. It is stored once, however often it is repeated. */
+    /**
+     * Sends a message, and answers with its turn's id. It is stored once, however often it is repeated. An
+     * `HttpError` means that it was not stored, and an `UnknownOutcome` that it may be.
+     */
     async send(content, id = randomId()) {
-        await this.#post("messages", { id, content });
+        const before = this.#lastSent;
+        this.#lastSent = id;
+        try {
+            await this.#post("messages", id, { id, content }, (_, body) => idIn(body) === id);
+        }
+        catch (error) {
+            if (!(error instanceof UnknownOutcome) && this.#lastSent === id)
+                this.#lastSent = before;
+            throw error;
+        }
         return id;
     }
-    /** Stops a turn, by default the current one. It is named, so a request that arrives late stops no other. */
-    async stop(id = this.current?.id) {
-        if (id !== undefined)
-            await this.#post("stop", { id });
+    /**
+     * Stops a turn, by default the current one. If this reader sees none, or has not seen its own last message yet,
+     * it may be behind, so the server chooses the oldest unfinished turn. A copy that arrives late stops no other.
+     */
+    async stop(id) {
+        const isBehind = this.#lastSent !== undefined && !this.turns.some((turn) => turn.id === this.#lastSent);
+        id ??= isBehind ? undefined : this.current?.id;
+        const key = id ?? randomId();
+        await this.#post("stop", key, id === undefined ? { key } : { id }, (status) => status === 204);
     }
     /** Stops watching. The answers go on without this reader. */
     close() {
@@ -105,22 +138,29 @@ export class Conversation {
         try {
             const response = await this.#request("events", { signal: connection.signal });
             const [reader, decoder] = [response.body.getReader(), new TextDecoder()];
-            let partialLine = "";
+            let [partialLine, hasEvents] = ["", false];
             for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
                 clearTimeout(watchdog);
                 watchdog = setTimeout(giveUp, SILENCE_MS);
                 const lines = decoder.decode(chunk.value, { stream: true }).split("\n");
                 lines[0] = partialLine + lines[0];
                 partialLine = lines.pop();
-                yield lines.filter((line) => line.startsWith("data:")).map((line) => JSON.parse(line.slice(5)));
+                const data = lines.filter((line) => line.startsWith("data:"));
+                hasEvents ||= data.length > 0;
+                if (data.length)
+                    yield data.map((line) => JSON.parse(line.slice(5)));
             }
+            if (!hasEvents)
+                throw new Error(notFromRoutes(response));
         }
         finally {
             clearTimeout(watchdog);
             connection.abort();
         }
     }
-    #post(route, value) {
+    /** `isReceipt` tells the route's own answer from another success, such as a login page after a redirect. */
+    #post(route, id, value, isReceipt) {
+        const request = `${route} ${id}`;
         const init = {
             method: "POST",
             headers: { "Content-Type": "application/json" },
@@ -130,12 +170,19 @@ export class Conversation {
             const deadline = performance.now() + REPEAT_FOR_MS;
             for (let failures = 0;; await pause(failures++)) {
                 try {
-                    await (await this.#request(route, { ...init, signal: AbortSignal.timeout(SILENCE_MS) })).text();
+                    const response = await this.#request(route, { ...init, signal: AbortSignal.timeout(SILENCE_MS) });
+                    if (!isReceipt(response.status, await response.text()))
+                        throw new HttpError(response.status, notFromRoutes(response));
+                    this.#inDoubt.delete(request);
                     return;
                 }
                 catch (error) {
-                    if ((error instanceof HttpError && error.isFinal) || performance.now() > deadline)
-                        throw error;
+                    const isRefusal = error instanceof HttpError && error.status < 500;
+                    if (!isRefusal)
+                        this.#inDoubt.add(request);
+                    // A refusal speaks only for its own attempt. An earlier one may still be waiting in a frozen server.
+                    if ((isRefusal && error.isFinal) || performance.now() > deadline)
+                        throw this.#inDoubt.has(request) ? new UnknownOutcome(id, error) : error;
                 }
             }
         });
@@ -149,6 +196,17 @@ export class Conversation {
         if (!response.ok)
             throw new HttpError(response.status, await response.text());
         return response;
+    }
+}
+function notFromRoutes({ url }) {
+    return `the answer from ${url || "the server"} is not the conversation's, and may be a login page`;
+}
+function idIn(body) {
+    try {
+        return JSON.parse(body).id;
+    }
+    catch {
+        return undefined;
     }
 }
 /** Backs off exponentially, with jitter, so that a failed server's readers do not all return together. */

@@ -98,7 +98,7 @@ def router(
     async def stop(conversation: str, request: Request) -> None:
         body = await _json_of(request)
         with _http_errors():
-            await turns.stop(conversation, body.get("id"))
+            await turns.stop(conversation, body.get("id"), key=body.get("key"))
 
     return routes
 
