@@ -501,6 +501,37 @@ async def test_a_repeated_stop_with_a_key_ends_no_second_turn(
     assert [turn["status"] for turn in await turns.read("c")] == ["stopped", "queued"]
 
 
+async def test_a_full_conversation_refuses_new_messages_even_if_they_race(
+    client: runnel.Client, topic: str, turns: Turns
+) -> None:
+    # Each message has 300 kB, and takes about 7 MB once it is parsed.
+    content: list[Any] = [{}] * 100_000
+    servers = [turns, await Turns.open(client, topic), await Turns.open(client, topic)]
+    sends = [server.send("c", content) for server in servers * 2]
+    outcomes = await asyncio.gather(*sends, return_exceptions=True)
+    accepted = [each for each in outcomes if isinstance(each, str)]
+    refusals = [each.code for each in outcomes if isinstance(each, runnel.Refused)]
+    assert len(accepted) == 2 and refusals == [runnel.Code.MESSAGE_TOO_LARGE] * 4
+    await turns.send("c", content, id=accepted[0])
+    assert {turn["id"] for turn in await turns.read("c")} == set(accepted)
+
+
+async def test_no_message_makes_its_conversation_unreadable(
+    client: runnel.Client, topic: str, turns: Turns
+) -> None:
+    def nested(depth: int) -> str:
+        return "[" * depth + "]" * depth
+
+    await turns.send("c", json.loads(nested(128)), id="deepest")
+    with pytest.raises(runnel.Refused, match="nested 128 deep"):
+        await turns.send("c", json.loads(nested(129)))
+    for number, content in enumerate([nested(129), nested(100_000), "NaN", "1e999"]):
+        await client.send("c", f'{{"type": "message", "id": "{number}", "content": {content}}}', topic=topic)
+    states = await turns.read("c")
+    assert [turn["id"] for turn in states] == ["deepest", "3"]
+    json.dumps(states, allow_nan=False)
+
+
 async def events_from(http: aiohttp.ClientSession, url: str) -> AsyncIterator[Event]:
     async with http.get(f"{url}/events") as response:
         assert response.content_type == "text/event-stream"

@@ -513,3 +513,29 @@ test("a page does not take a login page for the conversation's answer", async ()
     page.close();
   }
 });
+
+test("a full conversation refuses new messages, even if they race", async (t) => {
+  const { topic } = await setUp(t);
+  // Each message has 300 kB, and takes about 7 MB once it is parsed.
+  const content = Array(100_000).fill({});
+  const servers = await Promise.all([1, 2, 3].map(() => Turns.open(client, { topic })));
+  const sends = [...servers, ...servers].map((server) => server.send("full", content));
+  const outcomes = await Promise.all(sends.map((send) => send.catch((error) => error.code)));
+  const accepted = outcomes.filter((outcome) => outcome !== "MESSAGE_TOO_LARGE");
+  equal(accepted.length, 2);
+  await servers[0]!.send("full", content, { id: accepted[0] });
+  deepEqual((await servers[0]!.read("full")).map(({ id }) => id).sort(), accepted.sort());
+});
+
+test("no message makes its conversation unreadable", async (t) => {
+  const { topic, turns } = await setUp(t);
+  const nested = (depth: number) => "[".repeat(depth) + "]".repeat(depth);
+  await turns.send("c", JSON.parse(nested(128)), { id: "deepest" });
+  await rejects(turns.send("c", JSON.parse(nested(129))), /nested 128 deep/);
+  for (const [id, content] of [nested(129), nested(100_000), "NaN", "1e999"].entries())
+    await client.send("c", `{"type": "message", "id": "${id}", "content": ${content}}`, { topic });
+  deepEqual(
+    (await turns.read("c")).map(({ id }) => id),
+    ["deepest", "3"],
+  );
+});

@@ -21,6 +21,13 @@ import type { Status, TurnEvent, TurnState } from "./browser.js";
 const HEARTBEAT_MS = 2_000;
 /** A repeated stop is recognised among this many of the latest that had keys. All readers must agree on it. */
 const MAX_STOP_KEYS = 256;
+/** How deeply a message's content may nest arrays and objects. Every language must be able to read that much. */
+export const MAX_DEPTH = 128;
+/**
+ * A conversation's size estimates what a reader keeps in memory. Beyond their bytes, it counts this much for
+ * each parsed JSON value, for each turn, and for each answer that is still to come.
+ */
+const [VALUE_BYTES, TURN_BYTES, UNFINISHED_BYTES] = [64, 512, 16 << 10];
 
 export type Resumed = TurnState["resumed"];
 export type StartRecord = { type: "start"; id: string; epoch: number; text: string };
@@ -56,6 +63,18 @@ export function hasCode(error: unknown, ...codes: Code[]): boolean {
   return error instanceof RunnelError && codes.includes(error.code);
 }
 
+/** What a message adds to its conversation's size, or nothing if its parsed content is nested too deeply. */
+export function sizeOfTurn(content: unknown, storedBytes: number): number | undefined {
+  let [size, values] = [storedBytes + TURN_BYTES, [content]];
+  for (let depth = 0; depth <= MAX_DEPTH; depth++) {
+    size += VALUE_BYTES * values.length;
+    const containers = values.filter((value) => typeof value === "object" && value !== null);
+    if (!containers.length) return size;
+    values = containers.flatMap((container) => Object.values(container));
+  }
+  return undefined;
+}
+
 /** Gives nothing for a message that is not JSON, so that every reader ignores it. */
 function decode<T>(message: Message): T | undefined {
   try {
@@ -76,6 +95,7 @@ export class Transcript<Content> {
   output: string | undefined;
   #outputPosition: Position | undefined;
   readonly #unfinished = new Map<string, Unfinished<Content>>();
+  #sizeOfMessages = 0;
   readonly #stopKeys = new Set<string>();
   /** The turn at which the broker has parked the conversation. No record says so, only an inspect. */
   #parked: TurnState<Content> | undefined;
@@ -91,6 +111,12 @@ export class Transcript<Content> {
   /** The oldest unfinished turn, which is the only one that may run. */
   get current(): Unfinished<Content> | undefined {
     return this.#unfinished.values().next().value;
+  }
+
+  /** About how many bytes of memory a reader of the conversation needs. */
+  size(): number {
+    const answers = [...this.turns.values()].reduce((sum, { text }) => sum + text.length, 0);
+    return this.#sizeOfMessages + answers + UNFINISHED_BYTES * this.#unfinished.size;
   }
 
   outputOf(epoch: number): string {
@@ -234,6 +260,10 @@ export class Transcript<Content> {
     if (record.type === "message") {
       const { id, content = null, interrupt } = record;
       if (typeof id !== "string" || this.turns.has(id)) return [];
+      const storedBytes = message.headers.reduce((sum, [, value]) => sum + value.length, message.body.length);
+      const size = sizeOfTurn(content, storedBytes);
+      if (size === undefined) return [];
+      this.#sizeOfMessages += size;
       const earlier = interrupt === true ? [...this.#unfinished.values()] : [];
       const stopped = earlier.flatMap((turn) => this.#stop(turn, "interrupted"));
       const state: TurnState<Content> = {

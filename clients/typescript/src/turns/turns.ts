@@ -7,18 +7,27 @@ import { randomUUID } from "node:crypto";
 
 import { onAbort } from "../aborts.js";
 import type { Client } from "../client.js";
-import { Refused } from "../errors.js";
+import { Refused, ignore } from "../errors.js";
 import type { WaitOptions } from "../hold.js";
 import * as limits from "../limits.js";
 import type { Loan } from "../pool.js";
+import type { Outgoing } from "../streams.js";
 import { millisFrom } from "../values.js";
 import type { TurnEvent, TurnState } from "./browser.js";
 import { keepSweeping } from "./outputs.js";
-import { type ConversationRecord, Transcript, hasCode, outputTopic } from "./transcript.js";
+import {
+  type ConversationRecord,
+  MAX_DEPTH,
+  Transcript,
+  hasCode,
+  outputTopic,
+  sizeOfTurn,
+} from "./transcript.js";
 import { type Handler, Worker } from "./worker.js";
 
 const HOUR_MS = 3_600_000;
 const DEFAULT_IDLE_MS = 30 * 24 * HOUR_MS;
+const DEFAULT_MAX_BYTES = 16 << 20;
 /** An output channel's name is the conversation's, a slash and a fencing token, and has to fit in 255 bytes. */
 const MAX_NAME_BYTES = 230;
 
@@ -32,6 +41,8 @@ export interface TurnsOptions {
   idle?: number;
   /** A new topic parks a conversation once one message has killed more servers than this. Default 3. */
   maxAttempts?: number;
+  /** `send` refuses a message that would make a reader of its conversation need more memory. Default 16 MiB. */
+  maxBytes?: number;
 }
 
 export interface SendTurnOptions {
@@ -63,15 +74,20 @@ export class Busy extends Error {
 export class Turns<Content = unknown> {
   readonly #client: Client;
   readonly #topic: string;
+  readonly #maxBytes: number;
+  /** The latest send or stop of each conversation that has one under way. */
+  readonly #lastWrites = new Map<string, Promise<void>>();
 
-  private constructor(client: Client, topic: string) {
+  private constructor(client: Client, topic: string, maxBytes: number) {
+    this.#maxBytes = maxBytes;
     this.#client = client;
     this.#topic = topic;
   }
 
   /** Creates the topic and its companion `TOPIC.output` if they are missing, which needs `admin`. */
   static async open<Content = unknown>(client: Client, options: TurnsOptions = {}): Promise<Turns<Content>> {
-    limits.checkOptions(options, ["topic", "idle", "maxAttempts"]);
+    limits.checkOptions(options, ["topic", "idle", "maxAttempts", "maxBytes"]);
+    const maxBytes = limits.integer("maxBytes", options.maxBytes ?? DEFAULT_MAX_BYTES, 1);
     const { topic = "turns", idle = DEFAULT_IDLE_MS, maxAttempts = 3 } = options;
     const wanted = new Map([
       [topic, { groups: [limits.DEFAULT], idle, history: Infinity, maxAttempts }],
@@ -100,7 +116,7 @@ export class Turns<Content = unknown> {
         throw new Refused(error.code, why);
       });
     }
-    return new Turns(client, topic);
+    return new Turns(client, topic, maxBytes);
   }
 
   /** Stores a user's message, which is any JSON value, and answers with the id of its turn. */
@@ -112,18 +128,43 @@ export class Turns<Content = unknown> {
     if (!["queue", "interrupt", "reject"].includes(whenBusy))
       throw new Refused("BAD_REQUEST", '`whenBusy` must be "queue", "interrupt" or "reject"');
     const body = encode({ type: "message", id, content, interrupt: whenBusy === "interrupt" });
-    const messages = [{ body, headers }];
-    if (whenBusy !== "reject") {
-      await transcript.append(messages);
-      return id;
-    }
+    const size = sizeOfTurn(JSON.parse(body).content, Buffer.byteLength(body));
+    if (size === undefined)
+      throw new Refused("BAD_REQUEST", `a message's content may be nested ${MAX_DEPTH} deep at most`);
+    await this.#inOrder(conversation, () => this.#addTurn(transcript, id, { body, headers }, size, whenBusy));
+    return id;
+  }
+
+  /** The append requires the position that was checked, so that racing senders cannot all pass. */
+  async #addTurn(
+    transcript: Transcript<Content>,
+    id: string,
+    message: Outgoing,
+    size: number,
+    whenBusy: WhenBusy,
+  ): Promise<void> {
+    const { conversation } = transcript;
     for (;;) {
-      await transcript.catchUp();
-      if (transcript.turns.has(id)) return id;
-      if (transcript.current) throw new Busy(`the conversation ${conversation} has an unfinished turn`);
       try {
-        await transcript.append(messages, { expectedLast: transcript.position });
-        return id;
+        await transcript.catchUp();
+      } catch (error) {
+        if (hasCode(error, "NO_SUCH_CHANNEL", "NOT_HELD")) {
+          transcript = this.#transcript(conversation);
+          continue;
+        }
+        if (!hasCode(error, "FORBIDDEN") || whenBusy === "reject") throw error;
+        // A token that may only send cannot check the size.
+        return transcript.append([message]);
+      }
+      if (transcript.turns.has(id)) return;
+      if (whenBusy === "reject" && transcript.current)
+        throw new Busy(`the conversation ${conversation} has an unfinished turn`);
+      if (transcript.turns.size && transcript.size() + size > this.#maxBytes) {
+        const why = `the conversation would pass its limit of ${this.#maxBytes} bytes; start a new one`;
+        throw new Refused("MESSAGE_TOO_LARGE", why);
+      }
+      try {
+        return await transcript.append([message], { expectedLast: transcript.position });
       } catch (error) {
         if (!hasCode(error, "WRONG_POSITION")) throw error;
       }
@@ -139,7 +180,10 @@ export class Turns<Content = unknown> {
     const { key } = options;
     if (key !== undefined) limits.name("a stop's key", key, 1);
     if (id !== undefined) limits.name("a turn's id", id, 1);
-    await this.#transcript(conversation).append([encode({ type: "stop", id: id ?? null, key })]);
+    const transcript = this.#transcript(conversation);
+    await this.#inOrder(conversation, () =>
+      transcript.append([encode({ type: "stop", id: id ?? null, key })]),
+    );
   }
 
   /** The conversation's turns as they are now, oldest first. */
@@ -195,6 +239,17 @@ export class Turns<Content = unknown> {
       await pool.run(work, { signal, onError: (error, loan) => onError(error, loan.channel) });
     } finally {
       endSweeping();
+    }
+  }
+
+  /** A conversation's sends and stops run one at a time. They keep their order, and load one transcript. */
+  async #inOrder(conversation: string, write: () => Promise<void>): Promise<void> {
+    const written = (this.#lastWrites.get(conversation) ?? Promise.resolve()).catch(ignore).then(write);
+    this.#lastWrites.set(conversation, written);
+    try {
+      await written;
+    } finally {
+      if (this.#lastWrites.get(conversation) === written) this.#lastWrites.delete(conversation);
     }
   }
 

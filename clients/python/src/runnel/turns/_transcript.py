@@ -33,6 +33,13 @@ Event = dict[str, Any]
 HEARTBEAT_SECONDS = 2.0
 # A repeated stop is recognised among this many of the latest that had keys. All readers must agree on it.
 MAX_STOP_KEYS = 256
+# How deeply a message's content may nest arrays and objects. Every language must be able to read that much.
+MAX_DEPTH = 128
+# A conversation's size estimates what a reader keeps in memory. Beyond their bytes, it counts this much for
+# each parsed JSON value, for each turn, and for each answer that is still to come.
+VALUE_BYTES = 64
+TURN_BYTES = 512
+UNFINISHED_BYTES = 16 << 10
 
 
 class TurnState(TypedDict):
@@ -68,11 +75,37 @@ def encode(value: object) -> bytes:
     return text.encode(errors="backslashreplace")
 
 
+def size_of_turn(content: Any, stored_bytes: int) -> int | None:
+    """What a message adds to its conversation's size, or None if its content is nested too deeply."""
+    size, values = stored_bytes + TURN_BYTES, [content]
+    for _ in range(MAX_DEPTH + 1):
+        size += VALUE_BYTES * len(values)
+        containers = [each for each in values if isinstance(each, (dict, list, tuple))]
+        if not containers:
+            return size
+        values = [
+            value for each in containers for value in (each.values() if isinstance(each, dict) else each)
+        ]
+    return None
+
+
+def _refuse_constant(name: str) -> None:
+    raise ValueError(f"{name} is not JSON")
+
+
+def _finite_or_none(text: str) -> float | None:
+    return number if math.isfinite(number := float(text)) else None
+
+
+# Python's default decoder gives infinities and NaN, which no watcher could be sent.
+_DECODER = json.JSONDecoder(parse_constant=_refuse_constant, parse_float=_finite_or_none)
+
+
 def _decode(message: Message) -> Record:
     """Gives an empty record for a message that is not a JSON object, so that every reader ignores it."""
     try:
-        record = json.loads(message.body)
-    except ValueError:
+        record = _DECODER.decode(message.body.decode(errors="replace"))
+    except (ValueError, RecursionError):
         return {}
     return record if isinstance(record, dict) else {}
 
@@ -95,6 +128,7 @@ class Transcript:
         self.output: str | None = None
         self._output_position: Position | None = None
         self._unfinished: dict[str, Unfinished] = {}
+        self._size_of_messages = 0
         self._stop_keys: deque[str] = deque(maxlen=MAX_STOP_KEYS)
         # The turn at which the broker has parked the conversation. No record says so, only an inspect.
         self._parked: TurnState | None = None
@@ -103,6 +137,11 @@ class Transcript:
     def current(self) -> Unfinished | None:
         """The oldest unfinished turn, which is the only one that may run."""
         return next(iter(self._unfinished.values()), None)
+
+    def size(self) -> int:
+        """About how many bytes of memory a reader of the conversation needs."""
+        answers = sum(len(state["text"]) for state in self.turns.values())
+        return self._size_of_messages + answers + UNFINISHED_BYTES * len(self._unfinished)
 
     def output_of(self, epoch: int) -> str:
         return f"{self.conversation}/{epoch}"
@@ -209,6 +248,10 @@ class Transcript:
         turn = self._unfinished.get(id) if isinstance(id, str) else None
         changed: list[TurnState] = []
         if kind == "message" and isinstance(id, str) and id not in self.turns:
+            stored_bytes = len(message.body) + sum(len(value) for _, value in message.headers)
+            if (size := size_of_turn(record.get("content"), stored_bytes)) is None:
+                return []
+            self._size_of_messages += size
             if record.get("interrupt") is True:
                 for earlier in list(self._unfinished.values()):
                     changed += self._stop(earlier, "interrupted")

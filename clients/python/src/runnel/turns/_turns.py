@@ -6,6 +6,7 @@ import asyncio
 import contextlib
 import math
 import uuid
+import weakref
 from collections.abc import AsyncGenerator, Mapping
 from datetime import timedelta
 from typing import Any, Literal, get_args
@@ -17,7 +18,7 @@ from .._pool import Loan
 from .._streams import Outgoing
 from ..wire.codes import Code
 from ._outputs import keep_sweeping
-from ._transcript import Event, Transcript, TurnState, encode, output_topic
+from ._transcript import MAX_DEPTH, Event, Transcript, TurnState, encode, output_topic, size_of_turn
 from ._worker import Handler, Worker
 
 WhenBusy = Literal["queue", "interrupt", "reject"]
@@ -25,6 +26,7 @@ WhenBusy = Literal["queue", "interrupt", "reject"]
 DEFAULT_TOPIC = "turns"
 DEFAULT_IDLE = timedelta(days=30)
 DEFAULT_MAX_ATTEMPTS = 3
+DEFAULT_MAX_BYTES = 16 << 20
 DEFAULT_CONCURRENCY = 256
 DEFAULT_DEADLINE = 4.0
 OUTPUT_IDLE = timedelta(hours=1)
@@ -39,8 +41,10 @@ class Busy(Exception):
 class Turns:
     """The conversations of one topic. Make one with `open`. It keeps no state, so any server can have one."""
 
-    def __init__(self, client: Client, topic: str) -> None:
-        self._client, self._topic = client, topic
+    def __init__(self, client: Client, topic: str, max_bytes: int = DEFAULT_MAX_BYTES) -> None:
+        self._client, self._topic, self._max_bytes = client, topic, max_bytes
+        # A conversation's sends and stops run one at a time. They keep their order, and load one transcript.
+        self._locks: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
 
     @classmethod
     async def open(
@@ -50,13 +54,16 @@ class Turns:
         *,
         idle: limits.Duration = DEFAULT_IDLE,
         max_attempts: int = DEFAULT_MAX_ATTEMPTS,
+        max_bytes: int = DEFAULT_MAX_BYTES,
     ) -> Turns:
         """Creates the topic and its companion `TOPIC.output` if they are missing, which needs `admin`.
 
         Args:
             idle: How long a new topic keeps a conversation after its last turn.
             max_attempts: A new topic parks a conversation once one message has killed more servers than this.
+            max_bytes: `send` refuses a message that would make a reader of its conversation need more memory.
         """
+        limits.integer("max_bytes", max_bytes, 1)
         wanted = {topic: (idle, max_attempts), output_topic(topic): (OUTPUT_IDLE, 0)}
         topics = (await client.ready()).topics
         if missing := wanted.keys() - {each.name for each in topics}:
@@ -80,7 +87,7 @@ class Turns:
                 except Refused as error:
                     why = f"the topic {each.name} needs the group `default`, which was refused: {error}"
                     raise Refused(error.code, why) from None
-        return cls(client, topic)
+        return cls(client, topic, max_bytes)
 
     async def send(
         self,
@@ -110,19 +117,36 @@ class Turns:
             )
         except (TypeError, ValueError, RecursionError) as error:
             raise Refused(Code.BAD_REQUEST, f"a message's content must be a JSON value: {error}") from None
-        messages: list[Outgoing] = [(body, headers or {})]
-        if when_busy != "reject":
-            await transcript.append(messages)
-            return id
+        if (size := size_of_turn(content, len(body))) is None:
+            raise Refused(Code.BAD_REQUEST, f"a message's content may be nested {MAX_DEPTH} deep at most")
+        async with self._locks.setdefault(conversation, asyncio.Lock()):
+            await self._add_turn(transcript, id, (body, headers or {}), size, when_busy)
+        return id
+
+    async def _add_turn(
+        self, transcript: Transcript, id: str, message: Outgoing, size: int, when_busy: WhenBusy
+    ) -> None:
+        """The append requires the position that was checked, so that racing senders cannot all pass."""
         while True:
-            await transcript.catch_up()
-            if id in transcript.turns:
-                return id
-            if transcript.current is not None:
-                raise Busy(f"the conversation {conversation!r} has an unfinished turn")
             try:
-                await transcript.append(messages, expected_last=transcript.position)
-                return id
+                await transcript.catch_up()
+            except Refused as error:
+                if error.code in (Code.NO_SUCH_CHANNEL, Code.NOT_HELD):
+                    transcript = self._transcript(transcript.conversation)
+                    continue
+                if error.code != Code.FORBIDDEN or when_busy == "reject":
+                    raise
+                # A token that may only send cannot check the size.
+                return await transcript.append([message])
+            if id in transcript.turns:
+                return
+            if when_busy == "reject" and transcript.current is not None:
+                raise Busy(f"the conversation {transcript.conversation!r} has an unfinished turn")
+            if transcript.turns and transcript.size() + size > self._max_bytes:
+                why = f"the conversation would pass its limit of {self._max_bytes} bytes; start a new one"
+                raise Refused(Code.MESSAGE_TOO_LARGE, why)
+            try:
+                return await transcript.append([message], expected_last=transcript.position)
             except ConditionFailed as error:
                 if error.code != Code.WRONG_POSITION:
                     raise
@@ -140,7 +164,9 @@ class Turns:
         if key is not None:
             limits.text("a stop's key", key, 1)
             record["key"] = key
-        await self._transcript(conversation).append([encode(record)])
+        transcript = self._transcript(conversation)
+        async with self._locks.setdefault(conversation, asyncio.Lock()):
+            await transcript.append([encode(record)])
 
     async def read(self, conversation: str) -> list[TurnState]:
         """The conversation's turns as they are now, oldest first."""

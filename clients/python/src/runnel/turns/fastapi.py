@@ -18,7 +18,15 @@ from .._errors import Error
 from .._limits import MAX_MESSAGE_BYTES, Duration
 from ..wire.codes import Code
 from ._transcript import encode
-from ._turns import DEFAULT_CONCURRENCY, DEFAULT_DEADLINE, DEFAULT_TOPIC, Busy, Turns, WhenBusy
+from ._turns import (
+    DEFAULT_CONCURRENCY,
+    DEFAULT_DEADLINE,
+    DEFAULT_MAX_BYTES,
+    DEFAULT_TOPIC,
+    Busy,
+    Turns,
+    WhenBusy,
+)
 from ._worker import Handler
 
 log = logging.getLogger("runnel")
@@ -38,6 +46,7 @@ def router(
     connect: Callable[[], Client] = Client,
     concurrency: int = DEFAULT_CONCURRENCY,
     deadline: Duration = DEFAULT_DEADLINE,
+    max_bytes: int = DEFAULT_MAX_BYTES,
 ) -> APIRouter:
     """Routes to send, stop and watch. While the application runs, it also answers turns with the handler.
 
@@ -63,7 +72,7 @@ def router(
     async def lifespan(_: object) -> AsyncIterator[dict[str, Turns]]:
         nonlocal turns
         async with connect() as client:
-            turns = await Turns.open(client, topic)
+            turns = await Turns.open(client, topic, max_bytes=max_bytes)
             serving = asyncio.create_task(serve(handler)) if handler else None
             try:
                 yield {"turns": turns}
