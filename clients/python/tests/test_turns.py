@@ -532,6 +532,86 @@ async def test_no_message_makes_its_conversation_unreadable(
     json.dumps(states, allow_nan=False)
 
 
+@pytest.mark.parametrize("way", ["stopped", "interrupted"])
+@pytest.mark.parametrize("pause", ["postponed", "parked"])
+async def test_ending_a_paused_turn_lets_the_next_one_run(
+    pause: str, way: str, client: runnel.Client, topic: str, turns: Turns, spawn: Spawn, device: Device
+) -> None:
+    async def answer(turn: Turn) -> AsyncIterator[str]:
+        yield "begun"
+        if turn.id == "first":
+            if pause == "parked":
+                await asyncio.Event().wait()
+            raise Postpone(3600)
+
+    async def is_paused() -> bool:
+        paused = (await client.inspect("c", topic=topic)).groups["default"].paused
+        return paused.parked or paused.suspended_until_ms > 0
+
+    server = spawn(turns.serve(answer))
+    await device.sees(await turns.send("c", "?", id="first"), text="begun")
+    if pause == "parked":
+        server.cancel()
+        await asyncio.wait([server])
+        async with client.attach("c", topic=topic) as hold:
+            while not (await hold.fail()).parked:
+                pass
+        spawn(turns.serve(answer))
+    await until(is_paused)
+    await turns.stop("c", await turns.send("c", "?"))
+    assert await is_paused()
+
+    await turns.send("c", "?", id="next", when_busy="interrupt" if way == "interrupted" else "queue")
+    if way == "stopped":
+        await turns.stop("c")
+    await device.sees("next", status="completed")
+    await device.sees("first", status=way, text="begun", attempt=1)
+
+
+async def test_a_stop_that_comes_just_before_the_suspension_ends_it_but_not_an_operator_s(
+    client: runnel.Client,
+    topic: str,
+    turns: Turns,
+    spawn: Spawn,
+    device: Device,
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    suspend = runnel.Loan.suspend
+
+    async def stop_and_suspend(loan: runnel.Loan, delay: float) -> None:
+        await turns.stop("c", "first")
+        await suspend(loan, delay)
+
+    async def answer(turn: Turn) -> AsyncIterator[str]:
+        yield "begun"
+        if turn.id == "first":
+            raise Postpone(3600)
+
+    monkeypatch.setattr(runnel.Loan, "suspend", stop_and_suspend)
+    for id in ("first", "next"):
+        await turns.send("c", "?", id=id)
+    spawn(turns.serve(answer))
+    await device.sees("next", status="completed")
+
+    await client.suspend("c", 3600, topic=topic)
+    await turns.send("c", "?", when_busy="interrupt")
+    assert (await client.inspect("c", topic=topic)).groups["default"].paused.suspended_until_ms > 0
+
+
+async def test_an_answer_that_outgrows_the_topic_s_messages_fails_and_blocks_nothing(
+    client: runnel.Client, topic: str, turns: Turns, spawn: Spawn, device: Device
+) -> None:
+    async def answer(turn: Turn) -> AsyncIterator[str]:
+        for _ in range(turn.content):
+            yield "x" * 100
+
+    await client.admin.set_topic(topic, max_message_bytes=1000)
+    await client.admin.describe()
+    spawn(turns.serve(answer))
+    await device.sees(await turns.send("c", 20), status="failed", text="x" * 800, attempt=1)
+    await device.sees(await turns.send("c", 1), status="completed")
+
+
 async def events_from(http: aiohttp.ClientSession, url: str) -> AsyncIterator[Event]:
     async with http.get(f"{url}/events") as response:
         assert response.content_type == "text/event-stream"

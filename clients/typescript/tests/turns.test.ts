@@ -539,3 +539,47 @@ test("no message makes its conversation unreadable", async (t) => {
     ["deepest", "3"],
   );
 });
+
+for (const pause of ["postponed", "parked"]) {
+  for (const way of ["stopped", "interrupted"] as const) {
+    test(`a ${pause} turn that is ${way} lets the next one run`, async (t) => {
+      const { topic, turns, serve, sees } = await setUp(t);
+      async function* answer(turn: Turn<string>) {
+        yield* echo(turn);
+        if (turn.content === "postponed") throw new Postpone(3_600_000);
+      }
+      async function isPaused(): Promise<boolean> {
+        const { paused } = (await client.inspect("c", { topic })).groups.get("default")!;
+        return paused.parked || paused.suspendedUntilMs > 0;
+      }
+      const [stop, text] = [serve(answer), pause === "parked" ? "hang" : pause];
+      await sees(await turns.send("c", text, { id: "first" }), { text });
+      if (pause === "parked") {
+        await stop();
+        await using hold = await client.attach("c", { topic });
+        while (!(await hold.fail()).parked);
+        serve(answer);
+      }
+      await until(isPaused);
+      await turns.stop("c", await turns.send("c", "?"));
+      ok(await isPaused());
+
+      await turns.send("c", "?", { id: "next", whenBusy: way === "stopped" ? "queue" : "interrupt" });
+      if (way === "stopped") await turns.stop("c");
+      await sees("next", { status: "completed" });
+      await sees("first", { status: way, text, attempt: 1 });
+    });
+  }
+}
+
+test("an answer that outgrows the topic's messages fails, and blocks nothing", async (t) => {
+  const { topic, turns, serve, sees } = await setUp(t);
+  await client.admin.setTopic(topic, { maxMessageBytes: 1_000 });
+  await client.admin.describe();
+  async function* answer(turn: Turn<string>) {
+    yield* Array<string>(Number(turn.content)).fill("x".repeat(100));
+  }
+  serve(answer, { onError() {} });
+  await sees(await turns.send("c", "20"), { status: "failed", text: "x".repeat(800), attempt: 1 });
+  await sees(await turns.send("c", "1"), { status: "completed" });
+});

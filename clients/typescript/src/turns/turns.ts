@@ -15,6 +15,7 @@ import type { Outgoing } from "../streams.js";
 import { millisFrom } from "../values.js";
 import type { TurnEvent, TurnState } from "./browser.js";
 import { keepSweeping } from "./outputs.js";
+import { endNeedlessPause } from "./pauses.js";
 import {
   type ConversationRecord,
   MAX_DEPTH,
@@ -131,7 +132,10 @@ export class Turns<Content = unknown> {
     const size = sizeOfTurn(JSON.parse(body).content, Buffer.byteLength(body));
     if (size === undefined)
       throw new Refused("BAD_REQUEST", `a message's content may be nested ${MAX_DEPTH} deep at most`);
-    await this.#inOrder(conversation, () => this.#addTurn(transcript, id, { body, headers }, size, whenBusy));
+    await this.#inOrder(conversation, async () => {
+      await this.#addTurn(transcript, id, { body, headers }, size, whenBusy);
+      if (whenBusy === "interrupt") await endNeedlessPause(this.#client, this.#topic, conversation);
+    });
     return id;
   }
 
@@ -181,9 +185,10 @@ export class Turns<Content = unknown> {
     if (key !== undefined) limits.name("a stop's key", key, 1);
     if (id !== undefined) limits.name("a turn's id", id, 1);
     const transcript = this.#transcript(conversation);
-    await this.#inOrder(conversation, () =>
-      transcript.append([encode({ type: "stop", id: id ?? null, key })]),
-    );
+    await this.#inOrder(conversation, async () => {
+      await transcript.append([encode({ type: "stop", id: id ?? null, key })]);
+      await endNeedlessPause(this.#client, this.#topic, conversation);
+    });
   }
 
   /** The conversation's turns as they are now, oldest first. */

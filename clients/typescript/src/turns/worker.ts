@@ -15,12 +15,15 @@ import type { Loan } from "../pool.js";
 import { Position } from "../values.js";
 import type { Status, TurnState } from "./browser.js";
 import { release } from "./outputs.js";
+import { endNeedlessPause } from "./pauses.js";
 import type { EndRecord, Ending, OutputRecord, Resumed, StartRecord, Unfinished } from "./transcript.js";
 import { type Transcript, hasCode, outputTopic } from "./transcript.js";
 
 const PRODUCER = "turns";
 /** An answer's text, as JSON, has to fit in the one message that records the turn's end. */
 const MAX_ANSWER_BYTES = 1_000_000;
+/** That message needs at most this much besides the text and the turn's id. */
+const END_RECORD_BYTES = 128;
 /** How long the next turn waits for a cancelled handler to clean up. */
 const CLEANUP_MS = 1_000;
 /** A silent handler's output channel gets an empty record this often, so that it does not expire. */
@@ -100,6 +103,7 @@ export class Worker<Content> {
   /** The whole answer, and the record that has the part of it which has not been sent yet. */
   #text = "";
   #unsent: OutputRecord = { text: "" };
+  #maxAnswerBytes = MAX_ANSWER_BYTES;
   #wantsToResume = false;
   #resumed: Resumed = null;
   /** How the attempt ends, once that is known. No text is accepted afterwards. */
@@ -136,7 +140,11 @@ export class Worker<Content> {
       await transcript.catchUp();
       await this.#commit();
       const delay = delayOf(transcript.current);
-      if (delay) await loan.suspend(delay);
+      if (!delay) return;
+      // A stop that came just before the suspension found no pause to end.
+      await loan
+        .suspend(delay)
+        .finally(() => endNeedlessPause(transcript.client, transcript.topic, loan.channel));
     } catch (error) {
       if (loan.lost || hasCode(error, ...HANDOVERS)) return;
       if (!hasCode(error, ...SETBACKS)) throw error;
@@ -205,6 +213,11 @@ export class Worker<Content> {
 
   async #answer(turn: Turn<Content>): Promise<void> {
     this.#text = turn.textSoFar;
+    for (const { name, maxMessageBytes } of (await this.transcript.client.ready()).topics) {
+      if (name !== this.transcript.topic && name !== this.#outputTopic) continue;
+      const room = maxMessageBytes - END_RECORD_BYTES - sizeAsJson(turn.id);
+      this.#maxAnswerBytes = Math.min(this.#maxAnswerBytes, Math.max(room, 0));
+    }
     const handler = this.#callHandler(turn);
     // This fails only when the loan is lost, which the writer notices by itself.
     this.#watchForStop().catch(ignore);
@@ -234,8 +247,8 @@ export class Worker<Content> {
       if (typeof piece !== "string")
         throw new TypeError(`a handler must yield strings, and this one yielded a ${typeof piece}`);
       size = (size ?? this.#continueOrRestart(turn)) + sizeAsJson(piece);
-      if (size > MAX_ANSWER_BYTES)
-        throw new RangeError(`an answer may have ${MAX_ANSWER_BYTES} bytes at most`);
+      if (size > this.#maxAnswerBytes)
+        throw new RangeError(`an answer may have ${this.#maxAnswerBytes} bytes at most`);
       this.#text += piece;
       this.#unsent.text += piece;
       this.#wakeWriter();

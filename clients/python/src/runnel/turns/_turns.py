@@ -18,6 +18,7 @@ from .._pool import Loan
 from .._streams import Outgoing
 from ..wire.codes import Code
 from ._outputs import keep_sweeping
+from ._pauses import end_needless_pause
 from ._transcript import MAX_DEPTH, Event, Transcript, TurnState, encode, output_topic, size_of_turn
 from ._worker import Handler, Worker
 
@@ -121,6 +122,8 @@ class Turns:
             raise Refused(Code.BAD_REQUEST, f"a message's content may be nested {MAX_DEPTH} deep at most")
         async with self._locks.setdefault(conversation, asyncio.Lock()):
             await self._add_turn(transcript, id, (body, headers or {}), size, when_busy)
+            if when_busy == "interrupt":
+                await end_needless_pause(transcript)
         return id
 
     async def _add_turn(
@@ -167,6 +170,7 @@ class Turns:
         transcript = self._transcript(conversation)
         async with self._locks.setdefault(conversation, asyncio.Lock()):
             await transcript.append([encode(record)])
+            await end_needless_pause(transcript)
 
     async def read(self, conversation: str) -> list[TurnState]:
         """The conversation's turns as they are now, oldest first."""

@@ -25,6 +25,7 @@ from .._streams import Producer
 from .._values import Position
 from ..wire.codes import Code
 from ._outputs import release
+from ._pauses import end_needless_pause
 from ._transcript import Record, Resumed, Status, Transcript, TurnState, Unfinished, encode, output_topic
 
 log = logging.getLogger("runnel")
@@ -32,6 +33,8 @@ log = logging.getLogger("runnel")
 PRODUCER = "turns"
 # An answer's text, as JSON, has to fit in the one message that records the turn's end.
 MAX_ANSWER_BYTES = 1_000_000
+# That message needs at most this much besides the text and the turn's id.
+END_RECORD_BYTES = 128
 # How long the next turn waits for a cancelled handler to clean up.
 CLEANUP_SECONDS = 1.0
 # A silent handler's output channel gets an empty record this often, so that it does not expire.
@@ -104,12 +107,14 @@ class Worker:
         self._output, self._output_topic = transcript.output_of(loan.token), output_topic(transcript.topic)
         self._committed = loan.committed
         self._next_seq = 0
+        self._is_postponing = False
         # The outputs that this worker has closed, each with its last position.
         self._closed_outputs: dict[str, Position] = {}
         # The whole answer, and the record that has the part of it which has not been sent yet.
         self._pieces: list[str] = []
         self._unsent: Record = {"text": ""}
         self._resumed: Resumed | None = None
+        self._max_answer_bytes = MAX_ANSWER_BYTES
         # How the attempt ends, once that is known. No text is accepted afterwards.
         self._ending: Record | None = None
         self._has_news = asyncio.Event()
@@ -125,6 +130,9 @@ class Worker:
             elif self._loan.lost is None and error.code not in _HANDOVERS:
                 raise
             log.info("leaving the conversation %r to another worker: %s", self._loan.channel, error)
+        if self._is_postponing:
+            # A stop that came just before the suspension found no pause to end.
+            await end_needless_pause(self._transcript)
 
     async def _work(self) -> None:
         if turn := await self._start():
@@ -136,6 +144,7 @@ class Worker:
         await self._transcript.catch_up()
         await self._commit()
         if delay := _delay_of(self._transcript.current):
+            self._is_postponing = True
             await self._loan.suspend(delay)
 
     async def _keep_alive(self) -> None:
@@ -194,6 +203,10 @@ class Worker:
 
     async def _answer(self, turn: Turn) -> None:
         self._pieces = [turn.text_so_far]
+        for topic in (await self._client.ready()).topics:
+            if topic.name in (self._transcript.topic, self._output_topic):
+                room = topic.max_message_bytes - END_RECORD_BYTES - len(encode(turn.id))
+                self._max_answer_bytes = min(self._max_answer_bytes, max(room, 0))
         handler = asyncio.create_task(self._call_handler(turn), name=f"turn of {turn.conversation}")
         try:
             await _race(self._write_output(), self._watch_for_stop(handler))
@@ -231,8 +244,8 @@ class Worker:
             if size is None:
                 size = self._continue_or_restart(turn)
             size += len(encode(piece)) - len('""')
-            if size > MAX_ANSWER_BYTES:
-                raise ValueError(f"an answer may have {MAX_ANSWER_BYTES} bytes at most")
+            if size > self._max_answer_bytes:
+                raise ValueError(f"an answer may have {self._max_answer_bytes} bytes at most")
             self._pieces.append(piece)
             self._unsent["text"] += piece
             self._has_news.set()

@@ -1,0 +1,58 @@
+"""Ends a conversation's parking or suspension once the turn that caused it has been stopped.
+
+The broker lends no paused channel, so no worker would ever see that stop. Whoever records it has to act.
+"""
+
+from __future__ import annotations
+
+import logging
+
+from .._errors import Error
+from .._limits import DEFAULT
+from .._values import GroupInfo
+from ..wire.codes import Code
+from ._transcript import Transcript
+
+log = logging.getLogger("runnel")
+
+# If the caller dies before it detaches, workers wait this long for its lease to lapse.
+LEASE_SECONDS = 5.0
+
+
+async def end_needless_pause(transcript: Transcript) -> None:
+    """Resumes as a holder, which needs no `admin` and cannot end an operator's suspension.
+
+    It raises no error of the client's, because the caller's record has been stored whatever happens here.
+    """
+    client, conversation, topic = transcript.client, transcript.conversation, transcript.topic
+    try:
+        group = (await client.inspect(conversation, topic=topic)).groups.get(DEFAULT)
+        if group is None or not (_has_failed(group) or group.paused.suspended_until_ms):
+            return
+        await transcript.catch_up()
+        if _is_needed(group, transcript):
+            return
+        lease = await client.lease(conversation, LEASE_SECONDS, topic=topic)
+        try:
+            await lease.resume()
+        finally:
+            await lease.detach()
+    except Error as error:
+        if error.code != Code.SUSPENDED_BY_OPERATOR:
+            log.warning(
+                "the conversation %r may stay paused until it is stopped again: %s", conversation, error
+            )
+
+
+def _has_failed(group: GroupInfo) -> bool:
+    return group.paused.parked or group.paused.retry_at_ms > 0
+
+
+def _is_needed(group: GroupInfo, transcript: Transcript) -> bool:
+    current = transcript.current
+    if current is None or current.stop_status:
+        return False
+    if _has_failed(group):
+        # Failures count against the first unread message.
+        return current.message.position.seq <= group.committed.seq + 1
+    return current.state["status"] == "postponed"

@@ -1,0 +1,49 @@
+/**
+ * Ends a conversation's parking or suspension once the turn that caused it has been stopped.
+ *
+ * The broker lends no paused channel, so no worker would ever see that stop. Whoever records it has to act.
+ */
+
+import type { Client } from "../client.js";
+import { RunnelError } from "../errors.js";
+import { DEFAULT } from "../limits.js";
+import type { GroupInfo } from "../values.js";
+import { Transcript, type Unfinished } from "./transcript.js";
+
+/** If the caller dies before it detaches, workers wait this long for its lease to lapse. */
+const LEASE_MS = 5_000;
+
+/**
+ * Resumes as a holder, which needs no `admin` and cannot end an operator's suspension. It throws no error of the
+ * client's, because the caller's record has been stored whatever happens here.
+ */
+export async function endNeedlessPause(client: Client, topic: string, conversation: string): Promise<void> {
+  try {
+    const group = (await client.inspect(conversation, { topic })).groups.get(DEFAULT);
+    if (!group || !(hasFailed(group) || group.paused.suspendedUntilMs)) return;
+    const transcript = new Transcript(client, topic, conversation);
+    await transcript.catchUp();
+    if (isNeeded(group, transcript.current)) return;
+    const lease = await client.lease(conversation, { span: LEASE_MS, topic });
+    await lease.resume().finally(() => lease.detach());
+  } catch (error) {
+    if (!(error instanceof RunnelError)) throw error;
+    if (error.code === "SUSPENDED_BY_OPERATOR") return;
+    console.warn(
+      "runnel: the conversation %j may stay paused until it is stopped again: %s",
+      conversation,
+      error.message,
+    );
+  }
+}
+
+function hasFailed({ paused }: GroupInfo): boolean {
+  return paused.parked || paused.retryAtMs > 0;
+}
+
+function isNeeded(group: GroupInfo, current: Unfinished<unknown> | undefined): boolean {
+  if (!current || current.stopStatus) return false;
+  // Failures count against the first unread message.
+  if (hasFailed(group)) return current.message.position.seq <= group.committed.seq + 1;
+  return current.state.status === "postponed";
+}
