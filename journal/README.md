@@ -227,3 +227,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [382](382-the-page-was-told-the-wrong-outcome.md) The browser's module reported a stored message as rejected, and a dropped message or stop as done.
 - [383](383-a-conversation-that-no-server-could-hold.md) One user's messages could exhaust a turns server's memory, or make their conversation unreadable.
 - [384](384-a-stop-that-no-worker-saw.md) A stop did nothing to a parked or postponed turn, and a long answer could block a topic with small messages.
+- [311](311-a-follow-returned-expired-messages.md) A follow that went on returned messages that had expired or been deleted.

@@ -306,3 +306,33 @@ fn a_deposed_leader_does_not_abandon_a_channel_that_is_written_to_elsewhere() {
         assert!(!followed(late(world, reader, read)).form.unwrap().closed);
     });
 }
+
+#[test]
+fn a_follow_that_goes_on_in_a_quiet_shard_gets_no_message_that_has_expired() {
+    play(|world, [client, _], first| {
+        let (name, remove_groups) = ("feeds".into(), vec![GROUP.into()]);
+        let brief =
+            runnel_client::TopicChange { name, remove_groups, idle: Some(35_000), ..Default::default() };
+        let set = world.administer(client, Operation::SetTopic(brief));
+        world.outcome(set).unwrap();
+        sent(world, client);
+        // The shard logs the time after 32 s of quiet, and next after 64 s.
+        world.run_for(seconds(47));
+        let call = follow(world, client, after(first, 0, true));
+        assert_eq!(world.outcome(call).map(drop).map_err(|failure| failure.code()), Err(Code::NoSuchChannel));
+    });
+}
+
+#[test]
+fn a_follow_that_goes_on_at_a_deposed_leader_gets_no_message_that_has_been_deleted() {
+    play(|world, [loyal, informed], first| {
+        sent(world, informed);
+        depose(world, loyal, informed);
+        let delete =
+            world.call(informed, &feed(), None, |channel| Operation::Delete { channel, force: true });
+        world.outcome(delete).unwrap();
+        let call = follow(world, loyal, after(first, 0, true));
+        let outcome = late(world, loyal, call).map(drop).map_err(|failure| failure.code());
+        assert_eq!(outcome, Err(Code::NoSuchChannel));
+    });
+}

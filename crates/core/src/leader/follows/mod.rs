@@ -1,9 +1,9 @@
 //! Follows: reads that wait on the leader, for any reader or for a lease.
 //!
 //! Every event that could let one move ends in [`Leading::advance`], which decides from the record alone whether
-//! to answer it or what it waits for next. Messages that carry on from the caller's position are committed, and
-//! so are right even from a deposed leader. Anything else is said only after an entry that was proposed since
-//! the call came has been applied. A lease gets messages only while the leader's own lease lasts, as any hold does.
+//! to answer it or what it waits for next. Messages that carry on from the caller's position are given at once,
+//! if the leader has its lease and none has expired since the last entry. Anything else is said only after an entry that was
+//! proposed since the call came has been applied. A lease gets messages only while the leader's own lease lasts, as any hold does.
 
 mod messages;
 mod parking;
@@ -127,10 +127,12 @@ impl Leading<'_> {
             None => View::of_reader(&record, &follow.asked),
         };
         let view = match view {
-            Ok(view) if current_at.is_some() || view.continues && view.next != Next::End => view,
+            Ok(view) if current_at.is_some() => view,
+            Ok(view) if view.continues && view.next != Next::End && self.is_current(slot, &record) => view,
             Err(error) if current_at.is_some() => return self.end_follow(id, answer::Kind::Refused(error)),
             _ => return self.go_behind_log(id),
         };
+        let follow = self.follow_mut(id);
         if follow.lease.is_none() {
             follow.asked.start = Some(Start::After(view.after));
         }
@@ -162,6 +164,15 @@ impl Leading<'_> {
             self.leader.follows.parking.linger(slot, &mut self.state.table, now);
         }
         self.end_follow(id, answer::Kind::Followed(Box::new(view.answer(&record, messages))));
+    }
+
+    /// Whether a record holds only messages that it would still hold after one more entry. A quiet shard's log is behind
+    /// the time, and a leader without its lease may have missed a deletion that its successor has answered.
+    fn is_current(&self, slot: SlotId, record: &Record) -> bool {
+        let Some(eras) = self.state.summary.eras(self.state.table.get(slot).0.topic) else { return false };
+        let mut present = record.clone();
+        present.settle(eras, self.host.clock.latest(self.host.now), |_| true);
+        self.has_lease() && (present.life, present.first()) == (record.life, record.first())
     }
 
     fn follow_mut(&mut self, id: FollowId) -> &mut Follow {
