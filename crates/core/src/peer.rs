@@ -151,6 +151,20 @@ pub struct Beat {
     /// For the control group: the shards that the sender leads, and those for which it has long had no room.
     #[prost(message, repeated, tag = "70")]
     pub shard_rooms: Vec<ShardRoom>,
+    /// For the control group: which topics are in force in the shards that the sender leads.
+    #[prost(message, repeated, tag = "31")]
+    pub topics_in_force: Vec<TopicsInForce>,
+}
+
+/// A shard has committed a version of the topics, and no earlier leader can still be serving it under older ones.
+#[derive(Clone, Copy, PartialEq, Eq, prost::Message)]
+pub struct TopicsInForce {
+    /// The shard.
+    #[prost(uint32, tag = "1")]
+    pub shard: u32,
+    /// The `topics_version` of the description that the topics come from.
+    #[prost(uint64, tag = "2")]
+    pub version: u64,
 }
 
 /// What counts against a topic's limits.

@@ -13,6 +13,7 @@ export interface Cluster {
   lastId: number;
   lastNode: number;
   healAfter: bigint;
+  topicsVersion: bigint;
 }
 
 export interface Member {
@@ -103,7 +104,17 @@ export interface Source {
 }
 
 function createBaseCluster(): Cluster {
-  return { id: 0n, version: 0n, members: [], shards: [], topics: [], lastId: 0, lastNode: 0, healAfter: 0n };
+  return {
+    id: 0n,
+    version: 0n,
+    members: [],
+    shards: [],
+    topics: [],
+    lastId: 0,
+    lastNode: 0,
+    healAfter: 0n,
+    topicsVersion: 0n,
+  };
 }
 
 export const Cluster: MessageFns<Cluster> = {
@@ -140,6 +151,12 @@ export const Cluster: MessageFns<Cluster> = {
         throw new globalThis.Error("value provided for field message.healAfter of type uint64 too large");
       }
       writer.uint32(64).uint64(message.healAfter);
+    }
+    if (message.topicsVersion !== 0n) {
+      if (BigInt.asUintN(64, message.topicsVersion) !== message.topicsVersion) {
+        throw new globalThis.Error("value provided for field message.topicsVersion of type uint64 too large");
+      }
+      writer.uint32(72).uint64(message.topicsVersion);
     }
     return writer;
   },
@@ -219,6 +236,14 @@ export const Cluster: MessageFns<Cluster> = {
             }
 
             message.healAfter = reader.uint64() as bigint;
+            continue;
+          }
+          case 9: {
+            if (tag !== 72) {
+              break;
+            }
+
+            message.topicsVersion = reader.uint64() as bigint;
             continue;
           }
         }

@@ -153,6 +153,7 @@ impl Broker {
         (peer.needs_beats, peer.witnessed_version, peer.moved) =
             (beat.needed, beat.witnessed_version, take(&mut beat.moved));
         (peer.sums, peer.asks_about) = (take(&mut beat.sums), take(&mut beat.asks_about));
+        peer.topics_in_force = take(&mut beat.topics_in_force);
         peer.shard_rooms.clone_from(&beat.shard_rooms);
         peer.run = if beat.health.serving { beat.mark.run } else { peer.run };
         if is_back || beat.is_probe {
@@ -328,6 +329,7 @@ impl Broker {
             witnessed_version: self.witnessing.witnessed_version(),
             durable_version: self.witnessing.durable_version,
             shard_rooms: if has_seat { self.shard_rooms() } else { Vec::new() },
+            topics_in_force: if has_seat { self.topics_in_force().collect() } else { Vec::new() },
             moved: if has_seat { self.finished_moves() } else { Vec::new() },
             sent: Moment { process: self.process, micros: host.now.as_micros() as u64 },
             echo: peer.sent,

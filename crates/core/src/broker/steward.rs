@@ -9,7 +9,7 @@ use runnel_proto::{NodeId, ShardId};
 use super::Broker;
 use crate::config::{BEAT, Instant, SLOW_BEAT, TICK};
 use crate::control::{self, MAX_MEMBERS, News, Sighting};
-use crate::peer::{Applicant, Kind, Moved};
+use crate::peer::{Applicant, Kind, Moved, TopicsInForce};
 use crate::replica::Replica;
 
 /// Every change goes to every node and into its log, so changes are gathered for this long.
@@ -84,12 +84,38 @@ impl Broker {
         self.replicas.iter().filter_map(|replica| replica.finished_move(&self.host)).collect()
     }
 
+    /// The topics that are in force in the shards which this node leads.
+    pub(super) fn topics_in_force(&self) -> impl Iterator<Item = TopicsInForce> {
+        let is_established = |replica: &&Replica| replica.leader().is_some_and(|it| it.is_established());
+        self.replicas.iter().filter(is_established).map(|replica| TopicsInForce {
+            shard: replica.shard.0,
+            version: replica.state.summary.topics_version,
+        })
+    }
+
+    /// Tells the control group's leader the oldest version of the topics that any shard may still have.
+    fn confirm_topics(&mut self) {
+        let mut versions = vec![0; self.host.cluster.shards.len()];
+        let reported = self.host.peers.all.values().flat_map(|peer| peer.topics_in_force.iter().copied());
+        for TopicsInForce { shard, version } in reported.chain(self.topics_in_force()) {
+            if let Some(newest) = versions.get_mut(shard as usize) {
+                *newest = version.max(*newest);
+            }
+        }
+        let oldest = versions.into_iter().skip(1).min().unwrap_or(0);
+        let seat = self.replicas.touch(ShardId::CONTROL).and_then(|seat| seat.leading(&mut self.host));
+        seat.expect("it leads").confirm_topics(oldest);
+    }
+
     pub(super) fn tick_steward(&mut self) {
         let now = self.host.now;
         let Some(seat) = self.replicas.get(ShardId::CONTROL) else {
             return self.steward = Steward::default();
         };
         let leads = seat.leader().is_some_and(|leader| leader.is_established());
+        if leads && seat.state.summary.topics_version < self.host.cluster.topics_version {
+            self.confirm_topics();
+        }
         let elapsed = (now - std::mem::replace(&mut self.steward.ticked_at, now)).min(BEAT + TICK);
         let silence = self.host.cluster.members.iter().map(|member| NodeId(member.id)).map(|node| {
             let before = self.steward.silence.get(&node).copied().unwrap_or_default();

@@ -39,6 +39,7 @@ pub fn found(id: u64, founders: Vec<Member>, shards: u32) -> Cluster {
     let mut cluster = Cluster {
         id,
         version: 1,
+        topics_version: 1,
         last_node: founders.len() as u32,
         heal_after: HEAL_AFTER,
         members: (1..).zip(founders).map(|(id, founder)| Member { id, ..founder }).collect(),
@@ -75,6 +76,12 @@ pub(crate) fn check(cluster: &Cluster, admin: &Admin) -> Result<(), Error> {
     }
 }
 
+/// Whether a change creates, sets or deletes a topic.
+pub(crate) fn concerns_topics(admin: &Admin) -> bool {
+    use admin::Kind::{CreateTopic, DeleteTopic, SetTopic};
+    matches!(admin.kind, Some(CreateTopic(_) | SetTopic(_) | DeleteTopic(_)))
+}
+
 /// Whether a change adds a topic or a group, which every shard must then store.
 pub(crate) fn adds_state(admin: &Admin) -> bool {
     match &admin.kind {
@@ -95,6 +102,9 @@ pub(crate) fn change(before: &Cluster, admin: &Admin) -> Result<Cluster, Error> 
         admin::Kind::UndrainNode(node) => members::find(&mut cluster, NodeId(*node))?.draining = false,
         admin::Kind::RemoveNode(node) => members::remove(&mut cluster, NodeId(*node))?,
         admin::Kind::HealAfter(millis) => members::set_heal_after(&mut cluster, *millis)?,
+    }
+    if cluster.topics != before.topics {
+        cluster.topics_version = cluster.version;
     }
     Ok(cluster)
 }

@@ -8,7 +8,7 @@ use runnel_proto::{NodeId, frame};
 use super::Reading;
 use super::timing::{Lateness, RoundTrips};
 use crate::config::{BEAT, Instant, TICK};
-use crate::peer::{Beat, Health, Item, Kind, Moment, Moved, ShardRoom, Usage};
+use crate::peer::{Beat, Health, Item, Kind, Moment, Moved, ShardRoom, TopicsInForce, Usage};
 use crate::storage::Mark;
 
 #[derive(Default)]
@@ -39,6 +39,7 @@ pub struct Peer {
     pub witnessed_version: u64,
     pub moved: Vec<Moved>,
     pub shard_rooms: Vec<ShardRoom>,
+    pub topics_in_force: Vec<TopicsInForce>,
     pub sums: Vec<Usage>,
     pub asks_about: Vec<u32>,
     /// It asks for beats, and for frequent ones.

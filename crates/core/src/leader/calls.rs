@@ -159,7 +159,7 @@ impl Leading<'_> {
                     return self.shed(Code::DiskFull);
                 }
                 self.log(asker, call, Action::Admin(&admin.encode_to_vec()))?;
-                self.await_outcome(asker, call, Condition::Spread, None);
+                self.await_outcome(asker, call, Condition::of_admin(admin), None);
                 return Ok(());
             }
             _ => return self.ask(asker, call, kind),
@@ -317,7 +317,7 @@ impl Leading<'_> {
             call::Kind::Suspend(_) | call::Kind::Fail(_) | call::Kind::Skip(_) | call::Kind::Delete(_) => {
                 Condition::Fence
             }
-            call::Kind::Admin(_) => Condition::Spread,
+            call::Kind::Admin(admin) => Condition::of_admin(admin),
             _ => Condition::None,
         };
         let may_hold = attaches(kind) && self.check_rights(asker.connection, call, kind).is_ok();

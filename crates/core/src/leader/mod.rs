@@ -31,13 +31,14 @@ mod service;
 mod sessions;
 mod stopwatch;
 mod sweep;
+mod topics;
 mod watch;
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use prost::Message;
-use runnel_proto::wire::{Answer, Call, Cluster, Route, Topic, answer, event};
+use runnel_proto::wire::{Answer, Call, Cluster, Route, answer, event};
 use runnel_proto::{Error, ShardId};
 
 pub use ration::shard_allowance;
@@ -93,8 +94,10 @@ pub struct Leader {
     /// Entries that are not committed, each with the end of the lease that its commit will prove.
     in_flight: VecDeque<(u64, Instant)>,
     pub stopwatch: Stopwatch,
-    /// The last topics that were proposed, and the description that they have been compared with.
-    topics: Option<(u64, Vec<Topic>)>,
+    /// The version of the last topics that this leader has proposed, or 0.
+    proposed_topics_version: u64,
+    /// In the control group: the topics that it will log next, once every shard has them.
+    unconfirmed_topics: Option<Cluster>,
     has_described: bool,
     bindings: Bindings,
     holds: Holds,
@@ -144,7 +147,8 @@ impl Leader {
             batches: Batches::new(first_index),
             in_flight: VecDeque::new(),
             stopwatch: Stopwatch::default(),
-            topics: None,
+            proposed_topics_version: 0,
+            unconfirmed_topics: None,
             has_described: false,
             bindings: Bindings::new(now),
             holds: Holds::default(),
@@ -400,51 +404,13 @@ impl Leading<'_> {
 
     /// Says in the log which limits a topic has reached, if that is news. Unless it `is_sure`, none is lifted.
     pub fn set_full(&mut self, topic: TopicId, mut full: Full, is_sure: bool) {
-        let Some(eras) = self.state.summary.eras(topic).filter(|_| self.leader.announced) else { return };
+        let takes_sends = self.leader.announced && self.leader.shard != ShardId::CONTROL;
+        let Some(eras) = self.state.summary.eras(topic).filter(|_| takes_sends) else { return };
         let said = self.leader.full.entry(topic).or_insert(eras.census.full);
         full.of_channels |= said.of_channels && !is_sure;
         full.of_bytes |= said.of_bytes && !is_sure;
         if std::mem::replace(said, full) != full {
             self.leader.batches.push(Command::Full(topic, full), self.host.now);
-        }
-    }
-
-    /// A topic as of the description or of the log, whichever is newer. A node may be elected before it has
-    /// heard of a topic in which its predecessor has already given out holds.
-    #[inline]
-    fn topic_named(&self, name: &[u8]) -> Option<&Topic> {
-        let summary = &self.state.summary;
-        if summary.topics_version <= self.host.cluster.version {
-            return self.host.cluster.topic(name);
-        }
-        let mut topics = summary.topics.iter().map(|eras| eras.topic());
-        topics.find(|topic| topic.name.as_bytes() == runnel_proto::name::or_default(name))
-    }
-
-    /// Settings reach the state machine only through its log, ahead of any call that relies on them.
-    #[inline]
-    fn propose_topics(&mut self) {
-        if self.leader.shard == ShardId::CONTROL {
-            // Its founders begin without a description, since a slow one may only ever see a later version.
-            if self.state.summary.cluster.is_none() && !self.leader.has_described {
-                self.describe(&self.host.cluster.clone());
-            }
-            return;
-        }
-        let (cluster, summary) = (&self.host.cluster, &self.state.summary);
-        let applied =
-            || (summary.topics_version, summary.topics.iter().map(|eras| eras.topic().clone()).collect());
-        let (version, topics) = self.leader.topics.get_or_insert_with(applied);
-        if *version >= cluster.version {
-            return;
-        }
-        *version = cluster.version;
-        if *topics != cluster.topics {
-            topics.clone_from(&cluster.topics);
-            let bytes =
-                Cluster { version: *version, topics: topics.clone(), ..Cluster::default() }.encode_to_vec();
-            self.leader.batches.push(Command::Topics(&bytes), self.host.now);
-            self.leader.active_at = self.host.now;
         }
     }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use runnel_proto::wire::{ChannelInfo, Empty, GroupInfo, Held, Open, Paused, Route, answer, event};
+use runnel_proto::wire::{Admin, ChannelInfo, Empty, GroupInfo, Held, Open, Paused, Route, answer, event};
 use runnel_proto::{Code, Error, Position, Token};
 
 use super::Leading;
@@ -12,11 +12,12 @@ use super::pages::PageCall;
 use super::pools::Scope;
 use crate::channel::{Key, Record};
 use crate::config::SLOW_BEAT;
+use crate::control;
 use crate::fingerprint::Fingerprint;
 use crate::ids::{ConnectionId, GroupId, SubjectId};
 use crate::state::{Outcome, Recollection, SlotId, Usage};
 
-/// A change of topics is answered when every node that is there has heard of it, or after this long.
+/// A change of the description is not answered until every node that is there has heard of it, or this long has passed.
 const SPREAD_PATIENCE: Duration = Duration::from_secs(1);
 
 /// What `inspect` calls the holder of a lease, which has no connection to give it a name.
@@ -42,6 +43,15 @@ pub enum Condition {
     Fence,
     /// The other nodes have this one's description of the cluster.
     Spread,
+    /// As for `Spread`, and the topics of this version are confirmed. It is `None` until the call has been applied.
+    TopicsConfirmed(Option<u64>),
+}
+
+impl Condition {
+    /// What the outcome of a call to the control group waits for.
+    pub fn of_admin(admin: &Admin) -> Condition {
+        if control::concerns_topics(admin) { Condition::TopicsConfirmed(None) } else { Condition::Spread }
+    }
 }
 
 /// It keeps its slot pinned, if it has one.
@@ -149,7 +159,10 @@ impl Leading<'_> {
         query.slot().into_iter().for_each(|slot| self.state.table.unpin(slot));
     }
 
-    fn run(&mut self, query: Query, held_since: Option<Duration>) {
+    fn run(&mut self, mut query: Query, held_since: Option<Duration>) {
+        if let Query::Outcome { condition: Condition::TopicsConfirmed(version @ None), .. } = &mut query {
+            *version = self.state.summary.cluster.as_ref().map(|cluster| cluster.topics_version);
+        }
         let (slot, since) = (query.slot(), held_since.unwrap_or(self.host.now));
         let (connection, is_attach) = (query.connection(), query.is_attach());
         let superseded = |asker: Asker| {
@@ -171,6 +184,12 @@ impl Leading<'_> {
                 }
                 self.bind(connection, open)
             }
+            // A shard may be down for long, and calls that nobody awaits must not pile up meanwhile.
+            Query::Outcome { asker, fingerprint, condition: Condition::TopicsConfirmed(_), .. }
+                if matches!(
+                    self.state.sessions.recall(asker.session, asker.number, fingerprint),
+                    Recollection::GivenUp
+                ) => {}
             Query::Outcome { condition, .. } if !self.is_met(condition, since) => {
                 self.host.counters.fenced_answers +=
                     u64::from(held_since.is_none() && matches!(condition, Condition::Fence));
@@ -209,8 +228,7 @@ impl Leading<'_> {
             }
             Query::Inspect(asker, slot) => self.inspect(asker, slot),
             Query::Describe(asker) => {
-                let cluster =
-                    self.state.summary.cluster.clone().expect("the control group has the description");
+                let cluster = self.confirmed_description();
                 self.answer(asker.connection, asker.number, answer::Kind::Cluster(cluster));
             }
             Query::Page(page) => {
@@ -227,6 +245,9 @@ impl Leading<'_> {
         match condition {
             Condition::None => true,
             Condition::Fence => self.leader.fenced_until.is_none(),
+            Condition::TopicsConfirmed(version) => {
+                version <= Some(self.state.summary.topics_version) && self.is_met(Condition::Spread, since)
+            }
             Condition::Spread => {
                 let mut present =
                     self.host.peers.all.values().filter(|peer| peer.heard_within(now, 3 * SLOW_BEAT));

@@ -64,7 +64,9 @@ impl Observer for Watch<'_> {
 
     fn groups_removed(&mut self, state: &mut State, groups: &[GroupId]) {
         if let Some(leader) = self.leader.as_deref_mut() {
-            Leading { leader, state, host: self.host }.stir_all_follows();
+            let mut leading = Leading { leader, state, host: self.host };
+            leading.stir_all_follows();
+            leading.report_topics();
         }
         if let Some(leader) = self.leader.as_deref_mut().filter(|_| !groups.is_empty()) {
             let mut leading = Leading { leader, state, host: self.host };

@@ -301,7 +301,9 @@ fn a_hold_outlasts_the_election_of_a_node_that_has_not_heard_of_its_topic() {
             // D has no seat, so it hears of topics only from other nodes.
             world.withhold_descriptions(D);
             let topic = runnel_client::TopicChange { name: "late".into(), ..Default::default() };
-            world.ask(client, Operation::CreateTopic(topic)).unwrap();
+            // It is not answered while D, which leads a shard, has not heard of it.
+            world.administer(client, Operation::CreateTopic(topic));
+            world.run_for(seconds(1));
             let mut subjects = (0..).map(|number| Subject::new("late", &format!("chat-{number}")));
             let is_next_on_d = |subject: &Subject| {
                 let shard = world.cluster().shard_of(b"late", subject.channel.as_bytes()).unwrap();

@@ -25,6 +25,7 @@ mod streams;
 mod surges;
 mod syncs;
 mod thrifty;
+mod topics;
 mod unread;
 mod witnesses;
 mod worker_deaths;

@@ -1,0 +1,99 @@
+//! How a change of topics comes into force, and when anyone may be told of it.
+//!
+//! A shard that is cut off from the control group goes on under the topics that it has, and can't know that they are
+//! old. So the change must wait for the shard, in three steps:
+//!
+//! 1. The control group commits a description with a new `topics_version`, and beats spread it.
+//! 2. Each shard's leader copies the topics into its own log. Once they are applied and its fence has passed, its beats
+//!    tell the control group. Every later leader of that shard finds them in the log.
+//! 3. When all shards have said so, the control group copies the topics into its own log too. They are now **confirmed**.
+//!
+//! A call that changes topics is answered only when the topics that it met are confirmed. That goes for a refusal too,
+//! since "the topic exists" is how a retry learns that the first try took effect. `describe` shows the confirmed topics.
+
+use prost::Message;
+use runnel_proto::ShardId;
+use runnel_proto::wire::{Cluster, Topic};
+
+use super::Leading;
+use crate::command::Command;
+
+impl Leading<'_> {
+    /// A topic as of the description or of the log, whichever is newer. A node may be elected before it has
+    /// heard of a topic in which its predecessor has already given out holds.
+    #[inline]
+    pub(super) fn topic_named(&self, name: &[u8]) -> Option<&Topic> {
+        let summary = &self.state.summary;
+        if summary.topics_version <= self.host.cluster.version {
+            return self.host.cluster.topic(name);
+        }
+        let mut topics = summary.topics.iter().map(|eras| eras.topic());
+        topics.find(|topic| topic.name.as_bytes() == runnel_proto::name::or_default(name))
+    }
+
+    /// Settings reach the state machine only through its log, ahead of any call that relies on them.
+    ///
+    /// They are logged even if they equal the log's. A change and its reversal may lie between the two, and only the
+    /// version in the log keeps a later leader that has heard of just the change from applying it.
+    #[inline]
+    pub(super) fn propose_topics(&mut self) {
+        if self.leader.shard == ShardId::CONTROL {
+            // Its founders begin without a description, since a slow one may only ever see a later version.
+            if self.state.summary.cluster.is_none() && !self.leader.has_described {
+                self.describe(&self.host.cluster.clone());
+            }
+        } else if self.logged_topics_version() < self.host.cluster.topics_version {
+            self.log_topics(&topics_of(&self.host.cluster));
+        }
+    }
+
+    /// Call when topics have been applied, so that the change does not wait for the next slow beat.
+    pub(super) fn report_topics(&mut self) {
+        for seat in self.host.cluster.shard(ShardId::CONTROL).into_iter().flat_map(|it| it.all_node_ids()) {
+            self.host.peers.beat_soon(seat);
+        }
+    }
+
+    /// Tells the control group's leader that every shard has the topics of `version`, or later ones.
+    pub fn confirm_topics(&mut self, version: u64) {
+        let logged = self.logged_topics_version();
+        let Some(cluster) = self.state.summary.cluster.as_ref().filter(|it| it.topics_version > logged)
+        else {
+            return;
+        };
+        // Waiting always for the newest topics would confirm nothing while changes keep coming.
+        self.leader.unconfirmed_topics.get_or_insert_with(|| topics_of(cluster));
+        if let Some(topics) = self.leader.unconfirmed_topics.take_if(|topics| topics.version <= version) {
+            self.log_topics(&topics);
+        }
+    }
+
+    /// The control group's description, with the confirmed topics in place of any newer ones.
+    pub(super) fn confirmed_description(&self) -> Cluster {
+        let summary = &self.state.summary;
+        let mut cluster = summary.cluster.clone().expect("the control group has the description");
+        // A control group that has just been founded or salvaged has confirmed none yet.
+        if (1..cluster.topics_version).contains(&summary.topics_version) {
+            // A client keeps the description with the highest version, which must be one that has the change.
+            cluster.version = cluster.topics_version - 1;
+            cluster.topics = summary.topics.iter().map(|eras| eras.topic().clone()).collect();
+            cluster.topics_version = summary.topics_version;
+        }
+        cluster
+    }
+
+    #[inline]
+    fn logged_topics_version(&self) -> u64 {
+        self.leader.proposed_topics_version.max(self.state.summary.topics_version)
+    }
+
+    fn log_topics(&mut self, topics: &Cluster) {
+        self.leader.batches.push(Command::Topics(&topics.encode_to_vec()), self.host.now);
+        (self.leader.proposed_topics_version, self.leader.active_at) = (topics.version, self.host.now);
+    }
+}
+
+/// What [`Command::Topics`] carries of a description.
+fn topics_of(cluster: &Cluster) -> Cluster {
+    Cluster { version: cluster.topics_version, topics: cluster.topics.clone(), ..Cluster::default() }
+}

@@ -1,0 +1,93 @@
+//! A change of topics while one shard's leader does not hear of it. D leads a shard and has no seat in the control
+//! group, so it hears of topics only from other nodes.
+
+use runnel_client::protocol::Operation;
+use runnel_client::{Code, Failure, Reply, TopicChange};
+use runnel_sim::{ClientId, Setup, Subject, World};
+
+use crate::cast::{D, Script, play_so_often, seconds};
+
+const TOPIC: &str = "jobs";
+
+fn jobs() -> TopicChange {
+    TopicChange { name: TOPIC.into(), ..TopicChange::default() }
+}
+
+/// The script gets a channel of the topic `jobs` in a shard that D leads.
+fn play_with_uninformed_leader(script: impl Fn(&mut World, ClientId, &Subject)) {
+    let setup = |seed| Setup { shards: 4, ..Setup::plain(4, seed) };
+    play_so_often(5, setup, |world, client| {
+        assert_eq!(world.ask(client, Operation::CreateTopic(jobs())), Ok(()));
+        let is_led_by_d = |subject: &Subject| {
+            let shard = world.cluster().shard_of(TOPIC.as_bytes(), subject.channel.as_bytes()).unwrap();
+            world.leader(shard) == Some(D)
+        };
+        let subject = (0..100).map(|number| Subject::new(TOPIC, &format!("job-{number}"))).find(is_led_by_d);
+        world.withhold_descriptions(D);
+        world.set_deadline(client, seconds(5));
+        script(world, client, &subject.expect("D leads a shard"));
+    });
+}
+
+fn assert_unknown(world: &mut World, client: ClientId, operation: Operation) {
+    let call = world.administer(client, operation.clone());
+    let outcome = world.outcome(call);
+    assert!(matches!(outcome, Err(Failure::Unknown(_))), "{operation:?} ended as {outcome:?}");
+}
+
+fn described_groups(world: &mut World, client: ClientId) -> Vec<String> {
+    let describe = world.administer(client, Operation::Describe);
+    let Ok(Reply::Cluster(cluster)) = world.outcome(describe) else { panic!("a describe has failed") };
+    cluster.topic(TOPIC.as_bytes()).unwrap().groups.iter().map(|group| group.name.clone()).collect()
+}
+
+#[test]
+fn neither_a_change_nor_its_retry_is_answered_before_every_shard_has_it() {
+    play_with_uninformed_leader(|world, client, subject| {
+        for change in [Operation::DeleteTopic(TOPIC.into()), Operation::CreateTopic(jobs())] {
+            assert_unknown(world, client, change.clone());
+            assert_unknown(world, client, change);
+        }
+        assert_unknown(world, client, Operation::SetTopic(jobs()));
+
+        world.rejoin(D);
+        assert_eq!(world.ask(client, Operation::CreateTopic(jobs())), Err(Code::TopicExists));
+        let send = world.send(client, subject, 10);
+        let Ok(Reply::Sent(position)) = world.outcome(send) else { panic!("the send has failed") };
+        world.run_for(seconds(2));
+        assert_eq!(world.inspect(client, subject).unwrap().last, Some(position));
+    });
+}
+
+#[test]
+fn describe_shows_a_new_group_only_when_every_shard_has_it_and_sends_go_on_meanwhile() {
+    play_with_uninformed_leader(|world, client, subject| {
+        let add = Operation::SetTopic(TopicChange { add_groups: vec!["billing".into()], ..jobs() });
+        assert_unknown(world, client, add.clone());
+        assert_eq!(described_groups(world, client), ["default"]);
+        let send = world.send(client, subject, 10);
+        world.outcome(send).unwrap();
+
+        world.rejoin(D);
+        assert_eq!(world.ask(client, add), Ok(()));
+        assert_eq!(described_groups(world, client), ["default", "billing"]);
+    });
+}
+
+#[test]
+fn a_change_that_waits_is_still_not_answered_by_the_next_leader_of_the_control_group() {
+    play_with_uninformed_leader(|world, client, _| {
+        world.set_deadline(client, seconds(30));
+        let longer = TopicChange { history: Some(86_400_000), ..jobs() };
+        let set = world.administer(client, Operation::SetTopic(longer));
+        world.run_for(seconds(2));
+        let leader = world.leader(runnel_client::ShardId::CONTROL).unwrap();
+        world.kill(leader);
+        world.start(leader);
+        world.run_for(seconds(5));
+        assert!(!world.has_ended(set));
+
+        world.rejoin(D);
+        world.outcome(set).unwrap();
+    });
+}
