@@ -229,3 +229,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [384](384-a-stop-that-no-worker-saw.md) A stop did nothing to a parked or postponed turn, and a long answer could block a topic with small messages.
 - [311](311-a-follow-returned-expired-messages.md) A follow that went on returned messages that had expired or been deleted.
 - [310](310-a-change-of-topics-waits-for-every-shard.md) A change of topics was answered before every shard had it, and messages were lost under the old settings.
+- [312](312-a-snapshot-restored-twice.md) A snapshot that was restored twice gave out the same lives again, and running clients were refused for good.

@@ -7,7 +7,6 @@ use runnel_proto::wire::Cluster;
 
 use crate::channel::{Cursor, Eras, Record};
 use crate::codec::Malformed;
-use crate::control::salvage;
 use crate::ids::{GroupId, LogTime, SessionId, TopicId};
 
 /// A shard's state as of one entry of its log, less its channels and its sessions' outcomes.
@@ -43,7 +42,7 @@ pub struct Summary {
     /// The version of the cluster's description that the topics come from.
     #[prost(uint64, tag = "10")]
     pub topics_version: u64,
-    /// The topics, in the order of their ids.
+    /// The topics, in the order of their ids. In the control group, the newest that every shard is known to have.
     #[prost(message, repeated, tag = "11")]
     pub topics: Vec<Eras>,
     /// The cluster's description. Only the control group has it.
@@ -61,6 +60,9 @@ pub struct Summary {
     /// and those that are not among the new.
     #[prost(uint64, repeated, tag = "16")]
     pub going: Vec<u64>,
+    /// What `tokens` was just after the shard's last salvage, or 0.
+    #[prost(uint64, tag = "17")]
+    pub tokens_at_salvage: u64,
     /// A replica's disk is nearly full, so calls that would create a record are refused.
     #[prost(bool, tag = "30")]
     pub disk_full: bool,
@@ -145,7 +147,7 @@ impl Summary {
     #[inline]
     fn has_owner(&self, cursor: &Cursor) -> bool {
         match cursor.is_leased() {
-            true => salvage::are_of_one_generation(cursor.token.0, self.tokens),
+            true => cursor.token.0 > self.tokens_at_salvage,
             false => self.has_session(cursor.session),
         }
     }

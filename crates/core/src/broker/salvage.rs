@@ -26,7 +26,8 @@ impl Broker {
             let message = format!("nothing has been salvaged: node {node} was running a moment ago");
             return Err(Error::new(Code::Unsafe, message));
         }
-        let cluster = salvage::describe(&self.host.cluster, order)?;
+        let now = self.host.clock.wall().max(self.host.clock.earliest(self.host.now));
+        let cluster = salvage::describe(&self.host.cluster, order, now)?;
         tracing::error!(lost = ?order.lost, "an operator has ordered a salvage: acknowledged data may be lost");
         self.host.adopt(&cluster);
         Ok(())
@@ -54,7 +55,7 @@ impl Broker {
                     self.replicas.insert(Replica::empty(shard, &mut self.host));
                 }
                 let replica = self.replicas.touch(shard).expect("it has been made if need be");
-                replica.salvage(salvage::first_term(version), &mut self.host, log);
+                replica.salvage(version, &mut self.host, log);
                 self.syncing.push(shard);
                 self.witnessing.gain_data();
                 // The operator has chosen this disk, knowing that the others have lost theirs.

@@ -5,34 +5,30 @@
 //! control group always begins anew, since its whole state is that description.
 //!
 //! The lost nodes may have given out numbers that nobody else has seen. Each salvage therefore begins a
-//! generation, whose versions, terms, lives, tokens and sessions lie above all of the one before.
+//! generation, whose versions, terms, lives, tokens and sessions lie above all earlier ones. They all start from the time
+//! of the salvage in microseconds, since a snapshot that is restored twice has no memory of the first time.
 
 use runnel_proto::wire::replica_status::{Repair, Role};
 use runnel_proto::wire::{Cluster, NodeStatus, ReplicaStatus, Salvage, Shard, Source};
 use runnel_proto::{Code, Error, NodeId};
 
 use super::{REPLICAS, members, witnesses};
+use crate::ids::LogTime;
 
-/// A generation has so many versions and terms,
-const TERMS: u64 = 1 << 32;
-/// so many lives, tokens and sessions in each shard, which stay below 2^53 for thousands of generations,
-const LIVES: u64 = 1 << 40;
-/// and room for at least so many nodes, topics and groups that the survivors have not heard of.
+/// More versions, terms, lives, tokens or sessions than a generation gives out in one shard.
+const GENERATION: u64 = 1 << 40;
+/// JavaScript's numbers are exact below this, which in microseconds is the year 2255.
+const MAX_EXACT: u64 = 1 << 53;
+/// A salvage leaves room for at least so many nodes, topics and groups that the survivors have not heard of.
 const IDS: u32 = 1_000;
 
-/// The first term of the generation that a description is of.
-pub(crate) fn first_term(version: u64) -> u64 {
-    version / TERMS * TERMS
-}
-
-/// The number above which a term's generation gives out lives, tokens and sessions.
-pub(crate) fn first_life(term: u64) -> u64 {
-    term / TERMS * LIVES
-}
-
-/// Whether no salvage has come between the giving out of two tokens.
-pub(crate) fn are_of_one_generation(one: u64, other: u64) -> bool {
-    one / LIVES == other / LIVES
+/// The number from which a generation that begins `now` counts. No shard gives out a million of anything in each second,
+/// so earlier generations have stayed below it. A clock that is plainly wrong is not used.
+fn first_version(before: &Cluster, now: LogTime) -> u64 {
+    match now.saturating_mul(1_000) {
+        micros if micros > before.version.max(GENERATION) && micros < MAX_EXACT - GENERATION => micros,
+        _ => before.version + GENERATION,
+    }
 }
 
 /// What is wrong with a cluster, judging by what all of its surviving nodes say.
@@ -84,14 +80,16 @@ fn loss(shard: &Shard, survivors: &[NodeStatus]) -> Option<(u32, Option<Source>)
 }
 
 /// The description that follows from a salvage.
-pub(crate) fn describe(before: &Cluster, salvage: &Salvage) -> Result<Cluster, Error> {
+pub(crate) fn describe(before: &Cluster, salvage: &Salvage, now: LogTime) -> Result<Cluster, Error> {
     let refuse = |why: &str| Err(Error::new(Code::Unsafe, format!("nothing has been salvaged: {why}")));
     if (salvage.cluster_id, salvage.cluster_version) != (before.id, before.version) {
         return refuse("the cluster has changed since it was looked at; try again");
     }
-    let version = first_term(before.version) + TERMS;
+    let version = first_version(before, now);
     let mut cluster = Cluster {
         version,
+        // A shard may have logged a change of topics that was lost with the control group.
+        topics_version: version,
         last_node: before.last_node.next_multiple_of(IDS),
         last_id: before.last_id.saturating_add(IDS),
         ..before.clone()
@@ -130,4 +128,40 @@ fn strike(shard: &mut Shard, lost: &[u32]) {
     }
     let staying = REPLICAS.saturating_sub(shard.nodes.len()).min(shard.leaving.len());
     shard.nodes.extend(shard.leaving.drain(..staying));
+}
+
+#[cfg(test)]
+mod tests {
+    use runnel_proto::wire::Member;
+
+    use super::*;
+
+    const NOW: LogTime = 1_800_000_000_000;
+
+    fn snapshot() -> Cluster {
+        crate::control::found(1, vec![Member::default(); 3], 1)
+    }
+
+    fn salvaged(before: &Cluster, now: LogTime) -> Cluster {
+        let sources = (0..2).map(|shard| Source { shard, node: 3, disk: 7 }).collect();
+        let order = Salvage { cluster_id: 1, cluster_version: before.version, lost: vec![1, 2], sources };
+        describe(before, &order, now).unwrap()
+    }
+
+    #[test]
+    fn a_snapshot_that_is_restored_again_counts_from_above_all_that_followed_it() {
+        let lost = salvaged(&salvaged(&snapshot(), NOW), NOW + 10_000);
+        let again = salvaged(&snapshot(), NOW + 20_000);
+        assert!(again.version >= lost.version + 10_000_000);
+        assert_eq!(again.shards[1].salvaged_version, again.version);
+    }
+
+    #[test]
+    fn a_salvage_under_a_wrong_clock_still_counts_from_above_the_generation_before() {
+        for before in [snapshot(), salvaged(&snapshot(), NOW)] {
+            for now in [0, 60_000, NOW - 1, u64::MAX] {
+                assert!((before.version + GENERATION..MAX_EXACT).contains(&salvaged(&before, now).version));
+            }
+        }
+    }
 }

@@ -129,8 +129,9 @@ impl State {
         (summary.coming, summary.going) = Default::default();
         summary.sessions.drain(..).for_each(|session| self.sessions.forget(SessionId(session)));
         for last in [&mut summary.lives, &mut summary.tokens, &mut summary.last_session] {
-            *last = control::salvage::first_life(term).max(*last);
+            *last = term.max(*last);
         }
+        summary.tokens_at_salvage = summary.tokens;
     }
 
     fn apply_commands(&mut self, entry: &Pending, observer: &mut impl Observer) {
