@@ -230,3 +230,12 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [311](311-a-follow-returned-expired-messages.md) A follow that went on returned messages that had expired or been deleted.
 - [310](310-a-change-of-topics-waits-for-every-shard.md) A change of topics was answered before every shard had it, and messages were lost under the old settings.
 - [312](312-a-snapshot-restored-twice.md) A snapshot that was restored twice gave out the same lives again, and running clients were refused for good.
+- [400](400-strangers-took-all-files.md) Strangers on both ports could take all of a node's open files.
+- [401](401-unfinished-https-handshakes.md) Unfinished HTTPS handshakes took memory without a useful bound.
+- [402](402-limits-only-for-each-connection.md) One token multiplied every limit by opening more connections.
+- [403](403-stale-turns.md) A ready set grew without bound with the turns of follows that had ended.
+- [404](404-blocked-log-pipe.md) A log that nobody read froze the node.
+- [405](405-prefetch-took-a-hold.md) Another site's prefetch took a hold.
+- [406](406-expiry-in-milliseconds.md) A token whose expiry was in milliseconds never expired.
+- [407](407-reasons-shown-to-watchers.md) A token that may only watch saw the reasons of failures.
+- [408](408-npx-ran-a-stranger.md) The README's command could run a stranger's package.

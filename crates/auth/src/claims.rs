@@ -9,6 +9,8 @@ use crate::{Action, EVERY_TOPIC, Grant, Names};
 
 /// Each call is compared with each of them.
 const MAX_GRANTS: usize = 64;
+/// As seconds this is in the year 5138, and as milliseconds in 1973. So an `exp` above it is in the wrong unit.
+const MAX_EXP: f64 = 1e11;
 
 #[derive(Serialize, Deserialize)]
 pub struct Claims {
@@ -66,6 +68,9 @@ impl Claims {
     pub fn grants(&self) -> Result<Vec<Grant>, String> {
         if self.sub.is_empty() || self.sub.len() > MAX_NAME_BYTES {
             return Err(format!("its subject must have 1 to {MAX_NAME_BYTES} bytes"));
+        }
+        if self.exp.as_f64().is_none_or(|exp| exp >= MAX_EXP) {
+            return Err("its `exp` lies thousands of years ahead; give it in seconds since 1970".into());
         }
         if !(1..=MAX_GRANTS).contains(&self.runnel.len()) {
             return Err(format!("it must have 1 to {MAX_GRANTS} grants"));

@@ -78,6 +78,7 @@ fn another_issuers_claims_are_taken_only_if_nothing_is_in_doubt() {
     assert_eq!(outcome("exp", json!(1)), Err(Code::TokenExpired));
     for (name, value) in [
         ("exp", Value::Null),
+        ("exp", json!(1_800_000_000_000u64)),
         ("exp", json!("never")),
         ("sub", Value::Null),
         ("sub", json!("")),

@@ -34,6 +34,7 @@ pub mod notes;
 pub mod peer;
 pub mod placement;
 mod replica;
+pub mod shares;
 mod state;
 pub mod storage;
 pub mod summary;

@@ -6,6 +6,7 @@
 use std::io;
 use std::net::IpAddr;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -19,11 +20,11 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::AbortHandle;
 use tokio_rustls::TlsAcceptor;
 
-use crate::Limits;
 use crate::greeting::{self, Greeting};
 use crate::link::Session;
 use crate::lobby::Lobby;
 use crate::versions::{Complaints, gist};
+use crate::{Limits, Sockets};
 
 const MAX_THREADS: usize = 4;
 const CORES_PER_THREAD: usize = 4;
@@ -50,6 +51,7 @@ pub struct Door {
 struct Keeper {
     credentials: Arc<Credentials>,
     limits: Limits,
+    sockets: Arc<Sockets>,
     lobby: Mutex<Lobby<AbortHandle>>,
     complaints: Mutex<Complaints>,
     places: Arc<Semaphore>,
@@ -61,6 +63,7 @@ impl Door {
         listener: std::net::TcpListener,
         credentials: Arc<Credentials>,
         limits: Limits,
+        sockets: Arc<Sockets>,
         admit: impl Fn(Admitted) + Send + Sync + 'static,
     ) -> io::Result<Door> {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
@@ -69,9 +72,12 @@ impl Door {
             .thread_name("handshake")
             .enable_all()
             .build()?;
+        // An earlier door's handshakes have ended with it.
+        sockets.door.store(0, Relaxed);
         let keeper = Keeper {
             credentials,
             limits,
+            sockets,
             lobby: Mutex::new(Lobby::new()),
             complaints: Mutex::default(),
             places: Arc::new(Semaphore::new(MAX_HANDED)),
@@ -100,7 +106,8 @@ impl Keeper {
     }
 
     fn begin(self: &Arc<Self>, stream: TcpStream, from: IpAddr) {
-        let (most, keeper) = (self.limits.room(true, 0).unauthenticated, self.clone());
+        let most = self.limits.room(true, self.sockets.http.load(Relaxed)).unauthenticated;
+        let keeper = self.clone();
         let mut lobby = self.lobby.lock();
         lobby.enter(from, |ticket| {
             let handshake = async move {
@@ -111,12 +118,17 @@ impl Keeper {
                     Err(_) => keeper.complain(from, "it took longer than --handshake-time"),
                     Ok(Ok(())) => {}
                 }
-                keeper.lobby.lock().leave(ticket);
+                let mut lobby = keeper.lobby.lock();
+                lobby.leave(ticket);
+                keeper.sockets.door.store(lobby.len(), Relaxed);
             };
             tokio::spawn(handshake).abort_handle()
         });
-        if let Some(displaced) = (lobby.len() > most).then(|| lobby.displace()).flatten() {
-            drop(lobby);
+        // There may be several too many, since the room shrinks as the HTTP server takes files.
+        let displaced: Vec<_> = (most..lobby.len()).filter_map(|_| lobby.displace()).collect();
+        self.sockets.door.store(lobby.len(), Relaxed);
+        drop(lobby);
+        for displaced in displaced {
             displaced.abort();
             self.complain(from, "more were under way than --max-unauthenticated, or the open files, allow");
         }

@@ -109,7 +109,8 @@ pub fn run(
     let mailbox = Mailbox(sender, Arc::new(Waker::new(poll.registry(), WAKER)?));
     let porter = mailbox.clone();
     let admit = move |admitted| porter.post(News::Admitted(admitted));
-    let open = |credentials| Door::open(listener.try_clone()?, credentials, config.limits, admit);
+    let sockets = config.vitals.sockets();
+    let open = |credentials| Door::open(listener.try_clone()?, credentials, config.limits, sockets, admit);
     let _door = config.tls.clone().map(open).transpose()?;
     let runner = mailbox.clone();
     let post = |keys| Sentry::post(keys, move |finding| runner.post(News::Found(finding)));

@@ -90,7 +90,9 @@ pub fn find_cluster(
             let _ = admit.send(admitted);
         }
     };
-    let open = |credentials| Door::open(listener.try_clone()?, credentials, config.limits, admit);
+    let open = |credentials| {
+        Door::open(listener.try_clone()?, credentials, config.limits, config.vitals.sockets(), admit)
+    };
     let door = config.tls.clone().map(open).transpose()?;
     let next_caller = || match door {
         Some(_) => {

@@ -43,7 +43,10 @@ pub use config::Config;
 use founding::Aim;
 pub use init::{InitError, init};
 pub use limits::{Limits, Sockets};
+pub use lobby::{Lobby, Ticket};
 use membership::Membership;
+pub use runnel_core::ids::SubjectId;
+pub use runnel_core::shares::{self, Shares};
 pub use vitals::{Phase, Vitals};
 
 /// Why a node has stopped.

@@ -29,6 +29,8 @@ pub struct Limits {
     pub frame_bytes: usize,
     /// All frames that have arrived in part, other than from nodes.
     pub half_sent_bytes: usize,
+    /// All answers and deliveries that clients' sockets have not taken.
+    pub buffered_bytes: usize,
 }
 
 impl Default for Limits {
@@ -40,6 +42,7 @@ impl Default for Limits {
             hello_bytes: 16 << 10,
             frame_bytes: MAX_FRAME_BYTES,
             half_sent_bytes: 256 << 20,
+            buffered_bytes: 768 << 20,
         }
     }
 }
@@ -54,6 +57,8 @@ impl Limits {
             Some("--max-hello-bytes must be at least 1KiB, and at most --max-frame-bytes")
         } else if self.half_sent_bytes < 2 * self.frame_bytes {
             Some("--max-half-sent-bytes must be at least twice --max-frame-bytes")
+        } else if self.buffered_bytes < 2 * MAX_FRAME_BYTES {
+            Some("--max-buffered-bytes must be at least 8MiB")
         } else {
             None
         }
@@ -77,11 +82,13 @@ pub(crate) struct Room {
     pub unauthenticated: usize,
 }
 
-/// How many sockets the engine and the HTTP server have, which share the process's limit on open files.
+/// How many sockets the engine, the door and the HTTP server have, which share the process's limit on open files.
 #[derive(Debug, Default)]
 pub struct Sockets {
     pub(crate) engine: AtomicUsize,
     pub(crate) http: AtomicUsize,
+    /// Connections to the native port that are in their TLS handshakes.
+    pub(crate) door: AtomicUsize,
     /// Relayed connections, each of which has two sockets. `engine` includes those.
     pub(crate) relayed: AtomicUsize,
 }
@@ -92,11 +99,11 @@ impl Sockets {
         self.http.store(open, Relaxed);
     }
 
-    /// How many it may have just now. That leaves the engine twice what it has and a sixteenth of all, and however
-    /// many the engine has, probes get a few of the store's.
+    /// How many it may have just now. That leaves the door what it has, and the engine twice what it has and a sixteenth
+    /// of all. However many those two have, probes get a few of the store's.
     pub fn room_for_http(&self) -> usize {
         let all = files_for_sockets();
-        let left = (all - all / 16).saturating_sub(2 * self.engine.load(Relaxed));
+        let left = (all - all / 16).saturating_sub(2 * self.engine.load(Relaxed) + self.door.load(Relaxed));
         left.max(all.min(RESERVED_FILES as usize) / 4)
     }
 }

@@ -23,6 +23,9 @@ const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(2);
 /// The most that is encrypted ahead of the socket.
 const SEALED_BYTES: usize = 256 << 10;
 
+/// What a queued piece costs beside its bytes.
+const PIECE_BYTES: usize = 96;
+
 /// A TLS connection whose handshake is over.
 pub type Session = Box<rustls::Connection>;
 
@@ -194,6 +197,8 @@ pub struct Outlet {
 struct Unsent {
     pieces: VecDeque<Bytes>,
     bytes: usize,
+    /// What has been written of the first piece, whose memory is freed only as a whole.
+    written_of_first: usize,
     /// The socket has refused more, and the engine will hear when it has room.
     is_full: bool,
     /// It holds what has been encrypted and not written, which `bytes` leaves out.
@@ -202,11 +207,22 @@ struct Unsent {
 
 impl Outlet {
     /// Queues bytes, and says how many are queued in all.
-    pub fn push(&self, bytes: Vec<u8>) -> usize {
+    pub fn push(&self, mut bytes: Vec<u8>) -> usize {
         let mut unsent = self.unsent.lock();
+        // It may wait for long, and the smallest answer comes in a buffer of kilobytes.
+        if unsent.is_full {
+            bytes.shrink_to_fit();
+        }
         unsent.bytes += bytes.len();
         unsent.pieces.push_back(bytes.into());
         unsent.bytes
+    }
+
+    /// About how much memory is taken up by what the socket has not taken.
+    pub fn memory(&self) -> usize {
+        let unsent = self.unsent.lock();
+        let sealed = if unsent.is_full && unsent.session.is_some() { SEALED_BYTES } else { 0 };
+        unsent.bytes + unsent.written_of_first + unsent.pieces.len() * PIECE_BYTES + sealed
     }
 
     /// Notes that the socket has room. Says whether anything was waiting for that.
@@ -263,8 +279,9 @@ impl Unsent {
     fn advance(&mut self, mut count: usize) {
         self.bytes -= count;
         while let Some(sent) = self.pieces.pop_front_if(|bytes| bytes.len() <= count) {
-            count -= sent.len();
+            (count, self.written_of_first) = (count - sent.len(), 0);
         }
+        self.written_of_first += count;
         self.pieces.front_mut().into_iter().for_each(|partly_sent| partly_sent.advance(count));
     }
 }

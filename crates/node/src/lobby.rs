@@ -11,6 +11,7 @@ use std::net::IpAddr;
 #[derive(Clone, Copy, PartialEq)]
 pub struct Ticket(IpAddr, u64);
 
+/// See the module.
 pub struct Lobby<T> {
     hosts: BTreeMap<IpAddr, BTreeMap<u64, T>>,
     /// Each host, by how many it has and then by how long its first has waited.
@@ -19,15 +20,27 @@ pub struct Lobby<T> {
     len: usize,
 }
 
+impl<T> Default for Lobby<T> {
+    fn default() -> Lobby<T> {
+        Lobby::new()
+    }
+}
+
 impl<T> Lobby<T> {
-    pub fn new() -> Lobby<T> {
+    pub(crate) fn new() -> Lobby<T> {
         Lobby { hosts: BTreeMap::new(), crowds: BTreeSet::new(), entered: 0, len: 0 }
     }
 
-    pub fn len(&self) -> usize {
+    pub(crate) fn len(&self) -> usize {
         self.len
     }
 
+    /// Takes out the one that is to make room, if there are more than `most`.
+    pub fn displace_beyond(&mut self, most: usize) -> Option<T> {
+        if self.len > most { self.displace() } else { None }
+    }
+
+    /// Adds a connection from `host`.
     pub fn enter(&mut self, host: IpAddr, guest: impl FnOnce(Ticket) -> T) -> Ticket {
         self.entered += 1;
         let ticket = Ticket(host, self.entered);
@@ -35,6 +48,7 @@ impl<T> Lobby<T> {
         ticket
     }
 
+    /// Takes a connection out, unless it has been displaced already.
     pub fn leave(&mut self, Ticket(host, number): Ticket) -> Option<T> {
         self.change(host, |guests| guests.remove(&number))
     }

@@ -4,6 +4,7 @@
 //! So a flood of calls makes its senders wait in their own sockets, and never starves replication or heartbeats.
 
 mod admission;
+mod buffered;
 mod nodes;
 mod relaying;
 
@@ -72,6 +73,8 @@ struct Connection {
     link: Link,
     /// What the socket had not taken when the engine last looked.
     unsent: usize,
+    /// The memory that a client's unsent answers took then.
+    buffered: usize,
     party: Party,
     /// The node that this end dialled, if it did.
     dialled: Option<NodeId>,
@@ -121,6 +124,7 @@ pub struct Network {
     /// The sums over all connections.
     welcomed: usize,
     half_sent: usize,
+    buffered: usize,
     own_ip: IpAddr,
     node: NodeId,
     /// It has been started with `--join`.
@@ -167,6 +171,7 @@ impl Network {
             lobby: Lobby::new(),
             welcomed: 0,
             half_sent: 0,
+            buffered: 0,
             own_ip,
             node,
             never_founds: !config.join.is_empty(),
@@ -236,6 +241,7 @@ impl Network {
         entry.insert(Connection {
             link,
             unsent: 0,
+            buffered: 0,
             party,
             dialled,
             heard_at: self.now,
@@ -401,6 +407,7 @@ impl Network {
             if connection.unsent < SMALL_WRITE_BYTES && !is_last {
                 broker.handle_backlog(id, connection.unsent);
                 outlets.push(connection.link.outlet.clone());
+                self.count_buffered(key);
                 continue;
             }
             self.flush(key, broker);
@@ -411,6 +418,7 @@ impl Network {
             }
         }
         self.scribes.flush(outlets, has_spare_cores);
+        self.shed_buffered(broker);
     }
 
     fn send(&mut self, key: usize, bytes: Vec<u8>, broker: &mut Broker) {
@@ -426,6 +434,7 @@ impl Network {
         connection.unsent = unsent;
         if let Party::Client(id) = connection.party {
             broker.handle_backlog(id, unsent);
+            self.count_buffered(key);
         }
     }
 
@@ -434,6 +443,7 @@ impl Network {
         connection.ticket.and_then(|ticket| self.lobby.leave(ticket));
         self.welcomed -= usize::from(connection.is_welcomed);
         self.half_sent -= connection.half_sent;
+        self.buffered -= connection.buffered;
         connection.dialled.into_iter().for_each(|node| self.dial_ended(node));
         match connection.party {
             Party::Client(id) => broker.handle_hung_up(id),

@@ -36,7 +36,7 @@ pub fn report(error: &anyhow::Error) -> ExitCode {
             ExitCode::from(UNKNOWN)
         }
         None => {
-            note!("error: {error:#}");
+            crate::log::last_words(format_args!("error: {error:#}"));
             match error.downcast_ref() {
                 Some(runnel_node::Error::Removed(_)) => ExitCode::from(REMOVED),
                 _ => ExitCode::FAILURE,

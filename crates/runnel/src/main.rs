@@ -7,6 +7,7 @@ mod check;
 mod demo;
 mod dev;
 mod exit;
+mod log;
 mod output;
 mod serve;
 mod token;

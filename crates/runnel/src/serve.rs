@@ -132,6 +132,9 @@ pub struct Settings {
     /// The most in all frames that have arrived in part [default: 256MiB]
     #[arg(long, env = "RUNNEL_MAX_HALF_SENT_BYTES", value_name = "SIZE", help_heading = "Limits")]
     pub max_half_sent_bytes: Option<ByteSize>,
+    /// The most in all answers and deliveries that clients have yet to read [default: 768MiB]
+    #[arg(long, env = "RUNNEL_MAX_BUFFERED_BYTES", value_name = "SIZE", help_heading = "Limits")]
+    pub max_buffered_bytes: Option<ByteSize>,
     /// The most holds and loans on one connection [default: 1048576]
     #[arg(long, env = "RUNNEL_MAX_ATTACHMENTS", value_name = "N", help_heading = "Limits")]
     pub max_attachments: Option<usize>,
@@ -219,6 +222,7 @@ impl Settings {
             hello_bytes: self.max_hello_bytes.map_or(usual.hello_bytes, bytes),
             frame_bytes: self.max_frame_bytes.map_or(usual.frame_bytes, bytes),
             half_sent_bytes: self.max_half_sent_bytes.map_or(usual.half_sent_bytes, bytes),
+            buffered_bytes: self.max_buffered_bytes.map_or(usual.buffered_bytes, bytes),
         }
     }
 
@@ -260,6 +264,7 @@ impl Settings {
             max_hello_bytes: self.max_hello_bytes.or(fallback.max_hello_bytes),
             max_frame_bytes: self.max_frame_bytes.or(fallback.max_frame_bytes),
             max_half_sent_bytes: self.max_half_sent_bytes.or(fallback.max_half_sent_bytes),
+            max_buffered_bytes: self.max_buffered_bytes.or(fallback.max_buffered_bytes),
         }
     }
 }
@@ -279,6 +284,7 @@ pub fn run(Args { mut settings, config }: Args) -> Result<()> {
     let http = serve_http(settings, &config, stop.clone())?;
     runnel_node::run(config, stop)?;
     http.into_iter().for_each(runnel_http::Server::finish);
+    crate::log::finish();
     Ok(())
 }
 
@@ -359,10 +365,11 @@ fn log_to_stderr(format: LogFormat) -> Result<()> {
     let filter = env::var("RUNNEL_LOG").unwrap_or_else(|_| DEFAULT_LOG.into());
     let log = tracing_subscriber::fmt()
         .with_env_filter(EnvFilter::try_new(filter).context("reading RUNNEL_LOG")?)
-        .with_writer(io::stderr)
+        .with_writer(|| crate::log::Writer)
         .with_ansi(io::stderr().is_terminal())
         // It would report a full disk or a closed pipe to the same stderr, with a panic.
         .log_internal_errors(false);
+    crate::log::start()?;
     match format {
         LogFormat::Text => log.init(),
         LogFormat::Json => log.json().flatten_event(true).init(),

@@ -12,7 +12,7 @@ use runnel_proto::{Code, Error, NodeId, ShardId};
 use super::{Broker, guard};
 use crate::command::ClientId;
 use crate::host::Connection;
-use crate::ids::ConnectionId;
+use crate::ids::{ConnectionId, SubjectId};
 use crate::leader::Leading;
 use crate::replica::Replica;
 
@@ -32,10 +32,15 @@ impl Broker {
         self.host.clients.all.get(&id).is_some_and(|connection| connection.client.is_some())
     }
 
+    /// The subject of a connection's access token.
+    pub fn subject_of(&self, id: ConnectionId) -> SubjectId {
+        self.host.clients.all.get(&id).map_or(SubjectId::NO_TOKEN, |connection| connection.subject)
+    }
+
     /// A client's connection has ended, and with it its holds.
     pub fn handle_disconnected(&mut self, id: ConnectionId) {
         self.unbind_everywhere(id);
-        self.host.clients.all.remove(&id);
+        self.host.clients.remove(id);
     }
 
     /// A client's connection has been closed from the other end, or has broken. If the client is a pool worker and

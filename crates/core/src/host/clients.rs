@@ -17,8 +17,9 @@ use runnel_proto::{Code, Error, ShardId, frame};
 use super::Lane;
 use crate::Relay;
 use crate::command::ClientId;
-use crate::config::{Instant, TICK};
+use crate::config::{Instant, PerConnection, TICK};
 use crate::ids::{ConnectionId, Map, SubjectId};
+use crate::shares::Shares;
 use crate::state::HoldId;
 
 /// The most reads from disk that one connection may have under way.
@@ -28,6 +29,14 @@ const MAX_READS_FOR_PAGES: u32 = 4;
 /// A connection is closed when one turn has this much for it. Deliveries and pages stop long before, but one
 /// frame can ask a million small questions, and their answers would take gigabytes.
 const MAX_TURN_BYTES: usize = 64 << 20;
+/// Deliveries and pages wait for the next turn once this one has so much for all connections together.
+const ALL_TURN_BYTES: usize = 128 << 20;
+/// A connection is closed when its ready set has this many more turns than twice what could still use them.
+const MAX_STALE_TURNS: usize = 1 << 16;
+/// Clients with tokens may together have this many times what one connection may, or may by default if that is more.
+const NODE_FACTOR: usize = 4;
+/// A subject with no more holds, or no more reads that wait, is served also when the node is short of room for them.
+const MODEST: usize = 1_024;
 /// How many of a connection's resumed holds enter its ready set together.
 const RESUMED_AT_ONCE: usize = 16;
 /// An idle client pings every five seconds.
@@ -75,6 +84,8 @@ pub struct Connection {
     pub waiting: usize,
     pub attaching: usize,
     pub follows: usize,
+    /// Its `read` and `list` calls that wait for their turn.
+    waiting_pages: usize,
     /// The second in which it last asked something costly, and how much it has asked in that.
     asked: (u64, u32),
     /// Of the newest description that it has.
@@ -95,6 +106,13 @@ pub struct Connection {
     listed: bool,
 }
 
+impl Connection {
+    fn has_too_many_turns(&self) -> bool {
+        let users = self.holds + self.follows + self.waiting_pages;
+        self.ready.len() + self.pages.len() > 2 * users + MAX_STALE_TURNS
+    }
+}
+
 pub struct Clients {
     pub all: Map<ConnectionId, Connection>,
     /// Connections and renewals that were refused for a missing, bad or expired access token.
@@ -102,6 +120,11 @@ pub struct Clients {
     /// Calls and requests that an access token did not grant.
     pub forbidden: u64,
     room: usize,
+    /// Of the connections that have a token: their holds, and their follows and pages that wait.
+    holds: Shares,
+    waiting_reads: Shares,
+    /// All output that the driver has yet to take.
+    gathered: usize,
     with_output: Vec<ConnectionId>,
     /// Those whose ready sets may be worth serving.
     to_serve: VecDeque<ConnectionId>,
@@ -117,6 +140,9 @@ impl Clients {
             refused_tokens: 0,
             forbidden: 0,
             room,
+            holds: Shares::default(),
+            waiting_reads: Shares::default(),
+            gathered: 0,
             with_output: Vec::new(),
             to_serve: VecDeque::new(),
             resuming: Lane::new(TICK),
@@ -127,7 +153,8 @@ impl Clients {
     #[inline]
     pub fn send(&mut self, to: ConnectionId, kind: event::Kind) {
         if let Some(connection) = self.all.get_mut(&to).filter(|connection| !connection.closing) {
-            if connection.out.is_empty() {
+            let before = connection.out.len();
+            if before == 0 {
                 self.with_output.push(to);
             }
             if let Some(version) = connection.offer.take() {
@@ -136,6 +163,7 @@ impl Clients {
             connection.closing = connection.out.len() > MAX_TURN_BYTES;
             let kind = if connection.closing { event::Kind::Fatal(asked_too_much()) } else { kind };
             connection.out.push(&Event { kind: Some(kind) });
+            self.gathered += connection.out.len() - before;
         }
     }
 
@@ -171,21 +199,57 @@ impl Clients {
     pub fn count_holds(&mut self, id: ConnectionId, change: isize) {
         if let Some(connection) = self.all.get_mut(&id) {
             connection.holds = connection.holds.strict_add_signed(change);
+            count_share(&mut self.holds, connection, change);
         }
     }
 
     pub fn count_follows(&mut self, id: ConnectionId, change: isize) {
         if let Some(connection) = self.all.get_mut(&id) {
             connection.follows = connection.follows.strict_add_signed(change);
+            count_share(&mut self.waiting_reads, connection, change);
         }
+    }
+
+    pub fn count_pages(&mut self, id: ConnectionId, change: isize) {
+        if let Some(connection) = self.all.get_mut(&id) {
+            connection.waiting_pages = connection.waiting_pages.strict_add_signed(change);
+            count_share(&mut self.waiting_reads, connection, change);
+        }
+    }
+
+    pub fn remove(&mut self, id: ConnectionId) {
+        if let Some(gone) = self.all.remove(&id) {
+            count_share(&mut self.holds, &gone, -(gone.holds as isize));
+            count_share(&mut self.waiting_reads, &gone, -((gone.follows + gone.waiting_pages) as isize));
+        }
+    }
+
+    /// Whether the node has room for one more hold of a subject, if each connection may have `limit`.
+    pub fn has_room_to_hold(&self, subject: SubjectId, limit: usize) -> bool {
+        admits(&self.holds, subject, limit.max(PerConnection::default().holds))
+    }
+
+    /// Whether the node has room for one more follow, `read` or `list` of a subject, if each connection may have `limit`.
+    pub fn has_room_to_read(&self, subject: SubjectId, limit: usize) -> bool {
+        admits(&self.waiting_reads, subject, limit.max(PerConnection::default().waiting))
     }
 
     #[inline]
     pub fn has_room(&self, id: ConnectionId) -> bool {
-        self.all.get(&id).is_some_and(|connection| connection.out.len() + connection.backlog < self.room)
+        self.gathered < ALL_TURN_BYTES
+            && self
+                .all
+                .get(&id)
+                .is_some_and(|connection| connection.out.len() + connection.backlog < self.room)
     }
 
     pub fn enqueue(&mut self, id: ConnectionId, shard: ShardId, turn: Turn) {
+        // A turn outlives a hold or follow that ends first, and only a client that reads uses its turns up. To pick
+        // the stale ones out instead would let a client have the whole set searched again and again.
+        if self.all.get(&id).is_some_and(Connection::has_too_many_turns) {
+            let why = "the connection goes on asking, and does not read its answers";
+            return self.dismiss(id, Error::new(Code::Overloaded, why));
+        }
         self.update(id, |connection| match turn {
             Turn::Hold(_) | Turn::Follow { goes_on: true, .. } => connection.ready.push_back((shard, turn)),
             Turn::Page | Turn::Follow { .. } => connection.pages.push_back((shard, turn)),
@@ -263,7 +327,7 @@ impl Clients {
     /// The next turn that can be served now. Connections take theirs in rotation.
     pub fn next_turn(&mut self) -> Option<(ConnectionId, ShardId, Turn)> {
         loop {
-            let id = self.to_serve.pop_front()?;
+            let id = self.to_serve.pop_front_if(|_| self.gathered < ALL_TURN_BYTES)?;
             let has_room = self.has_room(id);
             let Some(connection) = self.all.get_mut(&id) else { continue };
             let page = connection.pages.pop_front_if(|_| has_room && connection.reads < MAX_READS_FOR_PAGES);
@@ -273,7 +337,14 @@ impl Clients {
                     self.to_serve.push_back(id);
                     return Some((id, shard, turn));
                 }
-                None => connection.listed = false,
+                None => {
+                    connection.listed = false;
+                    for turns in [&mut connection.ready, &mut connection.pages] {
+                        if turns.is_empty() {
+                            turns.shrink_to(MODEST);
+                        }
+                    }
+                }
             }
         }
     }
@@ -281,7 +352,10 @@ impl Clients {
     /// A connection's output, and whether it is to be closed after that.
     pub fn poll(&mut self) -> Option<(ConnectionId, Vec<u8>, bool)> {
         loop {
-            let id = self.with_output.pop()?;
+            let Some(id) = self.with_output.pop() else {
+                self.gathered = 0;
+                return None;
+            };
             if let Some(connection) = self.all.get_mut(&id) {
                 connection.backlog += connection.out.len();
                 return Some((id, connection.out.take(), connection.closing));
@@ -290,7 +364,92 @@ impl Clients {
     }
 }
 
+/// Clients without a token are trusted: they are the nodes' own, or those of a cluster that trusts everyone.
+#[inline]
+fn count_share(shares: &mut Shares, connection: &Connection, change: isize) {
+    if connection.subject != SubjectId::NO_TOKEN {
+        shares.count(connection.subject, change);
+    }
+}
+
+fn admits(shares: &Shares, subject: SubjectId, limit: usize) -> bool {
+    subject == SubjectId::NO_TOKEN || shares.admits(subject, 1, limit.saturating_mul(NODE_FACTOR), MODEST)
+}
+
 #[cold]
 fn asked_too_much() -> Error {
     Error::new(Code::Overloaded, "the connection has asked for too much at once")
+}
+
+#[cfg(test)]
+mod tests {
+    use runnel_proto::wire::Empty;
+
+    use super::*;
+
+    const ALICE: SubjectId = SubjectId(1);
+    const MALLORY: SubjectId = SubjectId(2);
+
+    fn connected(subjects: impl IntoIterator<Item = SubjectId>) -> Clients {
+        let mut clients = Clients::new(1 << 20, 0);
+        for (id, subject) in (0..).zip(subjects) {
+            clients.all.insert(ConnectionId(id), Connection { subject, ..Connection::default() });
+        }
+        clients
+    }
+
+    #[test]
+    fn more_connections_give_a_subject_no_more_room_and_it_leaves_some_for_others() {
+        let (mut clients, limits) = (connected([MALLORY; 8]), PerConnection::default());
+        for id in (0..8).map(ConnectionId) {
+            while clients.all[&id].follows < limits.waiting
+                && clients.has_room_to_read(MALLORY, limits.waiting)
+            {
+                clients.count_follows(id, 1_024);
+            }
+            while clients.all[&id].holds < limits.holds && clients.has_room_to_hold(MALLORY, limits.holds) {
+                clients.count_holds(id, 1_024);
+            }
+        }
+        assert_eq!(clients.all.values().map(|it| it.follows).sum::<usize>(), 917_504);
+        assert_eq!(clients.all.values().map(|it| it.holds).sum::<usize>(), 3_670_016);
+        let has_room = |clients: &Clients, subject| {
+            [
+                clients.has_room_to_read(subject, limits.waiting),
+                clients.has_room_to_hold(subject, limits.holds),
+            ]
+        };
+        assert_eq!([has_room(&clients, ALICE), has_room(&clients, SubjectId::NO_TOKEN)], [[true; 2]; 2]);
+        clients.remove(ConnectionId(0));
+        assert_eq!(has_room(&clients, MALLORY), [true; 2]);
+    }
+
+    #[test]
+    fn a_connection_is_closed_for_piling_up_stale_turns_and_not_for_live_ones() {
+        let (mut clients, ids) = (connected([ALICE, MALLORY]), [0, 1].map(ConnectionId));
+        for number in 0..4 * MAX_STALE_TURNS as u32 {
+            for id in ids {
+                clients.count_follows(id, 1);
+                clients.enqueue(id, ShardId(1), Turn::Follow { number, goes_on: number % 2 == 0 });
+            }
+            clients.count_follows(ids[1], -1);
+        }
+        assert_eq!(ids.map(|id| clients.all[&id].closing), [false, true]);
+        assert!(clients.all[&ids[1]].ready.len() < MAX_STALE_TURNS);
+    }
+
+    #[test]
+    fn a_turn_gathers_only_so_much_for_all_connections_and_the_rest_is_served_in_the_next() {
+        let (mut clients, last) = (connected([MALLORY; 200]), ConnectionId(199));
+        let large = event::Kind::Fatal(Error::new(Code::Overloaded, "x".repeat(1 << 20)));
+        for id in (0..199).map(ConnectionId) {
+            let kind = if clients.has_room(id) { large.clone() } else { event::Kind::Pong(Empty {}) };
+            clients.send(id, kind);
+        }
+        clients.enqueue(last, ShardId(1), Turn::Page);
+        assert!(clients.next_turn().is_none() && clients.may_have_turns());
+        let bytes: usize = std::iter::from_fn(|| clients.poll()).map(|(_, bytes, _)| bytes.len()).sum();
+        assert!(bytes < ALL_TURN_BYTES + (2 << 20));
+        assert!(clients.next_turn().is_some());
+    }
 }

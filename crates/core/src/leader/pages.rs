@@ -79,6 +79,7 @@ impl Leading<'_> {
         let waiting = &mut self.leader.bindings.of(connection).expect("it is bound").1.pages;
         if waiting.len() < MAX_WAITING {
             waiting.push_back(page);
+            self.host.clients.count_pages(connection, 1);
             self.host.clients.enqueue(connection, self.leader.shard, Turn::Page);
         } else {
             page.slot().into_iter().for_each(|slot| self.state.table.unpin(slot));
@@ -93,6 +94,7 @@ impl Leading<'_> {
         else {
             return;
         };
+        self.host.clients.count_pages(connection, -1);
         match page.kind {
             PageKind::List(topic, unread_by, list) => self.list(page.asker, topic, unread_by, list),
             PageKind::Read(slot, read) => {
@@ -267,7 +269,8 @@ impl Leading<'_> {
                 record.is_in_use()
                     && unread_by.is_none_or(|wanted| record.unread_groups().any(|group| group == wanted))
             });
-            let channel = record.and_then(|record| self.describe_channel(key, &record, slot));
+            let channel =
+                record.and_then(|record| self.describe_channel(asker.connection, key, &record, slot));
             bytes += channel.as_ref().map_or(0, Message::encoded_len);
             listing.channels.extend(channel);
             if count == limit || bytes >= PAGE_BYTES {

@@ -310,7 +310,7 @@ impl Leading<'_> {
 
     fn inspect(&mut self, asker: Asker, slot: SlotId) {
         let (key, record) = (self.state.table.get(slot).0, self.state.record(slot));
-        match self.describe_channel(key, &record, Some(slot)) {
+        match self.describe_channel(asker.connection, key, &record, Some(slot)) {
             Some(info) => self.answer(asker.connection, asker.number, answer::Kind::Channel(info)),
             None => self.refuse(asker.connection, asker.number, Code::UnknownTopic),
         }
@@ -319,6 +319,7 @@ impl Leading<'_> {
     /// Nothing if the topic has been deleted.
     pub(super) fn describe_channel(
         &self,
+        to: ConnectionId,
         key: Key,
         record: &Record,
         slot: Option<SlotId>,
@@ -336,6 +337,8 @@ impl Leading<'_> {
                 };
                 let connection = hold.map(|hold| self.leader.holds[hold].connection).or_else(deferred);
                 let holder = connection.and_then(|connection| self.host.clients.all.get(&connection));
+                let reason = Some(record.failure_reason(cursor))
+                    .filter(|reason| !reason.is_empty() && self.may_consume(to, key, &group.name));
                 GroupInfo {
                     name: group.name.clone(),
                     committed: position(cursor.committed),
@@ -344,7 +347,7 @@ impl Leading<'_> {
                         .map(|connection| connection.name.clone())
                         .or_else(|| cursor.is_leased().then(|| LEASE_HOLDER.into())),
                     paused: Some(cursor.paused()),
-                    failure_reason: record.failure_reason(cursor).into(),
+                    failure_reason: reason.unwrap_or_default().into(),
                 }
             },
         );

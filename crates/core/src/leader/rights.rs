@@ -9,6 +9,7 @@ use runnel_proto::{Code, Error};
 
 use super::Leading;
 use super::queries::Query;
+use crate::channel::Key;
 use crate::ids::ConnectionId;
 
 /// When nodes fail, one may lead all of a client's shards. It takes over this many times a connection's holds.
@@ -61,6 +62,21 @@ impl Leading<'_> {
         connection.grants.as_deref().map_or(Ok(()), |grants| check(grants, call, kind))
     }
 
+    /// Whether a connection may consume a channel for a group, and so see the reasons of that group's failures.
+    /// Those often hold an exception's text, which is not for whoever only watches.
+    pub(super) fn may_consume(&self, id: ConnectionId, key: Key, group: &str) -> bool {
+        let (Some(connection), Some(eras)) =
+            (self.host.clients.all.get(&id), self.state.summary.eras(key.topic))
+        else {
+            return false;
+        };
+        let channel = Scope::Channel(eras.topic().name.as_bytes(), key.name);
+        connection
+            .grants
+            .as_deref()
+            .is_none_or(|grants| grants.check_consume(group.as_bytes(), channel).is_ok())
+    }
+
     /// For a new call. Sends and commits wait in the log, which has bounds of its own.
     #[inline]
     pub(super) fn check_room(&self, from: ConnectionId, kind: &call::Kind) -> Result<(), Error> {
@@ -83,14 +99,30 @@ impl Leading<'_> {
         if connection.waiting >= limits.waiting {
             return Err(too_many_calls(limits.waiting));
         }
-        Ok(())
+        let (clients, subject) = (&self.host.clients, connection.subject);
+        match kind {
+            call::Kind::Attach(_) if !clients.has_room_to_hold(subject, limits.holds) => {
+                Err(node_has_all_holds())
+            }
+            call::Kind::Follow(_) | call::Kind::Read(_) | call::Kind::List(_)
+                if !clients.has_room_to_read(subject, limits.waiting) =>
+            {
+                Err(node_has_all_reads())
+            }
+            _ => Ok(()),
+        }
     }
 
     /// For a hold that comes back to this node.
     pub(super) fn check_room_to_return(&self, to: ConnectionId) -> Result<(), Error> {
         let most = self.host.config.per_connection.holds.saturating_mul(FAILOVER_SLACK);
-        let is_full = self.host.clients.all.get(&to).is_some_and(|connection| connection.holds >= most);
-        if is_full { Err(too_many_holds(most)) } else { Ok(()) }
+        match self.host.clients.all.get(&to) {
+            Some(connection) if connection.holds >= most => Err(too_many_holds(most)),
+            Some(connection) if !self.host.clients.has_room_to_hold(connection.subject, most) => {
+                Err(node_has_all_holds())
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Has a query run once everything before it has been applied. It counts until [`Self::waited`].
@@ -125,5 +157,17 @@ fn too_many_holds(most: usize) -> Error {
 #[cold]
 fn too_many_calls(most: usize) -> Error {
     let why = format!("the connection has {most} calls waiting; await some, or raise --max-waiting-calls");
+    Error::new(Code::Overloaded, why)
+}
+
+#[cold]
+fn node_has_all_holds() -> Error {
+    let why = "the node has all the holds that it may for this token's subject; detach some, or raise --max-attachments";
+    Error::new(Code::LimitReached, why)
+}
+
+#[cold]
+fn node_has_all_reads() -> Error {
+    let why = "the node has all the waiting reads that it may for this token's subject; await some, or raise --max-waiting-calls";
     Error::new(Code::Overloaded, why)
 }

@@ -219,6 +219,7 @@ impl Leading<'_> {
         self.leader.bindings.by_connection.remove(&connection);
         self.drop_follows(connection);
         self.host.clients.count_holds(connection, -(holds.len() as isize));
+        self.host.clients.count_pages(connection, -(pages.len() as isize));
         self.interrupt_deferral(session);
         for hold in holds {
             let Hold { slot, token, .. } = self.leader.holds.remove(hold, &mut self.state.table);

@@ -13,6 +13,7 @@ mod tests;
 
 use std::convert::Infallible;
 use std::future::poll_fn;
+use std::net::IpAddr;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::Poll;
@@ -57,16 +58,22 @@ pub async fn serve(
     });
     loop {
         roster.settled().await;
-        let Ok((stream, _)) = listener.accept().await else {
+        let Ok((stream, from)) = listener.accept().await else {
             tokio::time::sleep(ACCEPT_PAUSE).await;
             continue;
         };
         tune(&stream);
         let (seat, cuttable) = roster.admit();
-        match tls.clone() {
-            Some(tls) => cuttable.spawn(converse_in_tls(stream, tls, routes.clone(), seat)),
-            None => cuttable.spawn(converse(stream, routes.clone(), seat)),
-        }
+        cuttable.spawn(attend(stream, from.ip(), tls.clone(), routes.clone(), seat));
+    }
+}
+
+async fn attend(stream: TcpStream, from: IpAddr, tls: Option<TlsAcceptor>, routes: Router, seat: Arc<Seat>) {
+    let Ok(()) = stream.readable().await else { return };
+    seat.has_spoken(from);
+    match tls {
+        Some(tls) => Box::pin(converse_in_tls(stream, tls, routes, seat)).await,
+        None => Box::pin(converse(stream, routes, seat)).await,
     }
 }
 

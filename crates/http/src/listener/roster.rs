@@ -3,8 +3,12 @@
 //! A newcomer is never refused, since idle callers could then fail the node's probes and have it killed. It ends the
 //! connection that has been idle longest. One with a live read is never ended for another; instead, live reads may not
 //! take the last places.
+//!
+//! A connection costs next to nothing until it speaks, and from then on its caller decides how much TLS and HTTP must
+//! buffer. So those that have spoken and have not been let in, the strangers, have a much lower limit of their own.
 
 use std::collections::BTreeMap;
+use std::net::IpAddr;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -12,7 +16,7 @@ use std::time::Duration;
 use futures_util::future::AbortHandle;
 use parking_lot::Mutex;
 use runnel_client::{Code, Error};
-use runnel_node::Sockets;
+use runnel_node::{Lobby, Sockets, Ticket};
 use slab::Slab;
 use tokio::time::Instant;
 
@@ -32,6 +36,8 @@ const READS_PER_PLACE: usize = 4;
 /// adds one. A caller that has never been let in has the lower bound.
 const MAX_REQUESTS: usize = 65_536;
 const MAX_STRANGERS_REQUESTS: usize = 4_096;
+/// An unfinished TLS handshake can take 75 KiB, so this many take 300 MiB.
+const MAX_STRANGERS: usize = 4_096;
 const MANY_REQUESTS: u32 = 8;
 /// Connections that have been cut, and whose tasks have yet to close them.
 const MAX_LEAVING: usize = 32;
@@ -52,6 +58,7 @@ struct State {
     idle: BTreeMap<u64, usize>,
     busy: BTreeMap<u64, usize>,
     tickets: u64,
+    strangers: Lobby<usize>,
     exchanges: Slab<Weak<Exchange>>,
     /// Connections with a live read, and such reads.
     kept: usize,
@@ -70,6 +77,8 @@ struct Connection {
     ticket: u64,
     since: Instant,
     is_trusted: bool,
+    /// Its place among the strangers.
+    stranger: Option<Ticket>,
 }
 
 /// For the metrics.
@@ -115,11 +124,15 @@ impl Roster {
         let (room, task) = (self.limit.min(self.sockets.room_for_http()), Cuttable::new());
         let mut state = self.state.lock();
         state.room = room;
-        if state.connections.len() - state.leaving >= room {
-            state.displace();
+        // Two go for one if the room has shrunk, so that the native port gets the files that it has been left.
+        for _ in 0..2 {
+            if state.connections.len() - state.leaving >= room {
+                state.displace();
+            }
         }
         let (cutter, since) = (Some(task.cutter()), Instant::now());
-        let connection = Connection { cutter, requests: 0, reads: 0, ticket: 0, since, is_trusted: false };
+        let connection =
+            Connection { cutter, requests: 0, reads: 0, ticket: 0, since, is_trusted: false, stranger: None };
         let key = state.connections.insert(connection);
         state.enlist(key);
         self.sockets.set_http(state.connections.len());
@@ -168,6 +181,12 @@ impl State {
             .take_while(|(_, connection)| now >= connection.since + PATIENCE)
             .filter(|(_, connection)| !connection.is_trusted || now >= connection.since + KEEP_ALIVE);
         overdue.map(|(key, _)| key).collect::<Vec<_>>().into_iter().for_each(|key| self.cut(key));
+    }
+
+    fn forget_stranger(&mut self, key: usize) {
+        if let Some(ticket) = self.connections[key].stranger.take() {
+            self.strangers.leave(ticket);
+        }
     }
 
     fn cut(&mut self, key: usize) {
@@ -221,8 +240,19 @@ impl Seat {
         exchange
     }
 
+    /// The caller has sent its first bytes, and is a stranger until it is trusted.
+    pub(super) fn has_spoken(&self, host: IpAddr) {
+        let mut state = self.roster.state.lock();
+        state.connections[self.key].stranger = Some(state.strangers.enter(host, |_| self.key));
+        if let Some(displaced) = state.strangers.displace_beyond(MAX_STRANGERS) {
+            state.cut(displaced);
+        }
+    }
+
     pub(super) fn trust(&self) {
-        self.roster.state.lock().connections[self.key].is_trusted = true;
+        let mut state = self.roster.state.lock();
+        state.connections[self.key].is_trusted = true;
+        state.forget_stranger(self.key);
     }
 
     pub(super) fn begin_read(&self) -> Result<(), Error> {
@@ -252,6 +282,7 @@ impl Drop for Seat {
     fn drop(&mut self) {
         let mut state = self.roster.state.lock();
         state.delist(self.key);
+        state.forget_stranger(self.key);
         state.connections.remove(self.key);
         self.roster.sockets.set_http(state.connections.len());
     }
@@ -286,6 +317,24 @@ mod tests {
         assert_eq!(all.each_ref().map(AbortHandle::is_aborted), [true, false, false]);
         tokio::time::sleep(KEEP_ALIVE).await;
         assert_eq!(all.each_ref().map(AbortHandle::is_aborted), [true, true, false]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn strangers_that_have_spoken_are_few_and_a_flood_of_them_displaces_itself() {
+        let roster = Arc::new(Roster::new(50_000, Arc::default(), Arc::default()));
+        let speak = |host: u8| {
+            let (seat, _) = roster.admit();
+            seat.has_spoken(IpAddr::from([10, 0, 0, host]));
+            seat
+        };
+        let (trusted, other_host) = (speak(1), speak(2));
+        trusted.trust();
+        let flood: Vec<_> = (0..MAX_STRANGERS + 100).map(|_| speak(1)).collect();
+        assert!(flood.iter().filter(|seat| !seat.cutter.is_aborted()).count() < MAX_STRANGERS);
+        // With a low limit on open files, the flood has displaced these two for want of places.
+        if roster.state.lock().room > 2 * MAX_STRANGERS {
+            assert!(!trusted.cutter.is_aborted() && !other_host.cutter.is_aborted());
+        }
     }
 
     #[tokio::test(start_paused = true)]

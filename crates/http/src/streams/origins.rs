@@ -22,6 +22,8 @@ const REQUEST_HEADERS: &str = "*, authorization";
 const PREFLIGHT_SECONDS: &str = "7200";
 /// What a browser says it wants something for, where it would run that. The console trusts its own origin's code.
 const CODE: [&str; 5] = ["script", "style", "worker", "sharedworker", "serviceworker"];
+/// The headers in which browsers, new and old, say that nobody has asked for a page yet.
+const PURPOSE: [&str; 3] = ["sec-purpose", "purpose", "x-moz"];
 
 /// The origins that an operator has named, each such as `https://app.example.com`, or `*` for all.
 #[derive(Clone, Debug, Default)]
@@ -85,6 +87,10 @@ fn judge(origins: &Origins, has_tokens: bool, headers: &HeaderMap) -> Result<(),
     if text("sec-fetch-dest").is_some_and(|purpose| CODE.contains(&purpose)) {
         return Err("a stream can't be loaded as code");
     }
+    // Any site can have a browser prefetch a URL, which it then reports as its own doing. A GET can take a hold.
+    if PURPOSE.iter().any(|name| text(*name).is_some_and(|purpose| purpose.contains("prefetch"))) {
+        return Err("a stream can't be prefetched");
+    }
     let is_allowed = match text("origin") {
         Some(origin) => origins.allow(origin, has_tokens),
         None if has_tokens => true,
@@ -108,4 +114,23 @@ fn preflight() -> Response {
         (header::ACCESS_CONTROL_MAX_AGE, PREFLIGHT_SECONDS),
     ];
     (StatusCode::NO_CONTENT, headers).into_response()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_prefetch_is_refused_although_the_browser_calls_it_its_own() {
+        let mut headers = HeaderMap::new();
+        headers.insert("sec-fetch-site", HeaderValue::from_static("none"));
+        assert!(judge(&Origins::default(), false, &headers).is_ok());
+        for (name, value) in
+            [("sec-purpose", "prefetch;prerender"), ("purpose", "prefetch"), ("x-moz", "prefetch")]
+        {
+            let mut headers = headers.clone();
+            headers.insert(name, HeaderValue::from_static(value));
+            assert!(judge(&Origins::default(), false, &headers).is_err(), "{name}");
+        }
+    }
 }

@@ -24,8 +24,7 @@ const SWEEP_REFUSALS: usize = 256;
 impl Network {
     /// With TLS, the door does this.
     pub(super) fn accept(&mut self, broker: &mut Broker) {
-        self.sockets.engine.store(self.open_sockets(), Relaxed);
-        self.room = self.limits.room(self.tls.is_some(), self.sockets.http.load(Relaxed));
+        self.share_files();
         self.is_knocked_at = false;
         for _ in 0..TURN_ACCEPTS {
             match self.listener.as_ref().map(|listener| listener.accept()) {
@@ -38,6 +37,12 @@ impl Network {
             }
         }
         self.is_knocked_at = true;
+    }
+
+    /// Tells the HTTP server how many files the engine has, and works out how many it may have.
+    fn share_files(&mut self) {
+        self.sockets.engine.store(self.open_sockets(), Relaxed);
+        self.room = self.limits.room(self.tls.is_some(), self.sockets.http.load(Relaxed));
     }
 
     fn open_sockets(&self) -> usize {
@@ -55,6 +60,7 @@ impl Network {
         };
         let Ok(key) = self.add(link, Party::Unknown, None) else { return };
         self.connections[key].ticket = Some(self.lobby.enter(from.ip(), |_| key));
+        self.share_files();
         // If it is a node that goes, it is dialled from this end.
         if (self.lobby.len() > self.room.unauthenticated || self.open_sockets() > self.room.sockets)
             && let Some(displaced) = self.lobby.displace()

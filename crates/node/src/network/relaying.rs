@@ -14,6 +14,7 @@ impl Network {
         self.leave_lobby(key);
         let connection = self.connections.remove(key);
         self.half_sent -= connection.half_sent;
+        self.buffered -= connection.buffered;
         let advertised = |node| broker.cluster().member(node).map(|member| member.address.clone());
         let Some(address) = advertised(relay.target) else { return };
         let linked = self.linked_address(relay.target, &address).filter(|linked| *linked != address);

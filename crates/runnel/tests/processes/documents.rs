@@ -197,3 +197,13 @@ fn every_block_of_rust_is_part_of_a_test() {
         assert!(tests.contains(&squeezed(&block)), "no test has this code:\n{block}");
     }
 }
+
+#[test]
+fn no_document_has_npx_fetch_the_package_of_another() {
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+    let guides = fs::read_dir(root.join("docs")).unwrap().map(|entry| entry.unwrap().path());
+    for path in guides.chain([root.join("README.md"), root.join("clients/typescript/README.md")]) {
+        let text = fs::read_to_string(&path).unwrap_or_default();
+        assert!(!text.contains("npx runnel"), "{}", path.display());
+    }
+}

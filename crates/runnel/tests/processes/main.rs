@@ -6,6 +6,7 @@ mod harness;
 
 mod appends;
 mod bad_input;
+mod bounds;
 mod calls;
 mod census;
 #[cfg(target_os = "linux")]
