@@ -239,3 +239,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [406](406-expiry-in-milliseconds.md) A token whose expiry was in milliseconds never expired.
 - [407](407-reasons-shown-to-watchers.md) A token that may only watch saw the reasons of failures.
 - [408](408-npx-ran-a-stranger.md) The README's command could run a stranger's package.
+- [432](432-a-death-behind-a-relay.md) A pool worker's death behind a relay was never counted.
+- [433](433-a-slow-worker-s-attempts.md) A living worker's slow reconnects parked its channel.
+- [434](434-isolated-channels-in-the-way.md) Isolated channels kept a pool from lending any other.
+- [435](435-a-timely-extend.md) A loan was recalled although its `extend` had come in time.

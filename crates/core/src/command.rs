@@ -41,6 +41,8 @@ pub enum Command<'a> {
     Recall(Key<'a>, GroupId, Token),
     /// Ends a loan whose worker has died, if the group still has it, and counts that as an attempt.
     Abandon(Key<'a>, GroupId, Token),
+    /// Takes back the attempt that a worker's death cost this message, because the worker has come back.
+    Acquit(Key<'a>, GroupId, Position),
     /// Counts a follow as activity, if the channel has a `ttl`. Nothing else is written.
     Touch(Key<'a>),
     /// Makes a lease last at least until then, if the group still has it.
@@ -130,6 +132,7 @@ mod tag {
     /// Precedes the tag of a call whose `Origin::previous` is not 0, so that other calls pay nothing for it.
     pub const PREVIOUS: u8 = 50;
     pub const ABANDON: u8 = 180;
+    pub const ACQUIT: u8 = 181;
 }
 
 impl<'a> Command<'a> {
@@ -168,6 +171,12 @@ impl<'a> Command<'a> {
                 out.string(key.name);
                 out.number(group.0);
                 out.number(token.0);
+            }
+            Command::Acquit(key, group, message) => {
+                out.number(tag::ACQUIT);
+                out.number(key.topic.0);
+                out.string(key.name);
+                [group.0.into(), message.life, message.seq].into_iter().for_each(|n| out.number(n));
             }
             Command::Touch(key) => {
                 out.push(tag::TOUCH);
@@ -233,6 +242,11 @@ impl<'a> Command<'a> {
                 let command = if tag == tag::RECALL { Command::Recall } else { Command::Abandon };
                 return Ok(command(key, GroupId(reader.number()?), Token(reader.number()?)));
             }
+            tag::ACQUIT => {
+                let key = Key { topic: TopicId(reader.number()?), name: reader.string()? };
+                let group = GroupId(reader.number()?);
+                return Ok(Command::Acquit(key, group, Position::new(reader.number()?, reader.number()?)));
+            }
             tag::TOUCH => {
                 return Ok(Command::Touch(Key { topic: TopicId(reader.number()?), name: reader.string()? }));
             }
@@ -279,7 +293,8 @@ impl<'a> Command<'a> {
     pub fn key(&self) -> Result<Option<Key<'a>>, Malformed> {
         Ok(match *self {
             Command::Call(_, Action::Change(key, ..)) | Command::Recall(key, ..) => Some(key),
-            Command::Touch(key) | Command::Renew(key, ..) | Command::Abandon(key, ..) => Some(key),
+            Command::Touch(key) | Command::Renew(key, ..) => Some(key),
+            Command::Abandon(key, ..) | Command::Acquit(key, ..) => Some(key),
             Command::Call(_, Action::Send(message)) => {
                 let message = Stored::decode(message)?;
                 Some(Key { topic: message.topic, name: message.channel })
@@ -449,6 +464,7 @@ mod tests {
                 Command::Describe(&bytes),
                 Command::Recall(key, GroupId(small), Token(a)),
                 Command::Abandon(key, GroupId(small), Token(a)),
+                Command::Acquit(key, GroupId(small), Position::new(a, b)),
                 Command::Call(origin, Action::Change(key, GroupId(small), Token(0), Change::Skip(Position::new(b, c)))),
                 Command::Touch(key),
                 Command::Renew(key, GroupId(small), Token(a), b),

@@ -7,19 +7,21 @@
 //! - **It cannot pass for a peer.** The relay writes the client's preamble itself. With TLS it shows the node's
 //!   certificate only if the client has shown one, so the target grants no right that the client lacks.
 //! - **It reaches nothing but the target.** The client's bytes are copied only after the target's own `Welcome`.
+//! - **It says when its client has hung up.** The target could not otherwise tell a pool worker's death from the relay's.
 //! - **It buffers almost nothing.** Each direction reads again only when its last read has been written. So a slow
 //!   reader pushes back on the writer through TCP, as it does without a relay.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
+use std::ops::ControlFlow::{Break, Continue};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use runnel_core::Relay;
-use runnel_proto::frame::{self, Caller};
-use runnel_proto::wire::{Event, Request, event, request};
+use runnel_proto::frame::{self, Boundaries, Caller};
+use runnel_proto::wire::{Empty, Event, Request, event, request};
 use runnel_proto::{Code, Error, NodeId};
 use runnel_tls::Credentials;
 use rustls::ClientConfig;
@@ -120,7 +122,13 @@ impl Relays {
             match dialler.reach(addresses, &permits).await {
                 Ok(mut target) => {
                     counters.established.fetch_add(1, Relaxed);
-                    copy_both_ways(&mut client, &mut target, &counters).await;
+                    if copy_both_ways(&mut client, &mut target, &counters).await {
+                        let hung_up = Request { kind: Some(request::Kind::HungUp(Empty {})) };
+                        target.link.outlet.push(framed([hung_up]));
+                        drop(client);
+                        let _ = timeout(LINGER, target.close()).await;
+                        return;
+                    }
                 }
                 Err(error) => {
                     counters.failed.fetch_add(1, Relaxed);
@@ -292,34 +300,44 @@ impl End {
     }
 }
 
-/// Returns when either side has closed or failed.
-async fn copy_both_ways(client: &mut End, target: &mut End, counters: &Counters) {
+/// Copies until either side has closed or failed. Returns true if that was the client, after a whole frame.
+async fn copy_both_ways(client: &mut End, target: &mut End, counters: &Counters) -> bool {
     let to_target = async {
-        while let Ok(Ok(())) =
-            timeout(IDLE_TIMEOUT, copy(&mut client.link, &client.socket, &target.socket, counters)).await
-        {
+        let mut frames = Boundaries::default();
+        loop {
+            let pass_on = async {
+                let Ok(bytes) = receive(&mut client.link, &client.socket, counters).await else {
+                    return Break(frames.is_between_frames());
+                };
+                frames.pass(&bytes);
+                write(&target.socket, bytes).await.map_or(Break(false), Continue)
+            };
+            if let Break(has_hung_up) = timeout(IDLE_TIMEOUT, pass_on).await.unwrap_or(Break(false)) {
+                return has_hung_up;
+            }
         }
     };
-    let to_client =
-        async { while copy(&mut target.link, &target.socket, &client.socket, counters).await.is_ok() {} };
+    let to_client = async {
+        while let Ok(bytes) = receive(&mut target.link, &target.socket, counters).await {
+            if write(&client.socket, bytes).await.is_err() {
+                // The other direction passes on the client's last requests, and then meets its end too.
+                return sleep(LINGER).await;
+            }
+        }
+    };
     tokio::select! {
-        () = to_target => {}
-        () = to_client => {}
+        has_hung_up = to_target => has_hung_up,
+        () = to_client => false,
     }
 }
 
-/// Passes on what has been received, or else what one read brings.
-async fn copy(
-    link: &mut Link,
-    from: &AsyncFd<Arc<Outlet>>,
-    to: &AsyncFd<Arc<Outlet>>,
-    counters: &Counters,
-) -> io::Result<()> {
+/// Takes what has been received, or else what one read brings.
+async fn receive(link: &mut Link, from: &AsyncFd<Arc<Outlet>>, counters: &Counters) -> io::Result<Vec<u8>> {
     while link.received.is_empty() {
         read(link, from).await?;
     }
     counters.bytes.fetch_add(link.received.len() as u64, Relaxed);
-    write(to, std::mem::take(&mut link.received).into()).await
+    Ok(std::mem::take(&mut link.received).into())
 }
 
 async fn read(link: &mut Link, socket: &AsyncFd<Arc<Outlet>>) -> io::Result<()> {

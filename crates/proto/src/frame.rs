@@ -102,6 +102,37 @@ impl Writer {
     }
 }
 
+/// Follows where frames end in bytes that are passed on without being kept.
+#[derive(Debug, Default)]
+pub struct Boundaries {
+    /// What has come of the next frame's length.
+    length: Vec<u8>,
+    /// How many bytes of the present frame have yet to come.
+    missing: usize,
+}
+
+impl Boundaries {
+    /// Takes the next bytes of the connection.
+    pub fn pass(&mut self, mut bytes: &[u8]) {
+        loop {
+            let skipped = self.missing.min(bytes.len());
+            self.missing -= skipped;
+            let Some((&byte, rest)) = bytes[skipped..].split_first() else { return };
+            self.length.push(byte);
+            if self.length.len() == LENGTH_BYTES {
+                self.missing = self.length.as_slice().get_u32() as usize;
+                self.length.clear();
+            }
+            bytes = rest;
+        }
+    }
+
+    /// Whether the bytes so far are whole frames.
+    pub fn is_between_frames(&self) -> bool {
+        self.missing == 0 && self.length.is_empty()
+    }
+}
+
 /// Splits the first frame off `received`, if all of it is there. An enormous length is refused at
 /// once, and nothing is set aside for bytes that have not arrived.
 pub fn split(received: &mut BytesMut) -> Result<Option<Bytes>, Error> {
@@ -170,6 +201,25 @@ mod tests {
     }
 
     proptest! {
+        #[test]
+        fn boundaries_are_found_however_the_bytes_are_cut(
+            sizes in prop::collection::vec(0..300usize, 1..8),
+            piece in 1..400usize,
+        ) {
+            let (mut bytes, mut ends) = (Vec::new(), Vec::new());
+            for size in sizes {
+                bytes.put_u32(size as u32);
+                bytes.put_bytes(7, size);
+                ends.push(bytes.len());
+            }
+            let (mut boundaries, mut passed) = (Boundaries::default(), 0);
+            for piece in bytes.chunks(piece) {
+                boundaries.pass(piece);
+                passed += piece.len();
+                prop_assert_eq!(boundaries.is_between_frames(), ends.contains(&passed));
+            }
+        }
+
         #[test]
         fn frames_round_trip_and_are_plain_protobuf(sizes in prop::collection::vec(0..200_000usize, 1..8)) {
             let sent: Vec<Request> = sizes.into_iter().map(send).collect();

@@ -377,6 +377,7 @@ export interface Request {
     | { $case: "salvage"; value: Salvage }
     | { $case: "pass"; value: Pass }
     | { $case: "renew"; value: string }
+    | { $case: "hungUp"; value: Empty }
     | { $case: "deferred"; value: Deferred }
     | undefined;
 }
@@ -1320,6 +1321,9 @@ export const Request: MessageFns<Request> = {
       case "renew":
         writer.uint32(106).string(message.kind.value);
         break;
+      case "hungUp":
+        Empty.encode(message.kind.value, writer.uint32(114).fork()).join();
+        break;
       case "deferred":
         Deferred.encode(message.kind.value, writer.uint32(802).fork()).join();
         break;
@@ -1426,6 +1430,14 @@ export const Request: MessageFns<Request> = {
             }
 
             message.kind = { $case: "renew", value: reader.string() };
+            continue;
+          }
+          case 14: {
+            if (tag !== 114) {
+              break;
+            }
+
+            message.kind = { $case: "hungUp", value: Empty.decode(reader, reader.uint32()) };
             continue;
           }
           case 100: {

@@ -55,6 +55,7 @@ impl Node {
                 | request::Kind::Deferred(_)
                 | request::Kind::Cluster(_)
                 | request::Kind::Pass(_)
+                | request::Kind::HungUp(_)
                 | request::Kind::Renew(_) => continue,
             };
             self.tell([reply]).await;

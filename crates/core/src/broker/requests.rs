@@ -44,7 +44,8 @@ impl Broker {
     }
 
     /// A client's connection has been closed from the other end, or has broken. If the client is a pool worker and
-    /// does not come back, that counts as its death.
+    /// does not come back, that counts as its death. The other end may be a relay that has failed, so there it counts
+    /// only if the relay has said that its client hung up.
     pub fn handle_hung_up(&mut self, id: ConnectionId) {
         if self
             .host
@@ -53,13 +54,17 @@ impl Broker {
             .get(&id)
             .is_some_and(|connection| !connection.is_relayed && !connection.closing)
         {
-            for replica in self.replicas.all.iter_mut().flatten() {
-                if let Some(mut leading) = replica.leading(&mut self.host) {
-                    leading.note_departure(id);
-                }
-            }
+            self.note_departure(id);
         }
         self.handle_disconnected(id);
+    }
+
+    fn note_departure(&mut self, id: ConnectionId) {
+        for replica in self.replicas.all.iter_mut().flatten() {
+            if let Some(mut leading) = replica.leading(&mut self.host) {
+                leading.note_departure(id);
+            }
+        }
     }
 
     /// Says how much of what was polled for a client the socket has yet to take.
@@ -137,6 +142,13 @@ impl Broker {
                 self.lead(call.shard, |mut leading| leading.call(id, &call))
             }
             Some(request::Kind::Renew(token)) if is_greeted => self.renew(id, token),
+            Some(request::Kind::HungUp(_)) if is_greeted => {
+                self.note_departure(id);
+                self.dismiss(
+                    id,
+                    Error::new(Code::Unavailable, "the client has closed its connection to the relay"),
+                );
+            }
             Some(request::Kind::Cluster(_)) if is_greeted => self.describe_to(id),
             Some(request::Kind::Credit(credit)) if is_greeted => {
                 self.lead(credit.shard, |mut leading| leading.credit(id, &credit))

@@ -58,6 +58,23 @@ impl Record {
         true
     }
 
+    /// Takes back a death that was counted against `message`, if that is still the group's first unread one.
+    /// Says whether it did. Only an operator ends a parking, so a parked channel is left as it is.
+    pub fn acquit(&mut self, group: GroupId, message: Position) -> bool {
+        let life = self.life;
+        let is_charged = |cursor: &&mut Cursor| {
+            let is_next = cursor.group == group && Position::new(life, cursor.committed + 1) == message;
+            is_next && cursor.worker_deaths > 0 && !cursor.parked
+        };
+        let Some(cursor) = self.cursors.iter_mut().find(is_charged) else { return false };
+        (cursor.attempts, cursor.worker_deaths) =
+            (cursor.attempts.saturating_sub(1), cursor.worker_deaths - 1);
+        if cursor.attempts == 0 {
+            self.set_failure_reason(group, "");
+        }
+        true
+    }
+
     /// Commits a group's first unread message for an operator, and ends the back-off or parking that it caused.
     ///
     /// The operator names the message, so that two operators who skip the same one do not skip two.

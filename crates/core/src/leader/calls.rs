@@ -392,11 +392,11 @@ impl Leading<'_> {
                     *follow,
                 );
             }
-            call::Kind::Extend(_) => Query::Extend {
-                asker,
-                wanted: self.want(self.target(call, kind)?, kind),
-                token: Token(call.token),
-            },
+            call::Kind::Extend(_) => {
+                let (wanted, token) = (self.want(self.target(call, kind)?, kind), Token(call.token));
+                self.expect_extension(asker, wanted, token);
+                Query::Extend { asker, wanted, token }
+            }
             call::Kind::Describe(_) => {
                 self.check_control()?;
                 self.host.charge(asker.connection, 1)?;

@@ -1,15 +1,16 @@
 //! Deciding that a pool worker has died.
 //!
-//! The leader takes a worker for dead when the worker's end of a direct connection closes, and the worker does not open
+//! The leader takes a worker for dead when the worker's end of a connection closes, and the worker does not open
 //! the shard again within `reconnect_grace`. It then logs the end of each loan, which counts as an attempt.
+//! If the worker opens the shard after all, it was only slow, and those attempts are taken back.
 //!
-//! The broker's own failures must never count. So there is no verdict on a connection that this node has closed, that came
-//! through a relay, or that ended while this node was paused or refusing calls. Nor does a new leader give one, since it has
+//! The broker's own failures must never count. So there is no verdict on a connection that this node or a relay has
+//! closed, or that ended while this node was paused or refusing calls. Nor does a new leader give one, since it has
 //! seen no connection close. In those cases the loans are lent again after the longer `absence`, with no attempt counted.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
-use runnel_proto::Token;
+use runnel_proto::{Position, Token};
 
 use super::Leading;
 use crate::channel::Key;
@@ -17,9 +18,24 @@ use crate::command::Command;
 use crate::config::Instant;
 use crate::ids::{ConnectionId, GroupId, SessionId, TopicId};
 
-/// The sessions whose connections have closed, and whose grace has not run out.
+/// A leader remembers so many of the latest attempts that it has counted, in case their workers come back.
+const MAX_VERDICTS: usize = 4_096;
+
 #[derive(Default)]
-pub struct Departures(BTreeMap<SessionId, Departure>);
+pub struct Departures {
+    /// The sessions whose connections have closed, and whose grace has not run out.
+    awaited: BTreeMap<SessionId, Departure>,
+    verdicts: VecDeque<Verdict>,
+}
+
+/// An attempt that was counted against a message because a session was taken for dead.
+struct Verdict {
+    session: SessionId,
+    topic: TopicId,
+    channel: Box<[u8]>,
+    group: GroupId,
+    message: Position,
+}
 
 struct Departure {
     dead_at: Instant,
@@ -43,12 +59,26 @@ impl LostLoan {
 
 impl Departures {
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.awaited.is_empty()
+    }
+
+    /// Call when the end of a dead worker's loan is applied.
+    pub fn add_verdict(&mut self, session: SessionId, key: Key, group: GroupId, message: Position) {
+        if self.verdicts.len() == MAX_VERDICTS {
+            self.verdicts.pop_front();
+        }
+        self.verdicts.push_back(Verdict {
+            session,
+            topic: key.topic,
+            channel: key.name.into(),
+            group,
+            message,
+        });
     }
 
     /// Call when a borrow is applied. If its worker has left meanwhile, the loan will end with that worker's others.
     pub fn add_unseen_loan(&mut self, session: SessionId, key: Key, group: GroupId, token: Token) {
-        if let Some(departure) = self.0.get_mut(&session) {
+        if let Some(departure) = self.awaited.get_mut(&session) {
             departure.loans.push(LostLoan::new(key, group, token, false));
         }
     }
@@ -76,7 +106,7 @@ impl Leading<'_> {
             .collect();
         if !loans.is_empty() || !binding.members.is_empty() {
             let dead_at = self.host.now + self.host.config.reconnect_grace;
-            self.leader.departures.0.insert(session, Departure { dead_at, loans });
+            self.leader.departures.awaited.insert(session, Departure { dead_at, loans });
         }
     }
 
@@ -84,24 +114,36 @@ impl Leading<'_> {
     pub(super) fn note_return(&mut self, connection: ConnectionId) {
         let client = self.host.clients.all.get(&connection).and_then(|connection| connection.client);
         if let Some(session) = client.and_then(|client| self.state.sessions.of_client(&client)) {
-            self.leader.departures.0.remove(&session);
+            self.leader.departures.awaited.remove(&session);
             if let Some(binding) = self.leader.bindings.by_session.get_mut(&session) {
                 binding.opener = Some(connection);
             }
         }
     }
 
+    /// Takes back the attempts that were counted for a session's death, since it has opened the shard again.
+    pub(super) fn acquit(&mut self, returned: SessionId) {
+        self.leader.departures.verdicts.retain(|&Verdict { session, topic, ref channel, group, message }| {
+            if session == returned {
+                let command = Command::Acquit(Key { topic, name: channel }, group, message);
+                self.leader.batches.push(command, self.host.now);
+            }
+            session != returned
+        });
+    }
+
     pub(super) fn abandon_loans_of_dead_workers(&mut self) {
         let now = self.host.now;
         if now < self.host.dazed_until {
             // The node has been paused, so a worker that tried to reconnect in time got no answer.
-            self.leader.departures.0.clear();
+            self.leader.departures.awaited.clear();
         }
         if self.host.is_behind {
             // A worker's `Open` may be waiting to be read.
             return;
         }
-        for (_, departure) in self.leader.departures.0.extract_if(.., |_, departure| departure.dead_at <= now)
+        for (_, departure) in
+            self.leader.departures.awaited.extract_if(.., |_, departure| departure.dead_at <= now)
         {
             for LostLoan { topic, channel, group, token, was_granted } in departure.loans {
                 let end = if was_granted { Command::Abandon } else { Command::Recall };

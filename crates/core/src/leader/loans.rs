@@ -37,6 +37,8 @@ pub struct Loans {
     claims: Map<(SessionId, Token), u32>,
     /// The session and call number of each loan's latest commit.
     last_commits: Map<HoldId, (SessionId, u64)>,
+    /// The call number of each loan's latest `extend`, while that waits for the log.
+    extensions: Map<HoldId, u64>,
 }
 
 impl Loans {
@@ -86,6 +88,7 @@ impl Loans {
     pub fn remove(&mut self, id: HoldId) {
         let Some((_, end)) = self.terms.remove(&id) else { return };
         self.last_commits.remove(&id);
+        self.extensions.remove(&id);
         if let Some(end) = end {
             self.due.remove(&(end, id));
         }
@@ -93,7 +96,7 @@ impl Loans {
 
     /// Takes a loan whose deadline passed at least `grace` ago, and marks it as recalled.
     ///
-    /// A commit that is still in the log will renew its loan, so that loan is looked at again a tick later.
+    /// A commit or an `extend` that still waits for the log will renew its loan, so that loan is looked at again a tick later.
     fn next_overrun(
         &mut self,
         now: Instant,
@@ -104,7 +107,9 @@ impl Loans {
             self.due.first().filter(|(end, _)| *end + grace <= now)?;
             let (_, id) = self.due.pop_first()?;
             let (_, end) = self.terms.get_mut(&id)?;
-            if self.last_commits.get(&id).is_none_or(|&(session, number)| is_applied(session, number)) {
+            if self.last_commits.get(&id).is_none_or(|&(session, number)| is_applied(session, number))
+                && !self.extensions.contains_key(&id)
+            {
                 *end = None;
                 return Some(id);
             }
@@ -156,6 +161,17 @@ impl Leading<'_> {
         }
     }
 
+    /// Keeps a loan from being recalled until an `extend` that has just been read has had its turn.
+    pub(super) fn expect_extension(&mut self, asker: Asker, wanted: Wanted, token: Token) {
+        let holds = &mut self.leader.holds;
+        if let Some(id) = holds.find(&self.state.table, wanted.slot, wanted.group)
+            && (holds[id].token, holds[id].connection) == (token, asker.connection)
+            && holds.loans.contains(id)
+        {
+            holds.loans.extensions.insert(id, asker.number);
+        }
+    }
+
     pub(super) fn extend(
         &mut self,
         asker: Asker,
@@ -166,6 +182,10 @@ impl Leading<'_> {
             self.state.record(slot).held(group, token, asker.session).map(|cursor| cursor.lent_until != 0);
         // Without a hold, the client is about to present its token, and names the deadline again then.
         let hold = self.leader.holds.find(&self.state.table, slot, group).filter(|_| is_loan == Ok(true));
+        let extensions = &mut self.leader.holds.loans.extensions;
+        if let Some(id) = hold.filter(|id| extensions.get(id) == Some(&asker.number)) {
+            extensions.remove(&id);
+        }
         let is_in_time = hold.is_none_or(|id| self.leader.holds.loans.renew(id, deadline, self.host.now));
         match is_loan {
             Ok(_) if is_in_time => self.answer(asker.connection, asker.number, answer::Kind::Done(Empty {})),

@@ -44,7 +44,8 @@ pub trait Observer {
     fn expect(&mut self, _: &State, _: &[SlotId]) {}
     fn call_applied(&mut self, state: &mut State, applied: Applied);
     fn recalled(&mut self, _: &mut State, _: Subject) {}
-    fn abandoned(&mut self, _: &mut State, _: Subject) {}
+    /// The cursor is the one that the loan had.
+    fn abandoned(&mut self, _: &mut State, _: Subject, _: &Cursor) {}
     fn renewed(&mut self, _: &mut State, _: Subject) {}
     fn groups_removed(&mut self, state: &mut State, groups: &[GroupId]);
 }
@@ -179,10 +180,17 @@ impl State {
                     let (mut record, now) = (self.record(slot), self.summary.time);
                     let before = self.counted(key.topic, &record);
                     let eras = self.summary.eras(key.topic);
-                    if eras.is_some_and(|eras| record.abandon(group, token, eras.topic(), now)) {
+                    if let Some(&loan) = record.cursor(group)
+                        && eras.is_some_and(|eras| record.abandon(group, token, eras.topic(), now))
+                    {
                         self.put(slot, &mut record, before);
-                        observer.abandoned(self, Subject { slot, record: &record });
+                        observer.abandoned(self, Subject { slot, record: &record }, &loan);
                     }
+                }
+                Command::Acquit(_, group, message) => {
+                    let (_, slot) = slots.next().expect(CHECKED);
+                    let record = self.amend(slot, |record, _| record.acquit(group, message));
+                    observer.renewed(self, Subject { slot, record: &record });
                 }
                 Command::Touch(_) => {
                     let (_, slot) = slots.next().expect(CHECKED);

@@ -5,7 +5,7 @@ use std::net::{SocketAddr, TcpListener};
 use futures_util::future::try_join_all;
 use runnel_client::{Builder, Client, Code, NodeId, ReplicaRole};
 use runnel_proto::frame::Caller;
-use runnel_proto::wire::{Hello, event, request};
+use runnel_proto::wire::{Attach, Hello, Loan, call, event, request};
 use runnel_tls::NODE_NAME;
 
 use crate::harness::balancer::{self, CLIENT_IP};
@@ -233,6 +233,27 @@ async fn relayed_connections_count_against_the_limit_on_connections() {
     assert!((5..=10).contains(&held.len()), "{} were relayed, and each counts twice", held.len());
     drop(held);
     until("the places are free again", async || relayed().is_some()).await;
+}
+
+/// A leader that stalls for a moment counts no death, so workers die until one has counted.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_relay_tells_the_leader_that_a_worker_has_hung_up() {
+    let cluster = Cluster::start(3);
+    let client = cluster.client().await;
+    let mut names = (0..).map(|number| format!("job-{number}"));
+    let has_counted = async || {
+        let name = names.next().unwrap();
+        client.send(name.as_str(), "poison").await.unwrap();
+        let shard = client.locate(name.as_str()).unwrap().shard;
+        let leader = cluster.leader(shard).await;
+        let hello = Hello { relay_to: leader.0, ..hello() };
+        let socket = Socket::greet(cluster.address(cluster.others(leader)[0]), hello.clone());
+        let borrow = call::Kind::Attach(Attach { loan: Some(Loan::default()), ..Attach::default() });
+        wire::Session::over(socket, hello, shard, "default").call(&name, 0, borrow).unwrap();
+        tokio::time::sleep(2 * QUIET).await;
+        group(&client, name.as_str()).await.paused.unwrap().attempts == 1
+    };
+    until("a death is counted", has_counted).await;
 }
 
 /// A client that does not read leaves its backlog with the target, which stops delivering.

@@ -119,6 +119,16 @@ impl Replay {
                     .entry(group.0)
                     .and_modify(|cursor| cursor.abandon(token.0, &channel.topic, now));
             }),
+            Command::Acquit(key, group, message) => self.amend(key, coverage, |channel| {
+                if let Some(cursor) = channel.cursors.get_mut(&group.0)
+                    && (channel.life.number, cursor.committed + 1) == (message.life, message.seq)
+                    && cursor.deaths > 0
+                    && !cursor.paused.parked
+                {
+                    cursor.deaths -= 1;
+                    cursor.paused.attempts -= 1;
+                }
+            }),
             Command::Touch(key) => {
                 *self.touches.entry(Bytes::copy_from_slice(key.name)).or_default() += 1;
                 self.amend(key, coverage, |channel| {

@@ -230,7 +230,10 @@ impl World {
         let running = self.process(node).map(|process| process.id);
         match piece {
             Piece::Close => {
-                self.connections.all.remove(&id);
+                if self.connections.all.remove(&id).is_some_and(|it| !it.relays.is_empty()) {
+                    let kind = Some(wire::request::Kind::HungUp(wire::Empty {}));
+                    self.post(node, Input::Requests(id, vec![wire::Request { kind }]));
+                }
                 self.post(node, Input::Disconnected(id));
             }
             Piece::Open if running.is_some() => {
@@ -292,6 +295,13 @@ impl World {
         }
         let is_relayed_by = |connection: &Connection| connection.relays.iter().any(|&(_, by)| by == process);
         self.connections.ids_where(is_relayed_by).into_iter().for_each(|id| self.end_relay(id));
+    }
+
+    pub(super) fn close_both_ends(&mut self, client: ClientId) {
+        for id in self.connections.ids_where(|connection| connection.client == client) {
+            self.post(self.connections.all[&id].node, Input::Disconnected(id));
+            self.reset(id, Direction::ToClient);
+        }
     }
 
     /// Resets one direction of what a client has open to a node, or to all.

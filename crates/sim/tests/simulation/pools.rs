@@ -79,6 +79,20 @@ fn a_loan_and_its_extended_deadline_outlast_a_failover() {
 }
 
 #[test]
+fn an_extend_that_is_read_in_time_counts_however_long_the_log_takes() {
+    play(3, |world, client| {
+        let (position, (_, worker)) = (world.sent(client), join(world, seconds(2)));
+        let loan = borrowed(world, worker, seconds(1));
+        world.run_for(Duration::from_millis(1_700));
+        [A, B, C].into_iter().for_each(|node| world.slow_disk(node, Some(Duration::from_millis(700))));
+        let extend = world.call_hold(loan, HoldOperation::Extend(seconds(8)));
+        world.outcome(extend).unwrap();
+        world.heal();
+        world.committed(loan, position);
+    });
+}
+
+#[test]
 fn neither_a_handover_nor_a_reconnect_starts_a_loan_s_deadline_afresh() {
     play(3, |world, client| {
         let (_, (member, worker)) = (world.sent(client), join(world, seconds(8)));

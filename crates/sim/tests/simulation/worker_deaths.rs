@@ -158,6 +158,57 @@ fn a_worker_that_is_back_before_its_old_connection_is_seen_to_close_keeps_its_lo
 }
 
 #[test]
+fn a_worker_that_is_slow_to_reconnect_has_its_attempts_taken_back() {
+    play(3, |world, client| {
+        let (member, _) = busy_worker(world, client);
+        for _ in 0..4 {
+            world.freeze(member);
+            world.kill_connections(member);
+            world.run_for(seconds(1));
+            assert_eq!(paused(world, client, &chat()).attempts, 1);
+            world.thaw(member);
+            world.run_for(seconds(2));
+            assert_eq!(paused(world, client, &chat()), Paused::default());
+        }
+    });
+}
+
+#[test]
+fn a_worker_that_comes_back_takes_no_attempt_from_a_later_message() {
+    play(3, |world, client| {
+        let (slow, slow_worker) = hire(world);
+        world.sent(client);
+        await_loans(world, slow_worker, 1, seconds(1));
+        world.freeze(slow);
+        world.kill_connections(slow);
+        let (victim, worker) = hire(world);
+        let loan = await_loans(world, worker, 1, seconds(1));
+        commit_all(world, loan);
+        world.sent(client);
+        await_loans(world, worker, 2, seconds(1));
+        world.kill_client(victim);
+        world.run_for(seconds(1));
+        world.thaw(slow);
+        world.run_for(seconds(2));
+        assert_eq!(paused(world, client, &chat()).attempts, 1);
+    });
+}
+
+#[test]
+fn a_worker_s_death_behind_a_relay_counts() {
+    play(3, |world, client| {
+        let (member, loan) = busy_worker(world, client);
+        world.cut_client(member, A);
+        let position = world.sent(member);
+        world.await_message(loan, position);
+        let (_, heir) = hire(world);
+        world.kill_client(member);
+        let loan = await_loans(world, heir, 1, millis(700));
+        assert_eq!(world.hold(loan).held.unwrap().paused.attempts, 1);
+    });
+}
+
+#[test]
 fn a_relay_s_death_is_not_a_worker_s() {
     play(3, |world, client| {
         let (member, loan) = busy_worker(world, client);

@@ -6,6 +6,7 @@
 
 use std::collections::BTreeSet;
 
+use crate::config::Instant;
 use crate::ids::{ConnectionId, Map};
 
 /// The most offers that one member can have unanswered in one shard.
@@ -18,6 +19,8 @@ pub type MemberId = (ConnectionId, u64);
 struct Member {
     room: u32,
     unanswered: u32,
+    /// It has said that it has an isolated loan, and is offered no other until then.
+    has_isolated_until: Instant,
     /// Its place in the rotation: a random 32-bit number at first, and then a count above all of those.
     turn: u64,
 }
@@ -42,9 +45,14 @@ impl Members {
         self.all.keys().copied()
     }
 
-    /// The member that gets the next offer.
-    pub fn next(&self) -> Option<MemberId> {
-        self.with_room.first().map(|&(_, _, id)| id)
+    /// The members that have room for an offer, each with the moment from which that may be of an isolated channel.
+    /// The first is the one whose turn it is.
+    pub fn in_turn(&self) -> impl Iterator<Item = (MemberId, Instant)> + '_ {
+        self.with_room.iter().map(|&(_, _, id)| (id, self.all[&id].has_isolated_until))
+    }
+
+    pub fn has_isolated(&mut self, id: MemberId, until: Instant) {
+        self.change(id, |member| member.has_isolated_until = until);
     }
 
     /// Adds a member, or takes its word that it has room again.
@@ -56,7 +64,7 @@ impl Members {
         if self.contains(id) {
             return self.change(id, |member| member.room = room);
         }
-        let member = Member { room, unanswered: 0, turn: random.into() };
+        let member = Member { room, turn: random.into(), ..Member::default() };
         self.all.insert(id, member);
         self.with_room.insert((0, member.turn, id));
     }
@@ -101,7 +109,7 @@ mod tests {
             members.join((ConnectionId(number), 0), 8, random);
         }
         let mut lend = || {
-            let id = members.next().unwrap();
+            let (id, _) = members.in_turn().next().unwrap();
             members.offered(id);
             members.answered(id, false);
             id.0.0

@@ -170,12 +170,11 @@ impl Leading<'_> {
     pub fn pass(&mut self, connection: ConnectionId, pass: &Pass) {
         let id = (connection, pass.member);
         let Some(pool) = self.leader.pools.of(id) else { return };
-        // A member with an isolated loan keeps its room, so it could be offered the same channel again at once.
-        // The offer is therefore left to lapse, which also keeps it out of the other channels' way.
-        if !pass.has_isolated {
-            self.host.counters.offers_withdrawn +=
-                u64::from(pool.waiting.withdraw(&pass.channel, pass.offer));
+        // A member with an isolated loan keeps its room, so it would be offered the same channel again at once.
+        if pass.has_isolated {
+            pool.members.has_isolated(id, self.host.now + OFFER_PATIENCE);
         }
+        self.host.counters.offers_withdrawn += u64::from(pool.waiting.withdraw(&pass.channel, pass.offer));
         pool.members.answered(id, !pass.has_isolated);
         if pass.leave {
             self.dismiss_member(id);
@@ -266,10 +265,15 @@ impl Leading<'_> {
             let now = self.now();
             let Leader { shard, pools: Pools { all, offers }, invitations, bindings, .. } = &mut *self.leader;
             let pool = &mut all[at];
-            while let Some(id) = pool.members.next() {
+            while pool.members.in_turn().next().is_some() {
                 pool.waiting
                     .skip_expected(now, |session| invitations.expected_until(session, bindings, self.host));
-                let Some((channel, candidate)) = pool.waiting.offer(*offers + 1) else { break };
+                let members = || pool.members.in_turn().map(|(id, from)| (id, from <= now.instant));
+                let may_take = |&(_, takes_isolated): &_| takes_isolated || !pool.waiting.has_only_isolated();
+                let Some((id, takes_isolated)) = members().find(may_take) else { break };
+                let Some((channel, candidate)) = pool.waiting.offer(*offers + 1, takes_isolated) else {
+                    break;
+                };
                 *offers += 1;
                 self.host.counters.offers += 1;
                 pool.members.offered(id);

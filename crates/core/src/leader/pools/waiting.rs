@@ -11,6 +11,11 @@ use runnel_proto::Token;
 use crate::config::Instant;
 use crate::ids::{LogTime, Map, SessionId};
 
+const ORDINARY: usize = 0;
+const ISOLATED: usize = 1;
+/// Isolated channels that do not fit wait this long for a sweep, or sweeps would follow each other without a pause.
+const ISOLATED_SWEEP_MILLIS: LogTime = 1_000;
+
 /// A channel that has unread messages and no holder.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Candidate {
@@ -34,6 +39,10 @@ pub struct Now {
 }
 
 impl Candidate {
+    fn queue(&self) -> usize {
+        if self.is_isolated { ISOLATED } else { ORDINARY }
+    }
+
     /// When to look at it again, unless it can be lent now.
     fn due(&self, now: Now) -> Option<LogTime> {
         let absent = self.absent_until.saturating_sub(now.instant).as_nanos().div_ceil(1_000_000) as u64;
@@ -60,7 +69,8 @@ enum Stage {
 
 pub struct Waiting {
     all: Map<Bytes, (Candidate, Stage)>,
-    ready: BTreeMap<u64, Bytes>,
+    /// The ordinary channels, and the isolated ones, which most members may have to decline. Places count across both.
+    ready: [BTreeMap<u64, Bytes>; 2],
     later: BTreeSet<(LogTime, Bytes)>,
     places: u64,
     limit: usize,
@@ -79,7 +89,7 @@ impl Waiting {
     /// A sweep keeps the queue fuller than news may, so under a lasting backlog every channel has to
     /// wait for the sweep to come round, and busy ones can't crowd out the rest.
     pub fn room_for_sweep(&self, anew: bool) -> Option<usize> {
-        (self.ready.len() < self.limit * if anew { 2 } else { 3 } / 4).then_some(self.limit / 4)
+        (self.ready[ORDINARY].len() < self.limit * if anew { 2 } else { 3 } / 4).then_some(self.limit / 4)
     }
 
     /// Takes the latest on a channel. One that a sweep has found is kept however long the queue is.
@@ -89,6 +99,11 @@ impl Waiting {
         if let Some((known, stage)) = self.all.get_mut(name) {
             if known.token == candidate.token {
                 candidate.absent_until = candidate.absent_until.min(known.absent_until);
+                if let Stage::Ready(place) = *stage
+                    && let Some(name) = self.ready[known.queue()].remove(&place)
+                {
+                    self.ready[candidate.queue()].insert(place, name);
+                }
                 known.is_isolated = candidate.is_isolated;
                 if !matches!(stage, Stage::Later { .. }) && candidate.due(now).is_none()
                     || *known == candidate
@@ -111,9 +126,11 @@ impl Waiting {
                 self.all.remove(&name);
                 self.leave_to_sweep(due);
             }
-        } else if self.ready.len() < room {
+        } else if candidate.is_isolated && self.ready[ISOLATED].len() >= room.min(self.limit) {
+            self.leave_to_sweep(now.time + ISOLATED_SWEEP_MILLIS);
+        } else if self.ready[candidate.queue()].len() < room {
             self.places += 1;
-            self.ready.insert(self.places, name.clone());
+            self.ready[candidate.queue()].insert(self.places, name.clone());
             self.all.insert(name, (candidate, Stage::Ready(self.places)));
         } else {
             self.leave_to_sweep(now.time);
@@ -127,7 +144,7 @@ impl Waiting {
     pub fn remove(&mut self, name: &[u8]) {
         match self.all.remove_entry(name) {
             Some((name, (_, Stage::Later { due, .. }))) => drop(self.later.remove(&(due, name))),
-            Some((_, (_, Stage::Ready(place)))) => drop(self.ready.remove(&place)),
+            Some((_, (candidate, Stage::Ready(place)))) => drop(self.ready[candidate.queue()].remove(&place)),
             _ => {}
         }
     }
@@ -144,16 +161,18 @@ impl Waiting {
         }
     }
 
-    /// Takes channels off the head of the queue while their holders are expected back, and keeps them for later.
+    /// Takes channels off the heads of the queues while their holders are expected back, and keeps them for later.
     pub fn skip_expected(&mut self, now: Now, expected_until: impl Fn(SessionId) -> Instant) {
-        while let Some((_, name)) = self.ready.first_key_value()
-            && let candidate = self.all[name].0
-            && let Some(absent_until) = candidate.session.map(&expected_until)
-            && absent_until > now.instant
-        {
-            let name = name.clone();
-            self.remove(&name);
-            self.insert(name, Candidate { absent_until, ..candidate }, now, self.limit);
+        for queue in [ORDINARY, ISOLATED] {
+            while let Some((_, name)) = self.ready[queue].first_key_value()
+                && let candidate = self.all[name].0
+                && let Some(absent_until) = candidate.session.map(&expected_until)
+                && absent_until > now.instant
+            {
+                let name = name.clone();
+                self.remove(&name);
+                self.insert(name, Candidate { absent_until, ..candidate }, now, self.limit);
+            }
         }
     }
 
@@ -161,9 +180,16 @@ impl Waiting {
         self.all.get(name).map(|&(candidate, _)| candidate)
     }
 
-    /// The channel that has waited longest, and what is known of it.
-    pub fn offer(&mut self, offer: u64) -> Option<(Bytes, Candidate)> {
-        let (place, name) = self.ready.pop_first()?;
+    /// Whether there are channels to offer, and all of them are isolated.
+    pub fn has_only_isolated(&self) -> bool {
+        self.ready[ORDINARY].is_empty() && !self.ready[ISOLATED].is_empty()
+    }
+
+    /// The channel that has waited longest of those that a member may take, and what is known of it.
+    pub fn offer(&mut self, offer: u64, may_be_isolated: bool) -> Option<(Bytes, Candidate)> {
+        let queues = self.ready.iter_mut().take(if may_be_isolated { 2 } else { 1 });
+        let (place, name) =
+            queues.filter_map(BTreeMap::first_entry).min_by_key(|head| *head.key())?.remove_entry();
         let (candidate, stage) = self.all.get_mut(&name).expect("it is listed");
         *stage = Stage::Offered { place, offer };
         Some((name, *candidate))
@@ -171,12 +197,12 @@ impl Waiting {
 
     /// Puts a channel back where it was, unless something has happened to it since that offer. Says whether it did.
     pub fn withdraw(&mut self, name: &[u8], withdrawn: u64) -> bool {
-        if let Some((name, (_, stage))) = self.all.get_key_value_mut(name)
+        if let Some((name, (candidate, stage))) = self.all.get_key_value_mut(name)
             && let Stage::Offered { place, offer } = *stage
             && offer == withdrawn
         {
             *stage = Stage::Ready(place);
-            self.ready.insert(place, name.clone());
+            self.ready[candidate.queue()].insert(place, name.clone());
             return true;
         }
         false
@@ -208,16 +234,26 @@ mod tests {
     }
 
     fn drain(waiting: &mut Waiting) -> Vec<u8> {
-        std::iter::from_fn(|| waiting.offer(0)).map(|(name, _)| name[0]).collect()
+        std::iter::from_fn(|| waiting.offer(0, true)).map(|(name, _)| name[0]).collect()
     }
 
     #[test]
     fn a_channel_keeps_its_place_through_further_sends_and_a_declined_offer() {
         let mut waiting = Waiting::new(8);
         [1, 2, 3, 1].into_iter().for_each(|name| waiting.set(&[name], Some(FREE), at(0), false));
-        waiting.offer(7);
+        waiting.offer(7, true);
         waiting.withdraw(&[1], 7);
         assert_eq!(drain(&mut waiting), [1, 2, 3]);
+    }
+
+    #[test]
+    fn isolated_channels_keep_no_other_from_an_offer_or_from_a_sweep() {
+        let (mut waiting, isolated) = (Waiting::new(4), Candidate { is_isolated: true, ..FREE });
+        (1..=9).for_each(|name| waiting.set(&[name], Some(isolated), at(0), true));
+        assert!(waiting.room_for_sweep(true).is_some());
+        waiting.set(&[10], Some(FREE), at(0), false);
+        assert_eq!(waiting.offer(1, false).map(|(name, _)| name[0]), Some(10));
+        assert_eq!((waiting.offer(2, false), drain(&mut waiting)), (None, vec![1, 2, 3, 4]));
     }
 
     #[test]
@@ -251,7 +287,7 @@ mod tests {
         let mut waiting = Waiting::new(8);
         (1..=8).for_each(|name| waiting.set(&[name], Some(Candidate { open_at: 5, ..FREE }), at(0), false));
         waiting.wake(at(5));
-        waiting.offer(1);
+        waiting.offer(1, true);
         assert!(waiting.room_for_sweep(true).is_some());
     }
 
