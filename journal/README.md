@@ -243,3 +243,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [433](433-a-slow-worker-s-attempts.md) A living worker's slow reconnects parked its channel.
 - [434](434-isolated-channels-in-the-way.md) Isolated channels kept a pool from lending any other.
 - [435](435-a-timely-extend.md) A loan was recalled although its `extend` had come in time.
+- [385](385-turns-deadlocked-at-an-unread-limit.md) At a limit on what is unread, no turn could start, so none could make room.

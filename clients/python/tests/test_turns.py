@@ -612,6 +612,23 @@ async def test_an_answer_that_outgrows_the_topic_s_messages_fails_and_blocks_not
     await device.sees(await turns.send("c", 1), status="completed")
 
 
+@pytest.mark.parametrize("limit", ["max_unread_messages", "max_unread_bytes", "max_topic_unread_bytes"])
+async def test_accepted_messages_are_answered_at_a_limit_on_what_is_unread(
+    limit: str, client: runnel.Client, topic: str, turns: Turns, spawn: Spawn, device: Device
+) -> None:
+    settings: dict[str, Any] = {limit: 1}
+    for id in "ab":
+        await turns.send("c", "hello", id=id)
+    await client.admin.set_topic(topic, **settings)
+    spawn(turns.serve(echo))
+    await device.sees("b", status="completed", attempt=1)
+
+    await client.admin.set_topic(f"{topic}.output", **settings)
+    await client.admin.describe()
+    with pytest.raises(runnel.Refused, match="would stall answers"):
+        await Turns.open(client, topic)
+
+
 async def events_from(http: aiohttp.ClientSession, url: str) -> AsyncIterator[Event]:
     async with http.get(f"{url}/events") as response:
         assert response.content_type == "text/event-stream"

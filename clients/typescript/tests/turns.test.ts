@@ -583,3 +583,16 @@ test("an answer that outgrows the topic's messages fails, and blocks nothing", a
   await sees(await turns.send("c", "20"), { status: "failed", text: "x".repeat(800), attempt: 1 });
   await sees(await turns.send("c", "1"), { status: "completed" });
 });
+
+test("accepted messages are answered at a limit on what is unread", async (t) => {
+  const { topic, turns, serve, sees } = await setUp(t);
+  const limits = { maxUnreadMessages: 1, maxUnreadBytes: 1, maxTopicUnreadBytes: 1 };
+  for (const id of "ab") await turns.send("c", "hello", { id });
+  await client.admin.setTopic(topic, limits);
+  serve(echo);
+  await sees("b", { status: "completed", attempt: 1 });
+
+  await client.admin.setTopic(`${topic}.output`, limits);
+  await client.admin.describe();
+  await rejects(Turns.open(client, { topic }), /would stall answers/);
+});

@@ -108,6 +108,11 @@ export class Turns<Content = unknown> {
         throw new Refused("BAD_REQUEST", why);
       }
     }
+    const output = topics.find(({ name }) => name === outputTopic(topic));
+    if (output?.maxUnreadMessages || output?.maxUnreadBytes || output?.maxTopicUnreadBytes) {
+      const why = `the topic ${output.name} would stall answers; remove its limits on what is unread`;
+      throw new Refused("BAD_REQUEST", why);
+    }
     for (const { name, groups } of topics) {
       // Only what some group has not committed is safe from expiry.
       if (!wanted.has(name) || groups.some((group) => group.name === limits.DEFAULT)) continue;

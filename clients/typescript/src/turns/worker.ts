@@ -19,7 +19,8 @@ import { endNeedlessPause } from "./pauses.js";
 import type { EndRecord, Ending, OutputRecord, Resumed, StartRecord, Unfinished } from "./transcript.js";
 import { type Transcript, hasCode, outputTopic } from "./transcript.js";
 
-const PRODUCER = "turns";
+/** The broker lets this producer pass the limits on what is unread, since only its records can make room. */
+const PRODUCER = "loan";
 /** An answer's text, as JSON, has to fit in the one message that records the turn's end. */
 const MAX_ANSWER_BYTES = 1_000_000;
 /** That message needs at most this much besides the text and the turn's id. */

@@ -3,11 +3,11 @@
 use runnel_proto::wire::append::Mode;
 use runnel_proto::wire::appended::Verdict;
 use runnel_proto::wire::{Appended, Form, Topic};
-use runnel_proto::{Code, Position};
+use runnel_proto::{Code, Position, Token};
 
 use super::form::{Extras, is_same_type};
 use super::{Producer, Record};
-use crate::ids::LogTime;
+use crate::ids::{LogTime, SessionId};
 
 /// All of an append but its messages.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -64,6 +64,15 @@ impl Record {
             None if is_wrong_position => Verdict::WrongPosition,
             None if self.exists() => Verdict::Added,
             None => Verdict::Created,
+        })
+    }
+
+    /// Whether an append is that of a worker which has this channel on loan, and says so by its producer.
+    pub fn is_by_borrower(&self, terms: &Terms, session: SessionId) -> bool {
+        terms.producer.is_some_and(|producer| {
+            let hold = (Token(producer.epoch), session);
+            self.cursors.iter().any(|cursor| cursor.lent_until != 0 && (cursor.token, cursor.session) == hold)
+                && producer.is_of_a_loan()
         })
     }
 

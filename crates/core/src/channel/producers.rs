@@ -5,7 +5,7 @@
 //! ```
 
 use runnel_proto::Code;
-use runnel_proto::limits::{MAX_PRODUCERS, PRODUCER_PATIENCE};
+use runnel_proto::limits::{LOAN_PRODUCER, MAX_PRODUCERS, PRODUCER_PATIENCE};
 use runnel_proto::wire;
 
 use crate::codec::{Malformed, Put, Reader};
@@ -30,6 +30,11 @@ impl From<&wire::Producer> for Producer {
 }
 
 impl Producer {
+    /// Whether its name is [`LOAN_PRODUCER`].
+    pub(super) fn is_of_a_loan(&self) -> bool {
+        self.id == xxhash_rust::xxh3::xxh3_128(LOAN_PRODUCER).to_le_bytes()
+    }
+
     pub(crate) fn encode(&self, out: &mut Vec<u8>) {
         out.extend_from_slice(&self.id);
         out.number(self.epoch);

@@ -1,12 +1,13 @@
 //! Adding messages to a channel: one by a send, or any number by an append.
 
 use runnel_proto::Code;
+use runnel_proto::wire::Topic;
 
 use super::{Outcome, Pending, SlotId, State};
 use crate::append::{Append, Receipt};
 use crate::channel::{Record, Run, is_accepted};
 use crate::counters::Counters;
-use crate::ids::TopicId;
+use crate::ids::{SessionId, TopicId};
 use crate::message::{Address, Location};
 use crate::storage::Placed;
 
@@ -41,6 +42,7 @@ impl State {
     #[inline(never)]
     pub(super) fn apply_append(
         &mut self,
+        session: SessionId,
         slot: SlotId,
         record: &mut Record,
         bytes: &[u8],
@@ -57,8 +59,11 @@ impl State {
             if self.summary.disk_full && terms.count == 0 && !record.exists() {
                 return Err(Code::DiskFull);
             }
-            eras.census.admit(eras.topic(), !record.is_in_use(), terms.count != 0, time)?;
-            record.accept(terms, eras.topic(), time, &mut lives)?;
+            // A worker that must append before it can commit would otherwise never make room in a full channel.
+            let no_limits = Topic::default();
+            let limits = if record.is_by_borrower(terms, session) { &no_limits } else { eras.topic() };
+            eras.census.admit(limits, !record.is_in_use(), terms.count != 0, time)?;
+            record.accept(terms, limits, time, &mut lives)?;
             counters.bulk += terms.count.saturating_sub(1);
             let history = eras.topic().history;
             self.summary.lives = lives;

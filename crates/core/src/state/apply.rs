@@ -271,7 +271,9 @@ impl State {
                 Err(Code::EarlierSendRefused)
             }
             Action::Send(message) => self.send(slot, topic, record, entry.locate(message)),
-            Action::Append(append) => self.apply_append(slot, record, append, entry, observer.counters()),
+            Action::Append(append) => {
+                self.apply_append(origin.session, slot, record, append, entry, observer.counters())
+            }
             Action::Change(key, group, token, change) => {
                 // Any session may act for a lease.
                 let is_leased = record.leased(group, token).is_ok();

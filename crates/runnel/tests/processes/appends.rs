@@ -112,6 +112,36 @@ async fn an_append_that_is_too_much_adds_nothing() {
     assert_eq!(read_all(&client, ("streams", &long[..128])).await.len(), MAX_APPENDED);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn only_a_loan_s_own_producer_passes_the_limits_on_what_is_unread() {
+    let cluster = Cluster::start(1);
+    let (client, stranger) = (cluster.client().await, cluster.client().await);
+    let limits = TopicChange {
+        max_unread_messages: Some(1),
+        max_unread_bytes: Some(1),
+        max_topic_unread_bytes: Some(1),
+        ..topic("default")
+    };
+    client.set_topic(limits).await.unwrap();
+    client.append("chat", numbers([1])).await.unwrap();
+    let mut worker = client.join(Pool::new()).unwrap();
+    let loan = in_time("a loan", worker.next()).await.unwrap();
+    let by = |id: &'static str, epoch, seq| Append {
+        producer: Some(Producer { id: id.into(), epoch, seq }),
+        ..numbers([2])
+    };
+    let token = loan.lent().held.token.0;
+    assert_refused(stranger.append("chat", by("loan", token, 0)).await, Code::TopicFull);
+    assert_refused(client.append("chat", by("other", token, 0)).await, Code::TopicFull);
+    assert_refused(client.append("chat", by("loan", token + 1, 0)).await, Code::TopicFull);
+    assert_eq!(verdict(&client, ("default", "chat"), by("loan", token, 0)).await, Verdict::Added);
+
+    let hold = client.attach("chat").await.unwrap();
+    assert_refused(client.append("chat", by("loan", token, 1)).await, Code::TopicFull);
+    assert_refused(client.append("chat", by("loan", hold.token().0, 0)).await, Code::TopicFull);
+    assert_has_numbers(&client, ("default", "chat"), 2).await;
+}
+
 /// What a hold gets until it is told of the end, as each `seq`.
 fn until_finished(session: &mut Session) -> Vec<u64> {
     let mut seqs = Vec::new();

@@ -80,6 +80,10 @@ class Turns:
             if each.name in wanted and each.history < limits.NEVER:
                 why = f"the topic {each.name} would drop the start of a transcript; set its history to never"
                 raise Refused(Code.BAD_REQUEST, why)
+            is_limited = each.max_unread_messages or each.max_unread_bytes or each.max_topic_unread_bytes
+            if each.name == output_topic(topic) and is_limited:
+                why = f"the topic {each.name} would stall answers; remove its limits on what is unread"
+                raise Refused(Code.BAD_REQUEST, why)
         for each in topics:
             # Only what some group has not committed is safe from expiry.
             if each.name in wanted and all(group.name != limits.DEFAULT for group in each.groups):

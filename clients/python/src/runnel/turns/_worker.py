@@ -30,7 +30,8 @@ from ._transcript import Record, Resumed, Status, Transcript, TurnState, Unfinis
 
 log = logging.getLogger("runnel")
 
-PRODUCER = "turns"
+# The broker lets this producer pass the limits on what is unread, since only its records can make room.
+PRODUCER = "loan"
 # An answer's text, as JSON, has to fit in the one message that records the turn's end.
 MAX_ANSWER_BYTES = 1_000_000
 # That message needs at most this much besides the text and the turn's id.
