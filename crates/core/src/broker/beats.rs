@@ -153,9 +153,11 @@ impl Broker {
         (peer.needs_beats, peer.witnessed_version, peer.moved) =
             (beat.needed, beat.witnessed_version, take(&mut beat.moved));
         (peer.sums, peer.asks_about) = (take(&mut beat.sums), take(&mut beat.asks_about));
+        let has_newer_topics = peer.topics_in_force != beat.topics_in_force;
         peer.topics_in_force = take(&mut beat.topics_in_force);
         peer.shard_rooms.clone_from(&beat.shard_rooms);
         peer.run = if beat.health.serving { beat.mark.run } else { peer.run };
+        self.host.peers.check_topics |= has_newer_topics;
         if is_back || beat.is_probe {
             self.host.peers.beat_soon(from);
         }

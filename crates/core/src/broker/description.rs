@@ -35,6 +35,13 @@ impl Broker {
                 self.replicas.touch(ShardId(shard.id)).and_then(|replica| replica.leading(&mut self.host));
             leading.into_iter().for_each(|mut leading| leading.began_to_move());
         }
+        if cluster.topics_version != before.topics_version {
+            self.replicas.touch_all(|replica| {
+                if let Some(mut leading) = replica.leading(&mut self.host) {
+                    leading.topics_changed();
+                }
+            });
+        }
         self.joiners.forget_members(&cluster);
         self.witnessing.follow(&cluster, self.host.node);
         let member = cluster.member(self.host.node);

@@ -219,6 +219,7 @@ impl Broker {
         self.write_notes(&mut tally.over(log, now));
         if self.host.health.serving {
             let log = &mut tally.over(log, now);
+            self.confirm_topics();
             self.advance_replicas(log);
             self.witnessing.mark.writes += log.appends();
             self.save_clock(log.appends() > 0, log);

@@ -94,7 +94,16 @@ impl Broker {
     }
 
     /// Tells the control group's leader the oldest version of the topics that any shard may still have.
-    fn confirm_topics(&mut self) {
+    pub(super) fn confirm_topics(&mut self) {
+        let awaits_shards = |seat: &Replica| {
+            seat.leader().is_some_and(|leader| leader.is_established())
+                && seat.state.summary.topics_version < self.host.cluster.topics_version
+        };
+        if !std::mem::take(&mut self.host.peers.check_topics)
+            || !self.replicas.get(ShardId::CONTROL).is_some_and(awaits_shards)
+        {
+            return;
+        }
         let mut versions = vec![0; self.host.cluster.shards.len()];
         let reported = self.host.peers.all.values().flat_map(|peer| peer.topics_in_force.iter().copied());
         for TopicsInForce { shard, version } in reported.chain(self.topics_in_force()) {
@@ -113,9 +122,7 @@ impl Broker {
             return self.steward = Steward::default();
         };
         let leads = seat.leader().is_some_and(|leader| leader.is_established());
-        if leads && seat.state.summary.topics_version < self.host.cluster.topics_version {
-            self.confirm_topics();
-        }
+        self.host.peers.check_topics = true;
         let elapsed = (now - std::mem::replace(&mut self.steward.ticked_at, now)).min(BEAT + TICK);
         let silence = self.host.cluster.members.iter().map(|member| NodeId(member.id)).map(|node| {
             let before = self.steward.silence.get(&node).copied().unwrap_or_default();

@@ -86,6 +86,8 @@ pub struct Peers {
     pub mark: Mark,
     /// Some beat may be due.
     pub check_beats: bool,
+    /// Some shard may have come to have newer topics, which the control group's leader must look into.
+    pub check_topics: bool,
     with_output: Vec<NodeId>,
 }
 

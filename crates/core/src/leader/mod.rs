@@ -338,7 +338,10 @@ impl Leading<'_> {
         if !std::mem::replace(&mut self.leader.announced, true) {
             self.host.clients.broadcast(&event::Kind::Route(self.route()));
         }
-        if self.leader.fenced_until.take_if(|until| *until <= self.host.now || unanimous()).is_some() {
+        let is_unfenced =
+            self.leader.fenced_until.take_if(|until| *until <= self.host.now || unanimous()).is_some();
+        // The control group may have confirmed the topics that an outcome waits for.
+        if is_unfenced || self.leader.shard == ShardId::CONTROL {
             self.retry_held_back();
         }
         self.wake_follows();

@@ -47,8 +47,16 @@ impl Leading<'_> {
         }
     }
 
+    /// Call when the node has heard of newer topics, so that the change does not wait for the next tick.
+    pub fn topics_changed(&mut self) {
+        if self.leader.announced {
+            self.propose_topics();
+        }
+    }
+
     /// Call when topics have been applied, so that the change does not wait for the next slow beat.
     pub(super) fn report_topics(&mut self) {
+        self.host.peers.check_topics = true;
         for seat in self.host.cluster.shard(ShardId::CONTROL).into_iter().flat_map(|it| it.all_node_ids()) {
             self.host.peers.beat_soon(seat);
         }
