@@ -244,3 +244,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [434](434-isolated-channels-in-the-way.md) Isolated channels kept a pool from lending any other.
 - [435](435-a-timely-extend.md) A loan was recalled although its `extend` had come in time.
 - [385](385-turns-deadlocked-at-an-unread-limit.md) At a limit on what is unread, no turn could start, so none could make room.
+- [360](360-refusals-that-nobody-saw.md) Sends were dropped without a word behind a refusal that nobody had looked at.

@@ -6,6 +6,7 @@ import asyncio
 import gc
 from typing import Any
 
+import pytest
 from cluster import until
 from stage import Stage, at, error, failure
 
@@ -154,3 +155,32 @@ async def test_an_append_whose_condition_fails_counts_as_refused(stage: Stage) -
     stage.a.answer(c, sent=at(1))
     await again
     assert await failure(behind) == BEHIND
+
+
+async def test_seeing_a_refusal_frees_the_channel_of_later_sends_with_their_own_errors(stage: Stage) -> None:
+    client = await stage.opened()
+    sends = [client.send("chat", TOO_LARGE) for _ in range(3)]
+    await failure(sends[1])
+    assert await failure(client.send("chat", "behind the first")) == BEHIND
+    again = client.send("chat", "a")
+    assert not again.done()
+    stage.a.answer(await stage.a.call("send"), sent=at(1))
+    await asyncio.gather(again, *sends, return_exceptions=True)
+
+
+async def test_a_refusal_that_nobody_looks_at_is_logged(
+    stage: Stage, caplog: pytest.LogCaptureFixture
+) -> None:
+    client = await stage.opened()
+    await failure(client.send("seen", TOO_LARGE))
+    kept = await asyncio.to_thread(client.send, "kept", TOO_LARGE)
+    await until(lambda: "'kept' was refused" in caplog.text)
+    assert "'seen'" not in caplog.text
+    del kept
+    await until(lambda: "nobody looked at its future" in caplog.text)
+
+    client.send("cancelled", "a").cancel()
+    stage.a.answer(await stage.a.call("send"), refused=error(Code.LIMIT_REACHED))
+    await stage.a.settle(client)
+    client.abort()
+    assert "'cancelled' was refused" in caplog.text

@@ -197,6 +197,7 @@ export class Engine implements Owner {
     this.#stop();
     clearTimeout(this.#sweeper);
     this.nodes.close();
+    this.#pipelines.close();
     this.#pipelines.giveUpWaiting(new Refused("CLOSED"));
     for (const call of this.#unrouted) call.giveUp("CLOSED");
     this.#unrouted.clear();

@@ -8,12 +8,15 @@
  */
 
 import { Refused, RunnelError, ignore } from "./errors.js";
+import { collectGarbageIfAffordable } from "./garbage.js";
 import type { Queued, Session } from "./session.js";
 import type * as wire from "./wire/runnel.js";
 
 /** The pause after an overloaded shard refuses a send. It doubles for as long as the shard stores nothing. */
 const FIRST_PAUSE_MS = 10;
 const LONGEST_PAUSE_MS = 250;
+/** 1 s: a failed send that the application has not looked at for this long is written to the console. */
+const UNSEEN_SWEEPS = 4;
 /** These end all of the client's calls, so they are as true of the sends behind a refused one. */
 const SHARED_CAUSES = new Set<wire.Code>([
   "CLOSED",
@@ -27,27 +30,71 @@ export interface SendCall extends Queued {
   end(ending: RunnelError): void;
 }
 
-/** A refusal that the application has not seen yet, and because of which new sends are refused. */
-class Block {
-  /** Set once the application has seen the refusal, or can never see it. */
-  isOver = false;
-  /** How many of the promises that share this block have not been garbage collected. */
-  livePromises = 0;
+/** The failure of a send, which is written to the console unless the application looks at it soon. */
+class Failure {
+  isSeen = false;
+
+  constructor(
+    readonly key: string,
+    readonly text: string,
+    /** The sweep at which it is written. */
+    readonly due: number,
+  ) {}
+
+  see(): void {
+    this.isSeen = true;
+  }
+}
+
+/**
+ * A refusal that the application has not seen yet, and because of which new sends are refused.
+ *
+ * It also ends when all of its promises have been garbage collected, since nobody can await one then. No timer
+ * may end it: an application can keep its promises for any time, and would find a hole when it looked at them.
+ */
+class Block extends Failure {
+  /** Whether it has refused a send since its promises were last counted. */
+  hasGrown = false;
+  #promises: WeakRef<SendPromise<unknown>>[] = [];
   readonly #code: wire.Code;
   readonly #message: string;
 
-  constructor(cause: unknown) {
+  constructor(
+    key: string,
+    cause: unknown,
+    due: number,
+    /** The refused send's place among all of the client's sends. */
+    readonly serial: number,
+    /** The blocks of the same channel. */
+    private readonly siblings: Block[],
+  ) {
+    super(key, cause instanceof Error ? cause.message : String(cause), due);
     const isShared = cause instanceof RunnelError && SHARED_CAUSES.has(cause.code);
-    const text = cause instanceof Error ? cause.message : String(cause);
     this.#code = isShared ? cause.code : "EARLIER_SEND_REFUSED";
-    this.#message = isShared ? text : `an earlier send to the channel was refused: ${text}`;
+    this.#message = isShared ? this.text : `an earlier send to the channel was refused: ${this.text}`;
   }
 
   /** Adds the promise of the refused send, or of one that is refused because of it. */
   add(promise: SendPromise<unknown>): void {
-    promise.block = this;
-    this.livePromises++;
-    dropped.register(promise, this);
+    promise.failure = this;
+    this.#promises.push(new WeakRef(promise));
+  }
+
+  isActive(): boolean {
+    while (this.#promises.length && !this.#promises.at(-1)!.deref()) this.#promises.pop();
+    return !this.isSeen && this.#promises.length > 0;
+  }
+
+  forgetCollected(): void {
+    this.#promises = this.#promises.filter((promise) => promise.deref());
+    this.hasGrown = false;
+  }
+
+  /** Seeing a refusal tells the application that its later sends to the channel were refused too. */
+  override see(): void {
+    if (this.isSeen) return;
+    for (const block of this.siblings) block.isSeen ||= block.serial > this.serial;
+    this.isSeen = true;
   }
 
   /** The error for a send behind the refused one. */
@@ -56,18 +103,10 @@ class Block {
   }
 }
 
-/**
- * Ends a block when all of its promises have been garbage collected, since nobody can await one then. No timer
- * may do this: an application can keep its promises for any time, and would find a hole when it looked at them.
- */
-const dropped = new FinalizationRegistry<Block>((block) => {
-  if (--block.livePromises === 0) block.isOver = true;
-});
-
-/** The promise of a send. It notes when the application is given its refusal. */
+/** The promise of a send. It notes when the application is given its failure. */
 export class SendPromise<T> extends Promise<T> {
-  /** Set when the send is refused. The sends that are refused because of it share its block. */
-  block: Block | undefined;
+  /** Set when the send fails. The sends that are refused because of it share the same one. */
+  failure: Failure | undefined;
 
   static override get [Symbol.species](): PromiseConstructor {
     return Promise;
@@ -85,7 +124,7 @@ export class SendPromise<T> extends Promise<T> {
     onFailure?: ((reason: unknown) => B | PromiseLike<B>) | null,
   ): Promise<A | B> {
     return super.then(onOk, (reason: unknown) => {
-      if (this.block) this.block.isOver = true;
+      this.failure?.see();
       if (onFailure) return onFailure(reason);
       throw reason;
     });
@@ -217,6 +256,10 @@ export class Pipelines {
   readonly #newest = new Map<string, Slot>();
   readonly #blocks = new Map<string, Block[]>();
   readonly #throttles = new Map<Session, Throttle>();
+  /** The failures that have not been written to the console, the oldest first. */
+  #unwritten: Failure[] = [];
+  #sweeps = 0;
+  #isClosed = false;
   #lastSerial = 0;
 
   constructor(private readonly forgetUnrouted: (call: SendCall) => void) {}
@@ -224,16 +267,17 @@ export class Pipelines {
   /** The promise of a send that the library refuses on the spot. */
   refuse(key: string, error: unknown): Promise<never> {
     const promise = new SendPromise<never>((_, reject) => reject(error));
-    this.#block(key, promise, error);
+    this.#block(key, ++this.#lastSerial, promise, error);
     return promise.markHandled();
   }
 
   /** The promise of a new send, if an earlier send's refusal has not been reported yet. */
   refuseIfBlocked(key: string): Promise<never> | undefined {
-    const block = this.#blocks.get(key)?.find((block) => !block.isOver);
+    const block = this.#blocks.get(key)?.find((block) => block.isActive());
     if (!block) return undefined;
     const promise = new SendPromise<never>((_, reject) => reject(block.error()));
     block.add(promise);
+    block.hasGrown = true;
     return promise.markHandled();
   }
 
@@ -301,16 +345,20 @@ export class Pipelines {
       // The shard may have dropped this send's outcome by the time that the next is retried.
       if (behind && !behind.isBehindUnknown && !behind.before) behind.call.wire.previous = 0n;
     } else if (error instanceof Refused) {
-      const block = this.#block(slot.key, slot.promise, error);
+      const block = this.#block(slot.key, slot.serial, slot.promise, error);
       for (let later = behind; later; later = later.behind) {
         this.#remove(later);
         block.add(later.promise);
         later.call.end(block.error());
       }
-    } else if (behind) {
-      behind.mayRepeat = false;
-      behind.isBehindUnknown = true;
-      if (behind.isWaiting()) behind.call.end(new Refused("EARLIER_SEND_REFUSED"));
+    } else {
+      slot.promise.failure = new Failure(slot.key, error.message, this.#sweeps + UNSEEN_SWEEPS);
+      this.#watch(slot.promise.failure);
+      if (behind) {
+        behind.mayRepeat = false;
+        behind.isBehindUnknown = true;
+        if (behind.isWaiting()) behind.call.end(new Refused("EARLIER_SEND_REFUSED"));
+      }
     }
     throttle?.release();
   }
@@ -322,18 +370,58 @@ export class Pipelines {
     }
   }
 
-  /** Forgets the blocks that are over. */
+  /** Writes the failures that have gone unseen, and ends the blocks that nobody can see any more. */
   sweep(): void {
+    this.#writeUnseen(++this.#sweeps);
+    // The collector may not run by itself for hours, and until then every send to these channels is lost.
+    // This comes before `isActive`, because a promise that has been looked up survives until the next task.
+    const stuck = [...this.#blocks.values()]
+      .flat()
+      .filter((block) => !block.isSeen && block.hasGrown && block.due <= this.#sweeps);
+    if (stuck.length && collectGarbageIfAffordable()) for (const block of stuck) block.forgetCollected();
     for (const [key, blocks] of this.#blocks) {
-      if (blocks.every((block) => block.isOver)) this.#blocks.delete(key);
+      let kept = 0;
+      for (const block of blocks) if (block.isActive()) blocks[kept++] = block;
+      if (!(blocks.length = kept)) this.#blocks.delete(key);
     }
   }
 
-  #block(key: string, promise: SendPromise<unknown>, cause: unknown): Block {
-    const block = new Block(cause);
+  /** There are no more sweeps, so from now on the application has one turn to look at a failure. */
+  close(): void {
+    this.#isClosed = true;
+    setImmediate(() => this.#writeUnseen());
+  }
+
+  #watch(failure: Failure): void {
+    if (this.#unwritten.push(failure) === 1 && this.#isClosed) setImmediate(() => this.#writeUnseen());
+  }
+
+  /** Writes one line for all the failures that are due, so that an outage does not flood the console. */
+  #writeUnseen(dueBy = Infinity): void {
+    const unseen = this.#unwritten.filter((failure) => !failure.isSeen);
+    this.#unwritten = unseen.filter((failure) => failure.due > dueBy);
+    const [first, count] = [unseen[0], unseen.length - this.#unwritten.length];
+    if (!first || !count) return;
+    console.error(
+      "runnel: a send to %j failed: %s. Nobody has looked at this failure (or at %d others). After a refusal, " +
+        "the channel's later sends are refused until one of their promises is awaited or all are dropped.",
+      Buffer.from(first.key.slice(first.key.indexOf("/") + 1), "latin1").toString(),
+      first.text,
+      count - 1,
+    );
+  }
+
+  #block(key: string, serial: number, promise: SendPromise<unknown>, cause: unknown): Block {
+    const blocks = this.#blocks.get(key) ?? [];
+    const block = new Block(key, cause, this.#sweeps + UNSEEN_SWEEPS, serial, blocks);
     block.add(promise);
-    const others = this.#blocks.get(key)?.filter((other) => !other.isOver) ?? [];
-    this.#blocks.set(key, [...others, block]);
+    while (blocks.at(-1)?.isSeen) blocks.pop();
+    // A new send joins the earliest refusal's block, so that seeing any such send frees the channel.
+    let index = blocks.length;
+    while (index > 0 && blocks[index - 1]!.serial > serial) index--;
+    blocks.splice(index, 0, block);
+    this.#blocks.set(key, blocks);
+    this.#watch(block);
     return block;
   }
 

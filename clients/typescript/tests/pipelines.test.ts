@@ -201,3 +201,37 @@ test("an append whose condition fails counts as refused", async () => {
   await again;
   await rejects(behind, BEHIND);
 });
+
+test("seeing a refusal frees the channel of later sends with errors of their own", async () => {
+  using s = await stage();
+  const sends = ["a", "b", "c"].map((body) => s.client.send("chat", body, { signal: AbortSignal.abort() }));
+  await rejects(sends[0]!, { name: "Refused", code: "UNAVAILABLE" });
+  const again = s.client.send("chat", "a");
+  equal(s.client.stats().queuedCalls, 1);
+  await s.one.open();
+  s.one.send(sent(await s.one.call("send"), 1));
+  await Promise.allSettled([again, ...sends]);
+});
+
+test("a sender that never looks is told on the console, and its channel recovers by itself", async (t) => {
+  const written = t.mock.method(console, "error", () => {});
+  const isWritten = (channel: string) => written.mock.calls.some((call) => call.arguments[1] === channel);
+  using s = await stage();
+  await rejects(s.client.send("seen", TOO_LARGE));
+  void s.client.send("dropped", TOO_LARGE);
+  const kept = s.client.send("kept", TOO_LARGE);
+  await until(() => {
+    for (const channel of ["kept", "dropped"]) void s.client.send(channel, "b");
+    return s.client.stats().queuedCalls;
+  });
+  await s.one.open();
+  equal(Buffer.from((await s.one.call("send")).channel).toString(), "dropped");
+  await rejects(s.client.send("kept", "c"), BEHIND);
+  await rejects(kept, { code: "MESSAGE_TOO_LARGE" });
+  deepEqual(["seen", "dropped"].map(isWritten), [false, true]);
+
+  s.client.abort();
+  await setImmediate();
+  void s.client.send("late", "a");
+  await until(() => isWritten("late"));
+});

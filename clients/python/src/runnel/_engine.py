@@ -187,6 +187,7 @@ class Engine:
         self._is_closed = True
         self._stop()
         self._sweeper.cancel()
+        self._pipelines.log_unseen()
         self._bearer.close()
         self.nodes.close()
         self._pipelines.give_up_waiting(self.closed_by)

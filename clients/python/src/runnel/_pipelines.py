@@ -10,11 +10,14 @@ from __future__ import annotations
 
 import asyncio
 import heapq
+import math
 import weakref
+from collections import deque
 from collections.abc import Callable, Generator
 from typing import Any, Protocol, TypeVar
 
 from ._errors import Error, Refused
+from ._nodes import log
 from ._session import Queued, Session
 from .wire.codes import Code
 
@@ -23,6 +26,8 @@ T = TypeVar("T")
 # The pause after an overloaded shard refuses a send. It doubles for as long as the shard stores nothing.
 FIRST_PAUSE = 0.01
 LONGEST_PAUSE = 0.25
+# 1 s: a refusal that the application has not looked at for this long is logged.
+UNSEEN_SWEEPS = 4
 # These end all of the client's calls, so they are as true of the sends behind a refused one.
 _SHARED_CAUSES = frozenset(
     {Code.CLOSED, Code.CLIENT_COPIED, Code.UNAUTHENTICATED, Code.TOKEN_EXPIRED, Code.EARLIER_SEND_REFUSED}
@@ -41,8 +46,13 @@ class SendCall(Queued, Protocol):
 class Block:
     """A refusal that the application has not seen yet, and because of which new sends are refused."""
 
-    def __init__(self, cause: Error) -> None:
+    def __init__(self, key: Key, serial: int, cause: Error, siblings: list[Block]) -> None:
+        # The refused send's place among all of the client's sends.
+        self.serial = serial
         self.is_reported = False
+        self.description = f"a send to {key[1].decode()!r} was refused: {cause}"
+        # The blocks of the same channel.
+        self._siblings = siblings
         self._futures: weakref.WeakSet[SendFuture[Any]] = weakref.WeakSet()
         self._code, self._message = cause.code, cause.message
         if cause.code not in _SHARED_CAUSES:
@@ -57,6 +67,13 @@ class Block:
     def is_active(self) -> bool:
         """A future that has been cancelled or dropped will never report anything, so it blocks nothing."""
         return not self.is_reported and any(not future.cancelled() for future in self._futures)
+
+    def report(self) -> None:
+        """The application has seen the refusal, which tells it that its later sends were refused too."""
+        if not self.is_reported:
+            for block in self._siblings:
+                block.is_reported |= block.serial > self.serial
+        self.is_reported = True
 
     def error(self) -> Refused:
         """The error for a send behind the refused one."""
@@ -84,7 +101,7 @@ class SendFuture(asyncio.Future[T]):
 
     def _report(self) -> None:
         if self.block is not None:
-            self.block.is_reported = True
+            self.block.report()
 
 
 class Throttle:
@@ -194,13 +211,17 @@ class Pipelines:
         self._slots: dict[SendCall, Slot] = {}
         self._newest: dict[Key, Slot] = {}
         self._blocks: dict[Key, list[Block]] = {}
+        # The blocks that have not been logged, each with the sweep at which that is due.
+        self._unlogged: deque[tuple[int, Block]] = deque()
+        self._sweeps = 0
         self._throttles: dict[Session, Throttle] = {}
         self._last_serial = 0
 
     def refuse(self, key: Key, error: Error) -> SendFuture[Any]:
         """The future of a send that the library refuses on the spot."""
         future: SendFuture[Any] = SendFuture(loop=self._loop)
-        self._block(key, future, error)
+        self._last_serial += 1
+        self._block(key, self._last_serial, future, error)
         future.set_exception(error)
         # This keeps the future alive, and so the channel blocked, at least until the application yields.
         if not self._loop.is_closed():
@@ -285,7 +306,7 @@ class Pipelines:
                 # The shard may have dropped this send's outcome by the time that the next is retried.
                 behind.call.wire.previous = 0
         elif isinstance(error, Refused):
-            block = self._block(slot.key, slot.future, error)
+            block = self._block(slot.key, slot.serial, slot.future, error)
             while behind:
                 later, behind = behind, behind.behind
                 self._remove(later)
@@ -306,16 +327,37 @@ class Pipelines:
                 slot.call.fail(Refused(code, message))
 
     def sweep(self) -> None:
-        """Forgets the blocks that are over."""
+        """Logs the refusals that have gone unseen, and forgets the blocks that are over."""
+        self._sweeps += 1
+        self.log_unseen(self._sweeps)
         for key, blocks in list(self._blocks.items()):
             blocks[:] = filter(Block.is_active, blocks)
             if not blocks:
                 del self._blocks[key]
 
-    def _block(self, key: Key, future: SendFuture[Any], cause: Error) -> Block:
-        block = Block(cause)
+    def log_unseen(self, due_by: float = math.inf) -> None:
+        """Writes one line for all the refusals that are due, so that an outage does not flood the log."""
+        unseen = []
+        while self._unlogged and self._unlogged[0][0] <= due_by:
+            if not (block := self._unlogged.popleft()[1]).is_reported:
+                unseen.append(block)
+        if unseen:
+            log.warning(
+                "%s. Nobody has looked at this refusal (or at %d others), and the channel's later sends are "
+                "refused until one of their futures is awaited or all are dropped",
+                unseen[0].description,
+                len(unseen) - 1,
+            )
+
+    def _block(self, key: Key, serial: int, future: SendFuture[Any], cause: Error) -> Block:
+        blocks = self._blocks.setdefault(key, [])
+        block = Block(key, serial, cause, blocks)
         block.add(future)
-        self._blocks[key] = [*filter(Block.is_active, self._blocks.get(key, ())), block]
+        # A new send joins the earliest refusal's block, so that seeing any such send frees the channel.
+        blocks[:] = sorted([*filter(Block.is_active, blocks), block], key=lambda block: block.serial)
+        # A closed client has no more sweeps. Its futures log their own failures when they are dropped.
+        if cause.code not in (Code.CLOSED, Code.CLIENT_COPIED):
+            self._unlogged.append((self._sweeps + UNSEEN_SWEEPS, block))
         return block
 
     def _remove(self, slot: Slot) -> None:

@@ -12,6 +12,7 @@ from typing import Any, TypeVar
 
 from ._engine import Engine
 from ._errors import Error, Unknown
+from ._nodes import log
 from .wire.codes import Code
 
 T = TypeVar("T")
@@ -52,6 +53,7 @@ class ThreadFuture(concurrent.futures.Future[T]):
     def __init__(self, source: asyncio.Future[T]) -> None:
         super().__init__()
         self._source = source
+        self._unseen: BaseException | None = None
         # The call has been made, so it can no longer be cancelled.
         self.set_running_or_notify_cancel()
         source.add_done_callback(self._copy_outcome)
@@ -61,7 +63,7 @@ class ThreadFuture(concurrent.futures.Future[T]):
         return super().result()
 
     def exception(self, timeout: float | None = None) -> BaseException | None:
-        error = super().exception(timeout)
+        error, self._unseen = super().exception(timeout), None
         if isinstance(error, Error):
             # A refused send blocks its channel until the application has seen the refusal. This tells the
             # loop so, behind the sends that were made earlier and ahead of those that are made next.
@@ -72,9 +74,15 @@ class ThreadFuture(concurrent.futures.Future[T]):
     def __await__(self) -> Generator[Any, None, T]:
         return asyncio.wrap_future(self).__await__()
 
+    def __del__(self) -> None:
+        # asyncio does the same for its own futures, but takes the copying of an error for its retrieval.
+        if self._unseen is not None:
+            log.error("a call from another thread failed, and nobody looked at its future: %s", self._unseen)
+
     def _copy_outcome(self, source: asyncio.Future[T]) -> None:
         # The base class's method reads the error without marking a refusal as seen.
         if error := asyncio.Future.exception(source):
+            self._unseen = error
             self.set_exception(error)
         else:
             self.set_result(source.result())

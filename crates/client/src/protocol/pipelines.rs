@@ -14,6 +14,9 @@ use runnel_proto::{Code, Error, ShardId, name};
 use super::agenda::{CallId, CallNumber};
 use super::call::Call;
 
+/// 1 s: a failed send that the application has not looked at for this long is logged.
+const UNSEEN_SWEEPS: u64 = 4;
+
 /// A topic and a channel's name. The default topic has only its empty spelling here.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct ChannelKey(Bytes, Bytes);
@@ -53,6 +56,7 @@ pub(super) struct Slot {
 struct Pipeline {
     /// Sorted by id.
     sends: VecDeque<Slot>,
+    /// Sorted by id.
     blockers: Vec<Blocker>,
 }
 
@@ -64,6 +68,15 @@ struct Blocker {
     error: Error,
     /// How many refusals the application can still see: this one, and those that it caused.
     visible: usize,
+}
+
+/// A failed send that is logged unless the application looks at it soon.
+#[derive(Debug)]
+struct Unseen {
+    key: ChannelKey,
+    error: Error,
+    /// The sweep at which it is logged.
+    due: u64,
 }
 
 impl Pipeline {
@@ -79,6 +92,9 @@ pub(super) struct Pipelines {
     by_channel: HashMap<ChannelKey, Pipeline>,
     /// For each refused send that has not been reported: its channel, and the send whose refusal caused its own.
     unreported: BTreeMap<CallId, (ChannelKey, CallId)>,
+    /// Without the sends that were refused only because of an earlier one.
+    unseen: BTreeMap<CallId, Unseen>,
+    sweeps: u64,
 }
 
 impl Pipelines {
@@ -156,8 +172,33 @@ impl Pipelines {
 
     fn add_blocker(&mut self, key: &ChannelKey, refused: CallId, cause: &Error, visible: usize) {
         let blocker = Blocker { id: refused, error: error_behind(cause), visible };
-        self.by_channel.entry(key.clone()).or_default().blockers.push(blocker);
+        let blockers = &mut self.by_channel.entry(key.clone()).or_default().blockers;
+        blockers.insert(blockers.partition_point(|other| other.id < refused), blocker);
         self.unreported.insert(refused, (key.clone(), refused));
+        self.watch(key.clone(), refused, cause);
+    }
+
+    /// Logs a send's failure later, unless the application has looked at it by then.
+    pub fn watch(&mut self, key: ChannelKey, failed: CallId, error: &Error) {
+        self.unseen.insert(failed, Unseen { key, error: error.clone(), due: self.sweeps + UNSEEN_SWEEPS });
+    }
+
+    pub fn sweep(&mut self) {
+        self.sweeps += 1;
+        self.log_unseen(self.sweeps);
+    }
+
+    /// Writes one line for all the failures that are due by a sweep, so that an outage does not flood the log.
+    pub fn log_unseen(&mut self, due_by: u64) {
+        let mut due = self.unseen.extract_if(.., |_, unseen| unseen.due <= due_by);
+        if let Some((_, Unseen { key: ChannelKey(_, channel), error, .. })) = due.next() {
+            let (channel, others) = (String::from_utf8_lossy(&channel), due.count());
+            tracing::warn!(
+                "a send to {channel:?} failed: {error}. Nobody has looked at this failure (or at {others} others). \
+                 After a refusal, the channel's later sends are refused until one of their futures is awaited or \
+                 all are dropped"
+            );
+        }
     }
 
     /// The error that a new send must be refused with, if its channel is blocked.
@@ -174,15 +215,23 @@ impl Pipelines {
     /// Forgets a call's refusal, if it had one. That unblocks its channel if the application saw it, since every
     /// refusal tells of the one that caused it, or if no refusal with that cause can be seen any more.
     pub fn forget_refusal(&mut self, id: CallId, was_seen: bool) {
+        if was_seen {
+            self.unseen.remove(&id);
+        }
         if let Some((key, cause)) = self.unreported.remove(&id)
             && let Some(Pipeline { blockers, .. }) = self.by_channel.get_mut(&key)
             && let Some(index) = blockers.iter().position(|blocker| blocker.id == cause)
         {
             blockers[index].visible -= 1;
-            if was_seen || blockers[index].visible == 0 {
+            if was_seen {
+                // The application now knows that its later sends were refused too, whatever their own errors.
+                for blocker in blockers.drain(index..) {
+                    self.unseen.remove(&blocker.id);
+                }
+            } else if blockers[index].visible == 0 {
                 blockers.remove(index);
-                self.remove_if_idle(&key);
             }
+            self.remove_if_idle(&key);
         }
     }
 

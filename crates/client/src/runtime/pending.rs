@@ -39,7 +39,8 @@ pub(super) const CLUSTER: Finish<Arc<Cluster>> =
 /// Dropping it does not cancel the call. An attach that is dropped is detached once it is answered.
 ///
 /// If a send is refused, so is every later send to its channel until one of those refusals has been awaited or
-/// taken from the inbox, or all of them have been dropped.
+/// taken from the inbox, or all of them have been dropped. A failed send that nobody has looked at for a second is
+/// logged as a warning.
 pub struct Pending<T> {
     handle: Handle,
     /// `None` once it has finished or been tagged.

@@ -1,11 +1,15 @@
 //! Pipelined sends: they leave no holes, and they wait out an overload.
 
+use std::cell::RefCell;
+use std::fmt::Debug;
 use std::time::Duration;
 
 use runnel_client::limits::MAX_MESSAGE_BYTES;
 use runnel_client::protocol::{CallId, Config, Operation};
 use runnel_client::{Appended, Channel, Code, Verdict};
 use runnel_proto::wire::{answer, call, event};
+use tracing::field::Field;
+use tracing::span;
 
 use crate::stage::{DEADLINE_MS, NOTHING, SESSION, Stage, config, refused, sent};
 
@@ -324,4 +328,69 @@ fn the_counters_tell_calls_that_wait_in_the_client_from_those_that_wait_for_a_le
     assert_eq!(counters(&stage), (1, 2, 0, 1));
     stage.answer(2, 3, sent(1));
     assert_eq!(counters(&stage), (1, 2, 0, 0));
+}
+
+#[test]
+fn seeing_a_refusal_frees_the_channel_of_later_sends_with_errors_of_their_own() {
+    let mut stage = open(config());
+    stage.is_attentive = false;
+    let first = stage.send("a");
+    let wrong = [(); 3].map(|()| stage.send(&"x".repeat(MAX_MESSAGE_BYTES + 1)));
+    written(&mut stage);
+    stage.answer(1, 2, refused(Code::LimitReached));
+    stage.machine.handle_reported(wrong[2]);
+    stage.send("b");
+    assert_eq!(written(&mut stage), NOTHING, "a later send's own error says nothing about the earlier ones");
+    stage.machine.handle_reported(first);
+    stage.send("c");
+    assert_eq!(written(&mut stage), ["#3 c"]);
+}
+
+thread_local! {
+    static LOG: RefCell<String> = const { RefCell::new(String::new()) };
+}
+
+/// Writes each thread's warnings to its `LOG`.
+struct Recorder;
+
+impl tracing::Subscriber for Recorder {
+    fn enabled(&self, metadata: &tracing::Metadata) -> bool {
+        *metadata.level() <= tracing::Level::WARN
+    }
+    fn event(&self, event: &tracing::Event) {
+        event.record(&mut |_: &Field, value: &dyn Debug| {
+            LOG.with_borrow_mut(|log| *log += &format!("{value:?}"))
+        });
+    }
+    fn new_span(&self, _: &span::Attributes) -> span::Id {
+        span::Id::from_u64(1)
+    }
+    fn record(&self, _: &span::Id, _: &span::Record) {}
+    fn record_follows_from(&self, _: &span::Id, _: &span::Id) {}
+    fn enter(&self, _: &span::Id) {}
+    fn exit(&self, _: &span::Id) {}
+}
+
+#[test]
+fn a_failed_send_that_nobody_looks_at_is_logged() {
+    // Not for this thread alone, since other tests' threads could then switch the warning off for everybody.
+    tracing::subscriber::set_global_default(Recorder).unwrap();
+    let is_logged = |channel: &str| LOG.with_borrow(|log| log.contains(&format!("{channel:?}")));
+    let mut stage = open(config());
+    stage.is_attentive = false;
+    let send = |stage: &mut Stage, channel: &'static str, bytes| {
+        stage.call(Operation::Send(channel.into(), vec![0; bytes].into(), Vec::new()))
+    };
+    let [seen, dropped] = ["seen", "dropped"].map(|name| send(&mut stage, name, MAX_MESSAGE_BYTES + 1));
+    stage.machine.handle_reported(seen);
+    stage.machine.handle_discarded(dropped);
+    stage.wait(1_000);
+    assert_eq!(["seen", "dropped"].map(is_logged), [false, true]);
+
+    send(&mut stage, "kept alone", MAX_MESSAGE_BYTES + 1);
+    send(&mut stage, "unknown", 1);
+    stage.wait(DEADLINE_MS + 1_000);
+    send(&mut stage, "last", MAX_MESSAGE_BYTES + 1);
+    stage.machine.abort();
+    assert_eq!(["kept alone", "unknown", "last"].map(is_logged), [true; 3]);
 }

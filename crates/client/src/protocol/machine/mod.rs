@@ -238,6 +238,7 @@ impl Machine {
             return;
         }
         self.phase = Phase::Closed;
+        self.pipelines.log_unseen(u64::MAX);
         self.connections.disconnect_all(&mut self.agenda);
         self.abort_members();
         for hold in self.live_holds() {

@@ -8,7 +8,7 @@ use std::time::Instant;
 use runnel_proto::wire::{answer, call::Kind};
 use runnel_proto::{Code, Error, ShardId};
 
-use super::Machine;
+use super::{Machine, Phase};
 use crate::outcome::{Failure, Reply};
 use crate::protocol::agenda::{CallId, Ending, Timer};
 use crate::protocol::call::Call;
@@ -24,6 +24,9 @@ impl Machine {
     /// The application does not want a call's ending, so no channel waits for that to be reported.
     pub fn handle_discarded(&mut self, call: CallId) {
         self.pipelines.forget_refusal(call, false);
+        if self.phase == Phase::Closed {
+            self.pipelines.log_unseen(u64::MAX);
+        }
     }
 
     /// Gives a new send its number, unless earlier sends to its shard are waiting out an overload.
@@ -66,6 +69,9 @@ impl Machine {
             _ => None,
         };
         let has_succeeded = matches!(ending, Ending::Done(Ok(_)));
+        if let (Ending::Done(Err(Failure::Unknown(error))), Some(caller)) = (&ending, call.caller) {
+            self.pipelines.watch(ChannelKey::of(call), caller.id, error);
+        }
         self.tell_caller(call, ending);
         if let Some(cause) = refusal {
             let (behind, error) = self.pipelines.remove_refused(call, &cause);
