@@ -245,3 +245,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [435](435-a-timely-extend.md) A loan was recalled although its `extend` had come in time.
 - [385](385-turns-deadlocked-at-an-unread-limit.md) At a limit on what is unread, no turn could start, so none could make room.
 - [360](360-refusals-that-nobody-saw.md) Sends were dropped without a word behind a refusal that nobody had looked at.
+- [361](361-an-interrupted-wait-skipped-a-message.md) A signal made Python's blocking `next` skip a message, and a cancelled wait ended `tail` as if the channel had closed.

@@ -4,10 +4,12 @@ from __future__ import annotations
 
 import asyncio
 import concurrent.futures
+import math
 import subprocess
 import sys
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from types import FrameType
 from typing import Any
 
 import pytest
@@ -15,6 +17,7 @@ from cluster import PATIENCE, Cluster
 
 import runnel
 from runnel import blocking
+from runnel._threads import Errand
 from runnel.testing import LocalCluster
 
 FORKING_SCRIPT = """
@@ -175,3 +178,83 @@ async def test_a_thread_s_pipelined_sends_leave_no_hole_behind_a_refusal(client:
 
     await asyncio.to_thread(work)
     assert [message.text async for message in client.replay("chat", topic="thread-holes")] == ["sent again"]
+
+
+class Interrupt(BaseException):
+    """What a signal's handler raises."""
+
+
+def interrupted(call: Callable[[], object]) -> None:
+    """Interrupts a blocking call at the worst moment, when the client's loop has just finished it."""
+
+    def trace(frame: FrameType, event: str, _: object) -> Any:
+        if event in ("return", "exception") and frame.f_code is Errand.wait.__code__:
+            raise Interrupt
+        return trace
+
+    sys.settrace(trace)
+    try:
+        with pytest.raises(Interrupt):
+            call()
+    finally:
+        sys.settrace(None)
+
+
+def test_an_interrupted_wait_loses_no_message_and_no_end(shared: blocking.Client) -> None:
+    shared.append("interrupted", list("abc"), close=True)
+    with shared.attach("interrupted") as hold:
+        interrupted(hold.next)
+        interrupted(lambda: hold.next_event(PATIENCE))
+        assert hold.next(PATIENCE).text == "a"
+        for messages, texts in [(iter(hold), "bc"), (shared.replay("interrupted"), "abc")]:
+            for text in texts:
+                interrupted(messages.__next__)
+                assert next(messages).text == text
+            interrupted(messages.__next__)
+            assert not list(messages)
+
+
+def test_a_wait_that_is_interrupted_before_the_loop_has_begun_it_takes_nothing(
+    shared: blocking.Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def interrupt(*_: object) -> None:
+        raise Interrupt
+
+    shared.append("unbegun", list("ab"))
+    with shared.attach("unbegun") as hold:
+        may_go_on = threading.Event()
+        shared._inner._engine.loop.call_soon_threadsafe(may_go_on.wait)
+        with monkeypatch.context() as patch, pytest.raises(Interrupt):
+            patch.setattr(Errand, "wait", interrupt)
+            hold.next()
+        may_go_on.set()
+        assert hold.next(PATIENCE).text == "a"
+
+
+def test_a_message_that_an_interrupt_gave_back_waits_out_a_suspension(shared: blocking.Client) -> None:
+    shared.append("given-back", list("ab"))
+    with shared.attach("given-back") as hold:
+        interrupted(hold.next)
+        hold.suspend(math.inf)
+        with pytest.raises(TimeoutError):
+            hold.next(0.1)
+        hold.resume()
+        assert [hold.next(PATIENCE).text for _ in range(2)] == ["a", "b"]
+
+
+def test_an_interrupted_wait_for_a_loan_gives_the_channel_back(shared: blocking.Client) -> None:
+    shared.send("interrupted-loan", "job")
+    with shared.join(prefix="interrupted-loan", concurrency=1) as pool:
+        loans = iter(pool)
+        interrupted(loans.__next__)
+        assert next(loans).next(PATIENCE).text == "job"
+
+
+async def test_a_cancelled_wait_does_not_end_a_tail(client: runnel.Client) -> None:
+    await client.send("cancelled-tail", "a")
+    messages = client.tail("cancelled-tail")
+    assert (await anext(messages)).text == "a"
+    with pytest.raises(asyncio.TimeoutError):
+        await asyncio.wait_for(anext(messages), 0.05)
+    await client.append("cancelled-tail", "b", close=True)
+    assert [message.text async for message in messages] == ["b"]

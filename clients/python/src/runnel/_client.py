@@ -7,7 +7,7 @@ import contextlib
 import copy
 import math
 import os
-from collections.abc import AsyncIterator, Generator, Iterable, Mapping
+from collections.abc import AsyncGenerator, Generator, Iterable, Mapping
 from datetime import datetime
 from typing import Any, Literal, TypeVar
 
@@ -24,6 +24,7 @@ from ._holding import Attach
 from ._lease import Lease
 from ._limits import DEFAULT, Duration
 from ._member import Member
+from ._paging import paged
 from ._pool import Pool, loan_deadline
 from ._refusals import refuses_through_future
 from ._streams import Appended, Followed, Mode, Outgoing, Producer
@@ -318,6 +319,7 @@ class Client:
             limits.put_position(getattr(read, "from"), start)
         return self._ask(pb.Call(read=read), PAGE, channel, topic, None, timeout)
 
+    @paged
     async def replay(
         self,
         channel: str,
@@ -325,12 +327,11 @@ class Client:
         *,
         last: int | None = None,
         topic: str = DEFAULT,
-    ) -> AsyncIterator[Message]:
+    ) -> AsyncGenerator[Iterable[Message], None]:
         """Like `read`, but goes on page by page until it has reached the channel's end."""
         while True:
             page = await self.read(channel, start, last=last, topic=topic)
-            for message in page.messages:
-                yield message
+            yield page.messages
             start, last = page.next_start, None
             if start is None:
                 return
@@ -364,6 +365,7 @@ class Client:
         wire.follow.await_creation = limits.flag("await_creation", await_creation)
         return streams.follow(self._engine, wire, after, wait, max_bytes, timeout)
 
+    @paged
     async def tail(
         self,
         channel: str,
@@ -371,15 +373,14 @@ class Client:
         *,
         await_creation: bool = False,
         topic: str = DEFAULT,
-    ) -> AsyncIterator[Message]:
+    ) -> AsyncGenerator[Iterable[Message], None]:
         """Like `follow`, but goes on until the channel is closed. It takes no hold, and moves nothing.
 
         If the channel was abandoned, it raises `Refused` with `CHANNEL_CLOSED` after the last message.
         """
         answer = await self.follow(channel, after, await_creation=await_creation, topic=topic)
         while True:
-            for message in answer.messages:
-                yield message
+            yield answer.messages
             if answer.is_finished:
                 if answer.form.abandoned:
                     raise Refused(Code.CHANNEL_CLOSED, "the channel was abandoned, and may be incomplete")
@@ -408,6 +409,7 @@ class Client:
             pb.Call(delete=pb.Delete(force=limits.flag("force", force))), DONE, channel, topic, None, timeout
         )
 
+    @paged
     async def channels(
         self,
         prefix: str = "",
@@ -418,7 +420,7 @@ class Client:
         shard: int | None = None,
         after: str = "",
         timeout: float | None = None,
-    ) -> AsyncIterator[ChannelInfo]:
+    ) -> AsyncGenerator[Iterable[ChannelInfo], None]:
         """Lists a topic's channels, shard by shard and by name within each. It is not a snapshot.
 
         With `unread`, only those in which `group` has something unread, and the others cost nothing. With
@@ -438,8 +440,7 @@ class Client:
                     pb.List(prefix=limits.text("a prefix", prefix, 0), after=cursor, unread=unread)
                 )
                 channels, cursor = await self._engine.ask(Call(wire, LISTING), timeout)
-                for channel in channels:
-                    yield channel
+                yield channels
                 if not cursor:
                     break
 

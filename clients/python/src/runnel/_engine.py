@@ -10,6 +10,7 @@ import contextlib
 import os
 import time
 import weakref
+from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import TypeVar
@@ -68,6 +69,8 @@ class Engine:
         self.isolated_borrow: object | None = None
         # Why no node would have the client, when that last happened.
         self.shut_out: Error | None = None
+        # What undoes each blocking call whose thread was interrupted. Any thread may append to it.
+        self.interrupted: deque[Callable[[], None]] = deque()
         self._bearer = Bearer(settings.token, self._show_token)
         self._bearer.ask_if_due()
         self._is_closed = False
@@ -145,6 +148,10 @@ class Engine:
         if call.session is not None:
             call.session.withdraw(call.number)
         call.fail(Refused(Code.UNAVAILABLE, "the call was cancelled before it was sent"))
+
+    def undo_interrupted(self) -> None:
+        while self.interrupted:
+            self.interrupted.popleft()()
 
     async def close(self) -> None:
         self.abort_if_forked()

@@ -33,7 +33,7 @@ _START = Position()
 class Holding:
     __slots__ = (
         *("engine", "session", "topic", "channel", "group", "held", "tape", "lost", "is_let_go", "deadline"),
-        *("on_let_go", "_renewed", "_renewals", "finished", "_coming_end", "is_isolated"),
+        *("on_let_go", "_renewed", "_renewals", "finished", "_coming_end", "is_isolated", "_given_back"),
         *("_round", "_taken", "_uncredited", "_messages", "_handed_back", "_reattach", "_waiters"),
     )
 
@@ -55,6 +55,8 @@ class Holding:
         self._uncredited = 0
         # None while it is empty, for an empty deque is most of what an idle hold would cost.
         self._messages: deque[Message] | None = None
+        # What was taken for a thread that a signal kept from receiving it. It comes before all else.
+        self._given_back: tuple[Message | Held | Finished, ...] = ()
         # The start of a round that the application has not heard of. It comes before the messages.
         self._handed_back: Held | None = None
         # The last position of a closed channel, which comes behind the messages up to it.
@@ -131,6 +133,10 @@ class Holding:
 
     def take(self) -> Message | Held | Finished | None:
         """Only now does a message count as received by the application."""
+        # Until a reattach is answered, the channel may have been suspended.
+        if self._given_back and not self._reattach:
+            event, self._given_back = self._given_back[0], self._given_back[1:]
+            return event
         if held := self._handed_back:
             self._handed_back = None
             if self.tape is not None:
@@ -147,6 +153,13 @@ class Holding:
             self.tape.delivery(message)
         return message
 
+    def give_back(self, event: Message | Held | Finished) -> None:
+        """Has `take` give an event again, unless a new round has begun and will bring it anyway."""
+        is_current = self.finished is not None if isinstance(event, Finished) else event.round == self._round
+        if self.lost is None and is_current:
+            self._given_back = (event, *self._given_back)
+            self._wake()
+
     async def changed(self) -> None:
         waiter = self.engine.loop.create_future()
         self._waiters.append(waiter)
@@ -157,6 +170,12 @@ class Holding:
 
     def skip_through(self, committed: pb.Position) -> None:
         """A commit can cross a redelivery on the wire. What it covers is not passed on again."""
+        if self._given_back:
+            self._given_back = tuple(
+                event
+                for event in self._given_back
+                if not isinstance(event, Message) or event.position > position_from(committed)
+            )
         while self._messages and self._messages[0].position <= position_from(committed):
             self._consume(self._messages)
 
@@ -169,7 +188,8 @@ class Holding:
 
     def is_idle(self) -> bool:
         """Whether its reattach can be deferred. A loan's cannot, since the leader must learn its deadline."""
-        return not (self._messages or self._coming_end is not None or self._reattach or self.deadline)
+        has_events = self._given_back or self._messages or self._coming_end is not None
+        return not (has_events or self._reattach or self.deadline)
 
     def restart(self) -> None:
         """Drops what is buffered, and asks for it again behind every call made so far."""
@@ -197,7 +217,8 @@ class Holding:
             if answer.held.round != self._round:
                 self._handed_back = held_from(answer.held)
                 self._round, self._taken, self.finished = answer.held.round, _START, None
-                self._wake()
+                self._given_back = ()
+            self._wake()
             return
         error = refusal(answer.refused) if kind == "refused" else Error(Code.BAD_FRAME)
         if error.code in _ENDINGS:
@@ -243,7 +264,7 @@ class Holding:
         self._withdraw_reattach()
         del self.session.holds[self.held.token]
         self.lost, self._messages, self._handed_back, self._uncredited = reason, None, None, 0
-        self._coming_end = None
+        self._coming_end, self._given_back = None, ()
         self._wake()
 
     def _wake(self) -> None:

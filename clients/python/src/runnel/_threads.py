@@ -7,8 +7,9 @@ import concurrent.futures
 import contextlib
 import functools
 import inspect
+import threading
 from collections.abc import Callable, Generator
-from typing import Any, TypeVar
+from typing import Any, Generic, TypeVar
 
 from ._engine import Engine
 from ._errors import Error, Unknown
@@ -20,12 +21,14 @@ Class = TypeVar("Class", bound=type)
 
 # How often a thread that waits for an event loop checks that the loop still runs, in seconds.
 LOOP_CHECK_INTERVAL = 0.5
+_LOOP_ENDED = "the client's event loop ended before the call did"
 
 
 def callable_from_any_thread(cls: Class) -> Class:
     """Makes the plain public methods of a class run on the loop of its `_engine`, whoever calls them."""
     for name, member in list(vars(cls).items()):
-        is_async = inspect.iscoroutinefunction(member) or inspect.isasyncgenfunction(member)
+        inner = inspect.unwrap(member) if inspect.isfunction(member) else member
+        is_async = inspect.iscoroutinefunction(inner) or inspect.isasyncgenfunction(inner)
         if inspect.isfunction(member) and not is_async and not name.startswith("_"):
             setattr(cls, name, _run_on_own_loop(member))
     return cls
@@ -39,12 +42,50 @@ def is_on(loop: asyncio.AbstractEventLoop) -> bool:
         return False
 
 
-def wait_for_loop(loop: asyncio.AbstractEventLoop, future: concurrent.futures.Future[T]) -> T:
-    """Waits for a future that `loop` completes, and raises `Unknown` if the loop ends first."""
-    while not concurrent.futures.wait([future], LOOP_CHECK_INTERVAL).done:
-        if loop.is_closed() and not future.done():
-            raise Unknown(Code.CLOSED, "the client's event loop ended before the call did")
-    return future.result()
+class Errand(Generic[T]):
+    """Something that a thread has the client's loop do, and the outcome that the thread waits for.
+
+    A signal's handler can raise almost anywhere in the waiting thread. That can leave the lock of an `Event`
+    or a `concurrent.futures.Future` held, which would stop the loop for good, so neither is used here.
+    """
+
+    value: T
+
+    def __init__(self) -> None:
+        self.error: BaseException | None = None
+        self.has_ended = False
+        self._lock = threading.RLock()
+        self._changed = threading.Condition(self._lock)
+
+    def end(self, outcome: Callable[[], T]) -> None:
+        """Runs on the loop, once."""
+        try:
+            self.value = outcome()
+        except asyncio.CancelledError:
+            self.error = Unknown(Code.CLOSED, _LOOP_ENDED)
+        except BaseException as error:
+            self.error = error
+        with self._lock:
+            self.has_ended = True
+            self._changed.notify()
+
+    def wait(self, loop: asyncio.AbstractEventLoop) -> T:
+        """Raises `Unknown` if the loop ends first."""
+        try:
+            self._lock.acquire()
+            while not self.has_ended:
+                if loop.is_closed():
+                    raise Unknown(Code.CLOSED, _LOOP_ENDED)
+                self._changed.wait(LOOP_CHECK_INTERVAL)
+        finally:
+            # An interrupted `wait` may or may not hold the lock. No call may come before this release.
+            try:  # noqa: SIM105
+                self._lock.release()
+            except RuntimeError:
+                pass
+        if self.error is not None:
+            raise self.error
+        return self.value
 
 
 class ThreadFuture(concurrent.futures.Future[T]):
@@ -101,14 +142,11 @@ def _run_on_own_loop(method: Callable[..., Any]) -> Callable[..., Any]:
 
 def _hand_over(engine: Engine, call: Callable[[], Any]) -> Any:
     """Waits until the loop has made the call, so that it has its place in the order when this returns."""
-    made: concurrent.futures.Future[Any] = concurrent.futures.Future()
+    errand: Errand[Any] = Errand()
 
-    def make() -> None:
-        try:
-            result = call()
-            made.set_result(ThreadFuture(result) if isinstance(result, asyncio.Future) else result)
-        except Exception as error:
-            made.set_exception(error)
+    def make() -> Any:
+        result = call()
+        return ThreadFuture(result) if isinstance(result, asyncio.Future) else result
 
-    engine.loop.call_soon_threadsafe(make)
-    return wait_for_loop(engine.loop, made)
+    engine.loop.call_soon_threadsafe(errand.end, make)
+    return errand.wait(engine.loop)

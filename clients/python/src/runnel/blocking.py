@@ -18,8 +18,10 @@ from typing import Any, Concatenate, Generic, ParamSpec, TypeVar, overload
 
 import runnel
 
-from ._errors import Refused, Unknown
-from ._threads import is_on, wait_for_loop
+from ._engine import Engine
+from ._errors import EndOfChannel, Refused
+from ._paging import Paged
+from ._threads import Errand, is_on
 from .wire.codes import Code
 
 __all__ = ["Admin", "Client", "Hold", "Lease", "Loan", "Pool", "wrap"]
@@ -31,7 +33,42 @@ _Self = TypeVar("_Self")
 
 # A pool's `concurrency` is what limits its handlers. The executor starts a thread only when none is idle.
 _MAX_HANDLER_THREADS = 1 << 16
-_END: Any = object()
+# Takes back what a call gave, or the error that it raised, when that never reached the application.
+_Undo = Callable[[Any], None]
+
+
+class _Call(Errand[Any]):
+    """A blocking call, as the client's loop sees it."""
+
+    def __init__(self, engine: Engine, call: Callable[[], Any], undo: _Undo | None) -> None:
+        super().__init__()
+        self._engine, self._call, self._undo = engine, call, undo
+        self._task: asyncio.Task[Any] | None = None
+        self._is_abandoned = False
+
+    def start(self) -> None:
+        # What an interrupted call took goes back before this one can take what follows it.
+        self._engine.undo_interrupted()
+        if not self._is_abandoned:
+            self._task = self._engine.loop.create_task(self._await_result())
+            self._task.add_done_callback(self._finish)
+
+    def abandon(self) -> None:
+        """Ends a wait, which would otherwise take a message, or gives back what it has taken already."""
+        self._is_abandoned = True
+        if self._task is not None and not self._task.cancel():
+            self._finish(self._task)
+        if self.has_ended and self._undo is not None:
+            self._undo(self.error or self.value)
+
+    def _finish(self, task: asyncio.Task[Any]) -> None:
+        if not self.has_ended:
+            self._task = None
+            self.end(task.result)
+
+    async def _await_result(self) -> Any:
+        result = self._call()
+        return await result if inspect.isawaitable(result) else result
 
 
 class _Wrapper(Generic[Inner]):
@@ -40,36 +77,57 @@ class _Wrapper(Generic[Inner]):
     def __init__(self, inner: Inner) -> None:
         self._inner = inner
 
-    def _run(self, call: Callable[[], Any]) -> Any:
-        """Makes a call on the client's loop, and waits for its result."""
+    def _run(self, function: Callable[[], Any], undo: _Undo | None = None) -> Any:
+        """Makes a call on the client's loop, and waits for its result.
+
+        Python runs a signal's handler only around calls and loops. So whoever passes `undo` must return the
+        result without making another call, or a `KeyboardInterrupt` there would lose it.
+        """
         engine = self._inner._engine
         if engine.is_inherited():
             raise Refused(Code.CLIENT_COPIED)
         if is_on(engine.loop):
             raise RuntimeError("a blocking call would stop the client's own event loop; use another thread")
-        coroutine = _await_result(call)
+        call = _Call(engine, function, undo)
         try:
-            future = asyncio.run_coroutine_threadsafe(coroutine, engine.loop)
-        except RuntimeError:
-            coroutine.close()
-            raise Refused(Code.CLOSED) from None
+            try:
+                engine.loop.call_soon_threadsafe(call.start)
+            except RuntimeError:
+                if engine.loop.is_closed():
+                    raise Refused(Code.CLOSED) from None
+                raise
+            return call.wait(engine.loop)
+        except BaseException as error:
+            if error is not call.error:
+                # This comes first, so that a second signal cannot prevent it.
+                engine.interrupted.append(call.abandon)
+                with contextlib.suppress(RuntimeError):
+                    engine.loop.call_soon_threadsafe(engine.undo_interrupted)
+            raise
+
+
+class _Items(Iterator[T]):
+    """A blocking iterator. Unlike a generator, it can go on after an exception has interrupted it."""
+
+    def __init__(self, wrapper: _Wrapper[Any], take: Callable[[], Awaitable[T]], undo: _Undo) -> None:
+        self._wrapper, self._take, self._undo = wrapper, take, undo
+
+    def __next__(self) -> T:
         try:
-            return wait_for_loop(engine.loop, future)
-        except concurrent.futures.CancelledError:
-            raise Unknown(Code.CLOSED, "the client's event loop ended before the call did") from None
-        finally:
-            # After a KeyboardInterrupt, this ends a wait for a message, which would otherwise take one.
-            with contextlib.suppress(RuntimeError):
-                future.cancel()
-
-    def _iterate(self, items: AsyncIterator[T]) -> Iterator[T]:
-        while (item := self._run(lambda: anext(items, _END))) is not _END:
-            yield item
+            item: T = self._wrapper._run(self._take, self._undo)
+        except StopAsyncIteration:
+            raise StopIteration from None
+        return item
 
 
-async def _await_result(call: Callable[[], Any]) -> Any:
-    result = call()
-    return await result if inspect.isawaitable(result) else result
+def _let_go(outcome: object) -> None:
+    """Ends a hold, a loan or a membership that was made for a call which has been interrupted."""
+    if isinstance(outcome, _Wrapper):
+        outcome = outcome._inner
+    if isinstance(outcome, runnel.Hold):
+        outcome.release()
+    elif isinstance(outcome, runnel.Pool):
+        outcome.close()
 
 
 def _waits(method: Callable[Concatenate[Any, P], Awaitable[T]]) -> Callable[Concatenate[Any, P], T]:
@@ -90,7 +148,7 @@ def _wraps(
 
     @functools.wraps(method, assigned=("__name__", "__doc__"))
     def call(self: _Wrapper[Any], /, *args: P.args, **kwargs: P.kwargs) -> T:
-        return wrapper(self._run(lambda: method(self._inner, *args, **kwargs)))
+        return wrapper(self._run(lambda: method(self._inner, *args, **kwargs), _let_go))
 
     return call
 
@@ -98,11 +156,13 @@ def _wraps(
 def _iterates(
     method: Callable[Concatenate[Any, P], AsyncIterator[T]],
 ) -> Callable[Concatenate[Any, P], Iterator[T]]:
-    """Turns an asynchronous generator into a plain one, with the same parameters."""
+    """Turns a method that returns a `Paged` into one that returns a plain iterator."""
 
     @functools.wraps(method, assigned=("__name__", "__doc__"))
     def call(self: _Wrapper[Any], /, *args: P.args, **kwargs: P.kwargs) -> Iterator[T]:
-        return self._iterate(method(self._inner, *args, **kwargs))
+        items = method(self._inner, *args, **kwargs)
+        assert isinstance(items, Paged)
+        return _Items(self, items.__anext__, items.give_back)
 
     return call
 
@@ -146,7 +206,10 @@ class Hold(_Wrapper[runnel.Hold]):
     detach = _waits(runnel.Hold.detach)
 
     def next(self, timeout: float | None = None) -> runnel.Message:
-        """Waits for the next message. After `timeout` seconds it raises `TimeoutError`, and loses nothing."""
+        """Waits for the next message. After `timeout` seconds it raises `TimeoutError`, and loses nothing.
+
+        Nor does an exception from a signal's handler, such as `KeyboardInterrupt`.
+        """
         return self._wait(self._inner.next, timeout)
 
     def next_event(self, timeout: float | None = None) -> runnel.Message | runnel.Held | runnel.Finished:
@@ -159,7 +222,7 @@ class Hold(_Wrapper[runnel.Hold]):
             self._run(self._inner.release)
 
     def __iter__(self) -> Iterator[runnel.Message]:
-        return self._iterate(self._inner)
+        return _Items(self, self._inner.__anext__, self._give_back)
 
     def __enter__(self: _Self) -> _Self:
         return self
@@ -169,17 +232,33 @@ class Hold(_Wrapper[runnel.Hold]):
 
     def _wait(self, take: Callable[[], Awaitable[T]], timeout: float | None) -> T:
         async def wait() -> T:
-            task = asyncio.ensure_future(take())
-            try:
-                await asyncio.wait([task], timeout=timeout)
-                if not task.done():
-                    raise TimeoutError(f"no message came within {timeout} s")
-                return task.result()
-            finally:
-                task.cancel()
+            # `take` runs in this very task, so that it cannot take a message once the task is cancelled.
+            task, is_late = asyncio.current_task(), False
+            assert task is not None
 
-        result: T = self._run(wait)
+            def expire() -> None:
+                nonlocal is_late
+                is_late = task.cancel()
+
+            timer = task.get_loop().call_later(timeout or 0, expire)
+            try:
+                return await take()
+            except asyncio.CancelledError:
+                if is_late:
+                    raise TimeoutError(f"no message came within {timeout} s") from None
+                raise
+            finally:
+                timer.cancel()
+
+        result: T = self._run(take if timeout is None else wait, self._give_back)
         return result
+
+    def _give_back(self, outcome: object) -> None:
+        holding = self._inner._holding
+        if isinstance(outcome, EndOfChannel | StopAsyncIteration) and holding.finished is not None:
+            outcome = runnel.Finished(holding.finished)
+        if isinstance(outcome, runnel.Message | runnel.Held | runnel.Finished):
+            holding.give_back(outcome)
 
 
 class Loan(Hold):
@@ -214,7 +293,10 @@ class Pool(_Wrapper[runnel.Pool]):
             self._run(self._inner.close)
 
     def __iter__(self) -> Iterator[Loan]:
-        return map(Loan, self._iterate(self._inner))
+        async def take() -> Loan:
+            return Loan(await anext(self._inner))
+
+        return _Items(self, take, _let_go)
 
     def __enter__(self) -> Pool:
         return self
