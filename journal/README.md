@@ -246,3 +246,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [385](385-turns-deadlocked-at-an-unread-limit.md) At a limit on what is unread, no turn could start, so none could make room.
 - [360](360-refusals-that-nobody-saw.md) Sends were dropped without a word behind a refusal that nobody had looked at.
 - [361](361-an-interrupted-wait-skipped-a-message.md) A signal made Python's blocking `next` skip a message, and a cancelled wait ended `tail` as if the channel had closed.
+- [362](362-a-refused-detach-ended-the-hold.md) A detach that Python refused on the spot ended the hold in the library only.

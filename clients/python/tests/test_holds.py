@@ -324,3 +324,12 @@ async def test_a_refused_extend_can_be_the_first_news_of_an_overrun(stage: Stage
     stage.a.answer(await stage.a.call("extend"), refused=error(Code.LOAN_OVERRUN))
     assert await failure(extended) == (runnel.Refused, Code.LOAN_OVERRUN)
     assert await failure(loan.next()) == (runnel.HoldLost, Code.LOAN_OVERRUN)
+
+
+async def test_a_refused_detach_ends_nothing(stage: Stage) -> None:
+    _, hold = await stage.holding()
+    async with hold:
+        assert await failure(hold.detach(timeout=-1)) == (Refused, Code.BAD_REQUEST)
+        stage.a.deliver(1)
+        assert await seqs(hold, 1) == [1]
+    assert (await stage.a.call("detach")).token == TOKEN

@@ -152,7 +152,9 @@ class Hold:
     def detach(self, *, timeout: float | None = None) -> asyncio.Future[None]:
         """Ends the hold, after the calls made before. If that is unknown, the client goes on trying."""
         future = self._holding.detach(timeout)
-        self.release()
+        # One that is refused on the spot has ended nothing, but a loan that is over still has its room.
+        if self._holding.lost is not None:
+            self.release()
         return future
 
     def release(self) -> None:

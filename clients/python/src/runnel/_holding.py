@@ -90,7 +90,8 @@ class Holding:
         call.session = self.session
         # There is one detach at most for each hold, and refusing it would free nothing.
         future = self.engine.ask(call, timeout, tape=self.tape, is_bounded=False)
-        self._end(Error(Code.HOLD_LOST))
+        if not future.done():
+            self._end(Error(Code.HOLD_LOST))
         return future
 
     def release(self) -> None:
