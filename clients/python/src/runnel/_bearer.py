@@ -93,6 +93,8 @@ class Bearer:
         return (now + self._expires_at) / 2 if now < self._expires_at else math.inf
 
     async def _ask(self) -> None:
+        # An eager task would otherwise end before `_asking` is set, and the provider never be asked again.
+        await asyncio.sleep(0)
         try:
             self.token, self.failure = await provide(self._source), ""
         except Exception as error:

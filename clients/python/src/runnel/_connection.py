@@ -7,9 +7,14 @@ stalled socket costs no memory, and a call that never left can be refused.
 from __future__ import annotations
 
 import asyncio
+import concurrent.futures
+import contextlib
 import hashlib
+import ipaddress
 import os
+import socket
 import ssl
+import threading
 import time
 from collections import OrderedDict
 from dataclasses import dataclass, field
@@ -60,6 +65,14 @@ def new_client_id() -> bytes:
     return hashlib.sha256(os.urandom(16) + time.time_ns().to_bytes(16, "big")).digest()[:16]
 
 
+def _resolve(host: str, lookup: concurrent.futures.Future[list[str]]) -> None:
+    try:
+        found = socket.getaddrinfo(host, None, type=socket.SOCK_STREAM)
+        lookup.set_result(list(dict.fromkeys(str(address[0]) for *_, address in found)))
+    except Exception as error:
+        lookup.set_exception(error)
+
+
 @dataclass
 class Dialer:
     """Opens every socket of a client, and introduces the client on it."""
@@ -68,13 +81,36 @@ class Dialer:
     tls: Tls | None = None
     # Shards recognise retries by this.
     client: bytes = field(default_factory=new_client_id)
+    # The names that are being looked up. Attempts share a lookup, so a slow resolver gets one thread a name.
+    _lookups: dict[str, concurrent.futures.Future[list[str]]] = field(default_factory=dict, init=False)
 
     async def dial(self, address: str, protocol: asyncio.BaseProtocol) -> None:
-        # asyncio looks the name up each time, and sets TCP_NODELAY.
-        context, name = (self.tls.context(), self.tls.name) if self.tls else (None, None)
-        await asyncio.get_running_loop().create_connection(
-            lambda: protocol, *split_address(address), ssl=context, server_hostname=name
-        )
+        """Looks the name up each time, and tries its addresses in turn. asyncio sets TCP_NODELAY."""
+        host, port = split_address(address)
+        context, name = (self.tls.context(), self.tls.name or host) if self.tls else (None, None)
+        loop, numbers = asyncio.get_running_loop(), await self._look_up(host)
+        for number in numbers:
+            try:
+                await loop.create_connection(
+                    lambda: protocol, number, port, ssl=context, server_hostname=name
+                )
+                return
+            except OSError as error:
+                if number == numbers[-1] or isinstance(error, ssl.SSLError):
+                    raise
+
+    async def _look_up(self, host: str) -> list[str]:
+        """asyncio would use its default executor, all of whose threads may be waiting for this client."""
+        with contextlib.suppress(ValueError):
+            return [str(ipaddress.ip_address(host))]
+        lookup = self._lookups.get(host)
+        if lookup is None or lookup.done():
+            lookup = concurrent.futures.Future()
+            # A future that is running stays as it is when one of the attempts is cancelled.
+            lookup.set_running_or_notify_cancel()
+            threading.Thread(target=_resolve, args=(host, lookup), name="runnel-lookup", daemon=True).start()
+            self._lookups[host] = lookup
+        return await asyncio.wrap_future(lookup)
 
     def hello(self, cluster: Cluster | None, token: str, relay_to: int | None = None) -> pb.Hello:
         hello = pb.Hello(client=self.client, name=self.name, access_token=token, relay_to=relay_to)
@@ -158,10 +194,10 @@ class Connection(asyncio.BufferedProtocol):
         descriptor is pointed at the null device instead, and the child can neither read nor write the socket.
         """
         transport, self._transport = self._transport, None
-        socket = transport.get_extra_info("socket") if transport else None
-        if socket is not None and socket.fileno() >= 0:
+        shared = transport.get_extra_info("socket") if transport else None
+        if shared is not None and shared.fileno() >= 0:
             with open(os.devnull, "rb") as null:
-                os.dup2(null.fileno(), socket.fileno(), inheritable=False)
+                os.dup2(null.fileno(), shared.fileno(), inheritable=False)
 
     def is_responsive(self) -> bool:
         """Whether the node has welcomed the client, and has not left a ping unanswered for a whole sweep."""
@@ -246,11 +282,13 @@ class Connection(asyncio.BufferedProtocol):
             self._owner.handle_event(self, kind, event)
 
     async def _dial(self, dialer: Dialer) -> None:
+        # An eager task starts inside the constructor, before the owner knows of this connection.
+        await asyncio.sleep(0)
         try:
             await dialer.dial(self.address, self)
         except ssl.SSLError as error:
             self.close(explain(error))
-        except (OSError, ValueError, Refused) as error:
+        except (OSError, ValueError, RuntimeError, Refused) as error:
             self.close(str(error) or "the node closed the connection")
 
     def _flush_soon(self) -> None:
