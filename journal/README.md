@@ -248,3 +248,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [361](361-an-interrupted-wait-skipped-a-message.md) A signal made Python's blocking `next` skip a message, and a cancelled wait ended `tail` as if the channel had closed.
 - [362](362-a-refused-detach-ended-the-hold.md) A detach that Python refused on the spot ended the hold in the library only.
 - [363](363-event-loops-that-stopped-the-client.md) A busy default executor, or eager tasks, stopped the Python client for good.
+- [364](364-exceptions-that-escaped-a-pool.md) A Python handler's `StopIteration` hung its pool, and its `CancelledError` counted no attempt.

@@ -258,3 +258,39 @@ async def test_a_cancelled_wait_does_not_end_a_tail(client: runnel.Client) -> No
         await asyncio.wait_for(anext(messages), 0.05)
     await client.append("cancelled-tail", "b", close=True)
     assert [message.text async for message in messages] == ["b"]
+
+
+@pytest.mark.parametrize(
+    "kind", [StopIteration, SystemExit, asyncio.CancelledError, concurrent.futures.CancelledError, Interrupt]
+)
+def test_whatever_a_handler_raises_counts_as_an_attempt(cluster: Cluster, kind: type[BaseException]) -> None:
+    channel, attempts = f"raises-{kind.__module__}.{kind.__name__}", []
+
+    def handle(loan: blocking.Loan) -> None:
+        attempts.append(loan.attempt)
+        if len(attempts) == 1:
+            raise kind
+        pool.close()
+
+    with blocking.Client(cluster.servers, timeout=PATIENCE) as client:
+        client.send(channel, "job")
+        pool = client.join(prefix=channel)
+        worker = threading.Thread(target=pool.run, args=(handle,), daemon=True)
+        worker.start()
+        worker.join(PATIENCE)
+    assert attempts == [1, 2]
+
+
+async def test_a_handler_that_is_cancelled_with_its_pool_counts_no_attempt(client: runnel.Client) -> None:
+    await client.send("cancelled-pool", "job")
+    handlers: asyncio.Queue[Any] = asyncio.Queue()
+
+    async def handle(_: runnel.Loan) -> None:
+        handlers.put_nowait(asyncio.current_task())
+        await asyncio.Event().wait()
+
+    running = asyncio.create_task(client.join(prefix="cancelled-pool").run(handle))
+    (await handlers.get()).cancel()
+    running.cancel()
+    await asyncio.wait([running])
+    assert (await client.inspect("cancelled-pool")).groups["default"].paused.attempts == 0

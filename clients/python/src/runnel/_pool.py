@@ -72,9 +72,10 @@ class Pool:
         and returns. Cancelling it cancels them, and closes the pool.
         """
         tasks: set[asyncio.Task[None]] = set()
+        stopping = asyncio.Event()
 
         def start(loan: Loan) -> None:
-            task = asyncio.create_task(_handle(handler, loan), name=f"loan of {loan.channel}")
+            task = asyncio.create_task(_handle(handler, loan, stopping), name=f"loan of {loan.channel}")
             tasks.add(task)
             task.add_done_callback(tasks.discard)
             # Not in the task, which may be cancelled before it starts.
@@ -86,6 +87,7 @@ class Pool:
             if tasks:
                 await asyncio.wait(tasks)
         finally:
+            stopping.set()
             self.close()
             for task in tasks:
                 task.cancel()
@@ -126,14 +128,25 @@ class Pool:
                 self._member.engine.loop.call_soon_threadsafe(self._member.leave)
 
 
-async def _handle(handler: Callable[[Loan], Awaitable[object]], loan: Loan) -> None:
+async def _handle(handler: Callable[[Loan], Awaitable[object]], loan: Loan, stopping: asyncio.Event) -> None:
     try:
         await handler(loan)
-    except Exception as error:
+    except (KeyboardInterrupt, SystemExit, GeneratorExit):
+        raise
+    except BaseException as error:
+        if not isinstance(error, Exception):
+            # A cancellation is the handler's own failure unless `run` is ending too. When a loop shuts down
+            # it cancels both at once, and `run` may hear of that second.
+            await asyncio.sleep(0)
+            if stopping.is_set():
+                raise
         if isinstance(error, Error) and loan.lost is not None:
             log.warning("the loan of %r ended before its handler did: %s", loan.channel, loan.lost)
             return
         log.exception("the handler of %r failed", loan.channel)
+        reason = type(error).__name__
+        with contextlib.suppress(Exception):
+            reason += f": {error}"
         # Whatever becomes of this, the uncommitted messages come again.
         with contextlib.suppress(Error):
-            await loan.fail(f"{type(error).__name__}: {error}")
+            await loan.fail(reason)

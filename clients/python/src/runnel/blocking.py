@@ -279,8 +279,15 @@ class Pool(_Wrapper[runnel.Pool]):
         """
         threads = concurrent.futures.ThreadPoolExecutor(_MAX_HANDLER_THREADS, "runnel-handler")
 
+        def handle(loan: Loan) -> None:
+            try:
+                handler(loan)
+            except (StopIteration, SystemExit, KeyboardInterrupt, GeneratorExit) as error:
+                # A future cannot carry the first of these, and the others would end the client's event loop.
+                raise RuntimeError(f"the handler raised {type(error).__name__}") from error
+
         def start(loan: runnel.Loan) -> Awaitable[object]:
-            return asyncio.get_running_loop().run_in_executor(threads, handler, Loan(loan))
+            return asyncio.get_running_loop().run_in_executor(threads, handle, Loan(loan))
 
         try:
             self._run(lambda: self._inner.run(start))
