@@ -3,9 +3,11 @@
 from __future__ import annotations
 
 import asyncio
+import dataclasses
 import time
 
 import pytest
+from cluster import until
 from stage import SHARD, TOKEN, Node, Stage, at, error, failure
 
 import runnel
@@ -333,3 +335,18 @@ async def test_a_refused_detach_ends_nothing(stage: Stage) -> None:
         stage.a.deliver(1)
         assert await seqs(hold, 1) == [1]
     assert (await stage.a.call("detach")).token == TOKEN
+
+
+async def test_an_offer_is_answered_however_long_the_socket_is_full(stage: Stage) -> None:
+    client, pool = await joined(stage)
+    client._engine.settings = dataclasses.replace(client._engine.settings, timeout=0.01)
+    connection = client._engine.session(SHARD).connection
+    assert connection is not None
+    connection.pause_writing()
+    offer(stage.a, b"job")
+    await until(lambda: client._engine.session(SHARD)._last_number > client._engine.session(SHARD)._last_sent)
+    await until(lambda: not client.stats().queued_calls)
+    connection.resume_writing()
+    stage.a.grant(await stage.a.call("attach"))
+    assert (await stage.a.call("detach")).token == TOKEN
+    pool.close()

@@ -28,7 +28,7 @@ async def test_names_are_looked_up_while_the_default_executor_is_busy(stage: Sta
 
 def start_eagerly(loop: asyncio.AbstractEventLoop, work: Coroutine[Any, Any, Any], **options: Any) -> Any:
     """Runs the first step of the client's own tasks at once, as Python 3.12's `eager_task_factory` does."""
-    if work.__qualname__ not in ("Bearer._ask", "Connection._dial"):
+    if getattr(work, "__qualname__", "") not in ("Bearer._ask", "Connection._dial"):
         return asyncio.Task(work, loop=loop, **options)
     try:
         assert work.send(None) is None

@@ -315,9 +315,14 @@ export class Attach extends Call<{ $case: "attach"; value: wire.Attach }> {
   }
 
   override expire(refused: Refused, unknown: Unknown): void {
-    super.expire(refused, unknown);
-    if (!this.isSent) return;
-    this.session?.watchForAnswer(this);
+    if (this.kind.value.loan) {
+      // The shard counts an offer against the member until it is answered, so this must still be sent.
+      this.end(unknown);
+    } else {
+      super.expire(refused, unknown);
+      if (!this.isSent) return;
+      this.session?.watchForAnswer(this);
+    }
     this.onEnd = (ending) => {
       if (!(ending instanceof RunnelError))
         new Holding(this.engine, this, ending.value as wire.Held).release();

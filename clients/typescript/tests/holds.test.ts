@@ -2,11 +2,12 @@
 
 import { deepEqual, equal, ok, rejects } from "node:assert/strict";
 import { once } from "node:events";
+import { Socket } from "node:net";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import type { EventKind } from "../dist/connection.js";
-import { type Held, type Loan, Position } from "../dist/index.js";
+import { Client, type Held, type Loan, Position } from "../dist/index.js";
 import { Topic } from "../dist/wire/cluster.js";
 import { until } from "./cluster.js";
 import { type Node, TOKEN, answer, at, delivery, held, interrupt, refused, route, stage } from "./stage.js";
@@ -252,4 +253,23 @@ test("a handler that throws fails its loan, and `run` waits for it", async () =>
   s.one.send(refused(fail, "NOTHING_UNREAD"));
   await running;
   deepEqual(errors, ["1"]);
+});
+
+test("an offer is answered however long the socket is full", async (t) => {
+  using s = await stage();
+  const hasty = new Client(s.one.address, { timeout: 100 });
+  t.after(() => hasty.abort());
+  hasty.join();
+  await s.one.open();
+  s.one.send(answer(await s.one.call("join")));
+  Object.defineProperty(Socket.prototype, "writableNeedDrain", { configurable: true, value: true });
+  const drain = () => Reflect.deleteProperty(Socket.prototype, "writableNeedDrain");
+  t.after(drain);
+  s.one.send(offer("a"));
+  await sleep(300);
+  await until(() => !hasty.stats().queuedCalls);
+  drain();
+  void hasty.resume("flush");
+  s.one.send(held(await s.one.call("attach")));
+  await until(() => s.one.requests.some((it) => it.$case === "call" && it.value.kind?.$case === "detach"));
 });

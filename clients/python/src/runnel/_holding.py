@@ -14,7 +14,7 @@ from typing import TypeVar
 
 from ._calls import DONE, OVERLOAD_PAUSE, Call, Detach, Reply
 from ._engine import Engine
-from ._errors import Error, Refused, refusal
+from ._errors import Error, Refused, Unknown, refusal
 from ._limits import MAX_UINT32, MESSAGE_OVERHEAD
 from ._nodes import Nodes
 from ._session import Session
@@ -321,6 +321,9 @@ class Attach(Call[Holding]):
             hold.give_up(Error(Code.CLOSED))
 
     def expire(self, nodes: Nodes) -> None:
+        if self.wire.attach.HasField("loan"):
+            # The shard counts an offer against the member until it is answered, so this must still be sent.
+            return self.fail(Unknown(Code.DEADLINE))
         super().expire(nodes)
         if self.is_sent and self.session is not None:
             self.session.watch_for_answer(self)
