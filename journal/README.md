@@ -250,3 +250,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [363](363-event-loops-that-stopped-the-client.md) A busy default executor, or eager tasks, stopped the Python client for good.
 - [364](364-exceptions-that-escaped-a-pool.md) A Python handler's `StopIteration` hung its pool, and its `CancelledError` counted no attempt.
 - [365](365-offers-that-were-never-answered.md) After a long upload, a Python or TypeScript worker was lent nothing more.
+- [366](366-a-slow-frame-looked-like-a-dead-node.md) A message that took more than 4 s to upload never arrived.

@@ -23,7 +23,7 @@ use mio::{Interest, Registry, Token};
 use runnel_core::Broker;
 use runnel_core::ids::ConnectionId;
 use runnel_proto::frame::{self, Caller, PREAMBLE_BYTES};
-use runnel_proto::{Code, Error, NodeId};
+use runnel_proto::{Code, Error, NodeId, wire};
 use runnel_tls::Credentials;
 use slab::Slab;
 
@@ -53,6 +53,8 @@ const MAX_BACKLOG_BYTES: usize = 128 << 20;
 const SMALL_WRITE_BYTES: usize = 64 << 10;
 /// Nodes beat at least once a second, and greet at once.
 const SILENCE: Duration = Duration::from_secs(3);
+/// How often a client hears that its frame is still arriving. A client suspects a node that is silent for 1 s.
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
 /// Nothing is dated more than this before it was read.
 const STALE: Duration = Duration::from_millis(5);
 
@@ -85,6 +87,8 @@ struct Connection {
     /// What has come of its next frame, and since when.
     half_sent: usize,
     half_sent_at: Instant,
+    /// When the client was last told that an unfinished frame of its own is still arriving.
+    progress_told_at: Instant,
     /// The socket may have bytes, and whether it is in the queue of those.
     readable: bool,
     queued: bool,
@@ -249,6 +253,7 @@ impl Network {
             is_welcomed: false,
             half_sent: 0,
             half_sent_at: self.now,
+            progress_told_at: self.now,
             readable,
             queued: false,
         });
@@ -317,8 +322,26 @@ impl Network {
                 self.reject(key, error, broker);
             }
             self.count_half_sent(key, unparsed, broker);
+            if count > 0 {
+                self.tell_progress(key, broker);
+            }
         }
         total
+    }
+
+    /// Answers the bytes of a frame that is slow to arrive as if they were a ping. The client's own ping waits behind
+    /// that frame, and it cannot see how much has left its buffers, so it would take the node for dead.
+    fn tell_progress(&mut self, key: usize, broker: &mut Broker) {
+        if let Some(connection) = self.connections.get_mut(key)
+            && let Party::Client(id) = connection.party
+            && connection.is_welcomed
+            && connection.half_sent > 0
+            && self.now >= connection.half_sent_at.max(connection.progress_told_at) + PROGRESS_INTERVAL
+        {
+            connection.progress_told_at = self.now;
+            broker
+                .handle_request(id, wire::Request { kind: Some(wire::request::Kind::Ping(wire::Empty {})) });
+        }
     }
 
     fn parse(&mut self, key: usize, broker: &mut Broker) -> Result<(), Error> {

@@ -113,7 +113,26 @@ async fn a_byte_at_a_time_does_not_stretch_the_time_for_a_handshake() {
             throughout(Duration::from_millis(400), async || {}).await;
         }
         patient.expect(|event| matches!(event, event::Kind::Pong(_)).then_some(()));
+        // A slow frame brings pongs even before it is whole, so only this shows that the connection has lasted.
+        patient.request(request::Kind::Status(Default::default()));
+        patient.expect(|event| matches!(event, event::Kind::Status(_)).then_some(()));
         traffic.finish().await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_client_hears_from_the_node_while_its_frame_is_slow_to_arrive() {
+    for tls in [false, true] {
+        let cluster = start(1, tls, "");
+        let (mut slow, mut ping) = (welcomed(cluster.address(NODE)), frame::Writer::default());
+        ping.push(&Request { kind: Some(request::Kind::Ping(Empty {})) });
+        // The answer to the ping shows that the node has read the start of the large frame too.
+        slow.write(&[&ping.take()[..], &(1u32 << 20).to_be_bytes()].concat());
+        for _ in 0..3 {
+            slow.expect(|event| matches!(event, event::Kind::Pong(_)).then_some(()));
+            throughout(Duration::from_millis(600), async || {}).await;
+            slow.write(&[0; 100]);
+        }
     }
 }
 
