@@ -45,6 +45,8 @@ class Node:
         self.hellos: list[pb.Hello] = []
         self.is_connected = False
         self.answers_pings = True
+        # How many more times it takes the client's access token for expired.
+        self.refusals = 0
         self.reads = asyncio.Event()
         self.reads.set()
         self.requests: asyncio.Queue[pb.Request] = asyncio.Queue()
@@ -115,7 +117,10 @@ class Node:
             self.is_connected = False
 
     def _handle(self, request: pb.Request) -> None:
-        if request.HasField("hello"):
+        if request.HasField("hello") and self.refusals:
+            self.refusals -= 1
+            self.push(fatal=error(pb.TOKEN_EXPIRED))
+        elif request.HasField("hello"):
             self.hellos.append(request.hello)
             self.is_connected = True
             routes = [pb.Route(shard=shard.id, term=1, leader=1) for shard in self.stage.cluster.shards]

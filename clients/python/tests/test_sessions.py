@@ -327,3 +327,9 @@ async def test_a_node_that_lacks_the_group_is_believed_only_if_the_description_a
     stage.a.push(cluster=stage.cluster)
     stage.a.answer(again, refused=error(Code.UNKNOWN_TOPIC))
     assert (await failure(anext(aiter(pool))))[1] == Code.UNKNOWN_TOPIC
+
+
+async def test_one_refusal_of_the_token_is_not_final(stage: Stage) -> None:
+    # As if a load balancer had first picked the one node with a wrong clock.
+    stage.a.refusals = 1
+    await stage.client()

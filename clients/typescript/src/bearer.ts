@@ -2,7 +2,8 @@
  * The client's access token: when to ask for the next, and when to stop hoping.
  *
  * A provider is asked when half of a token's time is left, by the nodes' word and not by the client's clock,
- * and after a refusal. A refusal is final only if it is of the best token that there is.
+ * and after a refusal. A refusal is final only if it is of the best token that there is, and the other
+ * nodes have had time to accept it.
  */
 
 import { readFile } from "node:fs/promises";
@@ -11,6 +12,13 @@ import { readFile } from "node:fs/promises";
 const PATIENCE_MS = 10_000;
 /** A provider whose tokens are refused is asked no more often than this. */
 const REFUSED_PAUSE_MS = 1_000;
+/**
+ * 1.5 s: how long the client goes on trying before it believes that its token is bad. One node may have a
+ * wrong clock or old keys, and a load balancer may pick that node several times.
+ */
+const DOUBT_SWEEPS = 6;
+/** 3 s: the same while another attempt is under way, which has that long to be welcomed. */
+const LONGEST_DOUBT_SWEEPS = 12;
 
 export type TokenSource = string | (() => string | Promise<string>);
 
@@ -49,6 +57,8 @@ export class Bearer {
   #askAt = -Infinity;
   #expiresAt = -Infinity;
   #standing: "accepted" | "refused" | "last chance" = "accepted";
+  /** The sweeps since a refusal first left the client without a connection, until it is welcomed. */
+  #doubtSweeps: number | undefined;
 
   constructor(source: TokenSource, onAnswer: () => void) {
     this.#source = source;
@@ -69,6 +79,7 @@ export class Bearer {
 
   welcomed(expiresIn: bigint): void {
     this.#standing = "accepted";
+    this.#doubtSweeps = undefined;
     // A connection that comes and goes must not put the renewal off.
     this.#askAt = Math.min(this.#askAt, this.#expires(expiresIn));
   }
@@ -81,6 +92,16 @@ export class Bearer {
   refused(): boolean {
     if (this.#standing === "accepted") [this.#standing, this.#askAt] = ["refused", -Infinity];
     return this.#standing === "last chance" || typeof this.#source === "string";
+  }
+
+  /** A refusal has left the client without a connection. Says whether the other nodes have had time. */
+  shutOut(isTrying: boolean): boolean {
+    return (this.#doubtSweeps ??= 0) >= (isTrying ? LONGEST_DOUBT_SWEEPS : DOUBT_SWEEPS);
+  }
+
+  sweep(): void {
+    if (this.#doubtSweeps !== undefined) this.#doubtSweeps++;
+    this.askIfDue();
   }
 
   #expires(expiresIn: bigint): number {

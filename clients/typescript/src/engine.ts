@@ -230,10 +230,11 @@ export class Engine implements Owner {
     this.nodes.forget(connection, cause);
     if (cause.code === "CLIENT_COPIED") this.#startAfresh();
     for (const session of this.#sessions.values()) if (session.connection === connection) session.seek();
-    if ((cause.code !== "UNAUTHENTICATED" && cause.code !== "TOKEN_EXPIRED") || !this.#bearer.refused())
-      return;
+    if (cause.code !== "UNAUTHENTICATED" && cause.code !== "TOKEN_EXPIRED") return;
+    const isFinal = this.#bearer.refused();
+    const isShutOut = !this.nodes.isConnected() && this.#bearer.shutOut(this.nodes.connections.size > 0);
     const { token, failure } = this.#bearer;
-    if (!connection.isWelcomed && this.#shown.get(connection)?.first === token && !this.nodes.isConnected()) {
+    if (isFinal && isShutOut && !connection.isWelcomed && this.#shown.get(connection)?.first === token) {
       this.#endEverything(
         new Refused(cause.code, cause.message + (failure && `; the provider failed: ${failure}`)),
       );
@@ -409,7 +410,7 @@ export class Engine implements Owner {
 
   #sweep(): void {
     this.#sweeper = setTimeout(() => this.#sweep(), untilSweep(Date.now()));
-    this.#bearer.askIfDue();
+    this.#bearer.sweep();
     this.#pipelines.sweep();
     let isStuck = false;
     for (const session of this.#sessions.values()) {

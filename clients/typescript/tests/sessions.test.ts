@@ -5,7 +5,8 @@ import { getEventListeners } from "node:events";
 import { test } from "node:test";
 
 import { Splitter, framed } from "../dist/frames.js";
-import { until } from "./cluster.js";
+import { Client } from "../dist/index.js";
+import { PATIENCE_MS, until } from "./cluster.js";
 import { TOKEN, answer, held, refused, route, sent, stage } from "./stage.js";
 
 test("a channel's hash is the documented one", async () => {
@@ -252,4 +253,13 @@ test("closing detaches, and waits for what is under way", async () => {
   s.one.send(sent(await s.one.call("send"), 1), answer(await s.one.call("detach")));
   await closed;
   ok(await send);
+});
+
+test("one refusal of the token is not final", async (t) => {
+  using s = await stage();
+  // As if a load balancer had first picked the one node with a wrong clock.
+  s.three.refusals = 1;
+  const client = new Client(s.three.address, { timeout: PATIENCE_MS });
+  t.after(() => client.abort());
+  await client.ready();
 });

@@ -19,6 +19,8 @@ export const TOKEN = 7n;
 export class Node {
   socket: Socket | undefined;
   connections = 0;
+  /** How many more times it takes the client's access token for expired. */
+  refusals = 0;
   /** The client's id in the latest `Hello`. */
   clientId = "";
   readonly requests: RequestKind[] = [];
@@ -73,6 +75,10 @@ export class Node {
         if (kind?.$case === "hello" && kind.value.relayTo) return void socket.destroy();
         if (kind?.$case === "hello") {
           this.socket = socket;
+          if (this.refusals) {
+            this.refusals--;
+            return this.send({ $case: "fatal", value: { code: "TOKEN_EXPIRED", message: "as scripted" } });
+          }
           this.connections++;
           this.clientId = Buffer.from(kind.value.client).toString("hex");
           const routes = this.cluster.shards.map(({ id }) => ({ shard: id, term: 1n, leader: 1 }));

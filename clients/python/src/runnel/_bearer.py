@@ -1,7 +1,8 @@
 """The client's access token: when to ask for the next, and when to stop hoping.
 
 A provider is asked when half of a token's time is left, by the nodes' word and not by the client's clock,
-and after a refusal. A refusal is final only if it is of the best token that there is.
+and after a refusal. A refusal is final only if it is of the best token that there is, and the other
+nodes have had time to accept it.
 """
 
 from __future__ import annotations
@@ -25,6 +26,11 @@ TokenOption = str | os.PathLike[str] | Provider | None
 PATIENCE = 10.0
 # A provider whose tokens are refused is asked no more often than this.
 REFUSED_PAUSE = 1.0
+# 1.5 s: how long the client goes on trying before it believes that its token is bad. One node may have a
+# wrong clock or old keys, and a load balancer may pick that node several times.
+DOUBT_SWEEPS = 6
+# 3 s: the same while another attempt is under way, which has that long to be welcomed.
+LONGEST_DOUBT_SWEEPS = 12
 
 log = logging.getLogger("runnel")
 
@@ -58,13 +64,15 @@ class Bearer:
         self._asking: asyncio.Task[None] | None = None
         self._ask_at = self._expires_at = -math.inf
         self._standing: Literal["accepted", "refused", "last chance"] = "accepted"
+        # The sweeps since a refusal first left the client without a connection, until it is welcomed.
+        self._doubt_sweeps: int | None = None
 
     def ask_if_due(self) -> None:
         if callable(self._source) and self._asking is None and self._ask_at <= self._loop.time():
             self._asking = self._loop.create_task(self._ask())
 
     def welcomed(self, expires_in: int) -> None:
-        self._standing = "accepted"
+        self._standing, self._doubt_sweeps = "accepted", None
         # A connection that comes and goes must not put the renewal off.
         self._ask_at = min(self._ask_at, self._expires(expires_in))
 
@@ -78,6 +86,16 @@ class Bearer:
         if self._standing == "accepted":
             self._standing, self._ask_at = "refused", -math.inf
         return self._standing == "last chance" or not callable(self._source)
+
+    def shut_out(self, is_trying: bool) -> bool:
+        """A refusal has left the client without a connection. Says whether the other nodes have had time."""
+        self._doubt_sweeps = self._doubt_sweeps or 0
+        return self._doubt_sweeps >= (LONGEST_DOUBT_SWEEPS if is_trying else DOUBT_SWEEPS)
+
+    def sweep(self) -> None:
+        if self._doubt_sweeps is not None:
+            self._doubt_sweeps += 1
+        self.ask_if_due()
 
     def close(self) -> None:
         if self._asking is not None:

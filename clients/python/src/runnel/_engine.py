@@ -234,9 +234,13 @@ class Engine:
             self._start_afresh()
         for session in [session for session in self._sessions.values() if session.connection is connection]:
             session.seek()
-        if cause.code in (Code.UNAUTHENTICATED, Code.TOKEN_EXPIRED) and self._bearer.refused():
+        if cause.code in (Code.UNAUTHENTICATED, Code.TOKEN_EXPIRED):
+            is_final = self._bearer.refused()
+            is_shut_out = not self.nodes.is_connected() and self._bearer.shut_out(
+                bool(self.nodes.connections)
+            )
             is_verdict = not connection.is_welcomed and connection.first_token == self._bearer.token
-            if is_verdict and not self.nodes.is_connected():
+            if is_final and is_shut_out and is_verdict:
                 failure = self._bearer.failure and f"; the provider failed: {self._bearer.failure}"
                 self._end_everything(Error(cause.code, cause.message + failure))
 
@@ -421,7 +425,7 @@ class Engine:
 
     def _sweep(self) -> None:
         self._sweeper = self.loop.call_later(until_sweep(time.time()), self._sweep)
-        self._bearer.ask_if_due()
+        self._bearer.sweep()
         self._pipelines.sweep()
         is_stuck = False
         for session in self._sessions.values():

@@ -128,6 +128,11 @@ impl Connections {
         self.all.values().any(|connection| connection.welcomed)
     }
 
+    /// Whether there is no connection, and no attempt to make one.
+    pub fn is_empty(&self) -> bool {
+        self.all.is_empty()
+    }
+
     /// Tries the next of the configured servers, and of the members that are not wanted anyway.
     pub fn explore(&mut self, cluster: Option<&Cluster>, agenda: &mut Agenda) {
         let members = cluster.into_iter().flat_map(|cluster| &cluster.members);

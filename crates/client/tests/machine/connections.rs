@@ -157,3 +157,22 @@ fn bad_settings_are_refused() {
         assert_eq!(Machine::new(config, [7; 16], std::time::Instant::now()).unwrap_err().code(), code);
     }
 }
+
+#[test]
+fn a_token_is_given_up_only_when_the_other_nodes_have_had_time_to_accept_it() {
+    let outcome = |strict: &[u32], mute: &[u32], millis| {
+        let mut stage =
+            Stage::new(Config { servers: (1..=3).map(|id| format!("node:{id}")).collect(), ..config() });
+        stage.strict.extend(strict);
+        stage.mute.extend(mute);
+        let ready = stage.call(Operation::Ready);
+        stage.wait(millis);
+        stage.outcome(ready)
+    };
+    for strict in [[1, 2], [2, 3], [3, 1]] {
+        assert_eq!(outcome(&strict, &[], 0), "ok");
+    }
+    assert_eq!(outcome(&[1, 2, 3], &[], 2_000), "refused TOKEN_EXPIRED");
+    assert_eq!(outcome(&[1, 2], &[3], 2_500), "waiting");
+    assert_eq!(outcome(&[1, 2], &[3], 4_000), "refused TOKEN_EXPIRED");
+}

@@ -26,6 +26,8 @@ pub struct Stage {
     pub mute: BTreeSet<u32>,
     /// Nodes that work, but to which the client's own packets are lost.
     pub cut_off: BTreeSet<u32>,
+    /// Nodes that take the client's access token for expired.
+    pub strict: BTreeSet<u32>,
     /// Nodes whose sockets take no bytes.
     pub stalled: BTreeSet<u32>,
     /// What nodes say of shard 1 in `Welcome`.
@@ -107,6 +109,7 @@ impl Stage {
             now: start,
             down: BTreeSet::new(),
             mute: BTreeSet::new(),
+            strict: BTreeSet::new(),
             stalled: BTreeSet::new(),
             route: route(1, 1),
             cluster: cluster(),
@@ -343,6 +346,9 @@ impl Stage {
                 self.ids.push(hello.client.clone());
             }
             let reply = match request.kind.unwrap() {
+                request::Kind::Hello(_) if self.strict.contains(&node) => {
+                    event::Kind::Fatal(Code::TokenExpired.into())
+                }
                 request::Kind::Hello(_) => event::Kind::Welcome(wire::Welcome {
                     expires_in: 0,
                     node: self.successors.get(&node).copied().unwrap_or(node),

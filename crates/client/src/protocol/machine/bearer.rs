@@ -1,8 +1,9 @@
 //! The client's access token: when to ask for the next, and when to stop hoping.
 //!
 //! A provider is asked when half of a token's time is left, by the nodes' word and not by the client's clock,
-//! and after a refusal. Calls and holds end only once no node has the client, and one has refused the best
-//! token that there is. The client goes on trying even then, so it recovers when a good token comes.
+//! and after a refusal. Calls and holds end only once no node has the client, and the best token that there is
+//! has been refused for long enough to try the other nodes. The client goes on trying even then, so it recovers when a
+//! good token comes.
 
 use std::time::{Duration, Instant};
 
@@ -16,6 +17,11 @@ use crate::protocol::session::Session;
 
 /// A provider whose tokens are refused is asked no more often than this.
 const REFUSED_PAUSE: Duration = Duration::from_secs(1);
+/// 1.5 s: how long the client goes on trying before it believes that its token is bad. One node may have a wrong clock
+/// or old keys, and a load balancer may pick that node several times.
+const DOUBT_SWEEPS: u32 = 6;
+/// 3 s: the same while another attempt is under way, which has that long to be welcomed.
+const LONGEST_DOUBT_SWEEPS: u32 = 12;
 /// However long a token lasts, its provider is asked again after half of this.
 const LONGEST_LIFE: Duration = Duration::from_secs(2 * 86_400);
 
@@ -38,6 +44,8 @@ pub(super) struct Bearer {
     ask_at: Option<Instant>,
     expires_at: Option<Instant>,
     standing: Standing,
+    /// The sweeps since a refusal first left the client without a connection, until it is welcomed.
+    doubt_sweeps: Option<u32>,
     /// Why the provider gave no token when it was last asked.
     failure: Option<String>,
 }
@@ -56,16 +64,21 @@ impl Bearer {
             ask_at: Some(now),
             expires_at: None,
             standing: Standing::Accepted,
+            doubt_sweeps: None,
             failure: None,
         }
     }
 
     pub fn welcomed(&mut self, now: Instant, expires_in: u64) {
-        self.standing = Standing::Accepted;
+        (self.standing, self.doubt_sweeps) = (Standing::Accepted, None);
         // A connection that comes and goes must not put the renewal off.
         let planned = self.ask_at;
         self.expires(now, expires_in);
         self.ask_at = self.ask_at.into_iter().chain(planned).min();
+    }
+
+    pub fn sweep(&mut self) {
+        self.doubt_sweeps = self.doubt_sweeps.map(|sweeps| sweeps.saturating_add(1));
     }
 
     pub fn renewed(&mut self, now: Instant, renewed: Renewed) {
@@ -136,7 +149,11 @@ impl Machine {
         if bearer.standing == Standing::Accepted {
             (bearer.standing, bearer.ask_at) = (Standing::Refused, Some(now));
         }
-        if is_verdict && is_final && !self.connections.is_connected() {
+        if self.connections.is_connected() {
+            return;
+        }
+        let patience = if self.connections.is_empty() { DOUBT_SWEEPS } else { LONGEST_DOUBT_SWEEPS };
+        if *bearer.doubt_sweeps.get_or_insert(0) >= patience && is_verdict && is_final {
             if let Some(failure) = &bearer.failure {
                 error.message = format!("{}; the provider failed: {failure}", error.message);
             }
