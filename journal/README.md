@@ -252,3 +252,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [365](365-offers-that-were-never-answered.md) After a long upload, a Python or TypeScript worker was lent nothing more.
 - [366](366-a-slow-frame-looked-like-a-dead-node.md) A message that took more than 4 s to upload never arrived.
 - [367](367-one-node-shut-a-client-out.md) A new client gave up on a good token because the first node that it asked refused it.
+- [368](368-too-many-attempts-at-once.md) A cluster that fell silent cost each client seven sockets a node.

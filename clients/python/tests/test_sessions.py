@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import socket
 import time
 
 import pytest
@@ -14,6 +15,7 @@ from runnel import Code, Position, Refused, Unknown
 from runnel._limits import RESERVED_OUTCOMES
 from runnel._nodes import channel_hash
 from runnel.wire import runnel_pb2 as pb
+from runnel.wire.cluster_pb2 import Member
 
 
 def test_the_hash_is_the_documented_one() -> None:
@@ -333,3 +335,16 @@ async def test_one_refusal_of_the_token_is_not_final(stage: Stage) -> None:
     # As if a load balancer had first picked the one node with a wrong clock.
     stage.a.refusals = 1
     await stage.client()
+
+
+async def test_many_silent_nodes_cost_few_sockets(stage: Stage) -> None:
+    # A socket that listens and never accepts is a node that says nothing.
+    with socket.create_server(("127.0.0.1", 0), backlog=1024) as silent:
+        address = f"127.0.0.1:{silent.getsockname()[1]}"
+        stage.cluster.members.extend(Member(id=node, address=address) for node in range(4, 24))
+        stage.cluster.shards[SHARD].nodes.extend(range(4, 24))
+        nodes = (await stage.opened())._engine.nodes
+        # No attempt can end while these sweeps follow each other without a pause.
+        for _ in range(12):
+            nodes.sweep_relays([SHARD])
+        assert 20 <= sum(connection.is_relayed for connection in nodes.connections) <= 20 + 16

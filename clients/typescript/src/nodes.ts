@@ -22,6 +22,11 @@ const FIRST_BACKOFF_MS = 20;
 const LONGEST_BACKOFF_MS = 1000;
 /** The longest pause before the direct path is tried again, while a relay works. */
 const RELAYED_BACKOFF_MS = 10_000;
+/**
+ * With this many relayed attempts under way, a node gets one at a time. Otherwise a large cluster that falls
+ * silent would cost a client seven sockets a node, and more open files than it may have.
+ */
+const MAX_OVERLAPPING_RELAYS = 16;
 const REMOVED = "it has been removed from the cluster";
 
 class Peer {
@@ -256,6 +261,8 @@ export class Nodes {
    * and only if there are none at the configured servers. A load balancer's address counts like any other.
    */
   #relay(node: number, fallback: Fallback): void {
+    const attempts = [...this.connections].filter((each) => each.isRelayed && !each.isWelcomed);
+    if (attempts.length >= MAX_OVERLAPPING_RELAYS && attempts.some((each) => each.node === node)) return;
     const isOther = (address: string) => address !== this.description?.addresses.get(node);
     const responsive = [...this.connections].filter((connection) => connection.isResponsive());
     const working = responsive.map((connection) => connection.address).filter(isOther);

@@ -30,6 +30,9 @@ FIRST_BACKOFF = 0.02
 LONGEST_BACKOFF = 1.0
 # The longest pause before the direct path is tried again, while a relay works.
 RELAYED_BACKOFF = 10.0
+# With this many relayed attempts under way, a node gets one at a time. Otherwise a large cluster that falls
+# silent would cost a client seven sockets a node, and more open files than it may have.
+MAX_OVERLAPPING_RELAYS = 16
 CONTROL_SHARD = 0
 REMOVED = "it has been removed from the cluster"
 
@@ -280,6 +283,9 @@ class Nodes:
         Relays are sought at the addresses that work at present, and only if there are none at the configured
         servers. A load balancer's address counts like any other.
         """
+        attempts = [each.node for each in self.connections if each.is_relayed and not each.is_welcomed]
+        if len(attempts) >= MAX_OVERLAPPING_RELAYS and node in attempts:
+            return
         own, fallback = {self._address_of(node)}, self._peers[node].fallback
         working = {connection.address for connection in self.connections if connection.is_responsive()}
         if addresses := sorted(working - own or set(self._servers) - own):

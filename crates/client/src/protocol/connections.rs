@@ -25,6 +25,9 @@ const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(1);
 /// The longest pause before the direct path is tried again, while a relay works.
 const RELAYED_BACKOFF: Duration = Duration::from_secs(10);
+/// With this many relayed attempts under way, a node gets one at a time. Otherwise a large cluster that falls silent
+/// would cost a client seven sockets a node, and more open files than it may have.
+const MAX_OVERLAPPING_RELAYS: usize = 16;
 
 #[derive(Debug, Default)]
 struct Peer {
@@ -311,6 +314,13 @@ impl Connections {
     /// Asks the next relay for a connection to `node`. Relays are sought at the addresses that work at present, and
     /// only if there are none at the configured servers. A load balancer's address counts like any other.
     fn relay(&mut self, node: NodeId, cluster: &Cluster, agenda: &mut Agenda) {
+        let attempts =
+            || self.all.values().filter(|connection| connection.is_relayed && !connection.welcomed);
+        if attempts().count() >= MAX_OVERLAPPING_RELAYS
+            && attempts().any(|it| it.target == Target::Node(node))
+        {
+            return;
+        }
         let (Some(member), Some(peer)) = (cluster.member(node), self.peers.get_mut(&node)) else { return };
         let is_other = |address: &&String| **address != member.address;
         let responsive = self.all.values().filter(|connection| connection.is_responsive());

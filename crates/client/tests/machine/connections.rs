@@ -176,3 +176,17 @@ fn a_token_is_given_up_only_when_the_other_nodes_have_had_time_to_accept_it() {
     assert_eq!(outcome(&[1, 2], &[3], 2_500), "waiting");
     assert_eq!(outcome(&[1, 2], &[3], 4_000), "refused TOKEN_EXPIRED");
 }
+
+#[test]
+fn a_large_cluster_that_falls_silent_costs_few_sockets() {
+    let mut stage = Stage::new(config());
+    let member = |id| wire::Member { id, address: format!("node:{id}"), ..Default::default() };
+    stage.cluster.members = (1..=40).map(member).collect();
+    stage.cluster.shards[1].nodes = (1..=40).collect();
+    stage.send("a");
+    stage.mute.extend(1..=40);
+    // The silence is noticed after a second, and an attempt lasts for three, so all of these overlap.
+    stage.wait(4_000);
+    let attempts = stage.relayed.len();
+    assert!((39..=40 + 16).contains(&attempts), "{attempts} relayed attempts");
+}
