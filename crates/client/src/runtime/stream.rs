@@ -1,6 +1,7 @@
 //! A connection to a node, with TLS or without.
 
 use std::io;
+use std::net::{SocketAddr, ToSocketAddrs};
 use std::pin::Pin;
 use std::task::{Context, Poll};
 
@@ -14,6 +15,17 @@ pub(super) fn closed_by_node() -> io::Error {
     io::Error::new(io::ErrorKind::UnexpectedEof, "the node closed the connection")
 }
 
+/// Tokio would look a name up on its pool of blocking threads, all of which may be waiting for this client.
+async fn look_up(address: &str) -> io::Result<Vec<SocketAddr>> {
+    if let Ok(numeric) = address.parse() {
+        return Ok(vec![numeric]);
+    }
+    let (address, (sender, found)) = (address.to_owned(), tokio::sync::oneshot::channel());
+    let look_up = move || drop(sender.send(address.to_socket_addrs().map(Vec::from_iter)));
+    std::thread::Builder::new().name("runnel-lookup".into()).spawn(look_up)?;
+    found.await.map_err(io::Error::other)?
+}
+
 pub(super) enum Stream {
     Plain(TcpStream),
     Tls(Box<TlsStream<TcpStream>>),
@@ -21,7 +33,7 @@ pub(super) enum Stream {
 
 impl Stream {
     pub async fn connect(address: &str, tls: Option<&Tls>) -> io::Result<Stream> {
-        let stream = TcpStream::connect(address).await?;
+        let stream = TcpStream::connect(&look_up(address).await?[..]).await?;
         stream.set_nodelay(true)?;
         let Some(tls) = tls else { return Ok(Stream::Plain(stream)) };
         let (config, name) = tls.towards(address)?;

@@ -245,3 +245,18 @@ async fn a_forked_child_s_calls_are_refused_and_its_parent_goes_on() {
     assert_eq!(node.answer_next(answer::Kind::Sent(at(2))).await.number, 2);
     assert_eq!(after.await, Ok(at(2)));
 }
+
+#[test]
+fn names_are_looked_up_while_every_blocking_thread_is_busy() {
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    builder.max_blocking_threads(1).enable_all().build().unwrap().block_on(async {
+        let (_keeps_it_busy, never) = std::sync::mpsc::channel::<()>();
+        tokio::task::spawn_blocking(move || never.recv());
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = format!("localhost:{}", listener.local_addr().unwrap().port());
+        tokio::select! {
+            accepted = listener.accept() => drop(accepted.unwrap()),
+            failure = Client::connect([address]) => panic!("it never dialled: {failure:?}"),
+        }
+    });
+}
