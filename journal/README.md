@@ -253,3 +253,5 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [366](366-a-slow-frame-looked-like-a-dead-node.md) A message that took more than 4 s to upload never arrived.
 - [367](367-one-node-shut-a-client-out.md) A new client gave up on a good token because the first node that it asked refused it.
 - [368](368-too-many-attempts-at-once.md) A cluster that fell silent cost each client seven sockets a node.
+- [436](436-an-overrun-that-looked-ordinary.md) After a reconnect, an overrun was reported as a loan's ordinary end.
+- [437](437-a-pledge-that-outlasted-an-index.md) A node that had replaced its index waited for a witness because of a pledge that nothing relied on.

@@ -42,3 +42,4 @@ mod witness;
 
 pub use broker::{Broker, Credential, Leadership, Relay, Start, Verified};
 pub use replica::Chore;
+pub use witness::Proof;

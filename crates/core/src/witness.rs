@@ -43,6 +43,14 @@ pub struct Testimony {
     pub recorded: Mark,
 }
 
+/// What a process that has served with a disk remembers of it, for the broker that it starts next.
+#[derive(Clone, Copy, Debug)]
+pub struct Proof {
+    mark: Mark,
+    /// A copy of the disk may have been granted its excuse. The disk does not tell that from a mere pledge.
+    may_be_granted: bool,
+}
+
 /// What a witness's answer is worth, from least to most.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Answer {
@@ -229,9 +237,17 @@ impl Witnessing {
         awaited.into_iter().collect()
     }
 
+    /// What this process can tell its next broker, if `mark` is durable.
+    pub fn proof(&self, mark: Mark) -> Proof {
+        Proof { mark, may_be_granted: !matches!(self.excuse.stage, Stage::None | Stage::Pledged(_)) }
+    }
+
     /// Takes the process's own memory of the disk's last mark, which stands in for the witnesses' answers.
-    pub fn succeed(&mut self, proven: Mark) -> Result<(), String> {
-        self.is_proven = self.at_start >= proven;
+    pub fn succeed(&mut self, proof: Proof) -> Result<(), String> {
+        self.is_proven = self.at_start >= proof.mark;
+        if self.is_proven && !proof.may_be_granted && self.excuse.stage == Stage::Interrupted {
+            self.drop_excuse();
+        }
         if self.is_proven { Ok(()) } else { Err("the log lacks writes that this process had synced".into()) }
     }
 
@@ -494,8 +510,19 @@ mod tests {
             let mut witnessing =
                 Witnessing::new(Mark { run: 1, writes: 9 }, true, Excuse::default(), BTreeMap::new());
             witnessing.follow(&cluster, NodeId(1));
-            assert_eq!(witnessing.succeed(Mark { run: 1, writes }).is_ok(), is_current);
+            assert_eq!(witnessing.succeed(witnessing.proof(Mark { run: 1, writes })).is_ok(), is_current);
             assert_eq!(witnessing.awaited().is_empty(), is_current);
+        }
+    }
+
+    #[test]
+    fn a_process_that_knows_that_its_pledge_was_never_granted_is_not_bound_by_it() {
+        let mark = Mark { run: 1, writes: 9 };
+        for (stage, is_bound) in [(Stage::Pledged(mark), false), (Stage::Recalled(mark), true)] {
+            let excuse = Excuse { witnesses: vec![NodeId(2)], stage };
+            let mut next = Witnessing::new(mark, true, Excuse::from_note(excuse.to_note()), BTreeMap::new());
+            next.succeed(Witnessing::new(mark, true, excuse, BTreeMap::new()).proof(mark)).unwrap();
+            assert_eq!(next.has_excused(NodeId(2)), is_bound);
         }
     }
 

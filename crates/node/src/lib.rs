@@ -34,7 +34,7 @@ use std::net::TcpListener;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use runnel_core::storage::Mark;
+use runnel_core::Proof;
 use runnel_proto::NodeId;
 use runnel_proto::wire::Cluster;
 use runnel_store::{Folder, Identity};
@@ -159,7 +159,7 @@ struct Process<'a> {
     /// This process found the node's id, and has not served under it.
     is_new: bool,
     /// How far the log had got when the last broker of this process ended, if that was serving.
-    proven_mark: Option<Mark>,
+    proven_mark: Option<Proof>,
 }
 
 impl Process<'_> {

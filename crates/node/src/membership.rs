@@ -8,9 +8,9 @@ use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender};
 use runnel_core::Broker;
+use runnel_core::Proof;
 use runnel_core::control::REPLICAS;
 use runnel_core::peer::{Item, Kind};
-use runnel_core::storage::Mark;
 use runnel_proto::NodeId;
 use runnel_proto::wire::node_status::State;
 use runnel_proto::wire::{Cluster, Shard};
@@ -32,7 +32,7 @@ pub struct Membership<'a> {
     to_remember: Sender<Cluster>,
     pub has_served: bool,
     /// The [`Broker::proven_mark`] of the broker that ended last, for the one that starts next.
-    pub proven_mark: Option<Mark>,
+    pub proven_mark: Option<Proof>,
     in_touch_at: Instant,
     zone_asked_at: Instant,
     /// The answer to the question that is under way, and how many there have been.

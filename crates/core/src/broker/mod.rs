@@ -46,7 +46,7 @@ use crate::message::Address;
 use crate::replica::{Chore, Replica};
 use crate::state::Eviction;
 use crate::storage::{Job, Log, Mark};
-use crate::witness::Witnessing;
+use crate::witness::{Proof, Witnessing};
 use checkpoint::Checkpoints;
 use health::Joiners;
 use hearsay::Hearsay;
@@ -426,13 +426,13 @@ impl Broker {
     }
 
     /// How far its disk has got, if it is serving and so knows that this disk is the node's latest.
-    pub fn proven_mark(&self) -> Option<Mark> {
-        self.host.health.serving.then_some(self.host.peers.mark)
+    pub fn proven_mark(&self) -> Option<Proof> {
+        self.host.health.serving.then(|| self.witnessing.proof(self.host.peers.mark))
     }
 
     /// Takes the [`Broker::proven_mark`] of the broker that this same process ran until a moment ago, on the same log.
     /// The process is then a witness to its own disk, so the start need not wait for a node that is down.
-    pub fn succeed(&mut self, proven: Mark) {
+    pub fn succeed(&mut self, proven: Proof) {
         if let Err(why) = self.witnessing.succeed(proven) {
             self.host.distrust = Some(why);
         }

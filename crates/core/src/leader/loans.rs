@@ -4,7 +4,7 @@
 //! Deadlines are not replicated. A member that presents its token says how much of one has passed, which
 //! can only shorten it: the most that a member gets by lying is what an `extend` would give it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use runnel_proto::wire::{Empty, answer};
@@ -16,13 +16,15 @@ use super::{Leader, Leading};
 use crate::channel::Key;
 use crate::command::Command;
 use crate::config::{Instant, TICK};
-use crate::ids::{GroupId, Map, SessionId};
+use crate::ids::{ConnectionId, GroupId, Map, SessionId};
 use crate::state::HoldId;
 
 const DEFAULT_DEADLINE: Duration = Duration::from_secs(30);
 /// How long after its deadline a loan's call can still be accepted. A leader that was paused cannot tell when the calls
 /// in its sockets were made, so it gives them the benefit of the doubt for this long, and no longer.
 const GRACE: Duration = Duration::from_secs(1);
+/// A leader remembers so many of the loans that it has recalled.
+const MAX_OVERRUNS: usize = 1_024;
 
 fn length_of(millis: u32) -> Duration {
     if millis == 0 { DEFAULT_DEADLINE } else { Duration::from_millis(millis.into()) }
@@ -39,6 +41,8 @@ pub struct Loans {
     last_commits: Map<HoldId, (SessionId, u64)>,
     /// The call number of each loan's latest `extend`, while that waits for the log.
     extensions: Map<HoldId, u64>,
+    /// The latest loans that were recalled. The news is lost if their connection is closing.
+    overruns: VecDeque<(SessionId, Token)>,
 }
 
 impl Loans {
@@ -143,7 +147,28 @@ impl Leading<'_> {
             let recall = Command::Recall(self.state.table.get(hold.slot).0, hold.group, hold.token);
             self.leader.batches.push(recall, self.host.now);
             self.host.counters.overruns += 1;
+            let (session, _) =
+                self.leader.bindings.of(hold.connection).expect("a hold ends with its binding");
+            let overrun = (session, hold.token);
+            let overruns = &mut self.leader.holds.loans.overruns;
+            if overruns.len() == MAX_OVERRUNS {
+                overruns.pop_front();
+            }
+            overruns.push_back(overrun);
         }
+    }
+
+    /// Tells a session that has just been bound of its loans that were recalled. It would otherwise learn only that
+    /// they are over, and take that for the ordinary end.
+    pub(super) fn repeat_overruns(&mut self, bound: SessionId, connection: ConnectionId) {
+        let mut overruns = std::mem::take(&mut self.leader.holds.loans.overruns);
+        overruns.retain(|&(session, token)| {
+            if session == bound {
+                self.interrupt(connection, token, Some(Code::LoanOverrun));
+            }
+            session != bound
+        });
+        self.leader.holds.loans.overruns = overruns;
     }
 
     /// A commit renews its loan as it goes into the log, and again when it is applied.

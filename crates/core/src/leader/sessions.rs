@@ -168,6 +168,7 @@ impl Leading<'_> {
         self.host.clients.send(connection, event::Kind::Opened(opened));
         self.tell_placement(connection);
         self.acquit(session);
+        self.repeat_overruns(session, connection);
         self.begin_deferral(session, connection, open.holds);
     }
 

@@ -157,6 +157,22 @@ fn a_commit_that_overtakes_a_reattach_starts_the_deadline_afresh() {
 }
 
 #[test]
+fn an_overrun_is_reported_although_the_connection_that_told_of_it_was_lost() {
+    play(3, |world, client| {
+        let (_, (member, worker)) = (world.sent(client), join(world, seconds(1)));
+        let loan = borrowed(world, worker, seconds(1));
+        world.run_for(Duration::from_millis(900));
+        world.stall_answers(member, A);
+        world.run_for(Duration::from_millis(200));
+        world.break_connection(member, A);
+        world.unstall(member);
+        world.run_until("the loan is over", seconds(5), |world| world.hold(loan).lost.is_some());
+        assert_eq!(world.hold(loan).lost, Some(Code::LoanOverrun));
+        world.leave_pool(worker);
+    });
+}
+
+#[test]
 fn a_loan_whose_end_a_failover_swallows_ends_in_the_ordinary_way() {
     play(3, |world, client| {
         let (position, (member, worker)) = (world.sent(client), join(world, seconds(30)));
