@@ -221,6 +221,7 @@ impl Process<'_> {
                 let cluster = self.known.clone().filter(|known| member_at(known, address).is_some());
                 let identity = Identity {
                     disk: rand::random(),
+                    secret: rand::random(),
                     address: address.clone(),
                     cluster,
                     ..Identity::default()

@@ -16,6 +16,7 @@ use runnel_proto::wire::Cluster;
 use crate::disk::{Directory, free_bytes, sync_directory};
 use crate::error::Error;
 use crate::index::{Index, Lsm};
+use crate::log::Secret;
 use crate::options::Options;
 use crate::rescue::Rescue;
 use crate::reserve::{RESERVE_FILE, Reserve};
@@ -53,6 +54,10 @@ pub struct Identity {
     /// The node has run with `--join`, so its cluster may count on its never founding another.
     #[prost(bool, tag = "5")]
     pub had_join: bool,
+    /// Random, and chosen when the folder was blank. Unlike `disk` it is never sent to anybody, since it keeps
+    /// messages from passing for the log's own structure.
+    #[prost(fixed64, tag = "6")]
+    pub secret: u64,
 }
 
 impl Identity {
@@ -123,14 +128,18 @@ impl Folder {
 
     /// Whose the folder is, or `None` if it is blank.
     pub fn identity(&self) -> Result<Option<Identity>, Error> {
-        let bytes = if_present(fs::read(self.path.join(IDENTITY)));
-        match bytes.map_err(|error| Error::reading("the identity file", error))? {
-            Some(bytes) => Identity::from_file(&bytes).map(Some),
+        match self.read_identity()? {
             None if self.holds_files(LOG)? || self.holds_files(INDEX)? => {
                 Err(Error::Damaged("it holds data but no identity file".into()))
             }
-            None => Ok(None),
+            identity => Ok(identity),
         }
+    }
+
+    fn read_identity(&self) -> Result<Option<Identity>, Error> {
+        let bytes = if_present(fs::read(self.path.join(IDENTITY)));
+        let bytes = bytes.map_err(|error| Error::reading("the identity file", error))?;
+        bytes.map(|bytes| Identity::from_file(&bytes)).transpose()
     }
 
     fn holds_files(&self, name: &str) -> io::Result<bool> {
@@ -153,7 +162,11 @@ impl Folder {
         }
         sync_directory(&self.path)?;
         let index = Lsm::open(&self.path.join(INDEX), options.index_cache_bytes)?;
-        Store::open(Directory(self.path.join(LOG), self.reserve.clone()), index, options)
+        Store::open(Directory(self.path.join(LOG), self.reserve.clone()), index, self.secret()?, options)
+    }
+
+    fn secret(&self) -> Result<Secret, Error> {
+        Ok(Secret(self.read_identity()?.unwrap_or_default().secret))
     }
 
     /// Runs `serve`, during which the store's writes wait for room on a full disk instead of failing.
@@ -193,7 +206,8 @@ impl Folder {
         let open_index = || Lsm::open(&index, options.index_cache_bytes);
         let old_index = open_index().ok();
         let disk = Directory(log.clone(), self.reserve.clone());
-        let rescue = Rescue::plan(&disk, old_index.as_ref().map(|index| index as &dyn Index))?;
+        let rescue =
+            Rescue::plan(&disk, old_index.as_ref().map(|index| index as &dyn Index), self.secret()?)?;
         drop(old_index);
 
         let aside = self.path.join(SET_ASIDE);

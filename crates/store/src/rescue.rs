@@ -11,7 +11,7 @@ use crate::disk::Disk;
 use crate::error::Error;
 use crate::index::Index;
 use crate::keys::Writes;
-use crate::log;
+use crate::log::{self, Secret};
 use crate::segments::SegmentId;
 
 /// The part of a damaged store that is intact and enough to start from.
@@ -19,9 +19,9 @@ pub struct Rescue(Catalog);
 
 impl Rescue {
     /// Finds and checks the recent log, and changes nothing. It fails as damaged unless all of that log is intact.
-    pub fn plan(disk: &dyn Disk, old_index: Option<&dyn Index>) -> Result<Rescue, Error> {
-        let from = log::find_replay_start(disk)?;
-        // The old catalog, if it can be read, knows how much of the log was durable. Without it, only the witnesses do.
+    pub fn plan(disk: &dyn Disk, old_index: Option<&dyn Index>, secret: Secret) -> Result<Rescue, Error> {
+        let from = log::find_replay_start(disk, secret)?;
+        // The old catalog, if it can be read, knows how much of the log was durable, even if the log has been rolled back.
         let old = old_index.and_then(|index| Catalog::load(&*index.snapshot().ok()?).ok()?);
         let mut segments = old.unwrap_or_default().segments;
         segments.retain(|&segment, _| !segment.is_kept() && segment >= SegmentId::of(from));
@@ -29,7 +29,7 @@ impl Rescue {
 
         let standing = Standing { replay_from: from.0, ..Standing::default() };
         let catalog = Catalog { standing, segments, ..Catalog::default() };
-        log::check(disk, &catalog)?;
+        log::check(disk, &catalog, secret)?;
         Ok(Rescue(catalog))
     }
 

@@ -1,7 +1,6 @@
 //! Reclaimed files that wait to become the log's next segment.
 //!
-//! A sync is cheaper in a file whose blocks exist already, since no metadata changes. In a new file
-//! the log writer gets that by writing zeros ahead, and a reclaimed file saves it the zeros.
+//! A sync is cheaper in a file whose blocks exist already, since no metadata changes.
 //! A spare holds nothing of value, the log never waits for one, and a start removes them all.
 
 use std::io;
@@ -37,23 +36,20 @@ impl Spares {
         Spares { disk, counters, segment_bytes, ready: Mutex::default(), paused: AtomicBool::new(false) }
     }
 
-    /// Gives the log a new segment's file, durably named before anything is written to it, so that
-    /// the id can never be given out again.
-    pub fn begin(&self, segment: SegmentId) -> io::Result<Arc<dyn File>> {
-        let (spare, name) = (self.ready.lock().pop(), segment.file_name());
-        let file = match spare {
-            Some(spare) => {
+    /// Gives the log a file for a new segment, with the name that it has until the log renames it.
+    pub fn take(&self, segment: SegmentId) -> io::Result<(String, Arc<dyn File>)> {
+        let spare = self.ready.lock().pop();
+        match spare {
+            Some(name) => {
                 self.counters.segments_from_spares.add(1);
-                self.disk.rename(&spare, &name)?;
-                self.disk.open(&name)?
+                self.disk.open(&name).map(|file| (name, file))
             }
             None => {
                 self.counters.segments_fresh.add(1);
-                self.disk.create(&name)?
+                let name = format!("new-{segment}{ENDING}");
+                self.disk.create(&name).map(|file| (name, file))
             }
-        };
-        self.disk.sync_names()?;
-        Ok(file)
+        }
     }
 
     /// Recycles or removes the file of a segment that is no longer needed. Without a `length` the file has a bad

@@ -14,7 +14,7 @@ use crate::index::{Index, Reach};
 use crate::kept::Kept;
 use crate::keys::Writes;
 use crate::ledger::{Ledger, View};
-use crate::log::{self, LogBuffer, LogWriter};
+use crate::log::{self, LogBuffer, LogWriter, Secret};
 use crate::options::Options;
 use crate::parts::Parts;
 use crate::reclaim::Reclaimer;
@@ -53,9 +53,10 @@ pub struct Store {
 
 impl Store {
     /// Recovers a store, or makes an empty one if both the disk and the index are empty.
-    pub fn open(
+    pub(crate) fn open(
         disk: impl Disk + 'static,
         index: impl Index + 'static,
+        secret: Secret,
         options: Options,
     ) -> Result<Opened, Error> {
         let snapshot = index.snapshot()?;
@@ -64,11 +65,14 @@ impl Store {
         if is_new && disk.list()?.iter().any(|(name, _)| SegmentId::from_file_name(name).is_some()) {
             return Err(Error::Damaged("there is a log but no index".into()));
         }
+        if is_new {
+            log::create(&disk)?;
+        }
         let catalog = catalog.unwrap_or_default();
         let spaces =
             catalog.summaries.iter().map(|(&space, summary)| catalog::saved(&*snapshot, space, summary));
         let spaces = spaces.collect::<Result<_, _>>()?;
-        let replay = log::recover(&disk, &catalog)?;
+        let replay = log::recover(&disk, &catalog, secret)?;
 
         let counters = Arc::new(Counters::default());
         counters.torn_tails.add(replay.torn.into());
@@ -85,7 +89,7 @@ impl Store {
         let parts = Arc::new(Parts { options, disk, ledger, segments, spares, counters });
         Ok(Opened {
             buffer,
-            writer: LogWriter::new(parts.clone(), replay.number + 1),
+            writer: LogWriter::new(parts.clone(), secret, replay.number + 1, replay.ends.last().copied()),
             recovered: Recovered { mark: replay.mark, spaces, log: replay.log },
             store: Arc::new(Store {
                 parts,

@@ -99,8 +99,8 @@ pub fn files(path: &Path) -> Vec<PathBuf> {
     found
 }
 
-/// Every file is as likely as any other, so that small metadata files get their share. Zeros are passed
-/// over, because a log segment is mostly blank at first and harm there would test nothing.
+/// Every file is as likely as any other, so that small metadata files get their share. Zeros and the log's filler
+/// are passed over, because a log segment is mostly blank at first and harm there would test nothing.
 fn draw_written_byte(path: &Path, random: &mut impl Rng) -> Result<Damage> {
     let mut candidates = files(path);
     candidates.retain(|file| file.metadata().is_ok_and(|metadata| metadata.len() >= MIN_FILE_BYTES));
@@ -113,6 +113,10 @@ fn draw_written_byte(path: &Path, random: &mut impl Rng) -> Result<Damage> {
             block.clear();
             if reader.by_ref().take(BLOCK_BYTES).read_to_end(&mut block)? == 0 {
                 break;
+            }
+            // A sector of filler is 16 bytes, repeated.
+            for sector in block.chunks_exact_mut(512).filter(|sector| sector[16..] == sector[..512 - 16]) {
+                sector.fill(0);
             }
             written.extend(block.iter().rposition(|&byte| byte != 0).map(|last| start..=start + last as u64));
         }

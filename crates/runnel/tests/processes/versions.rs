@@ -62,7 +62,7 @@ async fn is_refused(rewrite: impl FnOnce(&Path), kept: &[&str], words: &[&str]) 
 
 fn set_format(folder: &Path, format: u32) {
     edit(&folder.join("identity"), |bytes| {
-        assert_eq!(bytes[4..8], 2u32.to_le_bytes());
+        assert_eq!(bytes[4..8], 3u32.to_le_bytes());
         bytes[4..8].copy_from_slice(&format.to_le_bytes());
         let length = bytes.len();
         seal(bytes, 4..length, 0);
@@ -71,28 +71,30 @@ fn set_format(folder: &Path, format: u32) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_folder_of_an_earlier_format_is_refused() {
-    is_refused(|folder| set_format(folder, 1), &[""], &["has format 1", "reads format 2", "earlier release"])
+    is_refused(|folder| set_format(folder, 2), &[""], &["has format 2", "reads format 3", "earlier release"])
         .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_folder_of_a_later_format_is_refused() {
-    is_refused(|folder| set_format(folder, 3), &[""], &["has format 3", "reads format 2", "later release"])
+    is_refused(|folder| set_format(folder, 4), &[""], &["has format 4", "reads format 3", "later release"])
         .await;
 }
 
 /// Changes the appends of the last whole batch that `change` takes, and makes its checksums right again.
 fn rewrite_batch(folder: &Path, change: impl Fn(&mut [u8]) -> bool) {
+    let secret = runnel_store::Folder::lock(folder).unwrap().identity().unwrap().unwrap().secret;
     edit(&folder.join(SEGMENT), |bytes| {
         let has_header = |at: &usize| bytes[*at..][..8] == (1 << 32 | *at as u64).to_le_bytes();
         let batches: Vec<usize> = (0..bytes.len()).step_by(512).filter(has_header).collect();
         // The very last may be torn.
         for &at in batches.iter().rev().skip(1) {
             let batch = &mut bytes[at..];
-            let appends = 44..44 + u32::from_le_bytes(batch[32..36].try_into().unwrap()) as usize;
+            let appends = 48..48 + u32::from_le_bytes(batch[32..36].try_into().unwrap()) as usize;
             if change(&mut batch[appends.clone()]) {
                 seal(batch, appends, 36);
-                return seal(batch, 0..40, 40);
+                let tag = xxhash_rust::xxh3::xxh3_64_with_seed(&batch[..40], secret);
+                return batch[40..48].copy_from_slice(&tag.to_le_bytes());
             }
         }
         panic!("no batch will do");
@@ -110,7 +112,7 @@ fn first_append(appends: &mut [u8], kind: u8, numbers: usize) -> Option<&mut [u8
 async fn an_intact_batch_with_an_unknown_kind_of_append_is_refused() {
     let rewrite =
         |folder: &Path| rewrite_batch(folder, |appends| appends.first_mut().map(|kind| *kind = 99).is_some());
-    is_refused(rewrite, &["identity", "log"], &["is intact", "format 2", "release that wrote it"]).await;
+    is_refused(rewrite, &["identity", "log"], &["is intact", "format 3", "release that wrote it"]).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -131,7 +133,7 @@ async fn an_entry_with_an_unknown_command_stops_the_node_without_a_panic() {
         let tag = first_append(appends, 1, 5).and_then(|entry| entry.get_mut(8));
         tag.filter(|tag| **tag == 5).map(|tag| *tag = 99).is_some()
     };
-    is_refused(|folder| rewrite_batch(folder, change), &[SEGMENT], &["of shard", "is intact", "format 2"])
+    is_refused(|folder| rewrite_batch(folder, change), &[SEGMENT], &["of shard", "is intact", "format 3"])
         .await;
 }
 
@@ -146,7 +148,7 @@ async fn an_intact_index_of_an_unknown_version_is_refused() {
             });
         });
     };
-    is_refused(rewrite, &["identity", "log"], &["the index", "version is 9", "format 2"]).await;
+    is_refused(rewrite, &["identity", "log"], &["the index", "version is 9", "format 3"]).await;
 }
 
 /// A frame with the greeting of a node that speaks these versions, and has a field that is not known yet.
@@ -194,16 +196,16 @@ async fn a_node_that_shares_no_version_is_told_and_logged_once_while_the_others_
     cluster.kill(NODE).unwrap();
 
     for (versions, said, remedy) in [
-        ([1, 1], "speaks version 1 of", "upgrade that node"),
-        ([3, 4], "version 3 to 4", "upgrade this node"),
+        ([2, 2], "speaks version 2 of", "upgrade that node"),
+        ([4, 5], "version 4 to 5", "upgrade this node"),
     ] {
         for _ in 0..100 {
             let mut stream = greet(cluster.address(first), versions[0], &greeting(id, NODE, versions));
-            assert!(read_frame(&mut stream).unwrap().ends_with(&[0x70, 2, 0x78, 2]), "it states its range");
+            assert!(read_frame(&mut stream).unwrap().ends_with(&[0x70, 3, 0x78, 3]), "it states its range");
         }
         let [line] = lines_with(&cluster, first, said).try_into().unwrap();
         let address = cluster.address(NODE).to_string();
-        assert!(["ERROR", &address, "this node speaks 2", remedy].iter().all(|w| line.contains(w)), "{line}");
+        assert!(["ERROR", &address, "this node speaks 3", remedy].iter().all(|w| line.contains(w)), "{line}");
     }
 
     answer_at(cluster.address(NODE), greeting(id, NODE, [7, 7]));
@@ -219,7 +221,7 @@ async fn a_later_node_that_also_speaks_this_version_is_taken_as_a_peer() {
     let mut cluster = Cluster::start(3);
     let id = cluster.client().await.ready().await.unwrap().id;
     cluster.kill(NODE).unwrap();
-    let mut stream = greet(cluster.address(NodeId(1)), 2, &greeting(id, NODE, [2, 5]));
+    let mut stream = greet(cluster.address(NodeId(1)), 3, &greeting(id, NODE, [3, 5]));
     read_frame(&mut stream).expect("a greeting");
     read_frame(&mut stream).expect("a beat, which a node that is refused never gets");
     assert_eq!(lines_with(&cluster, NodeId(1), "protocol between nodes"), [""; 0]);
@@ -229,10 +231,10 @@ async fn a_later_node_that_also_speaks_this_version_is_taken_as_a_peer() {
 async fn a_new_node_says_that_its_peer_is_of_another_release() {
     let root = tempfile::tempdir().unwrap();
     let [own, other] = free_addresses(2).unwrap().try_into().unwrap();
-    answer_at(other, greeting(0, NodeId(0), [3, 3]));
+    answer_at(other, greeting(0, NodeId(0), [4, 4]));
     let mut serve = runnel(&format!("serve --data node --listen {own} --peers {own},{other}"));
     let ended = run(serve.current_dir(&root)).await;
-    ended.failed(1, &format!("{other} speaks version 3")).failed(1, "this node speaks 2: upgrade this node");
+    ended.failed(1, &format!("{other} speaks version 4")).failed(1, "this node speaks 3: upgrade this node");
 }
 
 #[tokio::test(flavor = "multi_thread")]

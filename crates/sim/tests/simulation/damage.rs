@@ -225,3 +225,28 @@ fn a_full_replica_keeps_its_copy_beside_a_damaged_one() {
         },
     );
 }
+
+#[test]
+fn damage_to_the_last_batch_loses_no_acknowledged_message_although_no_witness_remembers_it() {
+    let harms = [Damage::Flip, Damage::ZeroSector, Damage::BadSector, Damage::Truncate, Damage::Lose];
+    for harm in [World::damage_body, World::damage_header] {
+        for (damaged, damage) in [A, B].into_iter().flat_map(|node| harms.map(|damage| (node, damage))) {
+            play_so_often(2, without_checkpoints, |world, client| {
+                old_body(world, client);
+                world.cut(A, C);
+                let body = world.stored_body(client, &chat());
+                [A, B, C].into_iter().for_each(|node| world.cut_power(node));
+                world.mend(A, C);
+                assert!(harm(world, damaged, &body, damage));
+
+                // The two nodes that lack the message are given time to elect a leader.
+                world.start(damaged);
+                world.start(C);
+                world.run_for(seconds(2));
+                world.start(if damaged == A { B } else { A });
+                world.await_whole();
+                assert_eq!(world.last(client).map(|last| last.seq), Some(2));
+            });
+        }
+    }
+}

@@ -2,22 +2,25 @@
 //!
 //! ```text
 //! batch   header | append* | zeros, at least one, up to a multiple of 512
-//! header  address (8) | number (8) | run (8) | writes (8) | length (4) | crc32 of appends (4) | crc32 (4)
+//! header  address (8) | number (8) | run (8) | writes (8) | length (4) | crc32 of appends (4) | tag (8)
 //! append  0 | length | note
 //!         1 + membership | space | index | term | commit | length | data | crc32 (4)
+//! filler  a hash of the sector's address (16), 32 times
 //! ```
 //!
-//! A header names its own address, so what a recycled file still holds is never taken for a batch.
+//! A header names its own address, so the batches that a recycled file still holds are never taken for new ones.
+//! Its tag and the filler are hashed with the disk's [`Secret`], so no message's body can pass for either.
 
 use bytes::{BufMut, Bytes};
 use runnel_core::codec::{Malformed, Put, Reader};
 use runnel_core::ids::SpaceId;
 use runnel_core::message::Address;
 use runnel_core::storage::{EntryHeader, Logged, Mark};
+use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128_with_seed};
 
 use crate::disk::SECTOR_BYTES;
 
-pub const HEADER_BYTES: usize = 44;
+pub const HEADER_BYTES: usize = 48;
 /// An entry's own checksum follows its data, so that it can be read back alone.
 pub const ENTRY_TRAILER_BYTES: u32 = 4;
 
@@ -29,6 +32,34 @@ const MEMBERSHIP_ENTRY: u8 = 2;
 /// no other, and the address of even an empty append lies below its batch's end.
 pub fn batch_bytes(appends: usize) -> usize {
     (HEADER_BYTES + appends + 1).next_multiple_of(SECTOR_BYTES)
+}
+
+/// A random number of one disk's own, which never leaves its node. Recovery looks for headers and filler in sectors
+/// that may hold messages, and this keeps a client from imitating them.
+#[derive(Clone, Copy)]
+pub struct Secret(pub u64);
+
+impl Secret {
+    /// Makes whole sectors into filler, which says that no batch has been written there. They will lie at `address`.
+    pub fn fill(self, sectors: &mut [u8], address: Address) {
+        for (at, sector) in (address.0..).step_by(SECTOR_BYTES).zip(sectors.chunks_exact_mut(SECTOR_BYTES)) {
+            sector.as_chunks_mut().0.fill(self.filler_word(Address(at)));
+        }
+    }
+
+    /// Whether `bytes` start with the filler of the sector at `address`. A batch overwrites all of a sector, so one
+    /// word is proof enough, and a flipped bit in the filler does no harm.
+    pub fn is_filler(self, bytes: &[u8], address: Address) -> bool {
+        bytes[..bytes.len().min(SECTOR_BYTES)].as_chunks().0.contains(&self.filler_word(address))
+    }
+
+    fn filler_word(self, address: Address) -> [u8; 16] {
+        xxh3_128_with_seed(&address.0.to_le_bytes(), self.0).to_le_bytes()
+    }
+
+    fn tag(self, fields: &[u8]) -> u64 {
+        xxh3_64_with_seed(fields, self.0)
+    }
 }
 
 /// See the module.
@@ -45,23 +76,23 @@ pub struct Header {
 }
 
 impl Header {
-    pub fn encode(&self, mut out: &mut [u8]) {
-        let mut fields = [0; HEADER_BYTES - 4];
+    pub fn encode(&self, mut out: &mut [u8], secret: Secret) {
+        let mut fields = [0; HEADER_BYTES - 8];
         let last = u64::from(self.checksum) << 32 | u64::from(self.length);
         let numbers = [self.address.0, self.number, self.mark.run, self.mark.writes, last];
         for (field, number) in fields.chunks_exact_mut(8).zip(numbers) {
             field.copy_from_slice(&number.to_le_bytes());
         }
         out.put_slice(&fields);
-        out.put_u32_le(crc32fast::hash(&fields));
+        out.put_u64_le(secret.tag(&fields));
     }
 
     /// The header that was written at `address`, if `bytes` start with it.
-    pub fn decode(bytes: &[u8], address: Address) -> Option<Header> {
-        let (fields, checksum) = bytes.get(..HEADER_BYTES)?.split_last_chunk()?;
+    pub fn decode(bytes: &[u8], address: Address, secret: Secret) -> Option<Header> {
+        let (fields, tag) = bytes.get(..HEADER_BYTES)?.split_last_chunk()?;
         let reader = &mut Reader(fields);
         let mut wide = || reader.array().ok().map(u64::from_le_bytes);
-        if wide()? != address.0 || crc32fast::hash(fields) != u32::from_le_bytes(*checksum) {
+        if wide()? != address.0 || secret.tag(fields) != u64::from_le_bytes(*tag) {
             return None;
         }
         let (number, mark, last) = (wide()?, Mark { run: wide()?, writes: wide()? }, wide()?);
@@ -151,16 +182,17 @@ mod tests {
         #[test]
         fn a_header_round_trips_only_unharmed_and_at_its_own_address(
             address: u64, number: u64, run: u64, writes: u64, length: u32, checksum: u32,
-            bit in 0..HEADER_BYTES * 8,
+            secret: u64, bit in 0..HEADER_BYTES * 8,
         ) {
+            let secret = Secret(secret);
             let header = Header { address: Address(address), number, mark: Mark { run, writes }, length, checksum };
             let mut bytes = [0; HEADER_BYTES];
-            header.encode(&mut bytes);
-            prop_assert_eq!(Header::decode(&bytes, header.address), Some(header));
-            prop_assert_eq!(Header::decode(&bytes, Address(address ^ 1 << 32)), None);
+            header.encode(&mut bytes, secret);
+            prop_assert_eq!(Header::decode(&bytes, header.address, secret), Some(header));
+            prop_assert_eq!(Header::decode(&bytes, Address(address ^ 1 << 32), secret), None);
             prop_assert_eq!(header.appends(&bytes), None);
             bytes[bit / 8] ^= 1 << (bit % 8);
-            prop_assert_eq!(Header::decode(&bytes, header.address), None);
+            prop_assert_eq!(Header::decode(&bytes, header.address, secret), None);
         }
 
         #[test]

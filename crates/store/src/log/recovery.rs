@@ -1,17 +1,21 @@
 //! Reads the log back at a start, and tells a torn tail from damage.
 //!
-//! A batch is begun only when the one before is durable. So a batch that does not check out is a
-//! torn tail only if no later one was begun, and no checkpoint saw it durable. Anything else is
-//! damage, and then nothing on the disk is changed.
+//! The [writer](super::writer) sees to it that the newest segment always ends in filler, or in a batch that still has
+//! a sector of filler in it and so was never reported as durable. Any other end is damage, however the last batch
+//! looks: it may have held a vote or an acknowledged message. So is a gap in the batches' numbers, a later batch behind
+//! the end, and an end before the one that a checkpoint saw. After damage nothing on the disk is changed.
 
 use std::collections::BTreeMap;
+use std::io;
 
 use bytes::Bytes;
 use runnel_core::message::Address;
 use runnel_core::notes;
 use runnel_core::storage::{Logged, Mark};
 
-use super::frame::{self, Header};
+use super::EMPTY_LOG;
+use super::frame::{self, Header, Secret};
+use super::writer::close_segment;
 use crate::catalog::Catalog;
 use crate::disk::{Disk, SECTOR_BYTES};
 use crate::error::{Error, is_bad_sector};
@@ -31,36 +35,29 @@ pub struct Replay {
     pub lengths: BTreeMap<SegmentId, u32>,
     /// Whether a batch was begun and not finished.
     pub torn: bool,
+    /// Where the batches end in each segment that has been read.
+    pub ends: Vec<Address>,
+    /// Whether the last of those ends has filler to show that no durable batch followed.
+    ends_in_filler: bool,
     last_batch: Option<(Address, Vec<u8>)>,
     /// The files that a crash has left over.
     leftovers: Vec<String>,
 }
 
 /// All the bytes of a segment's file, with zeros for any sector that the disk can't read.
-struct SegmentFile {
-    bytes: Vec<u8>,
-    /// The offsets of those sectors.
-    bad_sectors: Vec<usize>,
-}
-
-impl SegmentFile {
-    fn read(disk: &dyn Disk, name: &str, length: u64) -> Result<SegmentFile, Error> {
-        let (file, mut bytes, mut bad_sectors) = (disk.open(name)?, vec![0; length as usize], Vec::new());
-        match file.read_at(&mut bytes, 0) {
-            Err(error) if is_bad_sector(&error) => {}
-            result => return Ok(result.map(|()| SegmentFile { bytes, bad_sectors })?),
-        }
-        for (offset, sector) in (0..).step_by(SECTOR_BYTES).zip(bytes.chunks_mut(SECTOR_BYTES)) {
-            match file.read_at(sector, offset as u64) {
-                Err(error) if is_bad_sector(&error) => {
-                    sector.fill(0);
-                    bad_sectors.push(offset);
-                }
-                result => result?,
-            }
-        }
-        Ok(SegmentFile { bytes, bad_sectors })
+fn read_file(disk: &dyn Disk, name: &str, length: u64) -> Result<Vec<u8>, Error> {
+    let (file, mut bytes) = (disk.open(name)?, vec![0; length as usize]);
+    match file.read_at(&mut bytes, 0) {
+        Err(error) if is_bad_sector(&error) => {}
+        result => return Ok(result.map(|()| bytes)?),
     }
+    for (offset, sector) in (0..).step_by(SECTOR_BYTES).zip(bytes.chunks_mut(SECTOR_BYTES)) {
+        match file.read_at(sector, offset) {
+            Err(error) if is_bad_sector(&error) => sector.fill(0),
+            result => result?,
+        }
+    }
+    Ok(bytes)
 }
 
 impl Replay {
@@ -69,9 +66,15 @@ impl Replay {
         self.lengths.range(..SegmentId::FIRST_KEPT).next_back().map_or(SegmentId(1), |(last, _)| last.next())
     }
 
-    fn read_segment(&mut self, segment: SegmentId, file: &SegmentFile, from: Address) -> Result<(), Error> {
-        let bytes = &file.bytes[..];
-        let header_at = |offset: usize| Header::decode(bytes.get(offset..)?, segment.at(offset as u32));
+    fn read_segment(
+        &mut self,
+        segment: SegmentId,
+        bytes: &[u8],
+        from: Address,
+        secret: Secret,
+    ) -> Result<(), Error> {
+        let header_at =
+            |offset: usize| Header::decode(bytes.get(offset..)?, segment.at(offset as u32), secret);
         let damaged = |offset: usize| {
             Error::Damaged(format!("{} lacks a batch that was durable, at {offset}", segment.file_name()))
         };
@@ -104,12 +107,10 @@ impl Replay {
             offset += frame::batch_bytes(header.length as usize);
         }
 
-        // A batch that can't be read may well have been durable, so it never counts as a torn tail.
         let next_bytes =
             header_at(offset).map_or(SECTOR_BYTES, |header| frame::batch_bytes(header.length as usize));
-        if let Some(bad) = file.bad_sectors.iter().find(|bad| (offset..offset + next_bytes).contains(bad)) {
-            return Err(Error::Damaged(format!("{} can't be read at {bad}", segment.file_name())));
-        }
+        let mut next_sectors = (offset..bytes.len().min(offset + next_bytes)).step_by(SECTOR_BYTES);
+        self.ends_in_filler = next_sectors.any(|at| secret.is_filler(&bytes[at..], segment.at(at as u32)));
         if (offset..bytes.len()).step_by(SECTOR_BYTES).skip(1).any(|later| header_at(later).is_some()) {
             return Err(damaged(offset));
         }
@@ -118,21 +119,22 @@ impl Replay {
         }
         self.torn = header_at(offset).is_some();
         self.lengths.insert(segment, offset as u32);
+        self.ends.push(segment.at(offset as u32));
         Ok(())
     }
 }
 
 /// Finds, without the index, the address from which the newest checkpoint's last note says to read the log.
-pub fn find_replay_start(disk: &dyn Disk) -> Result<Address, Error> {
+pub fn find_replay_start(disk: &dyn Disk, secret: Secret) -> Result<Address, Error> {
     let mut files = disk.list()?;
     files.sort();
     for (name, length) in files.into_iter().rev() {
         let Some(segment) = SegmentId::from_file_name(&name).filter(|segment| !segment.is_kept()) else {
             continue;
         };
-        let (bytes, mut offset, mut found) = (SegmentFile::read(disk, &name, length)?.bytes, 0, None);
+        let (bytes, mut offset, mut found) = (read_file(disk, &name, length)?, 0, None);
         while offset < bytes.len() {
-            let header = Header::decode(&bytes[offset..], segment.at(offset as u32));
+            let header = Header::decode(&bytes[offset..], segment.at(offset as u32), secret);
             if let Some(header) = header
                 && let Some(appends) = header.appends(&bytes[offset..])
                 && let Ok(appends) = frame::decode_appends(header.address, &Bytes::copy_from_slice(appends))
@@ -148,12 +150,21 @@ pub fn find_replay_start(disk: &dyn Disk) -> Result<Address, Error> {
     Err(Error::Damaged("the log has no note of a checkpoint".into()))
 }
 
+/// Makes the log of a new store. A start that was interrupted may have done so before.
+pub fn create(disk: &dyn Disk) -> Result<(), Error> {
+    match disk.create(EMPTY_LOG) {
+        Err(error) if error.kind() != io::ErrorKind::AlreadyExists => Err(error.into()),
+        _ => Ok(disk.sync_names()?),
+    }
+}
+
 /// Checks the files against the catalog and replays the log, without changing anything.
-pub fn check(disk: &dyn Disk, catalog: &Catalog) -> Result<Replay, Error> {
+pub fn check(disk: &dyn Disk, catalog: &Catalog, secret: Secret) -> Result<Replay, Error> {
     let from = catalog.replay_from();
     let mut replay = Replay::default();
     let mut files = disk.list()?;
     files.sort();
+    let was_never_written = files.iter().any(|(name, _)| name == EMPTY_LOG);
     for (name, length) in files {
         let Some(segment) = SegmentId::from_file_name(&name) else {
             replay.leftovers.extend(Some(name).filter(|name| is_spare(name)));
@@ -162,7 +173,7 @@ pub fn check(disk: &dyn Disk, catalog: &Catalog) -> Result<Replay, Error> {
         let length =
             u32::try_from(length).map_err(|_| Error::Damaged(format!("{name} is too long for a segment")))?;
         if !segment.is_kept() && segment >= SegmentId::of(from) {
-            replay.read_segment(segment, &SegmentFile::read(disk, &name, length.into())?, from)?;
+            replay.read_segment(segment, &read_file(disk, &name, length.into())?, from, secret)?;
         } else if let Some(&needed) = catalog.segments.get(&segment) {
             replay.lengths.insert(segment, needed.min(length));
         } else {
@@ -170,6 +181,17 @@ pub fn check(disk: &dyn Disk, catalog: &Catalog) -> Result<Replay, Error> {
         }
     }
 
+    if let Some(&end) = replay.ends.last().filter(|_| !replay.ends_in_filler) {
+        let (name, offset) = (SegmentId::of(end).file_name(), offset_of(end));
+        return Err(Error::Damaged(format!(
+            "the log's end, from {offset} of {name} on, is damaged or missing"
+        )));
+    }
+    match (replay.ends.is_empty(), was_never_written) {
+        (true, false) => return Err(Error::Damaged("the log is missing".into())),
+        (false, true) => replay.leftovers.push(EMPTY_LOG.into()),
+        _ => {}
+    }
     for (segment, needed) in &catalog.segments {
         let problem = match replay.lengths.get(segment) {
             None => "is missing".to_owned(),
@@ -183,8 +205,8 @@ pub fn check(disk: &dyn Disk, catalog: &Catalog) -> Result<Replay, Error> {
 
 /// Prepares the node's log for use at a start, and returns what must be replayed. It verifies the log with [`check`],
 /// syncs the log's end, and removes what a crash left over.
-pub fn recover(disk: &dyn Disk, catalog: &Catalog) -> Result<Replay, Error> {
-    let mut replay = check(disk, catalog)?;
+pub fn recover(disk: &dyn Disk, catalog: &Catalog, secret: Secret) -> Result<Replay, Error> {
+    let mut replay = check(disk, catalog, secret)?;
     // The last batch may be only in the system's cache. If its sync failed, the system may even
     // have given up on it, so it is written anew.
     if let Some((address, bytes)) = replay.last_batch.take() {
@@ -194,5 +216,9 @@ pub fn recover(disk: &dyn Disk, catalog: &Catalog) -> Result<Replay, Error> {
     }
     replay.leftovers.iter().try_for_each(|name| disk.remove(name))?;
     disk.sync_names()?;
+    // The writer may have been stopped between naming the newest segment and closing the one before.
+    if let [.., previous_end, _] = replay.ends[..] {
+        close_segment(disk, previous_end)?;
+    }
     Ok(replay)
 }

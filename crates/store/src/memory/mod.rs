@@ -12,8 +12,9 @@ use std::sync::Arc;
 use self::disk::MemoryDisk;
 use self::fuse::Fuse;
 use self::index::MemoryIndex;
-use crate::disk::Disk;
+use crate::disk::{Disk, SECTOR_BYTES};
 use crate::error::Error;
+use crate::log::Secret;
 use crate::options::Options;
 use crate::rescue::Rescue;
 use crate::store::{Opened, Store};
@@ -25,24 +26,30 @@ pub struct Drive {
     fuse: Arc<Fuse>,
     disk: MemoryDisk,
     index: MemoryIndex,
+    secret: u64,
 }
 
 impl Drive {
-    /// An empty drive of unlimited capacity. The seed chooses what its compactions merge.
+    /// An empty drive of unlimited capacity. The seed is its secret, and chooses what its compactions merge.
     pub fn new(seed: u64) -> Drive {
         let fuse = Arc::new(Fuse::default());
-        Drive { disk: MemoryDisk::new(fuse.clone()), index: MemoryIndex::new(fuse.clone(), seed), fuse }
+        Drive {
+            disk: MemoryDisk::new(fuse.clone()),
+            index: MemoryIndex::new(fuse.clone(), seed),
+            fuse,
+            secret: seed,
+        }
     }
 
     /// Recovers a store. The last one that was opened must no longer be used. Without a
     /// [`Drive::crash`] between, this is a process that was killed: unsynced writes are still there.
     pub fn open(&self, options: Options) -> Result<Opened, Error> {
-        Store::open(self.disk.clone(), self.index.clone(), options)
+        Store::open(self.disk.clone(), self.index.clone(), Secret(self.secret), options)
     }
 
     /// Does what [`crate::Folder::set_checkpoints_aside`] does, except that what it sets aside is gone.
     pub fn set_checkpoints_aside(&mut self, seed: u64) -> Result<(), Error> {
-        let rescue = Rescue::plan(&self.disk, Some(&self.index))?;
+        let rescue = Rescue::plan(&self.disk, Some(&self.index), Secret(self.secret))?;
         for (name, _) in self.files().into_iter().filter(|(name, _)| rescue.gives_up(name)) {
             self.disk.remove(&name)?;
         }
@@ -84,6 +91,22 @@ impl Drive {
         });
     }
 
+    /// Overwrites the sector at an offset with zeros.
+    pub fn zero_sector(&self, file: &str, offset: u64) {
+        self.disk.alter(file, |bytes| {
+            if let Some(sector) = bytes.chunks_mut(SECTOR_BYTES).nth(offset as usize / SECTOR_BYTES) {
+                sector.fill(0);
+            }
+        });
+    }
+
+    /// All the bytes of a file.
+    pub fn contents(&self, file: &str) -> std::io::Result<Vec<u8>> {
+        let file = self.disk.open(file)?;
+        let mut bytes = vec![0; file.length()? as usize];
+        file.read_at(&mut bytes, 0).map(|()| bytes)
+    }
+
     /// Makes every read of the sector at an offset fail with `EIO`, even after it has been written again.
     pub fn spoil_sector(&self, file: &str, offset: u64) {
         self.disk.spoil_sector(file, offset);
@@ -118,6 +141,11 @@ impl Drive {
 impl Clone for Drive {
     fn clone(&self) -> Drive {
         let fuse = Arc::new(Fuse::default());
-        Drive { disk: self.disk.copy(fuse.clone()), index: self.index.copy(fuse.clone()), fuse }
+        Drive {
+            disk: self.disk.copy(fuse.clone()),
+            index: self.index.copy(fuse.clone()),
+            fuse,
+            secret: self.secret,
+        }
     }
 }

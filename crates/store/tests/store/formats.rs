@@ -1,4 +1,4 @@
-//! The bytes of disk format 2. If one of these tests fails, the format has changed: see `docs/versions.md`.
+//! The bytes of disk format 3. If one of these tests fails, the format has changed: see `docs/versions.md`.
 
 use std::fs;
 
@@ -27,7 +27,7 @@ fn the_identity_file() {
     Folder::lock(directory.path()).unwrap().save_identity(&identity).unwrap();
     assert_eq!(
         hex(&fs::read(directory.path().join("identity")).unwrap()),
-        "8991e937020000000907000000000000001203613a311a0b0909000000000000001001"
+        "58790e39030000000907000000000000001203613a311a0b0909000000000000001001"
     );
 }
 
@@ -44,11 +44,11 @@ fn a_batch_of_the_log() {
 
     let segment = fs::read(directory.path().join("log/0000000001.log")).unwrap();
     assert_eq!(
-        hex(&segment[..44]),
-        "0000000001000000010000000000000003000000000000000400000000000000250000008da874ed1a254fed"
+        hex(&segment[..48]),
+        "0000000001000000010000000000000003000000000000000400000000000000250000008da874ed7cb49b1239e79055"
     );
     assert_eq!(
-        hex(&segment[44..512]).trim_end_matches("00"),
+        hex(&segment[48..512]).trim_end_matches("00"),
         "00046e6f74650101ac0202ab0205656e747279608a25960201ad0202ab020202050483abe7"
     );
 }

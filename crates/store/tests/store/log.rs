@@ -16,8 +16,6 @@ struct Written {
     synced: usize,
     /// Of the last checkpoint that was handed over.
     replay_from: Address,
-    /// How many batches that checkpoint had seen.
-    checkpointed: usize,
 }
 
 impl Written {
@@ -50,7 +48,6 @@ impl Written {
     /// Lets go of all but the last two batches.
     fn checkpoint(&mut self, opened: &Opened) -> Result<(), Error> {
         self.replay_from = self.batches[self.synced - 2].last().unwrap().0;
-        self.checkpointed = self.synced;
         let checkpoint = Checkpoint { replay_from: self.replay_from, ..Checkpoint::default() };
         run(&opened.store, Job::Checkpoint(checkpoint))?;
         tidy(&opened.store).map(drop)
@@ -144,21 +141,107 @@ fn recovered_batches(drive: &Drive, written: &Written) -> Option<usize> {
 }
 
 #[test]
-fn a_flipped_bit_is_damage_unless_it_could_be_a_torn_tail() {
+fn a_flipped_bit_is_damage_or_loses_nothing() {
     let (drive, written) = worked(1);
-    let last_batch = written.batches.last().unwrap()[0].0.0 & !511;
     let mut outcomes = Vec::new();
     for (file, length) in segments(&drive) {
         for byte in (0..length).step_by(7) {
             let copy = drive.clone();
             copy.flip_bit(&file, byte * 8 + byte % 8);
-            let address = file[..10].parse::<u64>().unwrap() << 32 | byte;
             let outcome = recovered_batches(&copy, &written).map(|count| written.synced - count);
-            assert!(matches!(outcome, None | Some(0)) || (outcome == Some(1) && address >= last_batch));
+            assert!(matches!(outcome, None | Some(0)), "byte {byte} of {file}");
             outcomes.push(outcome);
         }
     }
-    assert!([None, Some(0), Some(1)].iter().all(|outcome| outcomes.contains(outcome)));
+    assert!([None, Some(0)].iter().all(|outcome| outcomes.contains(outcome)));
+}
+
+/// Harms each sector of the newest segment in each way, and requires that no synced batch goes unnoticed.
+fn assert_that_the_end_is_guarded(drive: &Drive, written: &Written) {
+    let harms: [fn(&Drive, &str, u64); 5] = [
+        Drive::zero_sector,
+        Drive::spoil_sector,
+        Drive::truncate,
+        |drive, file, offset| drive.flip_bit(file, (offset + 20) * 8),
+        |drive, file, _| drive.lose(file),
+    ];
+    let (file, length) = segments(drive).pop().unwrap();
+    for offset in (0..length).step_by(512) {
+        for (kind, harm) in harms.iter().enumerate() {
+            let copy = drive.clone();
+            harm(&copy, &file, offset);
+            let count = recovered_batches(&copy, written);
+            assert!(count.is_none_or(|count| count == written.synced), "harm {kind} at {offset} of {file}");
+        }
+    }
+}
+
+#[test]
+fn no_harm_to_a_batch_passes_for_a_torn_tail_from_the_moment_that_it_is_reported_as_synced() {
+    // A disk that is short of room has next to no filler, and writes most headers last.
+    for options in [TINY, Options { min_free_bytes: u64::MAX, ..TINY }] {
+        let (drive, mut written, random) = (Drive::new(0), Written::default(), &mut random(0));
+        let mut opened = drive.open(options).unwrap();
+        for _ in 0..20 {
+            written.write(&mut opened, random, 1).unwrap();
+            let after_power_cut = drive.clone();
+            after_power_cut.crash(|| 0);
+            assert_that_the_end_is_guarded(&after_power_cut, &written);
+        }
+    }
+}
+
+#[test]
+fn a_batch_that_a_start_has_recovered_is_guarded_although_its_writer_was_stopped() {
+    for cut in 0..40 {
+        let (drive, mut written) = worked(3);
+        let mut opened = drive.open(TINY).unwrap();
+        drive.fail_after(Some(cut));
+        written.write(&mut opened, &mut random(0), 40).unwrap_err();
+        drive.fail_after(None);
+        written.synced = written.check(&drive.open(TINY).unwrap());
+        drive.crash(|| 0);
+        assert_that_the_end_is_guarded(&drive, &written);
+    }
+}
+
+#[test]
+fn a_batch_that_reaches_beyond_the_filler_is_never_torn_into_damage() {
+    let short_of_room = Options { min_free_bytes: u64::MAX, ..TINY };
+    for seed in 0..500 {
+        let (drive, mut written, random) = (Drive::new(seed), Written::default(), &mut random(seed));
+        let mut opened = drive.open(short_of_room).unwrap();
+        drive.fail_after(Some(seed % 50));
+        written.write(&mut opened, random, 50).unwrap_err();
+        drive.crash(&mut *random);
+        assert!(written.check(&drive.open(short_of_room).unwrap()) >= written.synced);
+    }
+}
+
+#[test]
+fn a_body_that_imitates_the_log_is_not_taken_for_it() {
+    const FIRST_SEGMENT: &str = "0000000001.log";
+    let write = |opened: &mut Opened, body: &[u8]| {
+        let address = opened.buffer.append_entry(EntryHeader::default(), body);
+        (address, opened.writer.write(opened.buffer.seal(Mark::default()).unwrap()))
+    };
+    // The client knows all but the disk's secret, so it copies the batches from a log of its own.
+    let own = Drive::new(1);
+    let mut opened = own.open(TINY).unwrap();
+    (0..10).for_each(|_| _ = write(&mut opened, b"forged"));
+    let forged = own.contents(FIRST_SEGMENT).unwrap();
+
+    // The body's batch is cut off before its header is written, so recovery finds the body behind the log's end.
+    let body_start = 512 + 48 + 7;
+    let drive = Drive::new(2);
+    let mut opened = drive.open(TINY).unwrap();
+    write(&mut opened, b"genuine").1.unwrap();
+    drive.fail_after(Some(2));
+    let (address, result) = write(&mut opened, &forged[body_start..]);
+    assert!(address.0 as u32 == body_start as u32 && result.is_err());
+    drive.crash(|| 0);
+    assert_eq!(drive.contents(FIRST_SEGMENT).unwrap()[1_024..2_048], forged[1_024..2_048]);
+    assert_eq!(drive.open(TINY).unwrap().recovered.log.len(), 1);
 }
 
 #[test]
@@ -185,24 +268,23 @@ proptest! {
                 _ => drive.lose(file),
             }
         }
-        // An end that is cut off cleanly looks like an older disk, which only other nodes can tell.
-        prop_assert!(recovered_batches(&drive, &written).is_none_or(|count| count >= written.checkpointed));
+        prop_assert!(recovered_batches(&drive, &written).is_none_or(|count| count == written.synced));
     }
 }
 
-/// A segment of this size has room for all the zeros that follow a batch.
+/// A segment of this size has room for all the filler that follows a batch.
 const ROOMY: Options = Options { segment_bytes: 1 << 20, ..TINY };
-const ZEROS_BYTES: u64 = 512 << 10;
+const FILLER_BYTES: u64 = 512 << 10;
 
 #[test]
-fn the_log_recovers_from_a_torn_batch_that_zeros_follow() {
+fn the_log_recovers_from_a_torn_batch_that_filler_follows() {
     let mut torn = 0;
     for seed in 0..100 {
         let (drive, mut written, random) = (Drive::new(seed), Written::default(), &mut random(seed));
         let mut opened = drive.open(ROOMY).unwrap();
         written.write(&mut opened, random, 3).unwrap();
-        assert!(segments(&drive)[0].1 > ZEROS_BYTES, "no zeros lie ahead of the log");
-        // The next batch is written over the zeros, and the power fails before it is synced.
+        assert!(segments(&drive)[0].1 > FILLER_BYTES, "no filler lies ahead of the log");
+        // The next batch is written over the filler, and the power fails before it is synced.
         drive.fail_after(Some(1));
         written.write(&mut opened, random, 1).unwrap_err();
         drive.crash(&mut *random);
@@ -220,9 +302,9 @@ fn the_log_recovers_from_a_torn_batch_that_zeros_follow() {
 }
 
 #[test]
-fn zeros_never_take_the_room_that_a_disk_must_keep_free() {
+fn filler_never_takes_the_room_that_a_disk_must_keep_free() {
     let options = Options { min_free_bytes: 256 << 10, ..ROOMY };
-    for capacity in [64 << 10, ZEROS_BYTES + (64 << 10)] {
+    for capacity in [64 << 10, FILLER_BYTES + (64 << 10)] {
         let drive = Drive::new(0);
         drive.set_capacity(capacity);
         Written::default().write(&mut drive.open(options).unwrap(), &mut random(0), 3).unwrap();
