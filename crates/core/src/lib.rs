@@ -40,6 +40,6 @@ pub mod storage;
 pub mod summary;
 mod witness;
 
-pub use broker::{Broker, Credential, Leadership, Relay, Start, Verified};
+pub use broker::{Broker, Credential, Leadership, Relay, Start, StartError, Verified};
 pub use replica::Chore;
 pub use witness::Proof;

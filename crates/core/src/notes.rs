@@ -145,11 +145,6 @@ pub struct Witnessed {
     pub mark: Mark,
 }
 
-/// False for a note that is of another release. It has passed its checksum, so it is not damaged.
-pub fn is_readable(logged: &Logged) -> bool {
-    !matches!(logged, Logged::Note(note) if Note::decode(&note[..]).is_err())
-}
-
 /// Where recovery must begin to read, if this is the note that ends a checkpoint.
 pub fn replay_start(logged: &Logged) -> Option<Address> {
     let Logged::Note(note) = logged else { return None };

@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 use crossbeam_channel::{Receiver, Sender};
 use mio::{Events, Poll, Token, Waker};
 use runnel_core::storage::Done;
-use runnel_core::{Broker, Start, notes};
+use runnel_core::{Broker, Start, StartError};
 use runnel_proto::wire::Cluster;
 use runnel_store::{Folder, Opened, Options, Store};
 
@@ -81,9 +81,6 @@ pub fn run(
     let clock = MonotonicClock::start();
     let node = membership.node;
     let Opened { store, buffer, writer, recovered } = folder.open(Options::default())?;
-    if !recovered.log.iter().all(notes::is_readable) {
-        return Err(runnel_store::Error::Unreadable("a note in the log".into()).into());
-    }
     let mut limits = runnel_core::config::Config::default();
     limits.cache_bytes = config.cache_bytes.unwrap_or(limits.cache_bytes);
     limits.session_bytes = config.session_bytes.unwrap_or(limits.session_bytes);
@@ -98,7 +95,10 @@ pub fn run(
         now: clock.elapsed(),
         boot: clock.boot(),
     };
-    let mut broker = Broker::start(start, recovered).map_err(Error::Distrusted)?;
+    let mut broker = Broker::start(start, recovered).map_err(|error| match error {
+        StartError::Unreadable(what) => runnel_store::Error::Unreadable(what).into(),
+        StartError::Distrusted(why) => Error::Distrusted(why),
+    })?;
     if let Some(proven) = membership.proven_mark {
         broker.succeed(proven);
     }
@@ -169,7 +169,10 @@ impl Engine<'_> {
             self.disk.log().append(|buffer| {
                 self.broker.flush(buffer);
                 match self.broker.distrust() {
-                    Some(why) => Err(Error::Distrusted(why.to_owned())),
+                    Some(why) => Err(match self.broker.unreadable() {
+                        Some(what) => runnel_store::Error::Unreadable(what).into(),
+                        None => Error::Distrusted(why.to_owned()),
+                    }),
                     None => Ok(self.broker.mark()),
                 }
             })?;
@@ -228,7 +231,13 @@ impl Engine<'_> {
         }
         if self.may_have_set_aside && (self.broker.is_whole() || self.broker.needs_room_to_rebuild()) {
             self.may_have_set_aside = false;
-            self.folder.discard_set_aside()?;
+            for kept in self.folder.discard_set_aside(self.broker.cluster())? {
+                tracing::warn!(
+                    "{} was set aside before a salvage, and may hold the only copy of some messages. It is never \
+                     deleted automatically",
+                    kept.display()
+                );
+            }
         }
         Ok(())
     }

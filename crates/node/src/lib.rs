@@ -31,6 +31,7 @@ mod vitals;
 
 use std::io;
 use std::net::TcpListener;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
@@ -144,7 +145,7 @@ pub fn run(config: Config, stop: Arc<AtomicBool>) -> Result<(), Error> {
             ended => return ended,
         }
         process.proven_mark = None;
-        process.folder.set_aside()?;
+        process.date_set_aside(&process.folder.set_aside()?);
     }
 }
 
@@ -265,7 +266,8 @@ impl Process<'_> {
     /// Sets aside all but the recent log, which has the replicas' votes and newest entries. False if that is damaged too.
     fn keep_recent_log(&self) -> Result<bool, Error> {
         match self.folder.set_checkpoints_aside(runnel_store::Options::default()) {
-            Ok(()) => {
+            Ok(place) => {
+                self.date_set_aside(&place);
                 tracing::warn!(
                     "the recent log is intact, so every replica keeps its vote and will be repaired"
                 );
@@ -276,6 +278,12 @@ impl Process<'_> {
                 Ok(false)
             }
             Err(error) => Err(error.into()),
+        }
+    }
+
+    fn date_set_aside(&self, place: &Path) {
+        if let Some(known) = &self.known {
+            self.folder.date_set_aside(place, known);
         }
     }
 

@@ -5,7 +5,7 @@
 
 use std::fs;
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -71,6 +71,13 @@ pub fn sync_directory(path: &Path) -> io::Result<()> {
     fs::File::open(path)?.sync_all()
 }
 
+/// Options for reading and writing a real file that, if it is created, only this user can open.
+pub fn private_file() -> fs::OpenOptions {
+    let mut options = fs::File::options();
+    options.read(true).write(true).mode(0o600);
+    options
+}
+
 /// How much more may be written in a real folder.
 pub fn free_bytes(path: &Path) -> io::Result<u64> {
     let system = rustix::fs::statvfs(path)?;
@@ -87,7 +94,7 @@ impl Disk for Directory {
     }
 
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        let file = self.1.retry(|| fs::File::create_new(self.0.join(name)))?;
+        let file = self.1.retry(|| private_file().create_new(true).open(self.0.join(name)))?;
         Ok(Arc::new(PatientFile(file, self.1.clone())))
     }
 

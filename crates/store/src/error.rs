@@ -66,9 +66,10 @@ impl Error {
         }
     }
 
-    /// For an entry that passed the index's checksums and still makes no sense.
+    /// For an entry that passed the index's checksums and still makes no sense. It is as it was written, so it is
+    /// not damage, and other replicas may have the same.
     pub(crate) fn malformed(what: &str) -> Error {
-        Error::Damaged(format!("the index holds a malformed {what}"))
+        Error::Unreadable(format!("a {what} in the index"))
     }
 }
 

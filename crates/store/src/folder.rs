@@ -5,7 +5,7 @@
 
 use std::fs;
 use std::io::{self, Write};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -13,7 +13,7 @@ use prost::Message;
 use runnel_proto::versions::{DISK_FORMAT, Misfit, Versions};
 use runnel_proto::wire::Cluster;
 
-use crate::disk::{Directory, free_bytes, sync_directory};
+use crate::disk::{Directory, free_bytes, private_file, sync_directory};
 use crate::error::Error;
 use crate::index::{Index, Lsm};
 use crate::log::Secret;
@@ -33,6 +33,8 @@ const INDEX: &str = "index";
 const SET_ASIDE: &str = "set-aside";
 /// In [`SET_ASIDE`]. While it exists, a move is unfinished.
 const MOVING: &str = "moving";
+/// In each place that has been set aside: the version of the cluster's description at that time, in decimal.
+const SET_ASIDE_AT: &str = "cluster-version";
 /// A start that finds less free than this releases the reserve, since it may write before the store is open.
 const START_BYTES: u64 = 1 << 20;
 
@@ -95,7 +97,7 @@ impl Folder {
     pub fn lock(path: impl AsRef<Path>) -> Result<Folder, Error> {
         let path = std::path::absolute(path)?;
         if !path.try_exists()? {
-            fs::create_dir_all(&path)?;
+            create_private_directory(&path)?;
         }
         if !path.join(IDENTITY).try_exists()? {
             sync_ancestors(&path)?;
@@ -148,7 +150,7 @@ impl Folder {
 
     /// Replaces the identity, atomically and durably. A blank folder needs one before it is opened.
     pub fn save_identity(&self, identity: &Identity) -> Result<(), Error> {
-        let mut file = fs::File::create(self.path.join(NEW_IDENTITY))?;
+        let mut file = private_file().create(true).truncate(true).open(self.path.join(NEW_IDENTITY))?;
         file.write_all(&identity.to_file(FORMAT))?;
         file.sync_all()?;
         fs::rename(self.path.join(NEW_IDENTITY), self.path.join(IDENTITY))?;
@@ -158,7 +160,7 @@ impl Folder {
     /// Recovers the store that is in the folder, or makes an empty one.
     pub fn open(&self, options: Options) -> Result<Opened, Error> {
         for name in [LOG, INDEX] {
-            fs::create_dir_all(self.path.join(name))?;
+            create_private_directory(&self.path.join(name))?;
         }
         sync_directory(&self.path)?;
         let index = Lsm::open(&self.path.join(INDEX), options.index_cache_bytes)?;
@@ -183,6 +185,7 @@ impl Folder {
     pub fn set_aside(&self) -> Result<PathBuf, Error> {
         let aside = self.path.join(SET_ASIDE);
         let moving = aside.join(MOVING);
+        create_private_directory(&aside)?;
         fs::create_dir_all(&moving)?;
         sync_directory(&aside)?;
         sync_directory(&self.path)?;
@@ -198,9 +201,9 @@ impl Folder {
         Ok(place)
     }
 
-    /// Moves the index and the older segments to `set-aside/N`, and keeps the identity and the recent log. It fails as
+    /// Moves the index and the older segments to `set-aside/N`, which it names, and keeps the identity and the recent log. It fails as
     /// damaged, and changes nothing, unless those are intact. Every part of the store must have been dropped first.
-    pub fn set_checkpoints_aside(&self, options: Options) -> Result<(), Error> {
+    pub fn set_checkpoints_aside(&self, options: Options) -> Result<PathBuf, Error> {
         self.identity()?;
         let (log, index) = (self.path.join(LOG), self.path.join(INDEX));
         let open_index = || Lsm::open(&index, options.index_cache_bytes);
@@ -211,7 +214,7 @@ impl Folder {
         drop(old_index);
 
         let aside = self.path.join(SET_ASIDE);
-        fs::create_dir_all(&aside)?;
+        create_private_directory(&aside)?;
         let place = next_place(&aside)?;
         fs::create_dir_all(place.join(LOG))?;
         for directory in [&place, &aside, &self.path] {
@@ -221,18 +224,49 @@ impl Folder {
             fs::rename(log.join(&name), place.join(LOG).join(&name))?;
         }
         if_present(fs::rename(&index, place.join(INDEX)))?;
-        fs::create_dir(&index)?;
+        create_private_directory(&index)?;
         for directory in [&place.join(LOG), &place, &log, &self.path] {
             sync_directory(directory)?;
         }
-        rescue.finish(&open_index()?)
+        rescue.finish(&open_index()?).map(|()| place)
     }
 
-    /// Deletes all that has been set aside, once the node has caught up without it.
-    pub fn discard_set_aside(&self) -> Result<(), Error> {
-        if_present(fs::remove_dir_all(self.path.join(SET_ASIDE)))?;
-        Ok(())
+    /// Notes in a `place` that has just been set aside which description of the cluster was the latest then.
+    pub fn date_set_aside(&self, place: &Path, cluster: &Cluster) {
+        // Without the note, the place is taken to be older than any salvage. So a full disk or a crash does no harm.
+        let _ = fs::write(place.join(SET_ASIDE_AT), cluster.version.to_string());
     }
+
+    /// Deletes what has been set aside, once other replicas are known to have all that their shards have committed.
+    /// That says nothing of what a shard had before a salvage. So whatever is older than one stays, and is returned.
+    pub fn discard_set_aside(&self, cluster: &Cluster) -> Result<Vec<PathBuf>, Error> {
+        let salvaged_at = cluster.shards.iter().map(|shard| shard.salvaged_version).max().unwrap_or(0);
+        let (aside, mut kept) = (self.path.join(SET_ASIDE), Vec::new());
+        for place in if_present(names(&aside))?.unwrap_or_default().iter().map(|name| aside.join(name)) {
+            let set_aside_at = fs::read_to_string(place.join(SET_ASIDE_AT)).ok();
+            if set_aside_at.and_then(|version| version.parse().ok()).unwrap_or(0) < salvaged_at {
+                kept.push(place);
+            } else if place.is_dir() {
+                fs::remove_dir_all(place)?;
+            }
+        }
+        if kept.is_empty() {
+            if_present(fs::remove_dir_all(aside))?;
+        }
+        Ok(kept)
+    }
+}
+
+/// Makes a directory if need be, and closes it to other users, whatever the umask is and whatever a restore has left.
+fn create_private_directory(path: &Path) -> io::Result<()> {
+    fs::create_dir_all(path)?;
+    if path.metadata()?.mode() & 0o077 != 0
+        && let Err(error) = fs::set_permissions(path, fs::Permissions::from_mode(0o700))
+    {
+        // The directory may be another user's, as on a volume that is shared through a group.
+        tracing::warn!(%error, "other users of this machine may be able to read {}", path.display());
+    }
+    Ok(())
 }
 
 /// The first unused number in the folder of what has been set aside, as a path.

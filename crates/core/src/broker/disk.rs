@@ -20,6 +20,7 @@ impl Broker {
             Done::Loaded(space, records) => {
                 let replica = self.shard_of(space).and_then(|shard| self.replicas.touch(shard));
                 if replica.is_some_and(|replica| replica.state.loaded(&records).is_err()) {
+                    self.host.has_unreadable_record = true;
                     self.host.distrust = Some("the index has a record that can't be read".into());
                 }
             }

@@ -35,7 +35,7 @@ use runnel_proto::wire::Cluster;
 use runnel_proto::{Code, Error, NodeId, ShardId};
 
 pub use guard::{Credential, Verified};
-pub use recovery::Start;
+pub use recovery::{Start, StartError};
 pub use relay::Relay;
 
 use crate::config::{CLIENT_SILENCE, Instant};
@@ -438,13 +438,14 @@ impl Broker {
         }
     }
 
-    /// Names an entry that only another release can read, if there is one. The driver must then stop the
-    /// node, and leave its disk as it is.
+    /// Names an entry or a record that only another release can read, if there is one. The driver must then stop the
+    /// node, and leave its disk as it is. This overrides [`Broker::distrust`].
     pub fn unreadable(&self) -> Option<String> {
         let name = |replica: &Replica| {
             Some(format!("entry {} of shard {}", replica.state.unreadable?, replica.shard))
         };
-        self.replicas.iter().find_map(name)
+        let record = || self.host.has_unreadable_record.then(|| "a record in the index".to_owned());
+        self.replicas.iter().find_map(name).or_else(record)
     }
 
     /// Whether it serves, every replica that it should have is a voter, and it can speak as a witness.

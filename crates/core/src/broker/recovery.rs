@@ -36,9 +36,18 @@ pub struct Start {
     pub boot: Option<Boot>,
 }
 
+/// Why a broker can't start from a disk.
+#[derive(Debug)]
+pub enum StartError {
+    /// The named thing has passed its checksum, and only another release can read it. The disk must be left as it is.
+    Unreadable(String),
+    /// The disk contradicts itself, so none of it may be kept.
+    Distrusted(String),
+}
+
 impl Broker {
-    /// Fails, saying why, if what the disk holds can't be trusted.
-    pub fn start(start: Start, recovered: Recovered) -> Result<Broker, String> {
+    /// Fails, saying why, if what the disk holds can't be read or can't be trusted.
+    pub fn start(start: Start, recovered: Recovered) -> Result<Broker, StartError> {
         let mut host = Host::new(start.node, start.config, start.cluster, start.seed, start.now);
         let (mut identities, mut marks) = (BTreeMap::new(), BTreeMap::new());
         let (mut replays, mut replayed_bytes) = (BTreeMap::<SpaceId, Replay>::new(), 0);
@@ -52,7 +61,8 @@ impl Broker {
                     replays.entry(header.space).or_default().push(header, address, data);
                 }
                 Logged::Note(bytes) => {
-                    let note = Note::decode(bytes).map_err(|_| "the log has a note that can't be read")?;
+                    let note = Note::decode(bytes)
+                        .map_err(|_| StartError::Unreadable("a note in the log".into()))?;
                     // A founder that is still waiting may delete one replica before it has noted any.
                     has_served |=
                         note.has_served || note.replicas.iter().any(|identity| identity.replica != 0);
@@ -80,7 +90,7 @@ impl Broker {
         let mut saved: BTreeMap<SpaceId, _> =
             recovered.spaces.into_iter().map(|saved| (saved.space, saved)).collect();
         if saved.keys().any(|space| *space >= host.next_space) {
-            return Err("the index is ahead of the log".into());
+            return Err(StartError::Distrusted("the index is ahead of the log".into()));
         }
         let mut replicas = Replicas::default();
         for identity in identities.into_values().filter(|identity| identity.replica != 0) {

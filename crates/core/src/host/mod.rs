@@ -87,6 +87,8 @@ pub struct Host {
     pub next_space: SpaceId,
     /// Why the disk can no longer be trusted. The node must stop, and start again with an empty one.
     pub distrust: Option<String>,
+    /// The index has given a record that passed its checksum and is of another release.
+    pub has_unreadable_record: bool,
     /// It has been told to stop.
     pub is_stopping: bool,
     /// When a replica may next hand over its leadership, and how many are pulling a shard.
@@ -128,6 +130,7 @@ impl Host {
             timings: Timings::default(),
             next_space: SpaceId(1),
             distrust: None,
+            has_unreadable_record: false,
             is_stopping: false,
             next_handover_at: Instant::ZERO,
             pulls: 0,

@@ -5,6 +5,7 @@ use runnel_proto::ShardId;
 
 use super::Replica;
 use super::lease::Leases;
+use crate::StartError;
 use crate::consensus::{Consensus, EntryLog, Vote};
 use crate::host::Host;
 use crate::ids::{ReplicaId, SpaceId};
@@ -91,16 +92,17 @@ impl Replica {
         saved: Option<Saved>,
         replay: Replay,
         host: &mut Host,
-    ) -> Result<Replica, String> {
+    ) -> Result<Replica, StartError> {
         let (shard, id, space) =
             (ShardId(identity.shard), ReplicaId(identity.replica), SpaceId(identity.space));
-        let unreadable = |_| format!("shard {shard} has data that can't be read");
+        let unreadable = |_| StartError::Unreadable(format!("a session of shard {shard}"));
+        let distrusted = |why| Err(StartError::Distrusted(format!("shard {shard}{why}")));
         let lost =
             replay.lost_checkpoint(&identity).filter(|_| saved.is_none() && identity.discarded.is_none());
         let mut state = match saved {
             Some(saved) => State::restore(saved, host.random()).map_err(unreadable)?,
             None if let Some(checkpoint) = lost => State::placeholder(space, checkpoint, host.random()),
-            None if identity.is_saved => return Err(format!("shard {shard} has lost its checkpoint")),
+            None if identity.is_saved => return distrusted(" has lost its checkpoint"),
             None if identity.is_log_only => {
                 State::placeholder(space, identity.discarded.unwrap_or_default(), host.random())
             }
@@ -128,7 +130,7 @@ impl Replica {
         let mut last_term = applied_term;
         for (header, address, data) in entries {
             if header.index != log.last() + 1 {
-                return Err(format!("shard {shard}'s log does not follow on from its checkpoint"));
+                return distrusted("'s log does not follow on from its checkpoint");
             }
             log.push(header, address, data.clone());
             last_term = header.term;
@@ -141,7 +143,7 @@ impl Replica {
             || commit > log.last()
             || last_term > identity.term
         {
-            return Err(format!("shard {shard}'s log contradicts its checkpoint"));
+            return distrusted("'s log contradicts its checkpoint");
         }
         let vote = Vote { term: identity.term, for_replica: identity.vote };
         let consensus = Consensus::new(id, log, vote, commit, &state.summary);
@@ -201,6 +203,16 @@ mod tests {
             self.0.extend(Note::decode(note).unwrap().replicas);
             Address(self.0.len() as u64)
         }
+    }
+
+    #[test]
+    fn an_intact_session_that_cannot_be_read_is_no_reason_for_distrust() {
+        let cluster = crate::control::found(1, vec![Member::default(); 3], 1);
+        let mut host = Host::new(NodeId(2), Config::default(), cluster, 0, Instant::ZERO);
+        let sessions = vec![(crate::ids::SessionId(1), Bytes::from_static(&[0xff]))];
+        let saved = Saved { space: SpaceId(1), summary: Summary::default(), sessions };
+        let recovered = Replica::recover(Identity::default(), Some(saved), Replay::default(), &mut host);
+        assert!(matches!(recovered, Err(StartError::Unreadable(_))));
     }
 
     #[test]

@@ -228,7 +228,8 @@ impl World {
             Start { config, cluster, node: id, disk, seed: self.chance.number(), now: Duration::ZERO, boot };
         let broker = match Broker::start(start, recovered) {
             Ok(broker) => broker,
-            Err(why) => {
+            Err(runnel_core::StartError::Unreadable(what)) => panic!("node {id} can't read {what}"),
+            Err(runnel_core::StartError::Distrusted(why)) => {
                 self.coverage.reach("distrusted_at_recovery");
                 return self.set_aside(id, &why);
             }

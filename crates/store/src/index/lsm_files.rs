@@ -5,7 +5,7 @@
 //! enough of version 3.1's layout to catch those first, and checks whole tables in the background.
 
 use std::fs;
-use std::io;
+use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
@@ -31,13 +31,35 @@ pub fn check_before_opening(path: &Path) -> Result<(), Error> {
     if tables.is_empty() && !path.join(CURRENT_VERSION_FILE).try_exists()? {
         return Ok(());
     }
-    check_version(path)?;
-    for table in tables {
+    // A table that is not listed may be unfinished, and then ends in a channel's name, which could imitate a
+    // malformed end. `lsm-tree` removes such a table without reading it.
+    let listed = listed_tables(&path.join(format!("v{}", check_version(path)?)));
+    let is_listed = |table: &&fs::DirEntry| {
+        listed.as_ref().is_none_or(|listed| listed.iter().any(|id| table.file_name() == *id.to_string()))
+    };
+    for table in tables.iter().filter(is_listed) {
         if count_sections(&fs::File::open(table.path())?).is_some_and(|count| count > MAX_SECTIONS) {
             return Err(Error::Damaged(format!("{} has a malformed end", table.path().display())));
         }
     }
     Ok(())
+}
+
+/// The tables that a version's file lists, by level and run. `None` if it has another layout.
+fn listed_tables(version: &Path) -> Option<Vec<TableId>> {
+    let mut bytes = Vec::new();
+    let archive = sfa::Reader::new(version).ok()?;
+    archive.toc().section(b"tables")?.buf_reader(version).ok()?.read_to_end(&mut bytes).ok()?;
+    let (mut reader, mut tables) = (Reader(&bytes), Vec::new());
+    for _level in 0..u8::from_le_bytes(reader.array().ok()?) {
+        for _run in 0..u8::from_le_bytes(reader.array().ok()?) {
+            for _table in 0..u32::from_le_bytes(reader.array().ok()?) {
+                tables.push(TableId::from_le_bytes(reader.array().ok()?));
+                let _checksum_and_seqno: [u8; 25] = reader.array().ok()?;
+            }
+        }
+    }
+    Some(tables)
 }
 
 /// Gives the number of the version that a start would find. `current` is that, and its file's checksum.
@@ -65,7 +87,7 @@ fn read(path: &Path, name: &str) -> Result<Vec<u8>, Error> {
 }
 
 /// A table ends with the offset and length of its list of sections, which starts with their count.
-/// `None` for a file that is not whole: `lsm-tree` refuses it if it is needed, and else removes it.
+/// `None` for a file that is not whole: `lsm-tree` refuses it.
 fn count_sections(file: &fs::File) -> Option<u32> {
     let (mut offset, mut start) = ([0; 8], [0; 8]);
     file.read_exact_at(&mut offset, file.metadata().ok()?.len().checked_sub(16)?).ok()?;

@@ -189,3 +189,29 @@ fn a_compaction_does_not_launder_a_table_that_was_damaged_while_open() {
         assert!(matches!(index.compact(Reach::Sweep, filter()), Err(Error::Damaged(_))));
     }
 }
+
+#[test]
+fn an_unfinished_table_that_imitates_a_malformed_end_is_not_damage() {
+    let directory = tempfile::tempdir().unwrap();
+    let writes = BTreeMap::from([(key(1), Some(vec![1]))]);
+    ingest(&open(directory.path()).unwrap(), &mut Model::new(), writes);
+    let tables = directory.path().join("tables");
+    let listed = fs::read_dir(&tables).unwrap().next().unwrap().unwrap().path();
+    // The last 16 bytes point to the first, which claim a huge number of sections.
+    let imitation = [&b"TOC!zzzz"[..], &[0; 16]].concat();
+
+    fs::write(tables.join("99"), &imitation).unwrap();
+    drop(open(directory.path()).unwrap());
+    fs::write(listed, &imitation).unwrap();
+    assert!(matches!(open(directory.path()), Err(Error::Damaged(why)) if why.contains("malformed end")));
+}
+
+#[test]
+fn an_intact_entry_that_cannot_be_read_is_not_damage() {
+    let directory = tempfile::tempdir().unwrap();
+    let index = open(directory.path()).unwrap();
+    let writes = BTreeMap::from([(crate::keys::IndexKey::Standing.to_vec(), Some(vec![0xff]))]);
+    ingest(&index, &mut Model::new(), writes);
+    let loaded = crate::catalog::Catalog::load(&*index.snapshot().unwrap());
+    assert!(matches!(loaded, Err(Error::Unreadable(_))));
+}

@@ -1,8 +1,10 @@
 //! The store on a real file system, and the folder that it lives in.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use runnel_proto::wire::{Cluster, Shard};
 use runnel_store::{Error, Folder, Identity};
 
 use crate::rig::{HISTORY, IDLE, Rig, TINY, random, tidy};
@@ -56,8 +58,34 @@ fn setting_aside_leaves_a_blank_folder_even_if_it_was_cut_short() {
     assert!(["identity", "log", "index"].iter().all(|name| aside.join("1").join(name).exists()));
     assert!(folder.open(TINY).unwrap().recovered.spaces.is_empty());
     assert_eq!(folder.set_aside().unwrap(), aside.join("2"));
-    folder.discard_set_aside().unwrap();
+    folder.discard_set_aside(&Cluster::default()).unwrap();
     assert!(!aside.exists());
+}
+
+#[test]
+fn what_was_set_aside_before_a_salvage_is_never_discarded() {
+    let (_directory, folder) = used_folder();
+    let shards = vec![Shard { salvaged_version: 100, ..Shard::default() }];
+    let salvaged = Cluster { version: 100, shards, ..Cluster::default() };
+    let [earlier, undated, later] = [(); 3].map(|()| folder.set_aside().unwrap());
+    folder.date_set_aside(&earlier, &Cluster { version: 99, ..Cluster::default() });
+    folder.date_set_aside(&later, &salvaged);
+    assert_eq!(folder.discard_set_aside(&salvaged).unwrap().len(), 2);
+    assert!(earlier.join("log").exists() && undated.exists() && !later.exists());
+}
+
+#[test]
+fn no_other_user_can_reach_the_data_even_in_a_folder_that_was_restored_as_public() {
+    let (directory, folder) = used_folder();
+    let path = |name| directory.path().join(name);
+    let is_private = |name| path(name).metadata().unwrap().permissions().mode() & 0o077 == 0;
+    assert!(["identity", "log", "log/0000000001.log", "index"].into_iter().all(is_private));
+    for name in ["log", "index"] {
+        fs::set_permissions(path(name), fs::Permissions::from_mode(0o755)).unwrap();
+    }
+    drop(folder.open(TINY).unwrap());
+    folder.set_aside().unwrap();
+    assert!(["set-aside", "set-aside/1/log", "set-aside/1/index"].into_iter().all(is_private));
 }
 
 #[test]
