@@ -146,16 +146,19 @@ impl Replica {
     }
 
     /// The newest committed entry that every voter but `follower` has in a copy of the shard, if this leader knows.
+    /// No commit has counted on a learner, so for one it is just the newest committed entry. Otherwise a learner that
+    /// needs a second transfer could not make room for it while a voter is down, and would never replace that voter.
     fn on_all_but(&self, follower: ReplicaId) -> Option<LogEnd> {
         let summary = &self.state.summary;
         let is_redundant = summary.voters.len() >= REPLICAS && !summary.is_exchanging();
+        let is_learner = summary.learners.contains(&follower.0) && !summary.is_exchanging();
         if self.repair.is_damaged || !is_redundant && summary.voters.contains(&follower.0) {
             return Some(LogEnd::default());
         }
         let mut index = summary.index.min(self.consensus.last_durable());
-        for other in
-            self.consensus.followers().filter(|it| it.id != follower && summary.voters.contains(&it.id.0))
-        {
+        let others =
+            self.consensus.followers().filter(|it| it.id != follower && summary.voters.contains(&it.id.0));
+        for other in others.filter(|_| !is_learner) {
             index = index.min(self.followers.copy_reaches(&other)?);
         }
         let term = raft::Storage::term(self.consensus.log(), index);
