@@ -255,3 +255,9 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [368](368-too-many-attempts-at-once.md) A cluster that fell silent cost each client seven sockets a node.
 - [436](436-an-overrun-that-looked-ordinary.md) After a reconnect, an overrun was reported as a loan's ordinary end.
 - [437](437-a-pledge-that-outlasted-an-index.md) A node that had replaced its index waited for a witness because of a pledge that nothing relied on.
+- [300](300-damage-to-the-last-batch.md) Damage to the last batch passed for a torn write, and lost an acknowledged message.
+- [301](301-bytes-that-imitate-structure.md) A message's body could pass for a log header, and a channel's name for the end of a table.
+- [302](302-older-data-taken-for-damage.md) Formats changed under the same version, and what could not be read was taken for damage.
+- [303](303-set-aside-data-deleted-after-a-salvage.md) A node deleted what it had set aside after a salvage, although that could be the only copy.
+- [304](304-public-data-files.md) Every user of the machine could read the data files.
+- [305](305-a-learner-that-could-not-make-room.md) A learner that needed a second transfer could not make room while a voter was down.

@@ -452,6 +452,22 @@ mod tests {
         assert_eq!(limits_after_reports(true), [Some(0), Some(0)], "a log without a copy counts as a copy");
     }
 
+    #[test]
+    fn a_learner_may_discard_its_copy_although_a_voter_has_less() {
+        let (mut replica, mut host) = follower();
+        let message = |msg_type, term, index| Message { msg_type, term, index, ..Message::default() };
+        receive(&mut replica, &mut host, 1, message(MessageType::MsgTimeoutNow, TERM, 0));
+        receive(&mut replica, &mut host, 1, message(MessageType::MsgRequestVoteResponse, TERM + 1, 0));
+        receive(&mut replica, &mut host, 1, message(MessageType::MsgAppendResponse, TERM + 1, 6));
+        replica.chore().run();
+        replica.advance(&mut host, &mut NoLog);
+
+        let learner = ReplicaId::fresh(NodeId(4), 9);
+        replica.state.summary.learners.push(learner.0);
+        assert_eq!(replica.on_all_but(founder(1)), None, "node 2 has been heard from");
+        assert_eq!(replica.on_all_but(learner).map(|entry| entry.index), Some(6));
+    }
+
     /// An offer to node 3 of the entries after 4, which all have the term `term`.
     fn offer(term: u64, last: u64) -> RaftMessage {
         let entries = (5..=last).map(|_| Entry { term, membership: false, data: Bytes::new() }).collect();

@@ -259,3 +259,21 @@ async fn of_seven_nodes_a_shards_three_are_lost_and_only_its_channels_go() {
         assert!(client.send(&name, "more").await.unwrap() > before[4]);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_salvage_deletes_nothing_that_was_set_aside() {
+    let (mut cluster, client, _) = set(3, 1).await;
+    drop(client);
+    cluster.kill_all();
+    for node in [A, B, C] {
+        std::fs::write(cluster.folder(node).join("log/0000000001.log"), "damaged").unwrap();
+        cluster.start_node(node).unwrap();
+    }
+    salvage(&cluster, &[]).await;
+    until_healthy(&cluster, 3).await;
+    for node in [A, B, C] {
+        let has_decided = async || std::fs::read_to_string(cluster.log(node)).unwrap().contains("only copy");
+        until("the node says that it keeps the data", has_decided).await;
+        assert!(cluster.folder(node).join("set-aside/1/index").exists());
+    }
+}
