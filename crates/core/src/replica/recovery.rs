@@ -135,6 +135,9 @@ impl Replica {
             log.push(header, address, data.clone());
             last_term = header.term;
             if header.index > applied {
+                if !State::can_read(&header, &data) {
+                    return Err(StartError::Unreadable(format!("entry {} of shard {shard}", header.index)));
+                }
                 state.append(header, address, data);
             }
         }

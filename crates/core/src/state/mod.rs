@@ -117,6 +117,11 @@ impl State {
         replaced
     }
 
+    /// Whether this release can decode an entry.
+    pub fn can_read(header: &EntryHeader, data: &[u8]) -> bool {
+        add_keys(header, data, &mut Vec::new()).is_ok()
+    }
+
     /// Pins the records that the newest entries need. The lookups of all these entries are made together,
     /// because the processor can then wait for many cache misses at once.
     pub fn prepare(&mut self) {
