@@ -350,3 +350,18 @@ async def test_an_offer_is_answered_however_long_the_socket_is_full(stage: Stage
     stage.a.grant(await stage.a.call("attach"))
     assert (await stage.a.call("detach")).token == TOKEN
     pool.close()
+
+
+async def test_a_fail_names_the_round_that_the_application_is_in(stage: Stage) -> None:
+    client, hold = await stage.holding()
+    stage.a.push(interrupt=pb.Interrupt(shard=SHARD, token=TOKEN))
+    stage.a.answer(await stage.a.call("reattach"), held=pb.Held(token=TOKEN, round=2))
+    await stage.a.settle(client)
+    for known in (1, 2):
+        failed = hold.fail()
+        call = await stage.a.call("fail")
+        assert call.fail.round == known
+        stage.a.answer(call, paused=pb.Paused())
+        stage.a.answer(await stage.a.call("reattach"), held=pb.Held(token=TOKEN, round=known + 1))
+        await failed
+        await hold.next_event()

@@ -151,11 +151,12 @@ export class Hold implements AsyncIterable<Message>, AsyncDisposable {
 
   /**
    * Says that the first uncommitted message could not be handled. It comes again after a back-off, with
-   * all that follow it. After the topic's `maxAttempts` the channel is parked until a resume.
+   * all that follow it. After the topic's `maxAttempts` the channel is parked until a resume. It is refused
+   * with `WRONG_POSITION` if an operator has skipped or deleted the message meanwhile.
    */
   fail(options: FailOptions = {}): Promise<Paused> {
     return limits.attemptWith(options, limits.FAIL_OPTIONS, () =>
-      this.#pause({ $case: "fail", value: limits.failure(options.reason) }, options),
+      this.#pause({ $case: "fail", value: limits.failure(options.reason, this.holding.knownRound) }, options),
     );
   }
 

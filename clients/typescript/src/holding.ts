@@ -34,6 +34,8 @@ export class Holding implements SessionHold {
   tape: Tape | undefined;
   /** The end of a closed channel once the application has taken it, until it takes more. */
   finished: Position | undefined;
+  /** The newest round that the application has heard of, which is the one that its `fail` is about. */
+  knownRound: number;
   readonly #engine: Engine;
   readonly #session: Session;
   /** For a loan, when it was granted or its last commit or extend ended, and how many are awaited. */
@@ -63,7 +65,7 @@ export class Holding implements SessionHold {
     if (this.deadline) this.#renewed = performance.now();
     this.#engine = engine;
     this.#session = attach.session!;
-    this.#round = this.held.round;
+    this.#round = this.knownRound = this.held.round;
     this.#session.holds.set(held.token, this);
   }
 
@@ -150,6 +152,7 @@ export class Holding implements SessionHold {
     const held = this.#handedBack;
     if (held) {
       this.#handedBack = undefined;
+      this.knownRound = held.round;
       this.tape?.handBack();
       return held;
     }

@@ -69,10 +69,10 @@ export class Lease {
     );
   }
 
-  /** See `Hold.fail`. */
-  fail(options: FailOptions = {}): Promise<Paused> {
-    return limits.attemptWith(options, limits.FAIL_OPTIONS, () =>
-      this.#ask({ $case: "fail", value: limits.failure(options.reason) }, pausedFrom, options),
+  /** See `Hold.fail`. Give the message's `round`, or a late call may count against the next message. */
+  fail(options: FailOptions & { round?: number | undefined } = {}): Promise<Paused> {
+    return limits.attemptWith(options, [...limits.FAIL_OPTIONS, "round"], () =>
+      this.#ask({ $case: "fail", value: limits.failure(options.reason, options.round) }, pausedFrom, options),
     );
   }
 

@@ -125,10 +125,11 @@ export function position(of: Message | Position): wire.Position {
 }
 
 /** Cuts a reason to what the broker keeps. No text is refused, since the attempt must be counted. */
-export function failure(reason = ""): wire.Fail {
+export function failure(reason = "", round?: number): wire.Fail {
   if (typeof reason !== "string") throw new Refused("BAD_REQUEST", "a reason must be a string");
   const kept = Buffer.alloc(MAX_REASON_BYTES);
-  return { reason: kept.subarray(0, kept.write(reason)) };
+  const taken = round === undefined ? undefined : BigInt(integer("a round", round));
+  return { reason: kept.subarray(0, kept.write(reason)), round: taken };
 }
 
 /** The name of a topic or a group. */

@@ -273,3 +273,18 @@ test("an offer is answered however long the socket is full", async (t) => {
   s.one.send(held(await s.one.call("attach")));
   await until(() => s.one.requests.some((it) => it.$case === "call" && it.value.kind?.$case === "detach"));
 });
+
+test("a fail names the round that the application is in", async () => {
+  using s = await stage();
+  const hold = await s.hold();
+  s.one.send(interrupt());
+  s.one.send(held(await s.one.call("reattach"), 2n));
+  for (const known of [1n, 2n]) {
+    const failed = hold.fail();
+    const call = await s.one.call("fail");
+    equal(call.kind.value.round, known);
+    s.one.send(held(await s.one.call("reattach"), known + 1n), refused(call, "WRONG_POSITION"));
+    await rejects(failed);
+    await hold.nextEvent();
+  }
+});

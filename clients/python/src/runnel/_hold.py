@@ -144,9 +144,11 @@ class Hold:
 
         It comes again after a back-off, with all that follow it. After the topic's `max_attempts` the
         channel is parked until a resume. `inspect` shows the first 256 bytes of the reason to an operator.
+        It is refused with `WRONG_POSITION` if an operator has skipped or deleted the message meanwhile.
         """
         wire = self._holding.wire()
         wire.fail.CopyFrom(failure(reason))
+        wire.fail.round = self._holding.known_round
         return self._pause(wire, timeout)
 
     def detach(self, *, timeout: float | None = None) -> asyncio.Future[None]:

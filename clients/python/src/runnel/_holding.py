@@ -34,6 +34,7 @@ class Holding:
     __slots__ = (
         *("engine", "session", "topic", "channel", "group", "held", "tape", "lost", "is_let_go", "deadline"),
         *("on_let_go", "_renewed", "_renewals", "finished", "_coming_end", "is_isolated", "_given_back"),
+        "known_round",
         *("_round", "_taken", "_uncredited", "_messages", "_handed_back", "_reattach", "_waiters"),
     )
 
@@ -50,6 +51,8 @@ class Holding:
         # For a loan: when it was granted or its last commit or extend ended, and how many are awaited.
         self._renewed, self._renewals = engine.loop.time() if self.deadline else 0.0, 0
         self._round = held.round
+        # The newest round that the application has heard of, which is the one that its `fail` is about.
+        self.known_round = held.round
         # The last position that the application took in this round.
         self._taken = _START
         self._uncredited = 0
@@ -139,7 +142,7 @@ class Holding:
             event, self._given_back = self._given_back[0], self._given_back[1:]
             return event
         if held := self._handed_back:
-            self._handed_back = None
+            self._handed_back, self.known_round = None, held.round
             if self.tape is not None:
                 self.tape.hand_back()
             return held

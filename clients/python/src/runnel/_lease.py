@@ -90,9 +90,14 @@ class Lease:
         """See `Hold.resume`."""
         return self._engine.ask(Call(self._wire(resume=pb.Empty()), DONE), timeout)
 
-    def fail(self, reason: str = "", *, timeout: float | None = None) -> asyncio.Future[Paused]:
-        """See `Hold.fail`."""
-        return self._engine.ask(Call(self._wire(fail=failure(reason)), PAUSED), timeout)
+    def fail(
+        self, reason: str = "", *, round: int | None = None, timeout: float | None = None
+    ) -> asyncio.Future[Paused]:
+        """See `Hold.fail`. Give the message's `round`, or a late call may count against the next message."""
+        wire = self._wire(fail=failure(reason))
+        if round is not None:
+            wire.fail.round = integer("a round", round)
+        return self._engine.ask(Call(wire, PAUSED), timeout)
 
     def detach(self, *, timeout: float | None = None) -> asyncio.Future[None]:
         """Ends the lease. If that is unknown, it lapses by itself."""

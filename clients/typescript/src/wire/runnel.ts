@@ -592,6 +592,7 @@ export interface Suspend {
 
 export interface Fail {
   reason: Uint8Array;
+  round?: bigint | undefined;
 }
 
 export interface Paused {
@@ -3882,13 +3883,19 @@ export const Suspend: MessageFns<Suspend> = {
 };
 
 function createBaseFail(): Fail {
-  return { reason: new Uint8Array(0) };
+  return { reason: new Uint8Array(0), round: undefined };
 }
 
 export const Fail: MessageFns<Fail> = {
   encode(message: Fail, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
     if (message.reason.length !== 0) {
       writer.uint32(1442).bytes(message.reason);
+    }
+    if (message.round !== undefined) {
+      if (BigInt.asUintN(64, message.round) !== message.round) {
+        throw new globalThis.Error("value provided for field message.round of type uint64 too large");
+      }
+      writer.uint32(16).uint64(message.round);
     }
     return writer;
   },
@@ -3912,6 +3919,14 @@ export const Fail: MessageFns<Fail> = {
             }
 
             message.reason = reader.bytes();
+            continue;
+          }
+          case 2: {
+            if (tag !== 16) {
+              break;
+            }
+
+            message.round = reader.uint64() as bigint;
             continue;
           }
         }

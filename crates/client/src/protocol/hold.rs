@@ -34,6 +34,8 @@ struct Activity {
     announced: bool,
     /// The start of a round that the application has not heard of. It comes before the messages.
     handed_back: Option<Held>,
+    /// While there is one, the round that the application is still in.
+    known_round: u64,
     messages: VecDeque<Message>,
     /// The last position of a closed channel, which comes behind the messages up to it.
     end: Option<Position>,
@@ -82,7 +84,11 @@ impl Hold {
     }
 
     /// A call on the hold's behalf.
-    pub fn call(&self, kind: Kind) -> wire::Call {
+    pub fn call(&self, mut kind: Kind) -> wire::Call {
+        if let Kind::Fail(fail) = &mut kind {
+            let behind = self.activity.as_ref().filter(|activity| activity.handed_back.is_some());
+            fail.round = Some(behind.map_or(self.round, |activity| activity.known_round));
+        }
         wire::Call { token: self.token.0, ..self.channel.unpack().into_call(kind) }
     }
 
@@ -181,6 +187,9 @@ impl Hold {
         let activity = self.activity.get_or_insert_default();
         activity.state = State::Delivering;
         if held.round != self.round {
+            if activity.handed_back.is_none() {
+                activity.known_round = self.round;
+            }
             self.round = held.round;
             self.taken = Position::START;
             (activity.handed_back, activity.taken_end) = (Some(held), None);

@@ -40,7 +40,7 @@ pub enum Operation {
     /// Skips the first unread message of the channel's group, which must be this one.
     Skip(Channel, Position),
     /// Fails the lease with this token, and says why.
-    FailLease(Channel, Token, String),
+    FailLease(Channel, Token, String, Option<u64>),
     /// Reads a page of at most so many messages.
     Read(Channel, Start, u32),
     /// Describes the channel.
@@ -146,8 +146,9 @@ fn millis(span: Duration) -> u64 {
 }
 
 /// A `fail`, with as much of its reason as the broker keeps.
-pub(super) fn fail(reason: &str) -> Kind {
+pub(super) fn fail(reason: &str, round: Option<u64>) -> Kind {
     Kind::Fail(wire::Fail {
+        round,
         reason: Bytes::copy_from_slice(runnel_proto::limits::kept_reason(reason).as_bytes()),
     })
 }
@@ -160,7 +161,7 @@ impl HoldOperation {
             HoldOperation::CommitAndSuspend(position, suspension) => suspension.into_kind(Some(position)),
             HoldOperation::Extend(deadline) => Kind::Extend(loan_millis(deadline)),
             HoldOperation::Resume => Kind::Resume(Empty {}),
-            HoldOperation::Fail => fail(""),
+            HoldOperation::Fail => fail("", None),
         }
     }
 }
@@ -192,9 +193,9 @@ impl Operation {
             Operation::Suspend(channel, suspension) => (channel, suspension.into_kind(None)),
             Operation::Resume(channel) => (channel, Kind::Resume(Empty {})),
             Operation::Skip(channel, message) => (channel, Kind::Skip(message)),
-            Operation::FailLease(channel, token, reason) => {
+            Operation::FailLease(channel, token, reason, round) => {
                 let call = leased(channel, token, LeaseOperation::Hold(HoldOperation::Fail))?;
-                return Ok(wire::Call { kind: Some(fail(&reason)), ..call });
+                return Ok(wire::Call { kind: Some(fail(&reason, round)), ..call });
             }
             Operation::Read(channel, start, limit) => (channel, read(start, limit)),
             Operation::Inspect(channel) => (channel, Kind::Inspect(Empty {})),

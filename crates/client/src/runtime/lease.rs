@@ -57,7 +57,13 @@ impl Lease {
 
     /// See [`Holder::fail_with`](crate::Holder::fail_with).
     pub fn fail_with(&self, reason: &str) -> Pending<Paused> {
-        let operation = Operation::FailLease(self.channel.clone(), self.token, reason.into());
+        self.fail_in(None, reason)
+    }
+
+    /// Like [`fail_with`](Self::fail_with), for a message that was taken in `round`. It is refused with
+    /// `WRONG_POSITION` if an operator has skipped or deleted that message since.
+    pub fn fail_in(&self, round: Option<u64>, reason: &str) -> Pending<Paused> {
+        let operation = Operation::FailLease(self.channel.clone(), self.token, reason.into(), round);
         Pending::call(&self.handle, self.patience, PAUSED, operation)
     }
 

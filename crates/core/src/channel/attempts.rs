@@ -19,6 +19,17 @@ const DEATHS_BEFORE_ISOLATION: u8 = 2;
 const WORKER_DIED: &str = "the worker died, or its connection closed and it did not reconnect";
 
 impl Record {
+    /// Refuses a `fail` for a message that was taken in `round`, if the group's next message is another one by now.
+    pub fn check_failed_round(&mut self, hold: (GroupId, Token, SessionId), round: u64) -> Result<(), Code> {
+        let last = self.last;
+        let cursor = self.held(hold.0, hold.1, hold.2)?;
+        if round < cursor.round_after_skip && cursor.committed < last {
+            Err(Code::WrongPosition)
+        } else {
+            Ok(())
+        }
+    }
+
     /// Counts an attempt at a hold's next message, and backs off or parks.
     pub fn fail(
         &mut self,
@@ -95,7 +106,7 @@ impl Record {
             parked: false,
             ..*cursor
         };
-        cursor.hand_back();
+        cursor.hand_back_after_skip();
         self.set_failure_reason(group, "");
         self.active_at = now;
         self.backlog.keep(self.last - self.read_by_all());

@@ -5,8 +5,9 @@
 //! counts  stamps + 16 * parts + 128 if it has [extras](super::form)
 //! part    messages | bytes | active_at - since
 //! stamp   last - seq | active_at - time
-//! cursor  group | last - committed | token | session | lease | failure? | rare
+//! cursor  group | last - committed | token | session | lease | skip? | failure? | rare
 //! lease   span | lapses_at, only if there is a token and the session is 0
+//! skip    7 | round_after_skip, only if that is not 0
 //! failure 6 | worker_deaths | reason, only if there is either
 //! rare    0, or 1 + parked | round | suspended_until | retry_at | attempts,
 //!         or under an operator's suspension 4 + parked | the same | operator_suspended_until,
@@ -28,6 +29,8 @@ const LOAN: u8 = 3;
 const SUSPENDED_BY_OPERATOR: u8 = 4;
 /// Precedes the other tags of a cursor that has a failure's reason, or a count of workers' deaths.
 const FAILURE: u8 = 6;
+/// Precedes the other tags of a cursor whose holder has had a message skipped or deleted.
+const SKIP: u8 = 7;
 /// Above any count of stamps and parts, so that only a record with extras takes a second byte for it.
 const HAS_EXTRAS: u8 = 128;
 
@@ -84,6 +87,10 @@ impl Record {
                 [cursor.lease_span.into(), cursor.lapses_at]
                     .into_iter()
                     .for_each(|number: u64| out.number(number));
+            }
+            if cursor.round_after_skip != 0 {
+                out.push(SKIP);
+                out.number(cursor.round_after_skip);
             }
             let reason = self.failure_reason(cursor);
             if cursor.worker_deaths != 0 || !reason.is_empty() {
@@ -168,6 +175,9 @@ impl Record {
                 }
             }
             let mut paused = reader.number::<u8>()?;
+            if paused == SKIP {
+                (cursor.round_after_skip, paused) = (reader.number()?, reader.number()?);
+            }
             if paused == FAILURE {
                 cursor.worker_deaths = reader.number()?;
                 let reason = str::from_utf8(reader.string()?).map_err(|_| Malformed)?;

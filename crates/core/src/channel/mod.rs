@@ -92,6 +92,9 @@ pub struct Cursor {
     pub session: SessionId,
     /// How often that hold has had its uncommitted messages handed back.
     pub round: u64,
+    /// The round that began when an operator last took a message from that hold, by a skip or a deletion, or 0.
+    /// A `fail` from an earlier round is about that message, and must not count against the next.
+    pub round_after_skip: u64,
     /// The end of the latest suspension.
     pub suspended_until: LogTime,
     /// The end of an operator's suspension, or 0 if there is none. A holder cannot bring

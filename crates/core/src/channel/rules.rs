@@ -87,15 +87,17 @@ impl Record {
 
     /// Only the holds remain.
     fn end_life(&mut self) {
-        let hold = |&Cursor { group, token, session, round, lease_span, lapses_at, .. }| Cursor {
-            group,
-            token,
-            session,
-            round,
-            lease_span,
-            lapses_at,
-            ..Cursor::default()
-        };
+        let hold =
+            |&Cursor { group, token, session, round, round_after_skip, lease_span, lapses_at, .. }| Cursor {
+                group,
+                token,
+                session,
+                round,
+                round_after_skip,
+                lease_span,
+                lapses_at,
+                ..Cursor::default()
+            };
         *self =
             Record { era: self.era, cursors: self.cursors.iter().map(hold).collect(), ..Record::default() };
     }
@@ -255,7 +257,7 @@ impl Record {
         if !force && self.read_by_all() < self.last {
             return Err(Code::Unread);
         }
-        self.cursors.iter_mut().for_each(Cursor::hand_back);
+        self.cursors.iter_mut().for_each(Cursor::hand_back_after_skip);
         self.end_life();
         Ok(())
     }
@@ -291,6 +293,12 @@ impl Cursor {
         self.round += u64::from(self.token != Token(0));
     }
 
+    /// Like [`Cursor::hand_back`], when the message that the holder was working on is gone.
+    pub(super) fn hand_back_after_skip(&mut self) {
+        self.hand_back();
+        self.round_after_skip = self.round;
+    }
+
     /// Ends a suspension, a back-off and parking. A holder is refused while an operator's suspension lasts.
     pub fn resume(&mut self, by: Requester) -> Result<(), Code> {
         if by == Requester::Holder && self.operator_suspended_until != 0 {
@@ -311,6 +319,6 @@ impl Cursor {
     /// Ends the hold.
     pub fn release(&mut self) {
         *self = Cursor { token: Token(0), session: NO_SESSION, round: 0, lent_until: 0, ..*self };
-        (self.lease_span, self.lapses_at) = (0, 0);
+        (self.round_after_skip, self.lease_span, self.lapses_at) = (0, 0, 0);
     }
 }

@@ -147,7 +147,10 @@ impl Leading<'_> {
             call::Kind::Resume(_) => Change::Resume,
             call::Kind::Fail(fail) => {
                 reason = String::from_utf8_lossy(&fail.reason);
-                Change::Fail { reason: limits::kept_reason(&reason) }
+                Change::Fail {
+                    reason: limits::kept_reason(&reason),
+                    round: fail.round.filter(|&it| it < u64::MAX),
+                }
             }
             call::Kind::Skip(message) => Change::Skip(*message),
             call::Kind::Delete(delete) => Change::Delete { force: delete.force },

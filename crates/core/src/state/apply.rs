@@ -374,7 +374,10 @@ impl State {
                     cursor.resume(by)?;
                 }
             }
-            Change::Fail { reason } => {
+            Change::Fail { reason, round } => {
+                if let Some(round) = round {
+                    record.check_failed_round(hold, round)?;
+                }
                 return Ok(record.fail(hold, reason, eras.topic(), now)?.paused().into());
             }
             Change::Skip(message) => record.skip(group, message, now)?,

@@ -193,3 +193,15 @@ async fn a_ttl_takes_nothing_that_was_delivered_and_not_committed_though_the_lea
     post(node, "2");
     assert_eq!(get(200, node, &format!("offset={}", offset(&read))).body, "[2]");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_failure_with_an_offset_from_before_a_skip_is_refused() {
+    let (cluster, http) = watched_cluster(1);
+    let (client, node) = (cluster.client().await, http[0]);
+    expect(204, node, &format!("POST {CHAT}"), &[("Content-Type", "application/json")], "[1, 2]");
+    let before = offset(&get(200, node, ATTACH));
+    client.skip("chat", client.inspect("chat").await.unwrap().first.unwrap()).await.unwrap();
+    assert_eq!(code(call(412, node, &format!("fail&offset={before}"))), "WRONG_POSITION");
+    let after = offset(&get(200, node, &format!("offset={before}")));
+    assert_eq!(json(call(200, node, &format!("fail&offset={after}")))["attempts"], 1);
+}

@@ -25,6 +25,8 @@ pub enum Owner {
 pub struct Hold {
     pub token: u64,
     pub round: u64,
+    /// The round that the last skip or deletion began.
+    pub round_after_skip: u64,
     pub owner: Owner,
 }
 
@@ -88,6 +90,11 @@ impl Cursor {
     pub fn hand_back(&mut self) {
         self.hold.take_if(|hold| matches!(hold.owner, Owner::Loan(..)));
         self.hold.iter_mut().for_each(|hold| hold.round += 1);
+    }
+
+    pub fn hand_back_after_skip(&mut self) {
+        self.hand_back();
+        self.hold.iter_mut().for_each(|hold| hold.round_after_skip = hold.round);
     }
 
     /// The hold with this token, or why there is none.

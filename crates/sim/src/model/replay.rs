@@ -290,7 +290,7 @@ impl Replay {
             if !channel.exists() && !channel.is_suspended() || !force && channel.unread() > 0 {
                 return Err(if channel.exists() { Code::Unread } else { Code::NoSuchChannel });
             }
-            channel.cursors.values_mut().for_each(Cursor::hand_back);
+            channel.cursors.values_mut().for_each(Cursor::hand_back_after_skip);
             channel.die();
             return Ok(done);
         }
@@ -315,7 +315,7 @@ impl Replay {
         };
         if let Some(owner) = owner {
             self.tokens += 1;
-            cursor.hold = Some(Hold { token: self.tokens, round: 0, owner });
+            cursor.hold = Some(Hold { token: self.tokens, round: 0, round_after_skip: 0, owner });
             cursor.renew(self.tokens, now, 0);
             life.active_at = if life.number == 0 { 0 } else { now };
             return Ok(answer::Kind::Held(Held { token: self.tokens, ..Held::default() }));
@@ -361,8 +361,13 @@ impl Replay {
                 cursor.paused =
                     Paused { suspended_until: cursor.paused.suspended_until, ..Paused::default() };
                 (cursor.committed, cursor.deaths, life.active_at) = (message.seq, 0, now);
-                cursor.hand_back();
+                cursor.hand_back_after_skip();
                 done
+            }
+            Change::Fail { round: Some(round), .. }
+                if cursor.hold.is_some_and(|it| round < it.round_after_skip) =>
+            {
+                return Err(Code::WrongPosition);
             }
             Change::Fail { .. } => {
                 let paused = &mut cursor.paused;

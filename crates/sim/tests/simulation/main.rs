@@ -21,6 +21,7 @@ mod quiet;
 mod relays;
 mod restored;
 mod seeds;
+mod skips;
 mod streams;
 mod surges;
 mod syncs;

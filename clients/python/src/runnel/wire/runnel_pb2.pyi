@@ -504,10 +504,12 @@ class Suspend(_message.Message):
     def __init__(self, until: _Optional[int] = ..., duration: _Optional[int] = ..., commit: _Optional[_Union[Position, _Mapping]] = ...) -> None: ...
 
 class Fail(_message.Message):
-    __slots__ = ("reason",)
+    __slots__ = ("reason", "round")
     REASON_FIELD_NUMBER: _ClassVar[int]
+    ROUND_FIELD_NUMBER: _ClassVar[int]
     reason: bytes
-    def __init__(self, reason: _Optional[bytes] = ...) -> None: ...
+    round: int
+    def __init__(self, reason: _Optional[bytes] = ..., round: _Optional[int] = ...) -> None: ...
 
 class Paused(_message.Message):
     __slots__ = ("suspended_until", "retry_at", "attempts", "parked")

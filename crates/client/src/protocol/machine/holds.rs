@@ -68,7 +68,7 @@ impl Machine {
     /// Like [`call_hold`](Self::call_hold) with [`HoldOperation::Fail`], and says why.
     pub fn fail_hold(&mut self, now: Instant, deadline: Instant, id: HoldId, reason: &str) -> CallId {
         let caller = self.new_caller(deadline);
-        if self.enqueue_for_hold(now, id, crate::protocol::operation::fail(reason), caller) {
+        if self.enqueue_for_hold(now, id, crate::protocol::operation::fail(reason, None), caller) {
             self.restart(now, id);
         }
         caller.id

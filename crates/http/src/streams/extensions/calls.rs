@@ -79,7 +79,8 @@ pub async fn make_call(
         (Call::Resume, None) => client.resume(hold::channel(asked, Action::Admin)?).await?,
         (Call::Fail, Some((token, _))) => {
             let reason = asked.parameter("reason")?.unwrap_or_default();
-            return Ok(paused(lease(token)?.fail_with(reason).await?));
+            let offset = asked.parameter("offset")?.map(str::parse::<hold::HeldOffset>).transpose()?;
+            return Ok(paused(lease(token)?.fail_in(offset.map(|offset| offset.round), reason).await?));
         }
         (Call::Detach, Some((token, _))) => lease(token)?.detach().await?,
         (Call::Commit | Call::Fail | Call::Detach, None) => return Err(no_hold()),

@@ -1,0 +1,85 @@
+//! An operator skips or deletes a message while its holder is still working on it.
+
+use runnel_client::protocol::{HoldOperation, Operation};
+use runnel_client::{Code, Position, TopicChange};
+use runnel_sim::{ClientId, HoldId, Setup, Subject, World};
+
+use crate::cast::{GROUP, Script, play_so_often, seconds};
+
+/// Its topic is left to the model, since a history has no `skip`.
+fn feed() -> Subject {
+    Subject::new("feeds", "feed")
+}
+
+/// The script gets a hold whose application has taken three messages, and is busy with the first.
+fn play(script: impl Fn(&mut World, ClientId, HoldId, [Position; 3])) {
+    let setup = |seed| Setup { has_model: true, ..Setup::plain(3, seed) };
+    play_so_often(5, setup, |world, client| {
+        let feeds = TopicChange { name: "feeds".into(), ..TopicChange::default() };
+        assert_eq!(world.ask(client, Operation::CreateTopic(feeds)), Ok(()));
+        let (attach, hold) = world.attach(client, &feed(), GROUP);
+        world.outcome(attach).unwrap();
+        let messages = [(); 3].map(|()| sent(world, client));
+        world.await_message(hold, messages[2]);
+        world.stall(hold);
+        script(world, client, hold, messages);
+    });
+}
+
+fn sent(world: &mut World, client: ClientId) -> Position {
+    let send = world.send(client, &feed(), 10);
+    let Ok(runnel_client::Reply::Sent(position)) = world.outcome(send) else { panic!("a send has failed") };
+    position
+}
+
+fn skip(world: &mut World, client: ClientId, message: Position) {
+    let skip = world.call(client, &feed(), Some(&GROUP.into()), |feed| Operation::Skip(feed, message));
+    world.outcome(skip).unwrap();
+}
+
+fn fail(world: &mut World, hold: HoldId) -> Result<(), Code> {
+    let fail = world.call_hold(hold, HoldOperation::Fail);
+    world.outcome(fail).map(drop).map_err(|failure| failure.code())
+}
+
+fn assert_only_a_new_fail_counts(world: &mut World, client: ClientId, hold: HoldId) {
+    // By now the library has begun the next round, of which the application knows nothing.
+    world.run_for(seconds(1));
+    assert_eq!(fail(world, hold), Err(Code::WrongPosition));
+    assert_eq!(world.inspect(client, &feed()).unwrap().groups[0].paused.unwrap().attempts, 0);
+    world.go_on(hold);
+    world.run_for(seconds(1));
+    assert_eq!(fail(world, hold), Ok(()));
+}
+
+#[test]
+fn a_late_fail_does_not_count_against_the_message_after_a_skipped_one() {
+    play(|world, client, hold, [first, ..]| {
+        skip(world, client, first);
+        assert_only_a_new_fail_counts(world, client, hold);
+    });
+}
+
+#[test]
+fn a_late_fail_does_not_count_against_the_life_after_a_deleted_one() {
+    play(|world, client, hold, _| {
+        let delete = world.call(client, &feed(), None, |channel| Operation::Delete { channel, force: true });
+        world.outcome(delete).unwrap();
+        sent(world, client);
+        assert_only_a_new_fail_counts(world, client, hold);
+    });
+}
+
+#[test]
+fn a_hold_passes_over_only_what_was_skipped_or_what_it_has_committed_from_an_earlier_round() {
+    play(|world, client, hold, [first, second, third]| {
+        let fourth = sent(world, client);
+        skip(world, client, first);
+        world.run_for(seconds(1));
+        let commit = world.call_hold(hold, HoldOperation::Commit(second));
+        world.outcome(commit).unwrap();
+        world.go_on(hold);
+        world.await_message(hold, fourth);
+        assert_eq!(world.hold(hold).taken, [first, second, third, third, fourth]);
+    });
+}
