@@ -52,7 +52,8 @@ pub fn review(before: &Cluster, news: &News) -> Option<Cluster> {
         let Sighting { is_serving, is_overdue, witnessed_version, .. } = news.of(member);
         // Its witnesses may have been replaced in its absence, which is safe only once it has no replicas.
         let is_back = is_serving && witnessed_version >= member.witnesses_version;
-        member.dead = if member.dead { !is_back } else { is_overdue };
+        let is_given_up = is_overdue || !is_serving && holds_up_a_removal(before, member);
+        member.dead = if member.dead { !is_back } else { is_given_up };
     }
     for shard in
         cluster.shards.iter_mut().filter(|shard| news.moved.contains(&(shard.id, shard.moved_version)))
@@ -63,6 +64,15 @@ pub fn review(before: &Cluster, news: &News) -> Option<Cluster> {
     change_witnesses(&mut cluster, before.last_node, news);
     cluster.version -= 1;
     (cluster != *before).then(|| Cluster { version: before.version + 1, ..cluster })
+}
+
+/// Whether a member has been drained of its replicas, and has a witness that is being drained too. While it is silent,
+/// that witness can be relieved only by taking it for dead. Two lost nodes would otherwise wait for each other.
+fn holds_up_a_removal(cluster: &Cluster, member: &Member) -> bool {
+    let is_draining = |node| cluster.member(node).is_some_and(|it| it.draining);
+    member.draining
+        && cluster.shards_on(NodeId(member.id)).next().is_none()
+        && member.witness_ids().any(is_draining)
 }
 
 fn start_moves(cluster: &mut Cluster, news: &News) {

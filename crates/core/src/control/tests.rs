@@ -169,3 +169,21 @@ fn a_node_keeps_two_witnesses_while_all_others_are_draining() {
     let chosen = witnesses::choose(&cluster, |_| true);
     assert!(chosen.iter().all(|witnesses| witnesses.len() >= 2), "{chosen:?}");
 }
+
+#[test]
+fn two_lost_nodes_of_one_zone_can_be_removed_without_healing() {
+    let mut cluster = founded(&["a", "b", "c", "a", "b"]);
+    let lost = [1, 4];
+    for address in ["new:1", "new:2"] {
+        let applicants = [(address.into(), "a".into())].into();
+        cluster = review(&cluster, &News { applicants, ..News::default() }).expect("it is admitted");
+    }
+    lost.into_iter().for_each(|node| administer(&mut cluster, Kind::DrainNode(node)).unwrap());
+    for _ in 0..1_000 {
+        let mut news = news(&cluster, &lost);
+        news.nodes.values_mut().for_each(|sighting| sighting.is_overdue = false);
+        let Some(next) = review(&cluster, &news) else { break };
+        cluster = next;
+    }
+    lost.into_iter().for_each(|node| assert_eq!(administer(&mut cluster, Kind::RemoveNode(node)), Ok(())));
+}
