@@ -263,3 +263,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [305](305-a-learner-that-could-not-make-room.md) A learner that needed a second transfer could not make room while a voter was down.
 - [313](313-a-late-fail-after-a-skip.md) A late `fail` counted against the message after a skipped one.
 - [314](314-two-lost-nodes-could-not-be-removed.md) Without healing, two lost nodes that were witnesses for each other could not be removed.
+- [315](315-a-replaced-machine-woke.md) A machine that woke after it was replaced made its replacement discard its data again and again.

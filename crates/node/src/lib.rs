@@ -83,6 +83,17 @@ pub enum Error {
          a new node, empty the folder and start it with --join"
     )]
     Removed(NodeId),
+    /// Another process has taken its place.
+    #[error(
+        "this machine has been replaced: another one answers as node {node} at {address}, and this data folder is older. \
+         Keep this one stopped. To use it as a new node, empty the folder and start it with --join and another address"
+    )]
+    Replaced {
+        /// The member that both take themselves for.
+        node: NodeId,
+        /// That member's address.
+        address: String,
+    },
     /// The disk can't be trusted, and there are no two other nodes to rebuild it from.
     #[error(
         "{0}. With fewer than three nodes holding its shards it can't be rebuilt, and nothing has been changed: restore the folder from a backup"
@@ -254,6 +265,10 @@ impl Process<'_> {
         let address = self.config.address();
         let node = member_at(cluster, address)
             .ok_or_else(|| Error::Foreign(format!("{why}, and the cluster has no node at {address}")))?;
+        // A rebuilt disk would prove the replacement's disk old, and the two would discard their data in turns.
+        if self.config.advertise.is_some() && self.is_replaced(cluster, node)? {
+            return Err(Error::Replaced { node, address: address.clone() });
+        }
         if !membership::can_rebuild(cluster, node) {
             return Err(Error::NoRebuild(why));
         }
@@ -261,6 +276,14 @@ impl Process<'_> {
             "this disk can't be trusted: {why}. Setting its data aside, and rebuilding from other nodes"
         );
         Ok(true)
+    }
+
+    /// Whether the node's address leads to another process that is this node. Call only while this one accepts no
+    /// connections, so that any answer is another's.
+    fn is_replaced(&self, cluster: &Cluster, node: NodeId) -> io::Result<bool> {
+        let (own_ip, tls) = (self.listener.local_addr()?.ip(), self.config.tls.as_deref());
+        let answer = greeting::Greeting::default().ask(own_ip, self.config.address(), tls);
+        Ok(answer.is_ok_and(|answer| (answer.cluster_id, answer.node) == (cluster.id, node.0)))
     }
 
     /// Sets aside all but the recent log, which has the replicas' votes and newest entries. False if that is damaged too.

@@ -5,6 +5,7 @@ use std::path::Path;
 
 use runnel_bench::cluster::probe::{Survey, probe};
 use runnel_client::Client;
+use rustix::process::Signal;
 
 use crate::harness::isolation::isolated;
 use crate::harness::program::{Running, run, runnel};
@@ -69,6 +70,40 @@ async fn names_may_resolve_late_and_move_to_other_addresses() {
         let joined = async || client.describe().await.unwrap().members.get(3).cloned();
         let member = until_some("the fourth has joined", joined).await;
         assert_eq!((member.address.as_str(), member.zone.as_str()), ("four.test:7404", "east"));
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_machine_that_wakes_after_it_was_replaced_stops() {
+    isolated(async |namespaces| {
+        let root = tempfile::tempdir().unwrap();
+        let hosts = root.path().join("hosts");
+        let place_one =
+            |ip| fs::write(&hosts, format!("{ip} one.test\n127.0.0.2 two.test three.test\n")).unwrap();
+        place_one("127.0.0.3");
+        namespaces.use_hosts(&hosts);
+        let founder = |folder: &str, name: &str, ip: &str, port: u16| {
+            let words = format!("--listen {ip}:{port} --advertise {name}.test:{port} --peers {PEERS}");
+            serve(root.path(), folder, &words)
+        };
+        let old = founder("old", "one", "127.0.0.3", 7401);
+        let _two = founder("two", "two", "127.0.0.2", 7402);
+        let _three = founder("three", "three", "127.0.0.2", 7403);
+        until_whole(&["127.0.0.3:7401", "127.0.0.2:7402", "127.0.0.2:7403"]).await;
+
+        old.signal(Signal::STOP);
+        place_one("127.0.0.9");
+        let _new = founder("new", "one", "127.0.0.9", 7401);
+        let addresses = ["127.0.0.9:7401", "127.0.0.2:7402", "127.0.0.2:7403"];
+        until_whole(&addresses).await;
+        let disk = || Survey::take(&[addresses[0].parse().unwrap()]).statuses().next().map(|it| it.disk);
+        let before = disk();
+
+        old.signal(Signal::CONT);
+        old.end().await.failed(1, "this machine has been replaced");
+        until_whole(&addresses).await;
+        assert_eq!(disk(), before);
     })
     .await;
 }
