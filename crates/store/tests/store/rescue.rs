@@ -67,13 +67,29 @@ fn a_recent_log_that_is_damaged_or_cut_short_is_not_kept() {
         let mut drive = Drive::new(0);
         let mut rig = Rig::on(&drive);
         let (file, offset) = file_and_offset(fill(&mut rig));
-        // Only the index can tell a log that was cut from one that ends there.
         rig.checkpoint().unwrap();
         harm(&drive, &file, offset);
         let files = drive.files();
         assert!(matches!(drive.set_checkpoints_aside(0), Err(Error::Damaged(_))));
         assert_eq!(drive.files(), files);
     }
+}
+
+#[test]
+fn a_recent_log_that_is_older_than_the_index_is_not_kept() {
+    let directory = tempfile::tempdir().unwrap();
+    let folder = Folder::lock(directory.path()).unwrap();
+    folder.save_identity(&Identity::default()).unwrap();
+    let mut rig = Rig::new(folder.open(TINY).unwrap(), IDLE, HISTORY);
+    rig.chatter(1).unwrap();
+    rig.note_replay_start();
+    rig.checkpoint().unwrap();
+    let segment = directory.path().join("log/0000000001.log");
+    let earlier = fs::read(&segment).unwrap();
+    rig.chatter(1).unwrap();
+    drop(rig);
+    fs::write(segment, earlier).unwrap();
+    assert!(matches!(folder.set_checkpoints_aside(TINY), Err(Error::Damaged(_))));
 }
 
 #[test]
