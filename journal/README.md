@@ -264,3 +264,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [313](313-a-late-fail-after-a-skip.md) A late `fail` counted against the message after a skipped one.
 - [314](314-two-lost-nodes-could-not-be-removed.md) Without healing, two lost nodes that were witnesses for each other could not be removed.
 - [315](315-a-replaced-machine-woke.md) A machine that woke after it was replaced made its replacement discard its data again and again.
+- [320](320-replicas-disagreed-on-a-limit.md) A rebuilt replica acknowledged sends that the other replicas refused.

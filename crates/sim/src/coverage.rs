@@ -42,6 +42,7 @@ const OWN: &[&str] = &[
     "acknowledgments_audited",
     "fenced_deliveries_audited",
     "checkpoints_compared",
+    "transfers_compared",
     "bounds_checked",
     "faults_endured",
     "disks_vouched_for",

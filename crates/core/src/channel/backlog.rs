@@ -49,7 +49,8 @@ impl Backlog {
         }
     }
 
-    /// Keeps only the newest so many messages.
+    /// Keeps only the newest so many messages. Trimming in several steps leaves exactly what trimming once does,
+    /// because the bytes that do not divide evenly are taken to lie one each in a part's first messages.
     #[inline]
     pub(super) fn keep(&mut self, unread: u64) {
         let mut read = self.0.iter().map(|part| part.count).sum::<u64>().saturating_sub(unread);
@@ -60,7 +61,7 @@ impl Backlog {
             if count == first.count {
                 self.0.remove(0);
             } else {
-                first.bytes -= first.bytes / first.count * count;
+                first.bytes -= first.bytes / first.count * count + (first.bytes % first.count).min(count);
                 first.count -= count;
             }
         }
@@ -111,6 +112,20 @@ mod tests {
             assert_eq!(backlog.bytes(), 100 * (now + 1).min(500));
             let age = now - backlog.since().unwrap();
             assert!((now.min(499)..1_500).contains(&age), "{age} at {now}");
+        }
+    }
+
+    #[test]
+    fn trimming_twice_leaves_what_trimming_once_does() {
+        for bytes in 20..80 {
+            let whole = Backlog([Part { count: 20, bytes, since: 0 }].into());
+            for (first, second) in (0..=20).flat_map(|first| (0..=first).map(move |second| (first, second))) {
+                let (mut once, mut twice) = (whole.clone(), whole.clone());
+                once.keep(second);
+                twice.keep(first);
+                twice.keep(second);
+                assert_eq!(once, twice, "{bytes} bytes, trimmed to {first} and {second}");
+            }
         }
     }
 

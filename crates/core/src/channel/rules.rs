@@ -28,13 +28,16 @@ impl Eras {
 impl Record {
     /// Brings the record up to `now`. This is the whole of expiry: nothing is written when a channel
     /// dies, since every replica that settles the record later finds it dead.
+    ///
+    /// Settling at an earlier time as well changes nothing, and a vacant record settles to the same as none. So a
+    /// replica may drop vacant records whenever it likes.
     #[inline]
     pub fn settle(&mut self, eras: &Eras, now: LogTime, has_owner: impl Fn(&Cursor) -> bool) {
         if self.cursors.is_empty() && !self.exists() {
             self.regroup(eras.topic());
         } else if self.era != eras.number() {
             self.walk(eras.since(self.era));
-            self.is_uncounted = self.is_in_use();
+            self.is_uncounted = true;
         }
         self.era = eras.number();
         self.age(eras.topic(), now);
@@ -45,6 +48,7 @@ impl Record {
                 cursor.release();
             }
         }
+        self.is_uncounted = self.is_uncounted && self.is_in_use();
     }
 
     /// The record's own era may have been forgotten, so its groups may not be the first one's.
@@ -83,6 +87,7 @@ impl Record {
         let cursor =
             |group| self.cursor(group).copied().unwrap_or(Cursor { group, committed, ..Cursor::default() });
         self.cursors = topic.groups.iter().map(|group| cursor(GroupId(group.id))).collect();
+        self.reasons.retain(|(group, _)| self.cursors.iter().any(|cursor| cursor.group == *group));
     }
 
     /// Only the holds remain.

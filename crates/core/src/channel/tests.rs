@@ -99,6 +99,54 @@ impl Shard {
     }
 }
 
+impl Shard {
+    /// Makes one of 24 kinds of change, to a group that `a` picks. A group that it adds has the id `new_group`.
+    fn act_at_random(&mut self, kind: u8, a: u64, b: u64, new_group: u32) -> Result<(), Code> {
+        let (mut record, mut settings, now) = (self.record(), self.eras.topic().clone(), self.now);
+        let place = a as usize % record.cursors.len().max(1);
+        let cursor = record.cursors.get(place).copied().unwrap_or_default();
+        let (hold, next_token) = ((cursor.group, cursor.token, cursor.session), Token(self.tokens + 1));
+        self.tokens += 1;
+        match kind {
+            0 => self.now += a,
+            1 => self.now += 30 * a * (b % 2),
+            2 => (settings.idle, settings.history) = (4 * a, 4 * b),
+            3 => settings.max_unread_bytes = 40 * a,
+            4 | 5 => settings.groups.push(Group { id: new_group, name: String::new() }),
+            6..=8 => settings.groups.retain(|group| group.id != cursor.group.0),
+            9..=11 => {
+                for number in 0..=a % 30 {
+                    let location = Location { address: Address(now), length: 1 + (number * b % 7) as u32 };
+                    record.send(&settings, now, location, &mut self.lives)?;
+                }
+            }
+            12 | 13 => record.attach(cursor.group, next_token, SESSION, now)?,
+            14 => record.lease(cursor.group, next_token, b as u32, now)?,
+            15 => record.borrow((cursor.group, next_token, SESSION), cursor.token, b, now)?,
+            16 | 17 => record.commit(hold, record.position(record.last * b / 80), now, self.lives)?,
+            18 => record.held(hold.0, hold.1, hold.2)?.suspend(Requester::Operator, now + 1 + b),
+            19 => drop(record.fail(hold, "it broke", &settings, now)?),
+            20 => drop(record.abandon(hold.0, hold.1, &settings, now)),
+            21 => record.skip(cursor.group, record.position(cursor.committed + 1), now)?,
+            22 => record.delete(b.is_multiple_of(2))?,
+            _ => {
+                let form = Form { expiry: Some(Expiry::Ttl(a)), abandon_after: b, ..Form::default() };
+                record.accept(&Terms { form, ..Terms::default() }, &settings, now, &mut self.lives)?;
+            }
+        }
+        if kind <= 8 {
+            self.eras.change(&settings, now);
+        } else {
+            record.is_uncounted = false;
+            self.bytes.clear();
+            if !record.is_vacant() {
+                record.encode(&mut self.bytes);
+            }
+        }
+        Ok(())
+    }
+}
+
 impl goldenscript::Runner for Shard {
     type Command = Command;
 
@@ -164,6 +212,16 @@ fn a_late_recall_does_not_end_the_next_loan() {
     assert_eq!(record.cursors[0].token, Token(2));
     record.recall(GroupId(1), Token(2));
     assert_eq!(record.cursors[0].token, Token(0));
+}
+
+#[test]
+fn a_removed_group_leaves_no_failure_reason_behind() {
+    let mut shard = Shard::new();
+    for kind in [9, 12, 19, 6] {
+        shard.act_at_random(kind, 0, 0, 2).unwrap();
+    }
+    // This requires that the record reads back as it is.
+    shard.store(&shard.record());
 }
 
 #[test]
@@ -239,6 +297,30 @@ proptest! {
             prop_assert_eq!(lazy.record(), eager.record());
             let after = lazy.record();
             prop_assert!(after.life != record.life || after.first() >= record.first(), "a message came back");
+        }
+    }
+
+    /// The same for every kind of change, with groups that come and go, uneven messages and a limit on their bytes.
+    /// `dropping` only ever drops a vacant record, as compaction does.
+    #[test]
+    fn settling_at_any_extra_moments_changes_no_later_outcome_or_record(
+        steps in prop::collection::vec((0..24u8, 0..90u64, 0..90u64, any::<bool>()), 0..200),
+    ) {
+        let mut shards = [Shard::new(), Shard::new(), Shard::new()];
+        let mut last_group = 1;
+        for (kind, a, b, is_settled) in steps {
+            last_group += 1;
+            let outcomes = shards.each_mut().map(|shard| shard.act_at_random(kind, a, b, last_group));
+            let [lazy, eager, dropping] = &mut shards;
+            if is_settled {
+                eager.store(&eager.record());
+                if dropping.record().is_vacant() {
+                    dropping.bytes.clear();
+                }
+            }
+            prop_assert_eq!(outcomes, [outcomes[0]; 3]);
+            prop_assert_eq!(lazy.record(), eager.record());
+            prop_assert_eq!(lazy.record(), dropping.record());
         }
     }
 

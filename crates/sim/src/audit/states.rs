@@ -1,10 +1,13 @@
 //! Compares the checkpoints that replicas of a shard have made at the same entry, record by record, and each
-//! with its own index of unread channels.
+//! with its own index of unread channels. A copy that has come by a transfer counts as a checkpoint. Sessions are
+//! compared whenever they have come to the same call, so most outcomes are, wherever the checkpoints fall.
 
 use bytes::Bytes;
 use foldhash::HashMap;
 use runnel_core::channel::{Cursor, Record};
-use runnel_core::ids::{GroupId, SpaceId, TopicId};
+use runnel_core::codec::{Malformed, Reader};
+use runnel_core::command::ClientId;
+use runnel_core::ids::{GroupId, SessionId, SpaceId, TopicId};
 use runnel_core::storage::{Done, Job, JobId, List, Records};
 use runnel_core::summary::Summary;
 use runnel_proto::wire::TopicCensus;
@@ -17,9 +20,31 @@ use crate::record::PASSING_GROUP;
 type State = (Summary, Vec<(Bytes, Record)>);
 
 #[derive(Default)]
-pub struct States(HashMap<(ShardId, u64), (NodeId, State)>);
+pub struct States {
+    /// By shard and index.
+    checkpoints: HashMap<(ShardId, u64), (NodeId, State)>,
+    /// The encoded sessions, by shard, session and last call.
+    sessions: HashMap<(ShardId, SessionId, u64), (NodeId, Bytes)>,
+}
 
 impl States {
+    /// Call with the sessions that a checkpoint or a transfer has just stored.
+    pub fn sessions_saved(&mut self, node: NodeId, shard: ShardId, sessions: &[(SessionId, Bytes)]) {
+        for (session, bytes) in sessions.iter().filter(|(_, bytes)| !bytes.is_empty()) {
+            let last = last_call(bytes).expect("a broker encoded it");
+            // A session that has made no call has no outcomes.
+            if last == 0 {
+                continue;
+            }
+            let (first, theirs) =
+                self.sessions.entry((shard, *session, last)).or_insert((node, bytes.clone()));
+            assert_eq!(
+                theirs, bytes,
+                "replicas disagree on an outcome\nnodes {first} and {node}, shard {shard}, session {session} at {last}"
+            );
+        }
+    }
+
     /// Call when a checkpoint of the space, with that summary, has just been stored.
     pub fn saved(
         &mut self,
@@ -34,8 +59,8 @@ impl States {
             return;
         }
         let (index, state) = (summary.index, (summary, records));
-        match self.0.get(&(shard, index)) {
-            None => drop(self.0.insert((shard, index), (node, state))),
+        match self.checkpoints.get(&(shard, index)) {
+            None => drop(self.checkpoints.insert((shard, index), (node, state))),
             Some((first, theirs)) => {
                 coverage.reach("checkpoints_compared");
                 let differing = theirs.1.iter().zip(&state.1).find(|(theirs, ours)| theirs != ours);
@@ -45,6 +70,12 @@ impl States {
             }
         }
     }
+}
+
+fn last_call(session: &[u8]) -> Result<u64, Malformed> {
+    let mut reader = Reader(session);
+    let (_client, _subject): (ClientId, u64) = (reader.array()?, reader.number()?);
+    reader.number()
 }
 
 /// The index lists exactly the channels that each group has to read. Of a group just added it may lack some.
@@ -121,14 +152,16 @@ fn list(store: &Store, space: SpaceId, topic: TopicId, unread_by: Option<GroupId
     Ok(listed)
 }
 
-/// What is replicated of every record that says anything.
+/// What is replicated of every record that says anything, as it is stored. Settling could hide a difference for now.
 fn records(store: &Store, space: SpaceId, summary: &Summary) -> Result<Vec<(Bytes, Record)>, Error> {
     let mut records = Vec::new();
     for topic in summary.topics.iter().map(|eras| TopicId(eras.topic().id)) {
         for (key, bytes) in list(store, space, topic, None)?.iter() {
-            let mut record = summary.record(topic, bytes).expect("a broker encoded it");
-            record.clear_tail();
-            records.extend((!record.is_vacant()).then(|| (Bytes::copy_from_slice(key.name), record)));
+            if !summary.record(topic, bytes).expect("a broker encoded it").is_vacant() {
+                let mut stored = Record::decode(bytes).expect("a broker encoded it");
+                stored.clear_tail();
+                records.push((Bytes::copy_from_slice(key.name), stored));
+            }
         }
     }
     Ok(records)

@@ -106,7 +106,7 @@ impl World {
             DiskEvent::Read(job) => (Work::Read, store.run(job, &mut done)),
             DiskEvent::Write => match process.storage.writes.pop_front().expect("one is waiting") {
                 job @ Job::Checkpoint(_) => (Work::Checkpoint, self.checkpoint(id, job, &mut done)),
-                job => (Work::Import, self.with_trap(id, Work::Import, |_| store.run(job, &mut done))),
+                job => (Work::Import, self.import(id, job, &mut done)),
             },
             DiskEvent::Chore(work) => return self.do_chore(id, work, &store),
         };
@@ -157,14 +157,34 @@ impl World {
     fn checkpoint(&mut self, id: NodeId, job: Job, done: &mut Vec<Done>) -> Result<(), Error> {
         let Job::Checkpoint(checkpoint) = &job else { unreachable!("it is a checkpoint") };
         let saved: Vec<_> =
-            checkpoint.changes.iter().map(|changes| (changes.space, changes.summary.clone())).collect();
+            checkpoint.changes.iter().map(|it| (it.space, it.summary.clone(), it.sessions.clone())).collect();
         self.with_trap(id, Work::Checkpoint, |node| storage(node).store.run(job, done))?;
         let storage = storage(&mut self.nodes[id.0 as usize - 1]);
-        for (space, summary) in saved {
+        for (space, summary, sessions) in saved {
             let (shard, replica) = storage.spaces.owner(space).expect("a space is noted before it is saved");
             self.audit.groups.saved((shard, replica), space, summary.index);
             self.audit.model.iter_mut().for_each(|it| it.logs.known((shard, replica, space), summary.index));
             self.audit.states.saved((id, &storage.store), (shard, space), summary, &mut self.coverage);
+            self.audit.states.sessions_saved(id, shard, &sessions);
+        }
+        Ok(())
+    }
+
+    fn import(&mut self, id: NodeId, job: Job, done: &mut Vec<Done>) -> Result<(), Error> {
+        self.with_trap(id, Work::Import, |node| storage(node).store.run(job, done))?;
+        let storage = storage(&mut self.nodes[id.0 as usize - 1]);
+        if let Some(Done::Imported(_, Ok(Some(saved)))) = done.last()
+            && let Some((shard, _)) = storage.spaces.owner(saved.space)
+        {
+            let states = &mut self.audit.states;
+            states.saved(
+                (id, &storage.store),
+                (shard, saved.space),
+                saved.summary.clone(),
+                &mut self.coverage,
+            );
+            states.sessions_saved(id, shard, &saved.sessions);
+            self.coverage.reach("transfers_compared");
         }
         Ok(())
     }

@@ -19,6 +19,7 @@ mod pipelines;
 mod pools;
 mod quiet;
 mod relays;
+mod replicas;
 mod restored;
 mod seeds;
 mod skips;

@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use runnel_core::channel::Key;
+use runnel_core::channel::{Key, Record};
 use runnel_core::ids::{LogTime, SpaceId, TopicId};
 use runnel_core::message::{Address, Location};
 use runnel_core::storage::Export;
@@ -191,8 +191,8 @@ impl Source {
             Ok(IndexKey::Summary(_)) => self.unsent_summary = Some(Bytes::copy_from_slice(value)),
             Ok(IndexKey::Session(_, session)) => chunk.push(Item::Session(session, value)),
             Ok(IndexKey::Record(space, key)) => {
-                let record = self.summary.record(key.topic, value);
-                let mut record = record.map_err(|_| Fault::Space(space, "a record is malformed".into()))?;
+                let malformed = |_| Fault::Space(space, "a record is malformed".into());
+                let record = self.summary.record(key.topic, value).map_err(malformed)?;
                 if record.is_vacant() {
                     return Ok(());
                 }
@@ -203,9 +203,11 @@ impl Source {
                     unsent: record.first()..=record.last,
                     tail: record.tail().collect(),
                 });
-                record.clear_tail();
+                // The record goes as it is stored, not settled, so that only the log ever changes a replica's records.
+                let mut stored = Record::decode(value).map_err(malformed)?;
+                stored.clear_tail();
                 let mut bytes = Vec::with_capacity(value.len());
-                record.encode(&mut bytes);
+                stored.encode(&mut bytes);
                 chunk.push(Item::Record(key, &bytes));
             }
             _ => return Err(Error::malformed("key").into()),

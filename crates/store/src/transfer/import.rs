@@ -38,7 +38,7 @@ struct Import {
     /// The pieces of the summary that have come, until the last one makes it whole.
     summary_pieces: Vec<u8>,
     summary: Option<Summary>,
-    /// The last record, with its topic and name.
+    /// The last record, settled, with its topic and name.
     channel: Option<(TopicId, Vec<u8>, Record)>,
     writes: Writes,
     haul: Haul,
@@ -143,7 +143,8 @@ impl Import {
                         self.writes
                             .put_or_remove(IndexKey::Unread(self.space, group, key.name), keys::LISTED);
                     }
-                    self.channel = Some((key.topic, key.name.to_vec(), record));
+                    let settled = self.summary.as_ref().ok_or(Malformed)?.record(key.topic, bytes)?;
+                    self.channel = Some((key.topic, key.name.to_vec(), settled));
                 }
                 Item::Message(seq, bytes) => self.take_message(seq, bytes)?,
                 Item::End => return Ok(true),
