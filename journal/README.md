@@ -265,3 +265,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [314](314-two-lost-nodes-could-not-be-removed.md) Without healing, two lost nodes that were witnesses for each other could not be removed.
 - [315](315-a-replaced-machine-woke.md) A machine that woke after it was replaced made its replacement discard its data again and again.
 - [320](320-replicas-disagreed-on-a-limit.md) A rebuilt replica acknowledged sends that the other replicas refused.
+- [321](321-many-settings-stalled-every-shard.md) Hundreds of changes of one topic's settings stalled every other topic.

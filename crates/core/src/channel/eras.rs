@@ -4,7 +4,7 @@
 //! missed when it is next looked at, so that what had gone by the time of a change stays gone.
 //!
 //! An era is forgotten once a later one takes away all that it did, so forgetting changes no record.
-//! That leaves at most one era for each pair of `idle` and `history` between two additions of a group.
+//! That leaves at most one era for each `idle` between two additions of a group, whatever is done to `history`.
 
 use runnel_proto::wire::Topic;
 
@@ -17,7 +17,8 @@ pub struct Era {
     /// The end of the era that is remembered before this one. For the present era, that is when it began.
     #[prost(uint64, tag = "1")]
     pub from: LogTime,
-    /// The settings. Once the era has ended, its groups have only their ids, which is all that a record knows them by.
+    /// The settings. Once the era has ended, its groups have only their ids, which is all that a record knows them by,
+    /// and its `history` also stands for the eras that were forgotten in its favour.
     #[prost(message, required, tag = "2")]
     pub topic: Topic,
     /// How many earlier eras have been forgotten. With its place, that is the number that records know it by.
@@ -56,6 +57,11 @@ impl Eras {
         self.number_at(self.all.len() - 1)
     }
 
+    /// How many eras are remembered. Settling a record that has missed them all takes time in proportion.
+    pub fn count(&self) -> usize {
+        self.all.len()
+    }
+
     fn number_at(&self, at: usize) -> u32 {
         at as u32 + self.all[at].forgotten
     }
@@ -84,29 +90,25 @@ impl Eras {
         }
     }
 
+    /// Forgets the eras just before the one that has ended, as far back as it has expired all that they did. It takes
+    /// over what they removed from the history. It stops where a group was added, since a group starts at whatever is
+    /// held at that moment. Each era is forgotten only once, so a change takes constant time on average.
     fn forget_outdone(&mut self) {
-        for at in (0..self.all.len() - 1).rev() {
-            if self.is_outdone(at) {
-                self.all[at].from = self.all.remove(at).from;
-                self.all[at..].iter_mut().for_each(|era| era.forgotten += 1);
+        while let [.., earlier, ended, present] = &mut self.all[..] {
+            let (earlier_end, end) = (ended.from, present.from);
+            let had_group = |id| earlier.topic.groups.iter().any(|group| group.id == id);
+            if !ended.topic.groups.iter().all(|group| had_group(group.id))
+                || earlier_end.saturating_sub(earlier.topic.idle) > end.saturating_sub(ended.topic.idle)
+            {
+                return;
             }
+            let earlier_history = earlier.topic.history.saturating_add(end - earlier_end);
+            ended.topic.history = ended.topic.history.min(earlier_history);
+            ended.from = earlier.from;
+            ended.forgotten += 1;
+            present.forgotten += 1;
+            self.all.remove(self.all.len() - 3);
         }
-    }
-
-    /// Whether a later era, which has ended, takes away all that this one did. No group may be added
-    /// in between, since it starts at whatever is held at that moment.
-    fn is_outdone(&self, at: usize) -> bool {
-        let reach = |at: usize| {
-            let (topic, end) = (&self.all[at].topic, self.all[at + 1].from);
-            (end.saturating_sub(topic.idle), end.saturating_sub(topic.history))
-        };
-        let adds_no_group = |&later: &usize| {
-            let before = &self.all[later - 1].topic.groups;
-            self.all[later].topic.groups.iter().all(|group| before.iter().any(|old| old.id == group.id))
-        };
-        let (idle, history) = reach(at);
-        let mut later = (at + 1..self.all.len() - 1).take_while(adds_no_group).map(reach);
-        later.any(|later| later.0 >= idle && later.1 >= history)
     }
 }
 
@@ -116,6 +118,15 @@ mod tests {
     use runnel_proto::wire::Group;
 
     use super::*;
+
+    #[test]
+    fn a_history_that_gets_longer_and_longer_leaves_two_eras() {
+        const DAY: u64 = 86_400_000;
+        let topic = |days| Topic { idle: DAY, history: days * DAY, ..Topic::default() };
+        let mut eras = Eras::new(topic(1), 20_000 * DAY);
+        (2..300).for_each(|days| eras.change(&topic(days), 20_000 * DAY + days));
+        assert_eq!(eras.count(), 2);
+    }
 
     #[test]
     fn an_era_that_has_ended_does_not_keep_the_names_of_its_groups() {

@@ -83,6 +83,9 @@ impl Record {
 
     /// A new group starts at the oldest message that is held.
     fn regroup(&mut self, topic: &Topic) {
+        if self.cursors.iter().map(|cursor| cursor.group.0).eq(topic.groups.iter().map(|group| group.id)) {
+            return;
+        }
         let committed = self.first() - 1;
         let cursor =
             |group| self.cursor(group).copied().unwrap_or(Cursor { group, committed, ..Cursor::default() });

@@ -8,6 +8,7 @@ use runnel_proto::Token;
 
 use super::Leading;
 use super::sweep::Sweep;
+use crate::channel::Eras;
 use crate::command::{Command, EVERY_GROUP};
 use crate::host::Load;
 use crate::ids::TopicId;
@@ -15,6 +16,8 @@ use crate::storage::{JobId, Records};
 
 /// A node looks at 20,000 records a second at most.
 const PER_TICK: usize = 500;
+/// Taking a record through so many eras of its topic's settings costs about as much as writing it again.
+const ERAS_PER_RECORD: usize = 16;
 
 pub struct Recount {
     topic: TopicId,
@@ -39,7 +42,9 @@ impl Leading<'_> {
             && self.host.load == Load::Normal
             && !self.leader.ration.is_used_up()
         {
-            sweep.ask(PER_TICK.div_ceil(self.host.leaders.max(1)), self.leader.shard, self.state, self.host);
+            let eras = self.state.summary.eras(topic).map_or(1, Eras::count);
+            let most = PER_TICK.div_ceil(self.host.leaders.max(1) * eras.div_ceil(ERAS_PER_RECORD));
+            sweep.ask(most, self.leader.shard, self.state, self.host);
         }
     }
 

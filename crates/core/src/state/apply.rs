@@ -12,7 +12,7 @@ use crate::channel::{Cursor, Eras, NO_SESSION, Record, Requester};
 use crate::command::{self, Action, Change, Command, EVERY_GROUP, Membership, Origin};
 use crate::control;
 use crate::counters::Counters;
-use crate::ids::{GroupId, LogTime, ReplicaId, SessionId, TopicId};
+use crate::ids::{GroupId, LogTime, Map, ReplicaId, SessionId, TopicId};
 use crate::storage::EntryHeader;
 
 /// A call that has just been applied.
@@ -395,19 +395,20 @@ impl State {
             cluster.topics.iter().flat_map(|topic| &topic.groups).map(|group| group.id).collect();
         let removed = self.summary.groups().filter(|group| !kept.contains(&group.0)).collect();
         let now = self.summary.time;
-        let topics =
-            cluster.topics.into_iter().map(|topic| match self.summary.eras(TopicId(topic.id)).cloned() {
-                Some(mut eras) => {
-                    let era = eras.number();
-                    eras.change(&topic, now);
-                    let may_have_records = self.summary.lives != 0 || eras.census.channels(now) != 0;
-                    if eras.number() != era && may_have_records {
-                        eras.census.reset(cluster.version);
-                    }
-                    eras
+        let mut known: Map<u32, Eras> =
+            self.summary.topics.drain(..).map(|eras| (eras.topic().id, eras)).collect();
+        let topics = cluster.topics.into_iter().map(|topic| match known.remove(&topic.id) {
+            Some(mut eras) => {
+                let era = eras.number();
+                eras.change(&topic, now);
+                let may_have_records = self.summary.lives != 0 || eras.census.channels(now) != 0;
+                if eras.number() != era && may_have_records {
+                    eras.census.reset(cluster.version);
                 }
-                None => Eras::new(topic, now),
-            });
+                eras
+            }
+            None => Eras::new(topic, now),
+        });
         self.summary.topics = topics.collect();
         self.summary.topics_version = cluster.version;
         removed
