@@ -266,3 +266,5 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [315](315-a-replaced-machine-woke.md) A machine that woke after it was replaced made its replacement discard its data again and again.
 - [320](320-replicas-disagreed-on-a-limit.md) A rebuilt replica acknowledged sends that the other replicas refused.
 - [321](321-many-settings-stalled-every-shard.md) Hundreds of changes of one topic's settings stalled every other topic.
+- [322](322-invisible-leases.md) Leases on names that did not exist filled the disks, and were neither counted nor listed.
+- [323](323-expired-channels-still-counted.md) Long suspensions made expired channels count towards `max_channels` for hours.

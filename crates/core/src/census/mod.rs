@@ -2,31 +2,33 @@
 //!
 //! Each change of a record takes its old [`Entry`] out and puts its new one in. A death changes no record,
 //! so channels are counted by the time at which they will die, and drop out as it passes. That time is
-//! blurred: a channel may be counted for about a twentieth of `idle` after it has gone.
+//! blurred: a channel may be counted for a twentieth longer than it had left when it was last written.
 //!
 //! New settings may change any record's entry, so the count then starts again from nothing, and the
 //! leader has every record written once more.
 
+mod deadlines;
 mod timeline;
 
 use runnel_proto::wire::{Topic, TopicCensus};
 use runnel_proto::{Code, NEVER};
 
 use crate::ids::LogTime;
-use timeline::{Blur, Timeline};
+use deadlines::Deadlines;
+use timeline::Timeline;
 
 /// One topic in one shard. It is part of the shard's replicated state.
 #[derive(Clone, PartialEq, prost::Message)]
 pub struct Census {
     /// The channels with nothing unread, by when they will die.
     #[prost(message, required, tag = "1")]
-    dying: Timeline,
+    dying: Deadlines,
     /// The others, by when their oldest unread message was sent.
     #[prost(message, required, tag = "2")]
     unread: Timeline,
     /// By when the last of their suspensions ends.
     #[prost(message, required, tag = "3")]
-    suspended: Timeline,
+    suspended: Deadlines,
     #[prost(uint64, tag = "4")]
     unread_bytes: u64,
     #[prost(uint64, tag = "5")]
@@ -40,9 +42,9 @@ pub struct Census {
     /// Which of the topic's limits the whole cluster has reached, as the leader last said.
     #[prost(message, required, tag = "8")]
     pub full: Full,
-    /// The names that are suspended and have no channel, by when their suspensions end.
+    /// The names in use that have nothing unread, by when their channels, suspensions and leases will all have ended.
     #[prost(message, required, tag = "9")]
-    suspended_names: Timeline,
+    ending: Deadlines,
 }
 
 /// The limits of a topic that have been reached.
@@ -66,7 +68,7 @@ impl Full {
     }
 }
 
-/// What one channel adds to its topic's census. Time alone does not change it, but to take it out.
+/// What one channel adds to its topic's census. Time alone changes only the parts of it that have passed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Entry {
     pub(crate) kind: EntryKind,
@@ -74,7 +76,16 @@ pub struct Entry {
     pub(crate) time: LogTime,
     pub(crate) unread_bytes: u64,
     pub(crate) suspended_until: LogTime,
+    /// When the last of its leases lapses, or 0.
+    pub(crate) leased_until: LogTime,
     pub(crate) is_parked: bool,
+}
+
+impl Entry {
+    /// When a name with nothing unread stops counting towards `max_channels`.
+    fn in_use_until(&self) -> LogTime {
+        self.time.max(self.leased_until)
+    }
 }
 
 /// The state in which the census counts a name.
@@ -84,44 +95,50 @@ pub(crate) enum EntryKind {
     Read,
     /// A channel that has unread messages.
     Unread,
-    /// A name that is suspended and has no channel. It counts towards `max_channels`, but its end is no
+    /// A name that is suspended or leased, and has no channel. It counts towards `max_channels`, but its end is no
     /// channel's death.
-    SuspendedName,
+    Name,
 }
 
 impl Census {
-    fn timeline_of(&mut self, kind: EntryKind) -> &mut Timeline {
-        match kind {
-            EntryKind::Read => &mut self.dying,
-            EntryKind::Unread => &mut self.unread,
-            EntryKind::SuspendedName => &mut self.suspended_names,
-        }
-    }
-
     /// A record has changed.
     #[inline]
     pub fn replace(&mut self, before: Option<Entry>, after: Option<Entry>, now: LogTime) {
         if before == after {
             return;
         }
+        let has_channel = |entry: Entry| entry.kind != EntryKind::Name;
+        // One that was kept alive only by what has just ended is dead as soon as it is looked at.
+        let is_alive =
+            |entry: Entry| entry.kind == EntryKind::Unread || has_channel(entry) && entry.time >= now;
+        let had_channel = before.is_some_and(has_channel) || after.is_some_and(has_channel);
+        self.deaths += u64::from(had_channel && !after.is_some_and(is_alive));
         if let Some(entry) = before {
-            self.timeline_of(entry.kind).remove(entry.time);
+            match entry.kind {
+                EntryKind::Read => self.dying.remove(entry.time),
+                EntryKind::Unread => self.unread.remove(entry.time),
+                EntryKind::Name => {}
+            }
+            if entry.kind != EntryKind::Unread {
+                self.ending.remove(entry.in_use_until());
+            }
             if entry.suspended_until != 0 {
                 self.suspended.remove(entry.suspended_until);
             }
             self.unread_bytes = self.unread_bytes.saturating_sub(entry.unread_bytes);
             self.parked = self.parked.saturating_sub(entry.is_parked.into());
         }
-        // One that was kept alive only by what has just ended is dead as soon as it is looked at.
-        let Some(entry) = after.filter(|entry| entry.kind != EntryKind::Read || entry.time >= now) else {
-            let had_no_channel = before.is_some_and(|entry| entry.kind == EntryKind::SuspendedName);
-            self.deaths += u64::from(!had_no_channel);
-            return;
-        };
-        let blur = if entry.kind == EntryKind::Read { Blur::Evenly } else { Blur::AwayFrom(now) };
-        self.timeline_of(entry.kind).add(entry.time, blur);
+        let Some(entry) = after else { return };
+        match entry.kind {
+            EntryKind::Read if is_alive(entry) => self.dying.add(entry.time, now),
+            EntryKind::Unread => self.unread.add(entry.time, now),
+            _ => {}
+        }
+        if entry.kind != EntryKind::Unread && entry.in_use_until() >= now {
+            self.ending.add(entry.in_use_until(), now);
+        }
         if entry.suspended_until != 0 {
-            self.suspended.add(entry.suspended_until, Blur::AwayFrom(now));
+            self.suspended.add(entry.suspended_until, now);
         }
         self.unread_bytes += entry.unread_bytes;
         self.parked += u64::from(entry.is_parked);
@@ -131,7 +148,7 @@ impl Census {
     pub fn pass(&mut self, now: LogTime) {
         self.deaths += self.dying.pass(now);
         self.suspended.pass(now);
-        self.suspended_names.pass(now);
+        self.ending.pass(now);
     }
 
     /// Begins again under new settings.
@@ -139,10 +156,10 @@ impl Census {
         *self = Census { recount: version, deaths: self.deaths, full: self.full, ..Census::default() };
     }
 
-    /// The channels that exist at `now`, and the names that are suspended before their first send. `now` may be
+    /// The channels that exist at `now`, and the suspended or leased names that have none. `now` may be
     /// later than the log's time.
     pub fn channels(&self, now: LogTime) -> u64 {
-        self.dying.count_from(now) + self.unread.count_from(0) + self.suspended_names.count_from(now)
+        self.ending.count_from(now) + self.unread.count()
     }
 
     /// Counted as stored, with names and headers.
@@ -155,7 +172,7 @@ impl Census {
         self.deaths + self.dying.count_from(0) - self.dying.count_from(now)
     }
 
-    /// Refuses a send, an append or a suspension that the topic has no room for. `is_new_name` says that the
+    /// Refuses a send, an append, a suspension or a lease that the topic has no room for. `is_new_name` says that the
     /// call would add a name to the count. One shard's own count is acted on at once.
     #[inline]
     pub fn admit(
@@ -179,7 +196,7 @@ impl Census {
     /// Adds this shard to what is told of a topic.
     pub fn add_to(&self, sum: &mut TopicCensus, now: LogTime) {
         sum.channels += self.channels(now);
-        sum.unread_channels += self.unread.count_from(0);
+        sum.unread_channels += self.unread.count();
         sum.unread_bytes += self.unread_bytes;
         sum.suspended_channels += self.suspended.count_from(now);
         sum.parked_channels += self.parked;
@@ -188,3 +205,6 @@ impl Census {
         sum.is_incomplete |= self.recount != 0;
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,4 +1,4 @@
-//! How many things lie at which times, in bounded room. The count is exact, and the times are blurred.
+//! How many things date from which times, in bounded room. The count is exact, and the oldest times are blurred most.
 
 use crate::ids::LogTime;
 
@@ -13,15 +13,6 @@ struct Span {
     last: u64,
     #[prost(uint64, tag = "3")]
     count: u64,
-}
-
-/// Which times to blur when there is no room for another.
-#[derive(Clone, Copy)]
-pub enum Blur {
-    /// All alike, for times that will each come to matter.
-    Evenly,
-    /// Those that are furthest from this one.
-    AwayFrom(LogTime),
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
@@ -43,26 +34,23 @@ impl Timeline {
     }
 
     #[inline]
-    pub fn add(&mut self, time: LogTime, blur: Blur) {
+    pub fn add(&mut self, time: LogTime, now: LogTime) {
         let second = time / 1_000;
         match self.find(second) {
             Ok(at) => self.spans[at].count += 1,
             Err(at) => {
                 self.spans.insert(at, Span { first: second, last: second, count: 1 });
                 if self.spans.len() > MAX_SPANS {
-                    self.merge_two(blur);
+                    self.merge_two(now);
                 }
             }
         }
     }
 
-    fn merge_two(&mut self, blur: Blur) {
+    fn merge_two(&mut self, now: LogTime) {
         let harm = |at: &usize| {
             let (first, last) = (self.spans[*at].first, self.spans[*at + 1].last);
-            let distance = match blur {
-                Blur::Evenly => 0,
-                Blur::AwayFrom(now) => (now / 1_000).abs_diff((now / 1_000).clamp(first, last)),
-            };
+            let distance = (now / 1_000).abs_diff((now / 1_000).clamp(first, last));
             (u128::from(last - first) << 32) / u128::from(distance + 1)
         };
         let at = (0..self.spans.len() - 1).min_by_key(harm).expect("there are many");
@@ -70,7 +58,7 @@ impl Timeline {
         (self.spans[at].last, self.spans[at].count) = (next.last, self.spans[at].count + next.count);
     }
 
-    /// Takes back what was added with this time, which has not passed since.
+    /// Takes back what was added with this time.
     #[inline]
     pub fn remove(&mut self, time: LogTime) {
         let found = self.find(time / 1_000);
@@ -84,15 +72,8 @@ impl Timeline {
         }
     }
 
-    /// Forgets what certainly lies before `now`, and says how many that was.
-    pub fn pass(&mut self, now: LogTime) -> u64 {
-        let passed = self.spans.partition_point(|span| span.last < now / 1_000);
-        self.spans.drain(..passed).map(|span| span.count).sum()
-    }
-
-    /// How many may lie at or after a time.
-    pub fn count_from(&self, time: LogTime) -> u64 {
-        self.spans.iter().filter(|span| span.last >= time / 1_000).map(|span| span.count).sum()
+    pub fn count(&self) -> u64 {
+        self.spans.iter().map(|span| span.count).sum()
     }
 
     /// None lies before this.
@@ -108,35 +89,22 @@ mod tests {
 
     proptest! {
         #[test]
-        fn whatever_has_not_passed_is_counted_and_can_be_taken_back(
+        fn whatever_was_added_is_counted_and_can_be_taken_back(
             steps in prop::collection::vec((0..3_000u64, 0..400_000u64, any::<prop::sample::Index>(), 0..4u8), 0..600),
         ) {
-            let (mut timeline, mut model, mut now) = (Timeline::default(), Vec::new(), 0);
-            for (wait, ahead, which, kind) in steps {
+            let (mut timeline, mut model, mut now) = (Timeline::default(), Vec::new(), 400_000);
+            for (wait, age, which, kind) in steps {
                 now += wait;
-                timeline.pass(now);
-                model.retain(|&time| time >= now);
                 if kind == 0 && !model.is_empty() {
                     timeline.remove(model.swap_remove(which.index(model.len())));
                 } else {
-                    timeline.add(now + ahead, if kind == 1 { Blur::Evenly } else { Blur::AwayFrom(now) });
-                    model.push(now + ahead);
+                    timeline.add(now - age, now);
+                    model.push(now - age);
                 }
                 prop_assert!(timeline.spans.len() <= MAX_SPANS);
-                prop_assert!(timeline.count_from(now) >= model.len() as u64);
+                prop_assert_eq!(timeline.count(), model.len() as u64);
                 prop_assert!(model.iter().all(|&time| timeline.earliest().is_some_and(|earliest| earliest <= time)));
             }
-            prop_assert_eq!(timeline.count_from(now + 401_000), 0);
-        }
-    }
-
-    #[test]
-    fn an_hour_of_steady_deaths_is_counted_at_most_a_twentieth_too_high() {
-        let mut timeline = Timeline::default();
-        for now in (0..10_000).map(|second| second * 1_000) {
-            timeline.pass(now);
-            timeline.add(now + 3_600_000, Blur::Evenly);
-            assert!(timeline.count_from(now) <= 3_601 + 180, "{} at {now}", timeline.count_from(now));
         }
     }
 }

@@ -144,11 +144,17 @@ impl Record {
         self.cursors.iter().any(|cursor| cursor.suspended_until != 0)
     }
 
-    /// Whether the name has a channel or a suspension. Such a name counts towards the topic's
+    /// When the last of its leases lapses, or 0 if it has none.
+    #[inline]
+    pub fn leased_until(&self) -> LogTime {
+        self.cursors.iter().map(|cursor| cursor.lapses_at).max().unwrap_or(0)
+    }
+
+    /// Whether the name has a channel, a suspension or a lease. Such a name counts towards the topic's
     /// `max_channels`, appears in listings and can be deleted.
     #[inline]
     pub fn is_in_use(&self) -> bool {
-        self.exists() || self.is_suspended()
+        self.exists() || self.is_suspended() || self.leased_until() != 0
     }
 
     /// The position of a message of the present life.
@@ -201,7 +207,7 @@ impl Record {
         let suspended_until = self.cursors.iter().map(|cursor| cursor.suspended_until).max().unwrap_or(0);
         let is_unread = self.read_by_all() < self.last;
         let (kind, time) = if !self.exists() {
-            (EntryKind::SuspendedName, suspended_until)
+            (EntryKind::Name, suspended_until)
         } else if is_unread {
             (EntryKind::Unread, self.backlog.since().unwrap_or(self.active_at))
         } else {
@@ -212,6 +218,7 @@ impl Record {
             time,
             unread_bytes: self.backlog.bytes(),
             suspended_until,
+            leased_until: self.leased_until(),
             // One with nothing unread holds nothing up, and will die unseen.
             is_parked: is_unread && self.cursors.iter().any(|cursor| cursor.parked),
         })

@@ -106,8 +106,8 @@ impl Record {
                 lapses_at,
                 ..Cursor::default()
             };
-        *self =
-            Record { era: self.era, cursors: self.cursors.iter().map(hold).collect(), ..Record::default() };
+        let cursors = self.cursors.iter().map(hold).collect();
+        *self = Record { era: self.era, is_uncounted: self.is_uncounted, cursors, ..Record::default() };
     }
 
     /// Adds a message, in a new life if need be. `lives` counts the shard's births. Gives the run
@@ -258,12 +258,17 @@ impl Record {
     }
 
     /// Ends the present life and any suspension. Holds go on, but must drop what they have of that life.
+    /// If the name has nothing but leases, it ends those.
     pub fn delete(&mut self, force: bool) -> Result<(), Code> {
         if !self.is_in_use() {
             return Err(Code::NoSuchChannel);
         }
         if !force && self.read_by_all() < self.last {
             return Err(Code::Unread);
+        }
+        if !self.exists() && !self.is_suspended() {
+            self.cursors.iter_mut().filter(|cursor| cursor.is_leased()).for_each(Cursor::release);
+            return Ok(());
         }
         self.cursors.iter_mut().for_each(Cursor::hand_back_after_skip);
         self.end_life();

@@ -346,6 +346,9 @@ impl State {
                 return Ok(Outcome::Attached(token));
             }
             Change::Lease { span } => {
+                // A lease outlasts its caller's connection and session, so only this limit bounds leased names.
+                record.cursor(group).ok_or(Code::UnknownGroup)?;
+                eras.census.admit(eras.topic(), !record.is_in_use(), false, now)?;
                 let token = Token(self.summary.tokens + 1);
                 record.lease(group, token, span, now)?;
                 self.summary.tokens = token.0;

@@ -336,3 +336,27 @@ fn a_follow_that_goes_on_at_a_deposed_leader_gets_no_message_that_has_been_delet
         assert_eq!(outcome, Err(Code::NoSuchChannel));
     });
 }
+
+#[test]
+fn a_leased_name_counts_towards_max_channels_and_can_be_deleted() {
+    crate::cast::play(3, |world, client| {
+        let change =
+            runnel_client::TopicChange { name: "feeds".into(), max_channels: Some(1), ..Default::default() };
+        let create = world.administer(client, Operation::CreateTopic(change));
+        world.outcome(create).unwrap();
+        leased(world, client);
+
+        let other = Subject::new("feeds", "other");
+        let lease_other = |world: &mut World| {
+            let lease =
+                world.call(client, &other, Some(&GROUP.into()), |it| Operation::Lease(it, seconds(20)));
+            world.outcome(lease).map(drop).map_err(|failure| failure.code())
+        };
+        assert_eq!(lease_other(world), Err(Code::TooManyChannels));
+        let delete =
+            world.call(client, &feed(), None, |feed| Operation::Delete { channel: feed, force: false });
+        world.outcome(delete).unwrap();
+        world.run_for(seconds(3));
+        assert_eq!(lease_other(world), Ok(()));
+    });
+}

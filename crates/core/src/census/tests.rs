@@ -1,0 +1,29 @@
+//! The census of one record, through changes that nothing writes.
+
+use runnel_proto::Token;
+use runnel_proto::wire::{Group, Topic};
+
+use crate::channel::{Eras, Record, Terms};
+use crate::ids::GroupId;
+
+#[test]
+fn a_lease_that_outlasts_its_channel_is_counted_once_until_it_lapses() {
+    let groups = vec![Group { id: 1, name: "g".into() }];
+    let topic = Topic { idle: 5_000, groups, ..Topic::default() };
+    let (mut eras, mut record) = (Eras::new(topic.clone(), 0), Record::default());
+    let mut write = |now, change: &dyn Fn(&mut Record)| {
+        eras.census.pass(now);
+        record.settle(&eras, now, |_| true);
+        let before = record.census_entry(&topic);
+        change(&mut record);
+        eras.census.replace(before, record.census_entry(&topic), now);
+        [0, 10_000, 60_000].map(|later| (eras.census.channels(now + later), eras.census.deaths(now + later)))
+    };
+    let lease = |record: &mut Record| record.lease(GroupId(1), Token(1), 20_000, 1_000).unwrap();
+    assert_eq!(write(1_000, &lease), [(1, 0), (1, 0), (0, 0)]);
+    let create = |record: &mut Record| record.accept(&Terms::default(), &topic, 2_000, &mut 0).unwrap();
+    assert_eq!(write(2_000, &create), [(1, 0), (1, 1), (0, 1)]);
+    let renew = |record: &mut Record| assert!(record.renew(GroupId(1), Token(1), 20_000, 0));
+    assert_eq!(write(20_000, &renew), [(1, 1), (1, 1), (0, 1)]);
+    assert_eq!(write(21_000, &|record| record.delete(false).unwrap()), [(0, 1); 3]);
+}

@@ -1,0 +1,15 @@
+# 322. Invisible leases
+
+**How it showed.** A token that could only consume took 670,000 leases on names that did not exist, in a topic with `max_channels` of 1,000, and filled the disks. The names were
+not counted or listed, and could not be deleted (`invisible-leases`).
+
+**Cause.** A lease belongs to no connection or session, so none of their limits bounds it, and only a channel or a suspension put a name in use.
+
+**Fix.** A lease puts a name in use too. It is refused with `TOO_MANY_CHANNELS` on a new name in a full topic. A channel can expire under a lease without any write, so the census counts each
+name until its channel, suspensions and leases will all have ended, and keeps a separate count for deaths. `delete` keeps the holds of a channel or a suspension as before, and ends the leases of a name that has nothing else.
+
+**Tests.** `a_leased_name_counts_towards_max_channels_and_can_be_deleted`, with the mutant `stream-lease-ignores-max-channels`, and
+`a_lease_that_outlasts_its_channel_is_counted_once_until_it_lapses`. The simulator's audit of the census and its listing of every name now cover leases.
+
+**Cost.** A write to a channel with nothing unread updates two counts where it updated one. The census in a shard's summary has changed its meaning, so this needs a new disk version.
+A `delete` of a leased name answers ok, where it answered `NO_SUCH_CHANNEL`.
