@@ -268,3 +268,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [321](321-many-settings-stalled-every-shard.md) Hundreds of changes of one topic's settings stalled every other topic.
 - [322](322-invisible-leases.md) Leases on names that did not exist filled the disks, and were neither counted nor listed.
 - [323](323-expired-channels-still-counted.md) Long suspensions made expired channels count towards `max_channels` for hours.
+- [324](324-one-stream-filled-the-disks.md) No setting could keep one stream from filling the disks.

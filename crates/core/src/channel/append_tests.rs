@@ -248,9 +248,21 @@ fn limits_take_all_of_an_append_or_none_and_never_stop_a_close() {
 
 #[test]
 fn without_groups_nothing_is_unread() {
-    let mut channel = Channel::of(Topic { max_unread_messages: 1, max_unread_bytes: 1, ..streams() });
+    let mut channel = Channel::of(Topic { max_unread_messages: 1, ..streams() });
     assert_eq!((channel.verdict(some(9)), channel.send()), (Created, Ok(())));
     assert_eq!(channel.record.backlog.bytes(), 0);
+}
+
+#[test]
+fn without_groups_the_limit_on_bytes_counts_what_is_held() {
+    let mut channel = Channel::of(Topic { max_unread_bytes: 25, history: 100, ..streams() });
+    assert_eq!(channel.verdict(some(2)), Created);
+    assert!(channel.exists_at(60) && channel.verdict(some(1)) == Added);
+    assert_eq!((channel.append(some(1)), channel.send()), (Err(Code::LimitReached), Err(Code::LimitReached)));
+    // The first two have left the history.
+    assert!(channel.exists_at(130) && channel.verdict(some(2)) == Added);
+    assert_eq!(channel.append(some(1)), Err(Code::LimitReached));
+    assert_eq!(channel.verdict(closing(some(0))), Added);
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! A record's bytes, which are the same in the channel table and in the index.
 //!
 //! ```text
-//! record  2 * era + uncounted | life | last | active_at | aged | counts | stamp* | part* | count, cursor* | extras? | run
+//! record  2 * era + uncounted | life | last | active_at | aged | counts | (stamp | bytes)* | part* | count, cursor* | extras? | run
 //! counts  stamps + 16 * parts + 128 if it has [extras](super::form)
 //! part    messages | bytes | active_at - since
 //! stamp   last - seq | active_at - time
@@ -75,7 +75,10 @@ impl Record {
         self.encode_stamp(out, self.aged);
         let flag = if self.extras.is_some() { HAS_EXTRAS } else { 0 };
         out.number((self.stamps.len() + 16 * self.backlog.parts()) as u64 + u64::from(flag));
-        self.stamps.iter().for_each(|&stamp| self.encode_stamp(out, stamp));
+        for &stamp in &self.stamps {
+            self.encode_stamp(out, stamp);
+            out.number(stamp.bytes);
+        }
         self.backlog.encode(self.active_at, out);
         out.number(self.cursors.len() as u64);
         for cursor in &self.cursors {
@@ -157,7 +160,8 @@ impl Record {
         record.aged = record.decode_stamp(reader)?;
         let counts = reader.number::<u8>()?;
         for _ in 0..counts % 16 {
-            record.stamps.push(record.decode_stamp(reader)?);
+            let stamp = record.decode_stamp(reader)?;
+            record.stamps.push(Stamp { bytes: reader.number()?, ..stamp });
         }
         record.backlog.read(usize::from(counts % HAS_EXTRAS / 16), record.active_at, reader)?;
         for _ in 0..reader.number::<u8>()? {
@@ -211,7 +215,7 @@ impl Record {
 
     fn decode_stamp(&self, reader: &mut Reader) -> Result<Stamp, Malformed> {
         let seq = below(self.last, reader)?;
-        Ok(Stamp { seq, time: if seq == 0 { 0 } else { below(self.active_at, reader)? } })
+        Ok(Stamp { seq, time: if seq == 0 { 0 } else { below(self.active_at, reader)? }, bytes: 0 })
     }
 }
 

@@ -130,6 +130,8 @@ pub enum Requester {
 struct Stamp {
     seq: u64,
     time: LogTime,
+    /// The stored size of the messages since the stamp before. It is 0 once they have outlived `history`.
+    bytes: u64,
 }
 
 impl Record {

@@ -73,7 +73,7 @@ impl Record {
             self.end_life();
         }
         while self.stamps.first().is_some_and(|stamp| stamp.time.saturating_add(topic.history) < now) {
-            self.aged = self.stamps.remove(0);
+            self.aged = Stamp { bytes: 0, ..self.stamps.remove(0) };
         }
         let held = (self.last + 1 - self.first()) as usize;
         if held < self.tail.len() {
@@ -134,10 +134,19 @@ impl Record {
         if topic.max_unread_messages != 0 && unread() > topic.max_unread_messages {
             return Err(Code::LimitReached);
         }
-        if topic.max_unread_bytes != 0 && self.backlog.bytes() >= topic.max_unread_bytes {
+        if topic.max_unread_bytes != 0 && self.limited_bytes() >= topic.max_unread_bytes {
             return Err(Code::LimitReached);
         }
         Ok(())
+    }
+
+    /// What counts towards `max_unread_bytes`. Without groups nothing is unread, so it is all that is held.
+    #[inline]
+    fn limited_bytes(&self) -> u64 {
+        if self.cursors.is_empty() {
+            return self.stamps.iter().fold(0, |sum, stamp| sum.saturating_add(stamp.bytes));
+        }
+        self.backlog.bytes()
     }
 
     #[inline(always)]
@@ -155,12 +164,15 @@ impl Record {
     pub fn push(&mut self, history: u64, now: LogTime, location: Location) -> Option<Run> {
         self.last += 1;
         let width = stamp_width(history);
-        if self.stamps.last().is_some_and(|stamp| stamp.time / width == now / width) {
+        let mut bytes = u64::from(location.length);
+        if let Some(same) = self.stamps.last().filter(|stamp| stamp.time / width == now / width) {
+            bytes += same.bytes;
             self.stamps.pop();
         } else if self.stamps.len() == MAX_STAMPS {
-            self.stamps.remove(0);
+            let oldest = self.stamps.remove(0);
+            self.stamps[0].bytes += oldest.bytes;
         }
-        self.stamps.push(Stamp { seq: self.last, time: now });
+        self.stamps.push(Stamp { seq: self.last, time: now, bytes });
 
         // With no group nothing is unread, and no commit would take it out again.
         if !self.cursors.is_empty() {

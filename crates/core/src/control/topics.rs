@@ -131,12 +131,14 @@ fn set(topic: &mut Topic, change: &TopicChange, last_id: &mut u32) -> Result<(),
     check_unread_limits(topic)
 }
 
-/// Refuses a limit on unread messages in a topic without groups, where it would limit nothing.
+/// Refuses a limit on unread messages in a topic without groups, where it would limit nothing. There
+/// `max_unread_bytes` limits what each channel holds.
 fn check_unread_limits(topic: &Topic) -> Result<(), Error> {
-    let limits = [topic.max_unread_messages, topic.max_unread_bytes, topic.max_topic_unread_bytes];
-    if topic.groups.is_empty() && limits != [0; 3] {
-        let why = "nothing is ever unread in a topic without groups, so a limit on unread messages or bytes \
-                   would have no effect; give the topic a group, or set those limits to 0";
+    let limits = [topic.max_unread_messages, topic.max_topic_unread_bytes];
+    if topic.groups.is_empty() && limits != [0; 2] {
+        let why = "nothing is ever unread in a topic without groups, so max_unread_messages and \
+                   max_topic_unread_bytes would have no effect; set them to 0, and use max_unread_bytes to limit \
+                   what each channel holds";
         return Err(Error::new(Code::BadRequest, why));
     }
     Ok(())

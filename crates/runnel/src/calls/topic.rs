@@ -73,7 +73,8 @@ pub struct Settings {
     /// Sends are refused while a channel has this many unread messages. 0 means no limit
     #[arg(long, value_name = "N")]
     max_unread_messages: Option<u64>,
-    /// Sends are refused while a channel has this much unread, such as 10MiB. 0 means no limit
+    /// Sends are refused while a channel has this much unread, such as 10MiB. Without groups, all that it holds counts.
+    /// 0 means no limit
     #[arg(long, value_name = "SIZE")]
     max_unread_bytes: Option<ByteSize>,
     /// New channels are refused while the topic has about this many. 0 means no limit

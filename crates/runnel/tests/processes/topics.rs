@@ -31,12 +31,12 @@ async fn a_topic_without_groups_refuses_limits_on_what_is_unread() {
     let client = cluster.client().await;
     for limit in [
         TopicChange { max_unread_messages: Some(5), ..topic("streams") },
-        TopicChange { max_unread_bytes: Some(5), ..topic("streams") },
         TopicChange { max_topic_unread_bytes: Some(5), ..topic("streams") },
     ] {
         let refusal = client.set_topic(limit).await.unwrap_err();
         assert!(refusal.error().message.contains("without groups"), "{refusal}");
     }
+    client.set_topic(TopicChange { max_unread_bytes: Some(5), ..topic("streams") }).await.unwrap();
 
     client.create_topic(TopicChange { max_unread_messages: Some(5), ..topic("jobs") }).await.unwrap();
     let without_groups = TopicChange { remove_groups: vec!["default".into()], ..topic("jobs") };
