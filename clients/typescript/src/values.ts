@@ -184,7 +184,7 @@ export interface TopicSettings {
   maxMessageBytes: number;
   /** Sends to a channel are refused while it has this many unread messages. 0 means no limit. */
   maxUnreadMessages: number;
-  /** Or while its unread messages have this many bytes, with names and headers. 0 means no limit. */
+  /** Or while its unread messages have this many bytes, with names and headers. Without groups, all that it holds counts. 0 means no limit. */
   maxUnreadBytes: number;
   /** These two are for the whole topic, and may be passed by what is sent in about two seconds. 0 means no limit. */
   maxChannels: number;
