@@ -10,12 +10,17 @@
 mod deadlines;
 mod timeline;
 
+use std::collections::BTreeMap;
+
 use runnel_proto::wire::{Topic, TopicCensus};
 use runnel_proto::{Code, NEVER};
 
-use crate::ids::LogTime;
+use crate::ids::{LogTime, SessionId};
 use deadlines::Deadlines;
 use timeline::Timeline;
+
+/// However low `max_channels` is, a topic may have so many holds in each shard.
+const MIN_HOLDS: u64 = 2_048;
 
 /// One topic in one shard. It is part of the shard's replicated state.
 #[derive(Clone, PartialEq, prost::Message)]
@@ -45,6 +50,9 @@ pub struct Census {
     /// The names in use that have nothing unread, by when their channels, suspensions and leases will all have ended.
     #[prost(message, required, tag = "9")]
     ending: Deadlines,
+    /// How many holds each session has attached while the topic had a `max_channels`, and still has.
+    #[prost(btree_map = "uint64, uint64", tag = "10")]
+    holds: BTreeMap<u64, u64>,
 }
 
 /// The limits of a topic that have been reached.
@@ -153,7 +161,39 @@ impl Census {
 
     /// Begins again under new settings.
     pub fn reset(&mut self, version: u64) {
-        *self = Census { recount: version, deaths: self.deaths, full: self.full, ..Census::default() };
+        let holds = std::mem::take(&mut self.holds);
+        *self = Census { recount: version, deaths: self.deaths, full: self.full, holds, ..Census::default() };
+    }
+
+    /// Refuses an attach that would make a record, if the shard has far more holds than the topic may have channels.
+    /// A held name is no channel, so nothing else would bound such records.
+    pub fn admit_held_name(&self, topic: &Topic) -> Result<(), Code> {
+        let most = topic.max_channels.saturating_mul(2 * topic.groups.len() as u64).max(MIN_HOLDS);
+        let is_full = topic.max_channels != 0 && self.holds.values().sum::<u64>() >= most;
+        if is_full { Err(Code::TooManyChannels) } else { Ok(()) }
+    }
+
+    /// A session has attached.
+    pub fn add_hold(&mut self, session: SessionId) {
+        *self.holds.entry(session.0).or_default() += 1;
+    }
+
+    /// A session's attach has been detached or displaced.
+    pub fn remove_hold(&mut self, session: SessionId) {
+        match self.holds.get_mut(&session.0) {
+            Some(count) if *count > 1 => *count -= 1,
+            _ => self.forget_holds_of(session),
+        }
+    }
+
+    /// A session has ended, and its holds with it.
+    pub fn forget_holds_of(&mut self, session: SessionId) {
+        self.holds.remove(&session.0);
+    }
+
+    /// Any number of holds may have ended unseen. Counting too few refuses nothing wrongly.
+    pub fn forget_holds(&mut self) {
+        self.holds.clear();
     }
 
     /// The channels that exist at `now`, and the suspended or leased names that have none. `now` may be

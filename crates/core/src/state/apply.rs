@@ -129,6 +129,7 @@ impl State {
         (summary.voters, summary.learners) = (vec![voter.0], Vec::new());
         (summary.coming, summary.going) = Default::default();
         summary.sessions.drain(..).for_each(|session| self.sessions.forget(SessionId(session)));
+        summary.topics.iter_mut().for_each(|eras| eras.census.forget_holds());
         for last in [&mut summary.lives, &mut summary.tokens, &mut summary.last_session] {
             *last = term.max(*last);
         }
@@ -154,6 +155,7 @@ impl State {
                     if let Ok(at) = self.summary.sessions.binary_search(&session.0) {
                         self.summary.sessions.remove(at);
                     }
+                    self.summary.topics.iter_mut().for_each(|eras| eras.census.forget_holds_of(session));
                     self.sessions.forget(session);
                 }
                 Command::Topics(bytes) => {
@@ -265,6 +267,7 @@ impl State {
             Action::Change(_, group, ..) => record.cursor(group).filter(|it| it.is_held_by_session()),
             _ => None,
         };
+        let attached = holder.filter(|cursor| cursor.lent_until == 0).map(|cursor| cursor.session);
         let holder = holder.map(|cursor| (cursor.session, cursor.token));
         let result = match action {
             _ if origin.previous != 0 && !self.sessions.has_succeeded(origin.session, origin.previous) => {
@@ -279,6 +282,9 @@ impl State {
                 let is_leased = record.leased(group, token).is_ok();
                 let session = if is_leased && change.is_a_holder_s() { NO_SESSION } else { origin.session };
                 let result = self.change(key.topic, record, (group, token, session), change);
+                if result.is_ok() {
+                    self.count_holds(topic, change, attached, session);
+                }
                 if session == NO_SESSION && result.is_ok() {
                     record.renew(group, token, self.summary.time, 0);
                 }
@@ -295,6 +301,27 @@ impl State {
         let displaced = holder.filter(|_| matches!(outcome, Outcome::Attached(_)));
         let entry = &entry.data;
         observer.call_applied(self, Applied { origin, action, outcome, subject, is_birth, displaced, entry });
+    }
+
+    /// Keeps the census's count of holds after `caller` has made a change. `attached` had the group's hold before it.
+    #[inline]
+    fn count_holds(
+        &mut self,
+        topic: TopicId,
+        change: Change,
+        attached: Option<SessionId>,
+        caller: SessionId,
+    ) {
+        if matches!(change, Change::Attach | Change::Detach | Change::Borrow { .. } | Change::Lease { .. })
+            && let Some(eras) = self.summary.eras_mut(topic)
+        {
+            if let Some(session) = attached {
+                eras.census.remove_hold(session);
+            }
+            if change == Change::Attach && eras.topic().max_channels != 0 {
+                eras.census.add_hold(caller);
+            }
+        }
     }
 
     /// Applies a command that is no call. The record is written only if `change` says so.
@@ -340,6 +367,9 @@ impl State {
         match change {
             Change::Commit(position) => record.commit(hold, position, now, self.summary.lives)?,
             Change::Attach => {
+                if record.is_vacant() {
+                    eras.census.admit_held_name(eras.topic())?;
+                }
                 let token = Token(self.summary.tokens + 1);
                 record.attach(group, token, session, now)?;
                 self.summary.tokens = token.0;
@@ -403,6 +433,9 @@ impl State {
         let topics = cluster.topics.into_iter().map(|topic| match known.remove(&topic.id) {
             Some(mut eras) => {
                 let era = eras.number();
+                if eras.topic().groups.iter().any(|group| !topic.groups.contains(group)) {
+                    eras.census.forget_holds();
+                }
                 eras.change(&topic, now);
                 let may_have_records = self.summary.lives != 0 || eras.census.channels(now) != 0;
                 if eras.number() != era && may_have_records {

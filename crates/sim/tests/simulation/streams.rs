@@ -360,3 +360,27 @@ fn a_leased_name_counts_towards_max_channels_and_can_be_deleted() {
         assert_eq!(lease_other(world), Ok(()));
     });
 }
+
+#[test]
+fn max_channels_bounds_the_holds_on_names_that_have_no_channel() {
+    let setup = |seed| Setup::plain(3, seed);
+    crate::cast::play_so_often(1, setup, |world, client| {
+        let change =
+            runnel_client::TopicChange { name: "feeds".into(), max_channels: Some(1), ..Default::default() };
+        let create = world.administer(client, Operation::CreateTopic(change));
+        world.outcome(create).unwrap();
+        let attach = |world: &mut World, number: u32| {
+            let (ticket, hold) = world.attach(client, &Subject::new("feeds", &format!("n{number}")), GROUP);
+            world.outcome(ticket).map(|_| hold).map_err(|failure| failure.code())
+        };
+        (0..2_048).for_each(|number| _ = attach(world, number).unwrap());
+        assert_eq!(attach(world, 5_000).err(), Some(Code::TooManyChannels));
+
+        // A name that is held already can change hands, and a detach makes room.
+        let taken_over = attach(world, 0).unwrap();
+        let detach = world.detach(taken_over);
+        world.outcome(detach).unwrap();
+        attach(world, 5_000).unwrap();
+        world.close_client(client);
+    });
+}
