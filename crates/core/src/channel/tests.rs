@@ -307,10 +307,8 @@ proptest! {
         steps in prop::collection::vec((0..24u8, 0..90u64, 0..90u64, any::<bool>()), 0..200),
     ) {
         let mut shards = [Shard::new(), Shard::new(), Shard::new()];
-        let mut last_group = 1;
-        for (kind, a, b, is_settled) in steps {
-            last_group += 1;
-            let outcomes = shards.each_mut().map(|shard| shard.act_at_random(kind, a, b, last_group));
+        for (new_group, (kind, a, b, is_settled)) in (2..).zip(steps) {
+            let outcomes = shards.each_mut().map(|shard| shard.act_at_random(kind, a, b, new_group));
             let [lazy, eager, dropping] = &mut shards;
             if is_settled {
                 eager.store(&eager.record());
