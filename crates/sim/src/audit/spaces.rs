@@ -3,10 +3,13 @@
 use bytes::Bytes;
 use foldhash::HashMap;
 use runnel_core::ids::{ReplicaId, SpaceId};
-use runnel_core::storage::{EntryHeader, Logged};
-use runnel_proto::ShardId;
+use runnel_core::storage::{EntryHeader, Logged, Saved};
+use runnel_proto::{NodeId, ShardId};
+use runnel_store::Store;
 
 use super::notes;
+use super::states::Arrival;
+use crate::coverage::Coverage;
 
 #[derive(Default)]
 pub struct Spaces {
@@ -14,6 +17,8 @@ pub struct Spaces {
     replicas: HashMap<ShardId, ReplicaId>,
     /// The index of the checkpoint that a transfer has put in a space.
     imported: HashMap<SpaceId, u64>,
+    /// The copies that have come by transfer, and have no owner yet.
+    arrivals: Vec<Arrival>,
 }
 
 impl Spaces {
@@ -23,6 +28,17 @@ impl Spaces {
 
     pub fn imported(&mut self, space: SpaceId, index: u64) {
         self.imported.insert(space, index);
+    }
+
+    /// Call when a transfer has just stored its last chunk.
+    pub fn arrived(&mut self, at: (NodeId, &Store), saved: &Saved, coverage: &mut Coverage) {
+        self.arrivals.extend(Arrival::read(at, saved, coverage));
+    }
+
+    /// Takes the copies that have come by transfer and now have an owner.
+    pub fn take_adopted(&mut self) -> Vec<(ShardId, Arrival)> {
+        let adopted = self.arrivals.extract_if(.., |arrival| self.owners.contains_key(&arrival.space));
+        adopted.map(|arrival| (self.owners[&arrival.space].0, arrival)).collect()
     }
 
     /// The entry that a space began with, or 0.

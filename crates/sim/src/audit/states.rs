@@ -8,7 +8,7 @@ use runnel_core::channel::{Cursor, Record};
 use runnel_core::codec::{Malformed, Reader};
 use runnel_core::command::ClientId;
 use runnel_core::ids::{GroupId, SessionId, SpaceId, TopicId};
-use runnel_core::storage::{Done, Job, JobId, List, Records};
+use runnel_core::storage::{Done, Job, JobId, List, Records, Saved};
 use runnel_core::summary::Summary;
 use runnel_proto::wire::TopicCensus;
 use runnel_proto::{NodeId, ShardId};
@@ -53,12 +53,22 @@ impl States {
         summary: Summary,
         coverage: &mut Coverage,
     ) {
-        // An index that can't be read has been damaged, which the node must find out for itself.
-        let Ok(records) = records(store, space, &summary) else { return };
-        if assert_unread_listed((node, store), space, &summary, coverage).is_err() {
-            return;
+        if let Some(state) = read_state((node, store), space, summary, coverage) {
+            self.compare(node, shard, state, coverage);
         }
-        let (index, state) = (summary.index, (summary, records));
+    }
+
+    /// Call when a node's notes have said which shard a transferred copy belongs to.
+    pub fn adopted(&mut self, node: NodeId, shard: ShardId, arrival: Arrival, coverage: &mut Coverage) {
+        if self.checkpoints.contains_key(&(shard, arrival.state.0.index)) {
+            coverage.reach("transfers_compared");
+        }
+        self.compare(node, shard, arrival.state, coverage);
+        self.sessions_saved(node, shard, &arrival.sessions);
+    }
+
+    fn compare(&mut self, node: NodeId, shard: ShardId, state: State, coverage: &mut Coverage) {
+        let index = state.0.index;
         match self.checkpoints.get(&(shard, index)) {
             None => drop(self.checkpoints.insert((shard, index), (node, state))),
             Some((first, theirs)) => {
@@ -70,6 +80,32 @@ impl States {
             }
         }
     }
+}
+
+/// A copy of a shard as a transfer has left it. Its node's notes say only later which shard that is.
+pub struct Arrival {
+    pub space: SpaceId,
+    state: State,
+    sessions: Vec<(SessionId, Bytes)>,
+}
+
+impl Arrival {
+    pub fn read(at: (NodeId, &Store), saved: &Saved, coverage: &mut Coverage) -> Option<Arrival> {
+        let state = read_state(at, saved.space, saved.summary.clone(), coverage)?;
+        Some(Arrival { space: saved.space, state, sessions: saved.sessions.clone() })
+    }
+}
+
+/// Reads a space and audits it by itself. An index that can't be read has been damaged, which the node must find out.
+fn read_state(
+    at: (NodeId, &Store),
+    space: SpaceId,
+    summary: Summary,
+    coverage: &mut Coverage,
+) -> Option<State> {
+    let records = records(at.1, space, &summary).ok()?;
+    assert_unread_listed(at, space, &summary, coverage).ok()?;
+    Some((summary, records))
 }
 
 fn last_call(session: &[u8]) -> Result<u64, Malformed> {

@@ -136,6 +136,9 @@ impl World {
         let places =
             self.audit.synced((id, mark), &mut storage(node).spaces, &appends, self.now, &mut self.coverage);
         node.past.synced(mark, places.into_iter(), self.now);
+        for (shard, arrival) in storage(node).spaces.take_adopted() {
+            self.audit.states.adopted(id, shard, arrival, &mut self.coverage);
+        }
         done.push(synced);
         Ok(())
     }
@@ -173,18 +176,8 @@ impl World {
     fn import(&mut self, id: NodeId, job: Job, done: &mut Vec<Done>) -> Result<(), Error> {
         self.with_trap(id, Work::Import, |node| storage(node).store.run(job, done))?;
         let storage = storage(&mut self.nodes[id.0 as usize - 1]);
-        if let Some(Done::Imported(_, Ok(Some(saved)))) = done.last()
-            && let Some((shard, _)) = storage.spaces.owner(saved.space)
-        {
-            let states = &mut self.audit.states;
-            states.saved(
-                (id, &storage.store),
-                (shard, saved.space),
-                saved.summary.clone(),
-                &mut self.coverage,
-            );
-            states.sessions_saved(id, shard, &saved.sessions);
-            self.coverage.reach("transfers_compared");
+        if let Some(Done::Imported(_, Ok(Some(saved)))) = done.last() {
+            storage.spaces.arrived((id, &storage.store), saved, &mut self.coverage);
         }
         Ok(())
     }
