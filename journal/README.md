@@ -269,3 +269,8 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [322](322-invisible-leases.md) Leases on names that did not exist filled the disks, and were neither counted nor listed.
 - [323](323-expired-channels-still-counted.md) Long suspensions made expired channels count towards `max_channels` for hours.
 - [324](324-one-stream-filled-the-disks.md) No setting could keep one stream from filling the disks.
+- [409](409-many-subjects-filled-a-shard.md) A few dozen subjects locked new clients out of a shard.
+- [410](410-one-subject-took-all-places.md) One subject could take all room for bodies, live reads, pools or waiting follows.
+- [411](411-frames-that-stalled-a-node.md) A few frames stalled nodes for seconds.
+- [412](412-trace-context-multiplied.md) A trace context multiplied an upload by 364 on each disk.
+- [413](413-listed-readers-each-followed.md) Live readers of listed messages each fetched their own copy.

@@ -145,7 +145,8 @@ impl Engine<'_> {
             let idle = if self.network.has_input() {
                 Duration::ZERO
             } else {
-                self.broker.next_turn_at().saturating_sub(self.network.elapsed())
+                let until_turn = self.broker.next_turn_at().saturating_sub(self.network.elapsed());
+                until_turn.min(self.network.until_postponed())
             };
             if !idle.is_zero() {
                 pace.gather();

@@ -5,6 +5,7 @@
 
 mod admission;
 mod buffered;
+mod frames;
 mod nodes;
 mod relaying;
 
@@ -36,6 +37,7 @@ use crate::scribes::Scribes;
 use crate::uptime::MonotonicClock;
 use crate::versions::Complaints;
 use crate::{Config, Limits};
+use frames::{Postponed, Rest};
 
 pub const LISTENER: Token = Token(usize::MAX - 1);
 
@@ -89,6 +91,8 @@ struct Connection {
     half_sent_at: Instant,
     /// When the client was last told that an unfinished frame of its own is still arriving.
     progress_told_at: Instant,
+    /// Of a frame that has been postponed.
+    rest: Option<Box<Rest>>,
     /// The socket may have bytes, and whether it is in the queue of those.
     readable: bool,
     queued: bool,
@@ -138,6 +142,9 @@ pub struct Network {
     strangers_to_read: VecDeque<usize>,
     clients_to_read: VecDeque<(usize, Instant)>,
     others_to_read: Vec<usize>,
+    postponed: Postponed,
+    /// The bytes of clients' frames that this part of the turn has passed to the broker.
+    parsed: usize,
     peers: BTreeMap<NodeId, Peer>,
     clients_so_far: u64,
     refusals: Complaints,
@@ -183,6 +190,8 @@ impl Network {
             strangers_to_read: VecDeque::new(),
             clients_to_read: VecDeque::new(),
             others_to_read: Vec::new(),
+            postponed: Postponed::default(),
+            parsed: 0,
             peers: BTreeMap::new(),
             clients_so_far: 0,
             refusals: Complaints::default(),
@@ -254,6 +263,7 @@ impl Network {
             half_sent: 0,
             half_sent_at: self.now,
             progress_told_at: self.now,
+            rest: None,
             readable,
             queued: false,
         });
@@ -268,7 +278,9 @@ impl Network {
             return;
         };
         match connection.party {
-            Party::Client(_) if connection.unsent > CLIENT_BACKLOG_BYTES => return,
+            Party::Client(_) if connection.unsent > CLIENT_BACKLOG_BYTES || connection.rest.is_some() => {
+                return;
+            }
             _ if connection.is_stranger() => self.strangers_to_read.push_back(key),
             Party::Client(_) | Party::Leaving => self.clients_to_read.push_back((key, self.now)),
             _ => self.others_to_read.push(key),
@@ -286,10 +298,14 @@ impl Network {
             self.read_from(key, 1, broker);
         }
         let mut total = 0;
-        while let Some((key, since)) = self.clients_to_read.pop_front_if(|_| total < TURN_BYTES.0) {
+        self.parsed = 0;
+        while let Some((key, since)) =
+            self.clients_to_read.pop_front_if(|_| total.max(self.parsed) < TURN_BYTES.0)
+        {
             broker.handle_behind(self.overload.after_wait(since, self.now));
             total += self.read_from(key, READ_BYTES, broker).max(1);
         }
+        self.take_postponed(broker);
         if self.is_knocked_at {
             self.accept(broker);
         }
@@ -299,7 +315,7 @@ impl Network {
         let mut total = 0;
         while let Some(connection) = self.connections.get_mut(key) {
             connection.queued = false;
-            if !connection.readable || total >= budget {
+            if !connection.readable || total >= budget || connection.rest.is_some() {
                 self.queue(key);
                 break;
             }
@@ -378,13 +394,13 @@ impl Network {
                         break;
                     }
                 }
+                Party::Client(_) if connection.rest.is_some() => break,
                 Party::Client(id) => {
                     let Some(frame) = frame::split_within(received, self.limits.frame_bytes)? else {
                         connection.link.release_buffer();
                         break;
                     };
-                    frame::items(frame)
-                        .try_for_each(|request| request.map(|request| broker.handle_request(id, request)))?
+                    self.take_frame(key, id, frame, broker)?
                 }
                 party => match (frame::split(received)?, party) {
                     (None, _) => {
@@ -435,7 +451,7 @@ impl Network {
             }
             self.flush(key, broker);
             if let Some(connection) = self.connections.get_mut(key).filter(|_| is_last) {
-                (connection.party, connection.heard_at) = (Party::Leaving, self.now);
+                (connection.party, connection.heard_at, connection.rest) = (Party::Leaving, self.now, None);
                 connection.link.outlet.finish();
                 broker.handle_disconnected(id);
             }
@@ -484,6 +500,7 @@ impl Network {
     /// Closes what has been silent too long. The broker sees to clients.
     pub fn sweep(&mut self, broker: &mut Broker) {
         self.hurry(broker);
+        self.tell_postponed(broker);
         let is_silent = |connection: &Connection| {
             !matches!(connection.party, Party::Client(_) | Party::Unknown)
                 && self.now >= connection.heard_at + SILENCE

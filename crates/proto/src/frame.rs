@@ -174,6 +174,13 @@ pub struct Items<T> {
     item: PhantomData<T>,
 }
 
+impl<T> Items<T> {
+    /// How many bytes have yet to be decoded.
+    pub fn bytes_left(&self) -> usize {
+        self.rest.len()
+    }
+}
+
 impl<T: Message + Default> Iterator for Items<T> {
     type Item = Result<T, Error>;
 

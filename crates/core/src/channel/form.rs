@@ -136,7 +136,7 @@ impl Extras {
     pub fn encode(&self, active_at: LogTime, out: &mut Vec<u8>) {
         encode_form(&self.form, out);
         out.string(&self.order);
-        self.producers.encode(active_at, out);
+        self.producers.encode(out);
         if self.form.abandon_after != 0 {
             out.number(active_at - self.written_at);
         }
@@ -147,7 +147,7 @@ impl Extras {
     pub fn decode(active_at: LogTime, bytes: &[u8]) -> Result<(Box<Extras>, &[u8]), Malformed> {
         let reader = &mut Reader(bytes);
         let (form, order) = (decode_form(reader)?, reader.string()?.to_vec());
-        let producers = Producers::decode(active_at, reader)?;
+        let producers = Producers::decode(reader)?;
         let written_at = match form.abandon_after {
             0 => 0,
             _ => active_at.checked_sub(reader.number()?).ok_or(Malformed)?,

@@ -1,8 +1,11 @@
 //! How far each writer without a session has got in one life of a channel.
 //!
 //! ```text
-//! producer  id (16) | epoch | seq | active_at - used_at
+//! producer  id (16) | epoch (8) | seq (8) | used_at (8)
 //! ```
+//!
+//! Every call on a channel decodes and encodes its record. Producers have a fixed size and are kept as they are
+//! stored, so that a thousand of them cost such a call one copy.
 
 use runnel_proto::Code;
 use runnel_proto::limits::{LOAN_PRODUCER, MAX_PRODUCERS, PRODUCER_PATIENCE};
@@ -46,17 +49,26 @@ impl Producer {
     }
 }
 
+const STORED_BYTES: usize = 40;
+
 /// The last append of each, and when it was accepted, the oldest first.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(super) struct Producers(Vec<(Producer, LogTime)>);
+pub(super) struct Producers(Vec<[u8; STORED_BYTES]>);
+
+/// A stored producer's epoch, seq and time.
+fn numbers(stored: &[u8; STORED_BYTES]) -> [u64; 3] {
+    let (numbers, _) = stored[16..].as_chunks();
+    std::array::from_fn(|at| u64::from_le_bytes(numbers[at]))
+}
 
 impl Producers {
     pub fn last_of(&self, id: [u8; 16]) -> Option<Producer> {
-        self.place_of(id).map(|at| self.0[at].0)
+        let [epoch, seq, _] = numbers(&self.0[self.place_of(id)?]);
+        Some(Producer { id, epoch, seq })
     }
 
     fn place_of(&self, id: [u8; 16]) -> Option<usize> {
-        self.0.iter().rposition(|(known, _)| known.id == id)
+        self.0.iter().rposition(|stored| stored.first_chunk() == Some(&id))
     }
 
     /// Notes an append. To forget a producer that may still retry would let its append in twice.
@@ -64,28 +76,24 @@ impl Producers {
         match self.place_of(append.id) {
             Some(at) => _ = self.0.remove(at),
             None if self.0.len() < MAX_PRODUCERS => {}
-            None if self.0[0].1.saturating_add(PRODUCER_PATIENCE) < now => _ = self.0.remove(0),
+            None if numbers(&self.0[0])[2].saturating_add(PRODUCER_PATIENCE) < now => _ = self.0.remove(0),
             None => return Err(Code::LimitReached),
         }
-        self.0.push((append, now));
+        let mut stored = [0; STORED_BYTES];
+        stored[..16].copy_from_slice(&append.id);
+        stored[16..].copy_from_slice([append.epoch, append.seq, now].map(u64::to_le_bytes).as_flattened());
+        self.0.push(stored);
         Ok(())
     }
 
-    /// `latest` is no earlier than any of them.
-    pub fn encode(&self, latest: LogTime, out: &mut Vec<u8>) {
+    pub fn encode(&self, out: &mut Vec<u8>) {
         out.number(self.0.len() as u64);
-        for (append, time) in &self.0 {
-            append.encode(out);
-            out.number(latest - time);
-        }
+        out.extend_from_slice(self.0.as_flattened());
     }
 
-    pub fn decode(latest: LogTime, reader: &mut Reader) -> Result<Producers, Malformed> {
-        let count: usize = reader.number()?;
-        let mut all = Vec::with_capacity(count.min(MAX_PRODUCERS));
-        for _ in 0..count {
-            all.push((Producer::decode(reader)?, latest.checked_sub(reader.number()?).ok_or(Malformed)?));
-        }
-        Ok(Producers(all))
+    pub fn decode(reader: &mut Reader) -> Result<Producers, Malformed> {
+        let length = reader.number::<usize>()?.checked_mul(STORED_BYTES).ok_or(Malformed)?;
+        let bytes = reader.0.split_off(..length).ok_or(Malformed)?;
+        Ok(Producers(bytes.as_chunks().0.to_vec()))
     }
 }

@@ -6,16 +6,23 @@
 //! A subject may take a quarter of what the other subjects have left, so that there is always room for a newcomer.
 //! This is the "dynamic threshold" by which network switches share their buffers (Choudhury and Hahne, 1998).
 //! Outcomes may take only half of a subject's share, so that deep pipelines leave room for new sessions.
+//!
+//! A few dozen subjects could still leave next to nothing, and every browser tab may be a subject. So all outcomes
+//! together may take only half of the budget, and the [last part](crate::shares) of that half and of the whole is
+//! kept for subjects that use little.
 
 use runnel_proto::wire::Cluster;
 use runnel_proto::{Code, Error};
 
 use crate::ids::SubjectId;
 use crate::placement::REPLICAS;
+use crate::shares::is_short;
 use crate::state::{Ledger, Usage};
 
 /// A subject's share is what the other subjects have left, divided by this.
 const SHARE_DIVISOR: u64 = 4;
+/// A subject with no more than this is admitted also when the shard is short of room.
+const MODEST: Usage = Usage { sessions: 4, outcomes: 64 };
 
 /// One shard's budget for sessions, as its leader applies it.
 #[derive(Debug, Default)]
@@ -36,15 +43,21 @@ impl Budget {
     /// Whether a subject may have one more session.
     pub fn admits_session(&self, applied: &Ledger, subject: SubjectId) -> bool {
         let (used, share) = self.standing(applied, subject);
-        (used + Usage::SESSION).bytes() <= share
+        let (wanted, all) = (used + Usage::SESSION, applied.total() + self.proposed.total() + Usage::SESSION);
+        let is_modest = subject == SubjectId::NO_TOKEN || wanted.sessions <= MODEST.sessions;
+        wanted.bytes() <= share && fits(all.bytes(), self.bytes, is_modest)
     }
 
     /// Whether a subject may have one more outcome, beyond those that its sessions have reserved.
     #[inline]
     pub fn admits_outcome(&self, applied: &Ledger, subject: SubjectId) -> bool {
         let (used, share) = self.standing(applied, subject);
-        let wanted = used + Usage::OUTCOME;
-        wanted.bytes() <= share && wanted.outcome_bytes() <= share / 2
+        let (wanted, all) = (used + Usage::OUTCOME, applied.total() + self.proposed.total() + Usage::OUTCOME);
+        let is_modest = subject == SubjectId::NO_TOKEN || wanted.outcomes <= MODEST.outcomes;
+        wanted.bytes() <= share
+            && wanted.outcome_bytes() <= share / 2
+            && fits(all.outcome_bytes(), self.bytes / 2, is_modest)
+            && fits(all.bytes(), self.bytes, is_modest)
     }
 
     /// Whether a session that is away should be forgotten early, because its own subject is running short of what
@@ -66,6 +79,11 @@ impl Budget {
         let others = applied.total() + self.proposed.total() - used;
         (used, share_of(self.bytes.saturating_sub(others.bytes()), subject))
     }
+}
+
+#[inline]
+fn fits(total: u64, capacity: u64, is_modest: bool) -> bool {
+    if is_modest { total <= capacity } else { !is_short(total as usize, capacity as usize) }
 }
 
 /// Clients without a token are either all of a cluster's clients, or the nodes' own, which serve every subject's
@@ -130,6 +148,25 @@ mod tests {
         (30..1_000).for_each(|subject| fill(&budget, &mut ledger, SubjectId(subject)));
         fill(&budget, &mut ledger, SubjectId::NO_TOKEN);
         assert!(ledger.total().bytes() <= budget.bytes);
+    }
+
+    #[test]
+    fn hundreds_of_greedy_subjects_leave_room_for_a_newcomer_and_for_the_nodes_own_clients() {
+        let (budget, mut ledger) = (default_budget(3), Ledger::default());
+        (10..400).for_each(|subject| fill(&budget, &mut ledger, SubjectId(subject)));
+        assert!(budget.admits_session(&ledger, ALICE) && budget.admits_session(&ledger, SubjectId::NO_TOKEN));
+    }
+
+    #[test]
+    fn the_outcomes_of_any_number_of_subjects_leave_room_for_3000_agent_servers() {
+        let (budget, mut ledger) = (default_budget(3), Ledger::default());
+        for subject in (10..2_000).map(SubjectId) {
+            while budget.admits_outcome(&ledger, subject) {
+                ledger.add(subject, Usage::OUTCOME);
+            }
+        }
+        ledger.add(ALICE, Usage { sessions: 3_000, outcomes: 0 });
+        assert!(budget.admits_session(&ledger, ALICE));
     }
 
     #[test]

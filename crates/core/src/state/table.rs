@@ -464,10 +464,10 @@ mod tests {
             table.put(id, &record);
             assert_eq!(Record::decode(table.get(id).1).as_ref(), Ok(&record));
         }
-        assert!((19_000..19_200).contains(&table.bytes()), "{}", table.bytes());
+        assert!((40_000..40_200).contains(&table.bytes()), "{}", table.bytes());
         table.begin_saving();
         (0..3).for_each(|_| table.put(id, &record));
-        assert_eq!((table.take_bulk(), table.take_bulk()), (37, 0));
+        assert_eq!((table.take_bulk(), table.take_bulk()), (78, 0));
         table.put(id, &Record::default());
         assert!(table.bytes() < 100);
     }

@@ -7,6 +7,7 @@ use futures_util::future::AbortHandle;
 use futures_util::task::AtomicWaker;
 use parking_lot::Mutex;
 use runnel_client::{Code, Error};
+use runnel_node::SubjectId;
 use tokio::time::Instant;
 
 use super::roster::Seat;
@@ -22,8 +23,8 @@ pub struct Exchange {
     pub(super) waker: AtomicWaker,
     /// While a piece of the answer waits to be written: by when more of it must be.
     pub(super) due: Mutex<Option<Instant>>,
-    /// For a live read: whether it may go on.
-    condition: OnceLock<Condition>,
+    /// For a live read: whose it is, and whether it may go on.
+    read: OnceLock<(SubjectId, Condition)>,
 }
 
 impl Exchange {
@@ -34,7 +35,7 @@ impl Exchange {
             cutter: tasks::own_cutter(),
             waker: AtomicWaker::new(),
             due: Mutex::default(),
-            condition: OnceLock::new(),
+            read: OnceLock::new(),
         })
     }
 
@@ -47,11 +48,12 @@ impl Exchange {
     /// stops. It may be called once.
     pub fn keep(
         &self,
+        subject: SubjectId,
         condition: impl Fn() -> Result<(), Error> + Send + Sync + 'static,
     ) -> Result<(), Error> {
         self.confirm()?;
-        self.seat.begin_read()?;
-        assert!(self.condition.set(Box::new(condition)).is_ok(), "a request is one live read at most");
+        self.seat.begin_read(subject)?;
+        assert!(self.read.set((subject, Box::new(condition))).is_ok(), "a request is one live read at most");
         Ok(())
     }
 
@@ -62,14 +64,14 @@ impl Exchange {
     }
 
     pub(super) fn is_live(&self) -> bool {
-        self.condition.get().is_some()
+        self.read.get().is_some()
     }
 
     fn confirm(&self) -> Result<(), Error> {
         if self.seat.roster.is_stopping() {
             return Err(Error::new(Code::Unavailable, "the node is stopping; go on at another"));
         }
-        self.condition.get().map_or(Ok(()), |condition| condition())
+        self.read.get().map_or(Ok(()), |(_, condition)| condition())
     }
 
     pub(super) fn review(&self, now: Instant) {
@@ -88,6 +90,6 @@ impl Exchange {
 
 impl Drop for Exchange {
     fn drop(&mut self) {
-        self.seat.end(self.key, self.is_live());
+        self.seat.end(self.key, self.read.get().map(|&(subject, _)| subject));
     }
 }

@@ -69,7 +69,8 @@ pub async fn serve(
 }
 
 async fn attend(stream: TcpStream, from: IpAddr, tls: Option<TlsAcceptor>, routes: Router, seat: Arc<Seat>) {
-    let Ok(()) = stream.readable().await else { return };
+    // `readable` would not do, since a socket that has just been accepted is assumed to be.
+    let Ok(1..) = stream.peek(&mut [0]).await else { return };
     seat.has_spoken(from);
     match tls {
         Some(tls) => Box::pin(converse_in_tls(stream, tls, routes, seat)).await,

@@ -16,7 +16,8 @@ use std::time::Duration;
 use futures_util::future::AbortHandle;
 use parking_lot::Mutex;
 use runnel_client::{Code, Error};
-use runnel_node::{Lobby, Sockets, Ticket};
+use runnel_node::shares::is_short;
+use runnel_node::{Lobby, Shares, Sockets, SubjectId, Ticket};
 use slab::Slab;
 use tokio::time::Instant;
 
@@ -32,6 +33,8 @@ const KEEP_ALIVE: Duration = Duration::from_secs(75);
 const SPARE: usize = 512;
 /// HTTP/2 has many on one connection.
 const READS_PER_PLACE: usize = 4;
+/// A subject with no more live reads is let in also when the node is short of room for them.
+const MODEST_READS: usize = 16;
 /// Of requests other than live reads. With more under way in all, a connection that has many of them is cut when it
 /// adds one. A caller that has never been let in has the lower bound.
 const MAX_REQUESTS: usize = 65_536;
@@ -63,6 +66,7 @@ struct State {
     /// Connections with a live read, and such reads.
     kept: usize,
     reads: usize,
+    readers: Shares,
     /// The most connections, when one was last accepted.
     room: usize,
     leaving: usize,
@@ -255,26 +259,34 @@ impl Seat {
         state.forget_stranger(self.key);
     }
 
-    pub(super) fn begin_read(&self) -> Result<(), Error> {
+    pub(super) fn begin_read(&self, subject: SubjectId) -> Result<(), Error> {
         let mut state = self.roster.state.lock();
         let places = state.room - state.spare();
         let needs_place = state.connections[self.key].reads == 0;
-        if (needs_place && state.kept >= places) || state.reads >= READS_PER_PLACE * self.roster.limit {
-            let message = "the node has all the live readers that it can; try another, or raise \
+        let is_modest = state.readers.is_modest(subject, 1, MODEST_READS);
+        let has_place = state.kept < places && (is_modest || !is_short(state.kept + 1, places));
+        let has_room = state.readers.admits(subject, 1, READS_PER_PLACE * self.roster.limit, MODEST_READS);
+        if (needs_place && !has_place) || !has_room {
+            let message = "the node has all the live readers that it can, in all or for this token's subject; try another, or raise \
                            --max-http-connections and the limit on open files";
             return Err(Error::new(Code::Overloaded, message));
         }
         state.change(self.key, |connection| connection.reads += 1);
+        state.readers.count(subject, 1);
         Ok(())
     }
 
-    pub(super) fn end(&self, exchange: usize, was_read: bool) {
+    /// `reader` is the subject of an exchange that was a live read.
+    pub(super) fn end(&self, exchange: usize, reader: Option<SubjectId>) {
         let mut state = self.roster.state.lock();
         state.exchanges.remove(exchange);
         state.change(self.key, |connection| {
             connection.requests -= 1;
-            connection.reads -= u32::from(was_read);
+            connection.reads -= u32::from(reader.is_some());
         });
+        if let Some(subject) = reader {
+            state.readers.count(subject, -1);
+        }
     }
 }
 
@@ -334,6 +346,21 @@ mod tests {
         // With a low limit on open files, the flood has displaced these two for want of places.
         if roster.state.lock().room > 2 * MAX_STRANGERS {
             assert!(!trusted.cutter.is_aborted() && !other_host.cutter.is_aborted());
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn one_subject_leaves_live_reads_and_their_places_for_another() {
+        for reads_per_connection in [1, 256] {
+            let roster = roster();
+            let fill = |_| {
+                let (seat, _) = roster.admit();
+                let reads =
+                    (0..reads_per_connection).filter(|_| seat.begin_read(SubjectId(1)).is_ok()).count();
+                (reads > 0).then_some(seat)
+            };
+            let greedy: Vec<_> = (0..200).filter_map(fill).collect();
+            assert!(greedy.len() < 200 && roster.admit().0.begin_read(SubjectId(2)).is_ok());
         }
     }
 

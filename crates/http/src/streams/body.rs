@@ -5,9 +5,10 @@ use std::time::Duration;
 use axum::body::{Body, BodyDataStream};
 use axum::http::{HeaderMap, StatusCode, header};
 use futures_util::StreamExt;
+use parking_lot::Mutex;
 use runnel_client::limits::MAX_MESSAGE_BYTES;
 use runnel_client::{Bytes, Code, Error, wire};
-use tokio::sync::{Semaphore, SemaphorePermit};
+use runnel_node::{Shares, SubjectId};
 use tokio::time::timeout;
 
 use crate::Problem;
@@ -16,22 +17,29 @@ use crate::Problem;
 const BEGINNING_BYTES: usize = 8 << 10;
 /// Of each of the two.
 const ROOM_BYTES: usize = 64 << 20;
+/// A subject that has no more than this in a room is let in also when that is nearly full.
+const MODEST_BYTES: [usize; 2] = [8 * BEGINNING_BYTES, 2 * MAX_MESSAGE_BYTES];
 /// What a message of an array takes beside its bytes, with the copy that is kept for another try.
 const MESSAGE_BYTES: usize = 2 * size_of::<wire::Send>();
 const PATIENCE: Duration = Duration::from_secs(30);
 
-pub struct Bodies([Semaphore; 2]);
+#[derive(Default)]
+pub struct Bodies(Mutex<[Shares; 2]>);
 
 /// Keep it for as long as the bytes are in use.
 pub struct Received<'b> {
     pub bytes: Bytes,
-    rooms: &'b [Semaphore; 2],
-    taken: [SemaphorePermit<'b>; 2],
+    bodies: &'b Bodies,
+    subject: SubjectId,
+    /// Of each room.
+    taken: [usize; 2],
 }
 
-impl Default for Bodies {
-    fn default() -> Bodies {
-        Bodies([ROOM_BYTES; 2].map(Semaphore::new))
+impl Drop for Received<'_> {
+    fn drop(&mut self) {
+        for (room, taken) in self.bodies.0.lock().iter_mut().zip(self.taken) {
+            room.count(self.subject, -(taken as isize));
+        }
     }
 }
 
@@ -42,7 +50,7 @@ impl Received<'_> {
     }
 
     pub fn make_room_for_bytes(&mut self, bytes: usize) -> Result<(), Error> {
-        let taken: usize = self.taken.iter().map(SemaphorePermit::num_permits).sum();
+        let taken: usize = self.taken.iter().sum();
         self.grow_to(taken + bytes)
     }
 
@@ -50,17 +58,26 @@ impl Received<'_> {
         let full =
             || Error::new(Code::Overloaded, "the node is receiving all that it can; try again shortly");
         let beginning = bytes.min(BEGINNING_BYTES);
-        for ((room, taken), bytes) in
-            self.rooms.iter().zip(&mut self.taken).zip([beginning, bytes - beginning])
-        {
-            taken.merge(room.try_acquire_many((bytes - taken.num_permits()) as u32).map_err(|_| full())?);
+        let (mut rooms, wanted) = (self.bodies.0.lock(), [beginning, bytes - beginning]);
+        for (at, room) in rooms.iter_mut().enumerate() {
+            let more = wanted[at] - self.taken[at];
+            if more > 0 && !room.admits(self.subject, more, ROOM_BYTES, MODEST_BYTES[at]) {
+                return Err(full());
+            }
+            room.count(self.subject, more as isize);
+            self.taken[at] += more;
         }
         Ok(())
     }
 }
 
 impl Bodies {
-    pub async fn receive(&self, headers: &HeaderMap, body: Body) -> Result<Received<'_>, Problem> {
+    pub async fn receive(
+        &self,
+        subject: SubjectId,
+        headers: &HeaderMap,
+        body: Body,
+    ) -> Result<Received<'_>, Problem> {
         let length =
             headers.get(header::CONTENT_LENGTH).and_then(|length| length.to_str().ok()?.parse().ok());
         if length > Some(MAX_MESSAGE_BYTES) {
@@ -69,13 +86,13 @@ impl Bodies {
         if headers.get(header::CONTENT_ENCODING).is_some_and(|encoding| encoding != "identity") {
             return Err(Problem::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, "send the body uncompressed"));
         }
-        timeout(PATIENCE, self.gather(body.into_data_stream())).await.map_err(|_| late())?
+        timeout(PATIENCE, self.gather(subject, body.into_data_stream())).await.map_err(|_| late())?
     }
 
     /// Room is taken for what has come, and not for what is announced, which costs the caller nothing.
-    async fn gather(&self, mut pieces: BodyDataStream) -> Result<Received<'_>, Problem> {
-        let taken = self.0.each_ref().map(|room| room.try_acquire_many(0).expect("it is never closed"));
-        let (mut bytes, mut received) = (Vec::new(), Received { bytes: Bytes::new(), rooms: &self.0, taken });
+    async fn gather(&self, subject: SubjectId, mut pieces: BodyDataStream) -> Result<Received<'_>, Problem> {
+        let (mut bytes, mut received) =
+            (Vec::new(), Received { bytes: Bytes::new(), bodies: self, subject, taken: [0; 2] });
         while let Some(piece) = pieces.next().await {
             let piece = piece.map_err(|_| Problem::bad_request("the body broke off"))?;
             if bytes.len() + piece.len() > MAX_MESSAGE_BYTES {
@@ -84,7 +101,8 @@ impl Bodies {
             bytes.extend_from_slice(&piece);
             received.grow_to(bytes.capacity())?;
         }
-        Ok(Received { bytes: bytes.into(), ..received })
+        received.bytes = bytes.into();
+        Ok(received)
     }
 }
 
@@ -113,17 +131,35 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn one_subjects_stalled_bodies_leave_room_for_anothers() {
+        let (bodies, none) = (Bodies::default(), HeaderMap::new());
+        let is_taken = async |subject, body| bodies.receive(SubjectId(subject), &none, body).await.is_ok();
+        let sizes = [MAX_MESSAGE_BYTES; 70].into_iter().chain([BEGINNING_BYTES; 9_000]);
+        let mut hogs: Vec<_> = sizes.map(|bytes| Box::pin(is_taken(1, stalled(bytes)))).collect();
+        hogs.retain_mut(|hog| hog.now_or_never().is_none());
+        assert!(!is_taken(1, "more".into()).await);
+        assert!(is_taken(2, vec![0; MAX_MESSAGE_BYTES].into()).await);
+        drop(hogs);
+        assert!(is_taken(1, "more".into()).await);
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn stalled_bodies_keep_out_only_large_ones_and_only_for_a_while() {
         let (bodies, none) = (Bodies::default(), HeaderMap::new());
-        let status =
-            async |body| bodies.receive(&none, body).await.err().map(|problem| problem.status.as_u16());
+        let status = async |body| {
+            bodies
+                .receive(SubjectId::NO_TOKEN, &none, body)
+                .await
+                .err()
+                .map(|problem| problem.status.as_u16())
+        };
         let sizes = [MAX_MESSAGE_BYTES; 64].into_iter().chain([65 * BEGINNING_BYTES]);
         let mut hogs: Vec<_> = sizes.map(|bytes| Box::pin(status(stalled(bytes)))).collect();
         hogs.iter_mut().for_each(|hog| assert_eq!(hog.now_or_never(), None));
 
         assert_eq!(status(vec![0; BEGINNING_BYTES + 1].into()).await, Some(503));
         assert_eq!(status(vec![0; BEGINNING_BYTES].into()).await, None);
-        let mut array = bodies.receive(&none, "[1,2,3]".into()).await.unwrap();
+        let mut array = bodies.receive(SubjectId::NO_TOKEN, &none, "[1,2,3]".into()).await.unwrap();
         assert!(array.make_room_for(3).is_ok() && array.make_room_for(4_000).is_err());
         for hog in hogs {
             assert_eq!(hog.await, Some(408));

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use runnel_auth::{Action, Grants, Scope, Verifier};
 use runnel_client::Error;
+use runnel_node::SubjectId;
 
 use crate::access;
 
@@ -28,6 +29,11 @@ impl Caller {
 
     pub fn subject(&self) -> Option<&str> {
         self.0.as_ref().map(|(_, grants)| grants.subject.as_str())
+    }
+
+    /// By which what the caller takes of the node is counted.
+    pub fn subject_id(&self) -> SubjectId {
+        self.subject().map_or(SubjectId::NO_TOKEN, |subject| SubjectId(runnel_auth::subject_hash(subject)))
     }
 
     /// Whether the token still stands. It is cheap, and whatever takes long must ask again.

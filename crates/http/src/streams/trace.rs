@@ -13,6 +13,9 @@ const PARENT: HeaderName = HeaderName::from_static("traceparent");
 const STATE: HeaderName = HeaderName::from_static("tracestate");
 /// The standard asks that this much of a `tracestate` is passed on.
 const MAX_BYTES: usize = 512;
+/// Every message stores a copy of the context. All copies may take this, and so many times the body besides.
+const FREE_BYTES: usize = 64 << 10;
+const MAX_GROWTH: usize = 4;
 /// About how much memory one header of one message takes, with the copies that are kept for another try.
 const HEADER_COST: usize = 3 * (size_of::<Header>() + 16);
 
@@ -26,6 +29,7 @@ pub async fn append<T, F: Future<Output = Outcome<T>>>(
     let (context, count) = (context(request), plain.messages.len());
     let bytes = count * message_bytes(&[], &context);
     if bytes != 0
+        && bytes <= FREE_BYTES + MAX_GROWTH * body.bytes.len()
         && append_bytes(&plain.messages) + bytes <= MAX_MESSAGE_BYTES
         && body.make_room_for_bytes(bytes + count * context.len() * HEADER_COST).is_ok()
     {

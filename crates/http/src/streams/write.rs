@@ -17,7 +17,7 @@ pub async fn create(streams: &Streams, asked: &Asked, body: Body) -> Result<Resp
     let channel = asked.channel(Action::Send)?;
     preconditions::allow_only(&asked.headers, &[header::IF_NONE_MATCH])?;
     let expected_last = Required::of(asked)?.last();
-    let mut body = streams.bodies.receive(&asked.headers, body).await?;
+    let mut body = streams.bodies.receive(asked.caller.subject_id(), &asked.headers, body).await?;
     let form = form(asked, content_type(asked)?.unwrap_or(headers::BYTES))?;
     let content_type = [(header::CONTENT_TYPE, headers::content_type(&form))];
     let messages = messages(&form, &body.bytes)?;
@@ -54,7 +54,7 @@ pub async fn append(streams: &Streams, asked: &Asked, body: Body) -> Result<Resp
     let channel = asked.channel(Action::Send)?;
     preconditions::allow_only(&asked.headers, &preconditions::OF_APPEND)?;
     let required = Required::of(asked)?;
-    let mut body = streams.bodies.receive(&asked.headers, body).await?;
+    let mut body = streams.bodies.receive(asked.caller.subject_id(), &asked.headers, body).await?;
     let is_list = extensions::lists_messages(asked)? && !body.bytes.is_empty();
     let form = match content_type(asked) {
         _ if is_list => form(asked, "")?,

@@ -166,6 +166,7 @@ impl Network {
             // One byte could keep the memory of the largest frame before it.
             connection.link.received = connection.link.received[..].into();
         }
+        let bytes = bytes + connection.rest.as_ref().map_or(0, |rest| rest.bytes);
         if has_progressed || connection.half_sent == 0 {
             connection.half_sent_at = self.now;
         }
@@ -209,7 +210,7 @@ impl Network {
         }
         let connection = &mut self.connections[key];
         self.half_sent -= std::mem::take(&mut connection.half_sent);
-        connection.link.received = Default::default();
+        (connection.link.received, connection.rest) = Default::default();
         match std::mem::replace(&mut connection.party, Party::Leaving) {
             Party::Leaving => return,
             Party::Client(id) => broker.handle_disconnected(id),

@@ -1,7 +1,7 @@
 //! Neither strangers, nor one token, nor whoever reads the log can use up a node or keep it from serving others.
 
 use std::fs;
-use std::io::Write;
+use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
@@ -9,12 +9,13 @@ use std::process::Stdio;
 
 use runnel_auth::Action;
 use runnel_bench::cluster::http_addresses;
-use runnel_client::NodeId;
+use runnel_client::{Code, NodeId, TopicChange};
 use runnel_proto::frame;
 use runnel_proto::wire::{self, Call, Empty, Request, answer, call, request};
 
 use crate::harness::guarded::{Guarded, SHARD, hello_with, on_prefix, talk};
-use crate::harness::wire::send;
+use crate::harness::web::{expect, watched_cluster};
+use crate::harness::wire::{Session, send};
 use crate::harness::*;
 
 const NODE: NodeId = NodeId(1);
@@ -45,7 +46,7 @@ async fn silent_strangers_on_both_ports_leave_the_store_its_files() {
     // Connections are accepted in order, so the flood is in once a later one has been answered.
     let mut last = TcpStream::connect(cluster.http(NODE).unwrap()).unwrap();
     last.write_all(b"not TLS").unwrap();
-    let _ = std::io::Read::read(&mut last, &mut [0]);
+    let _ = last.read(&mut [0]);
     // Up to 32 may have been cut and not yet closed.
     let open = sockets();
     assert!(open <= OPEN_FILES as usize / 2 + 32, "{open} sockets are open");
@@ -137,4 +138,127 @@ async fn a_node_whose_log_nobody_reads_serves_and_stops() {
         .await;
     kill_process(Pid::from_child(&node.0), Signal::TERM).unwrap();
     until("the node has stopped", async || node.0.try_wait().unwrap().is_some_and(|it| it.success())).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_subject_that_has_begun_all_pools_leaves_another_its_own() {
+    let guarded = Guarded::start(1, &[]);
+    let session = |subject| guarded.session(&hello_with(&guarded.token(subject, &talk(""))), SHARD, "");
+    let join =
+        |member: u64| call::Kind::Join(wire::Join { member, prefix: member.to_string().into(), room: 1 });
+    let mut greedy = session("mallory");
+    (0..256).for_each(|member| drop(greedy.call("", 0, join(member)).unwrap()));
+    assert_eq!(session("mallory").call("", 0, join(256)), Err(Code::LimitReached));
+    session("alice").call("", 0, join(256)).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_follows_of_one_groups_lease_leave_room_for_anothers() {
+    let guarded = Guarded::start(1, &[]);
+    let owner = guarded.cluster.client().await;
+    let add_groups = vec!["default".into(), "audit".into()];
+    owner.create_topic(TopicChange { add_groups, ..topic("two") }).await.unwrap();
+    let end = owner.send(("two", "chat"), "hello").await.unwrap();
+    let token = guarded.token("any", &[on_prefix(Action::Consume, "two", "")]);
+    let mut session = guarded.session(&hello_with(&token), SHARD, "two");
+    let start = |session: &mut Session, group: &'static str, token, kind| {
+        session.last_number += 1;
+        let (number, topic, channel) = (session.last_number, "two".into(), "chat".into());
+        let call =
+            Call { shard: SHARD.0, number, topic, channel, group: group.into(), token, ..Call::default() };
+        let is_lease = matches!(kind, call::Kind::Lease(_));
+        session.socket.request(request::Kind::Call(Call {
+            awaited: number as u32 - 1,
+            kind: Some(kind),
+            ..call
+        }));
+        match is_lease.then(|| session.answer(number)) {
+            Some(Ok(answer::Kind::Held(held))) => (number, held),
+            _ => (number, wire::Held::default()),
+        }
+    };
+    let follow = |session: &mut Session, group, count, wait| {
+        let (_, held) = start(session, group, 0, call::Kind::Lease(0));
+        let from = Some(wire::follow::Start::After(end));
+        let follow = wire::Follow { start: from, round: held.round, wait, ..wire::Follow::default() };
+        (0..count).map(|_| start(session, group, held.token, call::Kind::Follow(follow)).0).last().unwrap()
+    };
+    follow(&mut session, "default", 257, 30_000);
+    // Some go through the log again to renew the lease, so the one too many need not be the last.
+    let refusal = session.socket.expect(|event| match event {
+        wire::event::Kind::Answer(wire::Answer { kind: Some(answer::Kind::Refused(error)), .. }) => {
+            Some(error.code())
+        }
+        _ => None,
+    });
+    assert_eq!(refusal, Code::Overloaded);
+    let of_other_group = follow(&mut session, "audit", 1, 1_000);
+    session.answer(of_other_group).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_trace_context_is_left_out_where_its_copies_would_dwarf_the_body() {
+    let (cluster, http) = watched_cluster(1);
+    let client = cluster.client().await;
+    let state = format!("a={}", "x".repeat(500));
+    let headers = [
+        ("Content-Type", "application/json"),
+        ("traceparent", "00-4bf92f3577b34da6a3ce929d0e0e4736-00f067aa0ba902b7-01"),
+        ("tracestate", &state),
+    ];
+    for (channel, elements, kept) in [("few", 100, 2), ("many", 950, 0)] {
+        let body = format!("[{}]", vec!["1"; elements].join(","));
+        expect(204, http[0], &format!("POST /v1/topics/default/{channel}"), &headers, &body);
+        assert_eq!(next(&mut client.attach(channel).await.unwrap()).await.headers.len(), kept);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn live_readers_of_listed_messages_share_one_follow() {
+    let (cluster, http) = watched_cluster(1);
+    let client = cluster.client().await;
+    client.send("chat", "first").await.unwrap();
+    let read_until = |reader: &mut TcpStream, words: &str| {
+        let (mut text, mut byte) = (Vec::new(), [0]);
+        while !text.ends_with(words.as_bytes()) {
+            reader.read_exact(&mut byte).unwrap();
+            text.extend(byte);
+        }
+    };
+    let mut readers = [(); 20].map(|()| {
+        let mut reader = TcpStream::connect(http[0]).unwrap();
+        reader.set_read_timeout(Some(PATIENCE)).unwrap();
+        let target = "/v1/topics/default/chat?offset=now&live=sse&format=messages";
+        write!(reader, "GET {target} HTTP/1.1\r\nHost: localhost\r\n\r\n").unwrap();
+        read_until(&mut reader, "upToDate");
+        reader
+    });
+    let follows = async || cluster.status(NODE).await.counters["follows"];
+    until("a follow waits", async || follows().await > 0).await;
+    assert_eq!(follows().await, 1);
+    client.send("chat", "second").await.unwrap();
+    readers.iter_mut().for_each(|reader| read_until(reader, r#""body":"second""#));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn frames_that_are_postponed_keep_their_order_and_lose_nothing() {
+    const SENDS: u64 = 10_000;
+    let guarded = Guarded::start(1, &[]);
+    let mut session = guarded.session(&hello_with(&guarded.token("any", &talk(""))), SHARD, "");
+    let call = |number: u64, bytes| {
+        let (awaited, channel, kind) = (number as u32 - 1, "chat".into(), Some(send(vec![0; bytes])));
+        let call = Call { shard: SHARD.0, number, awaited, channel, kind, ..Call::default() };
+        Request { kind: Some(request::Kind::Call(call)) }
+    };
+    // One with many items, one that is large, and one that is neither.
+    let frames = [(1..=SENDS, 0), (SENDS + 1..=SENDS + 3, 400 << 10), (SENDS + 4..=SENDS + 4, 0)];
+    let frames = frames.map(|(numbers, bytes)| {
+        let requests = numbers.map(|number| call(number, bytes)).collect();
+        let frame = prost::Message::encode_to_vec(&wire::ClientFrame { requests });
+        [&(frame.len() as u32).to_be_bytes()[..], &frame].concat()
+    });
+    session.socket.write(&frames.concat());
+    for number in 1..=SENDS + 4 {
+        assert!(matches!(session.answer(number), Ok(answer::Kind::Sent(position)) if position.seq == number));
+    }
 }

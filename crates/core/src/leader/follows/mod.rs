@@ -30,7 +30,7 @@ use view::{Next, View};
 
 /// So that a crowd that is due at one instant holds up nobody else.
 const DUE_PER_TICK: usize = 512;
-/// On one channel. A lease needs one, and the rest is room for those that nobody awaits any more.
+/// On one channel, for each group. A lease needs one, and the rest is room for those that nobody awaits any more.
 const MAX_PARKED_FOR_LEASES: usize = 256;
 
 struct Follow {
@@ -180,11 +180,15 @@ impl Leading<'_> {
     }
 
     fn park(&mut self, id: FollowId, spot: Spot) {
+        let Follows { all, parking, .. } = &self.leader.follows;
+        let group_of = |id: FollowId| all[&id].lease.map(|(group, _)| group);
+        let is_of_group = |&other: &FollowId| group_of(other) == group_of(id);
         if spot.concern == Concern::Leases
-            && self.leader.follows.parking.on(spot.slot, Concern::Leases).count() >= MAX_PARKED_FOR_LEASES
+            && parking.on(spot.slot, Concern::Leases).filter(is_of_group).count() >= MAX_PARKED_FOR_LEASES
         {
-            let why =
-                format!("{MAX_PARKED_FOR_LEASES} follows are waiting for this channel's leases; await them");
+            let why = format!(
+                "{MAX_PARKED_FOR_LEASES} follows are waiting for this group's lease on the channel; await them"
+            );
             return self.end_follow(id, answer::Kind::Refused(Error::new(Code::Overloaded, why)));
         }
         self.follow_mut(id).wait = Wait::Parked(spot);

@@ -20,7 +20,7 @@ use super::sweep::Sweep;
 use super::{Leader, Leading};
 use crate::channel::{Key, Record};
 use crate::config::Instant;
-use crate::ids::{ConnectionId, GroupId, TopicId};
+use crate::ids::{ConnectionId, GroupId, SubjectId, TopicId};
 use crate::state::SlotId;
 use crate::storage::{JobId, Records};
 use members::{MemberId, Members};
@@ -28,6 +28,9 @@ use waiting::{Candidate, Now, Waiting};
 
 /// Each change of a channel is held against every pool of its shard.
 const MAX_POOLS: usize = 256;
+/// So many more are only for subjects that have begun fewer than [`MODEST_POOLS`], so that one can't lock the others out.
+const SPARE_POOLS: usize = 64;
+const MODEST_POOLS: usize = 4;
 /// How many members one connection can have in one shard.
 const MAX_MEMBERS: usize = 256;
 /// An offer that has not been answered for this long is made to another member as well.
@@ -58,6 +61,8 @@ struct Offered {
 /// It lasts for as long as it has members.
 pub struct Pool {
     scope: Scope,
+    /// The subject of its first member.
+    founder: SubjectId,
     members: Members,
     waiting: Waiting,
     /// The offers of the last [`OFFER_PATIENCE`].
@@ -84,6 +89,14 @@ impl Pools {
 
     pub fn has(&self, scope: &Scope) -> bool {
         self.all.iter().any(|pool| pool.scope == *scope)
+    }
+
+    fn has_room_for(&self, subject: SubjectId) -> bool {
+        let founded = || self.all.iter().filter(|pool| pool.founder == subject).count();
+        self.all.len() < MAX_POOLS
+            || self.all.len() < MAX_POOLS + SPARE_POOLS
+                && subject != SubjectId::NO_TOKEN
+                && founded() < MODEST_POOLS
     }
 
     fn of(&mut self, member: MemberId) -> Option<&mut Pool> {
@@ -147,9 +160,10 @@ impl Leading<'_> {
         if pools.of(id).is_some_and(|pool| pool.scope != scope) {
             return Err(Error::new(Code::BadRequest, "that member's number is in use in another pool"));
         }
-        let numbers = &mut self.leader.bindings.of(id.0).expect("it is bound").1.members;
+        let binding = self.leader.bindings.of(id.0).expect("it is bound").1;
+        let (numbers, founder) = (&mut binding.members, binding.subject);
         let is_new = !numbers.contains(&id.1);
-        if is_new && numbers.len() >= MAX_MEMBERS || !pools.has(&scope) && pools.all.len() >= MAX_POOLS {
+        if is_new && numbers.len() >= MAX_MEMBERS || !pools.has(&scope) && !pools.has_room_for(founder) {
             let message =
                 format!("there can be {MAX_POOLS} pools, and a client can have {MAX_MEMBERS} members");
             return Err(Error::new(Code::LimitReached, message));
@@ -158,7 +172,7 @@ impl Leading<'_> {
         if !pools.has(&scope) {
             let (waiting, members, offers) =
                 (Waiting::new(self.host.config.pool_channels), Members::default(), VecDeque::new());
-            pools.all.push(Pool { scope: scope.clone(), members, waiting, offers, sweep: None });
+            pools.all.push(Pool { scope: scope.clone(), founder, members, waiting, offers, sweep: None });
         }
         if let Some(pool) = pools.all.iter_mut().find(|pool| pool.scope == scope) {
             pool.members.join(id, room, self.host.random() as u32);

@@ -1,4 +1,4 @@
-//! A read with follows of its own: a holder's, or one of messages one by one.
+//! A holder's read, which has follows of its own, or a read of messages one by one.
 
 use std::sync::Arc;
 
@@ -27,6 +27,13 @@ pub async fn read(streams: &Streams, asked: &Asked) -> Result<Response, Problem>
     let (client, channel) = (streams.client()?, hold::channel(asked, action)?);
     let attaches = has_group && matches!(offset, None | Some("-1"));
     let (lists_messages, live) = (shapes::lists_messages(asked)?, Live::begin(asked)?);
+    let live = match live {
+        Some(live) if lists_messages && !is_holder => {
+            let (first, reader) = live::open(streams, asked, &channel, Offset::parse(offset)?, &live).await?;
+            return live.respond(asked, listed(&first.chunk), Listing(reader)).await;
+        }
+        live => live,
+    };
     let place = match offset {
         _ if attaches => Place::Held(hold::attach(client, asked, &channel).await?.into()),
         Some(offset) if is_holder => Place::Held(offset.parse()?),
@@ -112,14 +119,9 @@ impl Reader {
         })
     }
 
-    /// Messages one by one are a JSON stream of their descriptions.
     fn step(&self, mut chunk: Chunk) -> Step {
         if self.lists_messages {
-            chunk.form.content_type = "application/json".into();
-            for message in &mut chunk.messages {
-                let offset = self.offset(message.position.unwrap_or_default());
-                message.body = shapes::message(message, offset).to_string().into();
-            }
+            list_messages(&mut chunk, |position| self.offset(position));
         }
         let mut step = Step::new(chunk);
         step.offset = self.offset(step.chunk.next());
@@ -138,5 +140,40 @@ impl Source for Reader {
     async fn next(&mut self) -> Result<Arc<Step>, Problem> {
         let follow = Follow { wait: WAIT, max_bytes: STEP_BYTES, goes_on: true, ..Follow::default() };
         self.follow(follow).await.map(Arc::new)
+    }
+}
+
+/// Messages one by one are a JSON stream of their descriptions.
+fn list_messages(chunk: &mut Chunk, offset: impl Fn(Position) -> String) {
+    chunk.form.content_type = "application/json".into();
+    for message in &mut chunk.messages {
+        let offset = offset(message.position.unwrap_or_default());
+        message.body = shapes::message(message, offset).to_string().into();
+    }
+}
+
+fn listed(chunk: &Chunk) -> Step {
+    let mut chunk = Chunk { messages: chunk.messages.clone(), form: chunk.form.clone(), ..*chunk };
+    list_messages(&mut chunk, |position| position.to_string());
+    Step::new(chunk)
+}
+
+/// A live read of messages one by one, without a hold. It shares the channel's feed, since otherwise one message
+/// would cross the node's own connection once for each reader, ahead of every other user's calls.
+struct Listing(live::Reader);
+
+impl Listing {
+    fn of(step: Arc<Step>) -> Arc<Step> {
+        step.listed.get_or_init(|| Arc::new(listed(&step.chunk))).clone()
+    }
+}
+
+impl Source for Listing {
+    async fn next(&mut self) -> Result<Arc<Step>, Problem> {
+        self.0.next().await.map(Listing::of)
+    }
+
+    fn at_hand(&mut self) -> Option<Arc<Step>> {
+        self.0.at_hand().map(Listing::of)
     }
 }

@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
+use runnel_client::limits::message_bytes;
 use runnel_client::{Bytes, Channel, Client, Code, Error, Follow, FollowStart, Position, wire};
 use tokio::sync::Notify;
 
@@ -218,8 +219,11 @@ impl State {
         while self.bytes > RING_BYTES {
             self.drop_oldest(feeds);
         }
-        // Each body is there twice once it has been written as an event.
-        let cost = |message: &wire::Message| size_of::<wire::Message>() + 2 * message.body.len();
+        // Each message is there twice once it has been written as an event.
+        let cost = |message: &wire::Message| {
+            let headers = message.headers.len() * size_of::<wire::Header>();
+            size_of::<wire::Message>() + headers + 2 * message_bytes(&message.body, &message.headers)
+        };
         let bytes = STEP_COST + step.chunk.messages.iter().map(cost).sum::<usize>();
         (self.head, self.bytes) = (step.chunk.next(), self.bytes + bytes);
         feeds.bytes.fetch_add(bytes, Relaxed);

@@ -12,6 +12,7 @@ use std::sync::Arc;
 use axum::http::{HeaderName, StatusCode};
 use axum::response::{IntoResponse, Response};
 use runnel_auth::Action;
+use runnel_client::Channel;
 
 use super::Streams;
 use super::asked::Asked;
@@ -19,7 +20,7 @@ use super::offset::Offset;
 use crate::Problem;
 use cursor::Cursor;
 pub use feed::Feeds;
-use reader::Reader;
+pub use reader::Reader;
 pub use step::{STEP_BYTES, Source, Step};
 
 const LAST_EVENT_ID: HeaderName = HeaderName::from_static("last-event-id");
@@ -44,7 +45,7 @@ impl Live {
             Some(_) => return Err(Problem::bad_request("`live` must be long-poll or sse")),
         };
         let (cursor, caller) = (Cursor::after(asked.parameter("cursor")?), asked.caller.clone());
-        asked.exchange.keep(move || caller.confirm())?;
+        asked.exchange.keep(caller.subject_id(), move || caller.confirm())?;
         Ok(Some(Live { is_sse, cursor, awaits_creation }))
     }
 
@@ -91,9 +92,19 @@ pub async fn resume(
 pub async fn read(streams: &Streams, asked: &Asked, live: Live) -> Result<Response, Problem> {
     let channel = asked.channel(Action::Read)?;
     let offset = offset(asked)?.ok_or_else(|| Problem::bad_request("a live read needs an `offset`"))?;
-    let (feeds, offset) = (Arc::clone(&streams.feeds), Offset::parse(Some(offset))?);
-    let client = streams.client()?;
-    let open = Reader::open(feeds, client.clone(), channel.clone(), offset, live.awaits_creation);
-    let (first, reader) = streams.reads.in_turn(asked, client, &channel, open).await?;
+    let (first, reader) = open(streams, asked, &channel, Offset::parse(Some(offset))?, &live).await?;
     live.respond(asked, first, reader).await
+}
+
+/// The first step of a live read without a hold, and the source of the others.
+pub async fn open(
+    streams: &Streams,
+    asked: &Asked,
+    channel: &Channel,
+    offset: Offset,
+    live: &Live,
+) -> Result<(Step, Reader), Problem> {
+    let (feeds, client) = (Arc::clone(&streams.feeds), streams.client()?);
+    let open = Reader::open(feeds, client.clone(), channel.clone(), offset, live.awaits_creation);
+    streams.reads.in_turn(asked, client, channel, open).await
 }

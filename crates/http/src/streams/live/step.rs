@@ -23,6 +23,8 @@ pub struct Step {
     /// Its messages as a body and as an event, each made by the first reader who needs it.
     pub(super) body: OnceLock<Bytes>,
     pub(super) event: OnceLock<Bytes>,
+    /// The same step with its messages listed one by one, which is made in the same way.
+    pub listed: OnceLock<Arc<Step>>,
 }
 
 impl Step {
@@ -33,6 +35,7 @@ impl Step {
             is_news: !chunk.messages.is_empty() || chunk.is_last(),
             body: OnceLock::new(),
             event: OnceLock::new(),
+            listed: OnceLock::new(),
             chunk,
         }
     }
