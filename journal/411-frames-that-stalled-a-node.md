@@ -9,8 +9,10 @@ producers, on every replica.
 **Fix.** A turn also counts the bytes that it parses. A frame above 512 KiB, and whatever a frame has beyond 4,096 items, is postponed, and taken in slices
 after the other clients' frames. Slices that took more than 10 ms then rest for as long. Producers are stored at a fixed size, and a call copies them without
 decoding.
+Even one call with two million headers took too long to decode on a busy machine, so a large request has its headers and messages counted first, and one with far
+too many ends its connection with `BAD_FRAME`.
 
-**Test.** The test in `network/frames.rs`, and `bounds::frames_that_are_postponed_keep_their_order_and_lose_nothing`. The pinned bytes in
+**Test.** The tests in `network/frames.rs`, and `bounds::frames_that_are_postponed_keep_their_order_and_lose_nothing`. The pinned bytes in
 `crates/store/tests/store/formats.rs` hold the producers' layout. The stalls themselves are a matter of time, so only the two cases show them.
 
 **Cost.** The disk format of a record with producers has changed, and each takes 40 bytes instead of 19 to 38. A message above 512 KiB waits behind other large

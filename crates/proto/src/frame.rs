@@ -179,6 +179,13 @@ impl<T> Items<T> {
     pub fn bytes_left(&self) -> usize {
         self.rest.len()
     }
+
+    /// The next item as it is encoded, unless there is none or it is malformed.
+    pub fn peek(&self) -> Option<&[u8]> {
+        let mut rest = self.rest.strip_prefix(&[ITEM_TAG])?;
+        let length = prost::decode_length_delimiter(&mut rest).ok()?;
+        rest.get(..length)
+    }
 }
 
 impl<T: Message + Default> Iterator for Items<T> {

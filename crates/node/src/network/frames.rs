@@ -8,11 +8,13 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use prost::encoding::{DecodeContext, WireType, decode_key, skip_field};
 use runnel_core::Broker;
 use runnel_core::ids::ConnectionId;
-use runnel_proto::Error;
 use runnel_proto::frame::{self, Items};
+use runnel_proto::limits::{MAX_APPENDED, MAX_HEADERS};
 use runnel_proto::wire::Request;
+use runnel_proto::{Code, Error};
 
 use super::{Network, Party};
 
@@ -21,6 +23,15 @@ const SLICE_ITEMS: usize = 4_096;
 const SLICE_BYTES: usize = 512 << 10;
 /// Postponed frames that have taken longer than this in a turn then wait for as long as they took.
 const LONG: Duration = Duration::from_millis(10);
+/// A larger request has its parts counted before it is decoded, since two bytes of it can become a struct of 56.
+const COUNTED_BYTES: usize = 128 << 10;
+/// The paths of field numbers from a request to the headers of a send, the messages of an append, and their headers.
+/// Each has the most that is decoded, which is enough for a call that is a little over its limit to get its own refusal.
+const PARTS: [(&[u32], usize); 3] = [
+    (&[1, 8, 2], 16 * MAX_HEADERS),
+    (&[1, 24, 2], 8 * MAX_APPENDED),
+    (&[1, 24, 2, 2], (MAX_HEADERS + 1) * MAX_APPENDED),
+];
 
 /// What is left of a frame.
 pub(super) struct Rest {
@@ -40,6 +51,9 @@ impl Rest {
     fn slice(&mut self, mut handle: impl FnMut(Request)) -> Result<usize, Error> {
         let before = self.items.bytes_left();
         for _ in 0..SLICE_ITEMS {
+            if let Some(item) = self.items.peek().filter(|item| item.len() > COUNTED_BYTES) {
+                check_parts(item)?;
+            }
             let Some(request) = self.items.next() else { break };
             handle(request?);
             if before - self.items.bytes_left() >= SLICE_BYTES {
@@ -48,6 +62,35 @@ impl Rest {
         }
         Ok(before - self.items.bytes_left())
     }
+}
+
+fn check_parts(request: &[u8]) -> Result<(), Error> {
+    for (path, most) in PARTS {
+        let mut left = most;
+        if count_down(request, path, &mut left).is_none() {
+            return Err(Error::new(Code::BadFrame, "a call has far more headers or messages than any may"));
+        }
+    }
+    Ok(())
+}
+
+/// Takes one from `left` for each field at the end of `path`. Gives `None` if there are too many.
+/// Whatever is malformed ends the count, and is left for decoding to refuse.
+fn count_down(mut message: &[u8], path: &[u32], left: &mut usize) -> Option<()> {
+    let Some((&wanted, deeper)) = path.split_first() else {
+        return left.checked_sub(1).map(|less| *left = less);
+    };
+    while !message.is_empty() {
+        let Ok((number, wire_type)) = decode_key(&mut message) else { break };
+        if (number, wire_type) == (wanted, WireType::LengthDelimited) {
+            let length = prost::decode_length_delimiter(&mut message).ok();
+            let Some(field) = length.and_then(|length| message.split_off(..length)) else { break };
+            count_down(field, deeper, left)?;
+        } else if skip_field(wire_type, number, &mut message, DecodeContext::default()).is_err() {
+            break;
+        }
+    }
+    Some(())
 }
 
 impl Network {
@@ -126,6 +169,29 @@ mod tests {
     use runnel_proto::wire::{ClientFrame, Empty, request};
 
     use super::*;
+
+    #[test]
+    fn a_call_with_absurdly_many_parts_is_refused_and_the_largest_legal_one_is_not() {
+        use runnel_proto::wire::{Append, Call, Header, Send, call};
+        let send = |headers| Send { headers: vec![Header::default(); headers], ..Send::default() };
+        let append = |messages, headers| {
+            call::Kind::Append(Box::new(Append {
+                messages: vec![send(headers); messages],
+                ..Append::default()
+            }))
+        };
+        let is_taken = |kind| {
+            let call = Call { shard: 1, kind: Some(kind), ..Call::default() };
+            let frame = ClientFrame { requests: vec![Request { kind: Some(request::Kind::Call(call)) }] };
+            let frame = Bytes::from(prost::Message::encode_to_vec(&frame));
+            Rest { bytes: frame.len(), items: frame::items(frame) }.slice(drop).is_ok()
+        };
+        assert!(is_taken(append(MAX_APPENDED, MAX_HEADERS)));
+        assert_eq!(
+            [call::Kind::Send(send(100_000)), append(100_000, 0), append(1, 700_000)].map(is_taken),
+            [false; 3]
+        );
+    }
 
     #[test]
     fn a_slice_is_bounded_in_items_and_in_bytes_and_none_is_lost() {
