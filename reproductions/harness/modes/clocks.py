@@ -1,0 +1,62 @@
+"""Every client has a token. One wall clock drifts by 8% while its node is cut off, and later is wrong by hours in each direction."""
+import asyncio, os, random, time
+
+import runnel
+from cluster import BIN, addr, sh
+from links import both_ways, host
+from modes import Rule, outcome, serving
+
+
+class Mode(serving.Serving):
+    RULES = serving.RULES + [
+        Rule("D15 a new client with a good token is served", "good token", lambda it: it.code == "ok", lambda it: {"code": "TOKEN_EXPIRED"}),
+        Rule("D15 D65 D67 a token that has expired grants nothing", "expired token", lambda it: it.code != "ok", lambda it: {"code": "ok"}),
+    ]
+
+    def token(self, expires):
+        return sh(f"cd {self.cluster.root} && '{BIN}' token create app --admin --topic '*' --expires {expires}").strip()
+
+    def before_founding(self):
+        sh(f"cd {self.cluster.root} && '{BIN}' token add-key")
+        self.expired, os.environ["RUNNEL_TOKEN"] = self.token("1s"), self.token("1h")
+
+    def settings(self, node):
+        return super().settings(node) | {"RUNNEL_TOKEN_KEYS": f"{self.cluster.root}/token-keys.json"}
+
+    async def harm(self):
+        percent, hours = self.random.choice([8, -8]), self.random.choice([2, 24])
+        plans = [(f"a drift of {percent}%", lambda: self.drift(percent)),
+                 (f"a clock {hours} h ahead", lambda: self.be_wrong(hours)), (f"a clock {hours} h behind", lambda: self.be_wrong(-hours))]
+        for words, fault in plans:
+            if not await self.watch(words, fault()):
+                return
+
+    async def drift(self, percent):
+        node = self.bad_clock
+
+        async def creep():
+            while True:
+                self.machines[node].add("clock_ms", percent)
+                await asyncio.sleep(0.1)
+        creeping = asyncio.create_task(creep())
+        await self.last(f"clock of {node} drifts by {percent}%", 5)
+        await self.last(f"cut {node} off", self.random.uniform(35, 50), self.links.cut(both_ways([host(node)], self.peers(node))))
+        await self.last("the drift goes on", 12, creeping.cancel)
+        self.machines[node].set("clock_ms", 0)
+
+    async def be_wrong(self, hours):
+        async def knock(kind, token):
+            servers = random.sample([addr(it) for it in self.cluster.ids], len(self.cluster.ids))
+            client, name = runnel.Client(servers, token=token), random.choice(list(self.channel_of_shard.values()))
+            self.note(kind, hours=hours, servers=servers, name=name, code=(await outcome(client.send(name, b"knock", timeout=10)))[0])
+            client.abort()
+
+        mend, knocks = self.machines[self.bad_clock].add("clock_ms", hours * 3_600_000), []
+        self.history.append((time.monotonic(), 20, f"clock of {self.bad_clock} is out by {hours} h"))
+        for n in range(40):
+            knocks += [asyncio.create_task(knock("good token", os.environ["RUNNEL_TOKEN"])), asyncio.create_task(knock("expired token", self.expired))]
+            if n == 20:
+                await self.kill(self.bad_clock, 0)
+            await asyncio.sleep(0.5)
+        await asyncio.gather(*knocks)
+        mend()
