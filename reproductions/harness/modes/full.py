@@ -9,7 +9,7 @@ GROUPS, CHANNELS, NAME_BYTES, CONSUMERS = [f"g{n}" for n in range(32)], 18_000, 
 
 
 class Mode(Base):
-    DISK_MIB, SECONDS = 700, 100
+    DISK_MIB, SECONDS = 700, 150
     RULES = [
         Rule("D25 attaches, commits, reads and deletes go on when disks are full", "call", lambda it: it.code == "ok", lambda it: {"code": "DISK_FULL"}),
         Rule("B6 B12 full disks lose no message and no commit", "backlog", lambda it: it.stored == [b"e"] and not it.moved_back,
@@ -68,8 +68,10 @@ class Mode(Base):
         await self.last(f"DISK_FULL, with {self.free_mib()} MiB free", 0)
         work, end = ((group, name) for group in GROUPS for name in self.positions), now() + self.seconds
         consumers = asyncio.gather(*[self.consume(work, end) for _ in range(CONSUMERS)])
-        while now() + 25 < end:
-            await asyncio.sleep(self.random.uniform(15, 25))
+        # A restart makes room, so the first part has none.
+        await asyncio.sleep(0.6 * self.seconds)
+        while now() + 15 < end:
+            await asyncio.sleep(self.random.uniform(5, 15))
             await self.random.choice([self.kill, self.terminate])(self.bad_disk, 3)
         await consumers
         filling.cancel()
