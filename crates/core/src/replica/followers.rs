@@ -368,11 +368,8 @@ impl Replica {
         }
         let Some(leader) = &mut self.leader else { return };
         // Until the fence has passed, a member that is removed might be an earlier leader still at work.
-        if !leader.is_established() {
-            return;
-        }
-        // A leader whose disk hangs never sees its last change through, and must hand over regardless.
-        let is_settled = self.consensus.members_are_settled();
+        // A leader whose disk hangs never applies its first entry or its last change, and must hand over regardless.
+        let is_settled = leader.is_established() && self.consensus.members_are_settled();
         if let Some(change) = self.next_member_change(host).filter(|_| is_settled) {
             tracing::info!(shard = self.shard.0, ?change, "changing members");
             host.counters.member_changes += 1;
