@@ -17,6 +17,8 @@ pub struct Claims {
     pub sub: String,
     /// In seconds, which the standard lets have a fraction.
     pub exp: serde_json::Number,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub nbf: Option<serde_json::Number>,
     pub runnel: Vec<Claim>,
 }
 

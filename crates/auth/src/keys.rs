@@ -11,8 +11,6 @@ use crate::{Problem, Signer};
 
 /// What a token's `aud` must include, if it has one.
 const AUDIENCE: &str = "runnel";
-/// How far ahead of this clock an issuer's may be, for `nbf`. Expiry gets no such grace.
-const LEEWAY_SECONDS: u64 = 60;
 
 pub(crate) struct Key {
     pub id: String,
@@ -99,7 +97,8 @@ fn read(value: &serde_json::Value) -> Result<Option<Key>, &'static str> {
     let algorithm = key.common.key_algorithm.map_or(Some(fitting[0]), |named| named.try_into().ok());
     let algorithm = algorithm.filter(|it| fitting.contains(it)).ok_or("has an `alg` that does not fit it")?;
     let mut rules = Validation::new(algorithm);
-    (rules.validate_exp, rules.validate_nbf, rules.leeway) = (false, true, LEEWAY_SECONDS);
+    // The library would judge these by the wall clock, which may be wrong.
+    (rules.validate_exp, rules.validate_nbf) = (false, false);
     rules.set_audience(&[AUDIENCE]);
     Ok(Some(Key {
         id: key.common.key_id.clone().ok_or("has no `kid`")?,

@@ -59,7 +59,8 @@ impl Signer {
     pub fn sign(&self, subject: &str, expires_at: SystemTime, grants: &[Grant]) -> Result<String, Problem> {
         let since = expires_at.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
         let exp = since.as_secs().saturating_add(u64::from(since.subsec_nanos() > 0)).into();
-        let claims = Claims { sub: subject.into(), exp, runnel: grants.iter().map(Into::into).collect() };
+        let claims =
+            Claims { sub: subject.into(), exp, nbf: None, runnel: grants.iter().map(Into::into).collect() };
         claims.grants().map_err(Problem)?;
         let header = Header { kid: Some(self.id().into()), ..Header::new(Algorithm::EdDSA) };
         let token = jsonwebtoken::encode(&header, &claims, &self.private)

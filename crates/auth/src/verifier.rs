@@ -5,7 +5,8 @@
 use std::fmt;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Instant, SystemTime};
 
 use aws_lc_rs::digest;
 use jsonwebtoken::errors::ErrorKind;
@@ -18,6 +19,8 @@ use crate::{Grants, KeySet, Problem};
 
 /// The longest token. It fits in a `Hello`, and in the headers that proxies pass.
 pub const MAX_TOKEN_BYTES: usize = 8 << 10;
+/// How far ahead of this node's time an issuer's clock may be, for `nbf`. Expiry gets no such grace.
+const LEEWAY_MILLIS: u64 = 60_000;
 
 /// The public keys of a node.
 pub struct Verifier {
@@ -25,6 +28,9 @@ pub struct Verifier {
     keys: RwLock<Arc<Vec<Key>>>,
     /// What the last look at the file gave, good or bad.
     seen: Mutex<Result<Vec<u8>, Problem>>,
+    opened: Instant,
+    /// The time of day at the moment `opened`, in milliseconds since the Unix epoch, or 0 until the node has told the time.
+    time_at_opening: AtomicU64,
 }
 
 impl Verifier {
@@ -33,7 +39,22 @@ impl Verifier {
         let path = path.into();
         let seen = read(&path);
         let keys = parse(&seen).map_err(|problem| Problem(format!("{}: {problem}", path.display())))?;
-        Ok(Verifier { path, keys: RwLock::new(Arc::new(keys)), seen: Mutex::new(seen) })
+        let (keys, seen) = (RwLock::new(Arc::new(keys)), Mutex::new(seen));
+        Ok(Verifier { path, keys, seen, opened: Instant::now(), time_at_opening: AtomicU64::new(0) })
+    }
+
+    /// Has tokens judged by this time of day, which was right `at` that moment, and no longer by the wall clock.
+    pub fn set_time(&self, millis: u64, at: Instant) {
+        let since_opening = at.duration_since(self.opened).as_millis() as u64;
+        self.time_at_opening.store(millis.saturating_sub(since_opening), Ordering::Relaxed);
+    }
+
+    /// The time of day, in milliseconds since the Unix epoch.
+    fn now(&self) -> u64 {
+        match self.time_at_opening.load(Ordering::Relaxed) {
+            0 => SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
+            time => time + self.opened.elapsed().as_millis() as u64,
+        }
     }
 
     /// Looks at the file again, and says whether it has taken other keys. A running node does this.
@@ -76,8 +97,7 @@ impl Verifier {
 
     /// Checks, cheaply, that grants have not expired and that their key has not been withdrawn.
     pub fn confirm(&self, grants: &Grants) -> Result<(), Error> {
-        let now = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
-        if now.as_millis() >= grants.expires_at.into() {
+        if self.now() >= grants.expires_at {
             Err(Code::TokenExpired.into())
         } else if self.keys.read().iter().any(|key| key.thumbprint == grants.key) {
             Ok(())
@@ -96,6 +116,10 @@ impl Verifier {
         let key = key.ok_or("its `kid` is not among this node's --token-keys")?;
         let decoded = jsonwebtoken::decode::<Claims>(token, &key.public, &key.rules);
         let claims = decoded.map_err(|error| explain(error.kind()))?.claims;
+        let not_before = claims.nbf.as_ref().and_then(serde_json::Number::as_f64).unwrap_or(0.0);
+        if (not_before * 1_000.0) as u64 > self.now() + LEEWAY_MILLIS {
+            return Err("its `nbf` is yet to come".into());
+        }
         // Whole seconds, so that a node looks for expired connections once a second at most.
         let expires_at = (claims.exp.as_f64().unwrap_or(0.0) as u64).saturating_mul(1_000);
         Ok(Grants { all: claims.grants()?, subject: claims.sub, expires_at, key: key.thumbprint.clone() })
@@ -132,7 +156,6 @@ fn parse(text: &Result<Vec<u8>, Problem>) -> Result<Vec<Key>, Problem> {
 fn explain(kind: &ErrorKind) -> &'static str {
     match kind {
         ErrorKind::InvalidAlgorithm => "its algorithm is not its key's",
-        ErrorKind::ImmatureSignature => "its `nbf` is yet to come",
         ErrorKind::InvalidAudience => "its `aud` does not include `runnel`",
         ErrorKind::Json(_) | ErrorKind::MissingRequiredClaim(_) | ErrorKind::InvalidClaimFormat(_) => {
             "it needs the claims `sub`, `exp` and `runnel`, as in docs/security.md"

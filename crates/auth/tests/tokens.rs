@@ -1,6 +1,6 @@
 //! Tokens and files of keys, good and bad.
 
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use aws_lc_rs::signature::{ECDSA_P256_SHA256_FIXED_SIGNING, EcdsaKeyPair};
 use base64::Engine;
@@ -128,4 +128,16 @@ fn a_bad_file_keeps_the_old_keys_and_a_good_one_withdraws_them() {
     std::fs::write(&file, keys_of(&new).replace(new.id(), old.id())).unwrap();
     assert!(verifier.reload() && !verifier.reload());
     assert!(verifier.confirm(&grants).is_err() && verifier.verify(&token_of(&old)).is_err());
+}
+
+#[test]
+fn a_token_expires_by_the_time_that_the_node_has_told() {
+    let signer = Signer::generate();
+    let ((_file, verifier), token) = (verifier_of(&keys_of(&signer)), token_of(&signer));
+    let past = SystemTime::UNIX_EPOCH + Duration::from_secs(1_000_000);
+    let old_token = signer.sign("alice", past, &verifier.verify(&token).unwrap().all).unwrap();
+    verifier.set_time(FAR * 1_000, Instant::now());
+    assert_eq!(verifier.verify(&token).unwrap_err().code(), Code::TokenExpired);
+    verifier.set_time(500_000_000, Instant::now());
+    assert!(verifier.verify(&old_token).is_ok());
 }

@@ -97,7 +97,7 @@ pub struct Beat {
     /// The latest.
     #[prost(uint64, tag = "15")]
     pub latest: u64,
-    /// False if `earliest` and `latest` are provisional: they may be very wide, and serve only to expose a leap.
+    /// False if `earliest` and `latest` are provisional or not checked. They may then be very wide, and only expose a leap.
     #[prost(bool, tag = "40")]
     pub is_clock_set: bool,
     /// The sender's disk, once it has begun a run.
@@ -245,7 +245,7 @@ pub struct Health {
     /// It trusts its disk, and takes part.
     #[prost(bool, tag = "1")]
     pub serving: bool,
-    /// It would rather not lead: its disk is slow, it lacks disk witnesses, or it is about to stop.
+    /// It would rather not lead: its disk is slow, it lacks disk witnesses, it doubts the time, or it is about to stop.
     #[prost(bool, tag = "2")]
     pub reluctant: bool,
     /// Its disk is nearly full.

@@ -15,7 +15,8 @@ use runnel_tls::Credentials;
 use rustls::ClientConnection;
 use socket2::{Domain, Socket, Type};
 
-const DIAL_PATIENCE: Duration = Duration::from_millis(500);
+/// A connection takes a round trip, however slow the link. The system repeats a request that is lost after a second.
+const DIAL_PATIENCE: Duration = Duration::from_millis(1_900);
 /// The most pieces in one write.
 const MAX_SLICES: usize = 16;
 /// For each of a handshake's reads and writes, and for all of them.
@@ -283,5 +284,32 @@ impl Unsent {
         }
         self.written_of_first += count;
         self.pieces.front_mut().into_iter().for_each(|partly_sent| partly_sent.advance(count));
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::net::{Ipv4Addr, TcpListener};
+
+    use super::*;
+
+    /// A listener with a full queue drops a request, so the connection takes the second after which that is repeated.
+    #[test]
+    fn a_connection_may_take_a_second() {
+        let ip = IpAddr::from(Ipv4Addr::LOCALHOST);
+        let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        socket.bind(&SocketAddr::new(ip, 0).into()).unwrap();
+        socket.listen(0).unwrap();
+        let listener = TcpListener::from(socket);
+        let address = listener.local_addr().unwrap();
+        let _queued = connect(ip, address).unwrap();
+
+        let began = Instant::now();
+        let dialling = std::thread::spawn(move || connect(ip, address));
+        std::thread::sleep(Duration::from_millis(200));
+        listener.accept().unwrap();
+        // On a busy machine this thread may have missed the repeated request too.
+        let was_in_time = began.elapsed() < Duration::from_millis(900);
+        assert!(dialling.join().unwrap().is_ok() || !was_in_time);
     }
 }

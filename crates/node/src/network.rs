@@ -21,6 +21,7 @@ use mio::event::Event;
 use mio::net::TcpListener;
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
+use runnel_auth::Verifier;
 use runnel_core::Broker;
 use runnel_core::ids::ConnectionId;
 use runnel_proto::frame::{self, Caller, PREAMBLE_BYTES};
@@ -154,6 +155,8 @@ pub struct Network {
     scribes: Scribes,
     scratch: Vec<u8>,
     clock: MonotonicClock,
+    /// Other threads judge access tokens with this, so it is told the broker's time.
+    token_keys: Option<Arc<Verifier>>,
     /// When the broker was last told the time.
     now: Instant,
 }
@@ -201,6 +204,7 @@ impl Network {
             scribes: Scribes::start()?,
             scratch: vec![0; READ_BYTES],
             clock,
+            token_keys: config.token_keys.clone(),
             now: Instant::now(),
         })
     }
@@ -210,6 +214,9 @@ impl Network {
         self.now = Instant::now();
         let wall = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
         broker.set_time(self.clock.read(self.now), wall.as_millis() as u64);
+        if let Some(keys) = &self.token_keys {
+            keys.set_time(broker.time_for_tokens(), self.now);
+        }
         self.now
     }
 

@@ -343,7 +343,7 @@ impl Broker {
             trust: host.clock.trust().into(),
             earliest: host.clock.earliest(host.now),
             latest: host.clock.latest(host.now),
-            is_clock_set: host.clock.is_set(),
+            is_clock_set: host.clock.is_checked(host.now),
             mark: host.peers.mark,
             at_start: self.witnessing.at_start(),
             asks_about: self.questions_for(node),

@@ -109,10 +109,11 @@ impl Broker {
     pub fn handle_verified(&mut self, id: ConnectionId, verdict: Result<Verified, Error>) {
         let connection = self.host.clients.all.get_mut(&id).filter(|connection| !connection.closing);
         let Some(verifying) = connection.and_then(|connection| connection.verifying.take()) else { return };
-        let verdict = verdict.and_then(|verified| match self.wall() < verified.grants.expires_at {
-            true => Ok(verified),
-            false => Err(Code::TokenExpired.into()),
-        });
+        let verdict =
+            verdict.and_then(|verified| match self.time_for_tokens() < verified.grants.expires_at {
+                true => Ok(verified),
+                false => Err(Code::TokenExpired.into()),
+            });
         self.host.clients.refused_tokens += u64::from(verdict.is_err());
         let result = match *verifying {
             Verifying::Hello { hello, early, .. } => {
@@ -163,12 +164,12 @@ impl Broker {
     pub(super) fn watch_expiry(&mut self, expires_at: u64) -> u64 {
         self.next_expiry = self.next_expiry.min(expires_at);
         // The wire's numbers stay below 2^53, and its 0 means never.
-        expires_at.saturating_sub(self.wall()).clamp(1, (1 << 53) - 1)
+        expires_at.saturating_sub(self.time_for_tokens()).clamp(1, (1 << 53) - 1)
     }
 
     /// This comes first in a turn, so nothing is taken from a connection or sent to it past its time.
     pub(super) fn dismiss_expired(&mut self) {
-        let wall = self.wall();
+        let wall = self.time_for_tokens();
         if wall >= self.next_expiry {
             self.dismiss_where(|grants| wall >= grants.expires_at, &Code::TokenExpired.into());
             let grants = self.host.clients.all.values().filter_map(|connection| connection.grants.as_deref());
@@ -191,8 +192,8 @@ impl Broker {
         }
     }
 
-    /// The node's own time of day. The cluster's may be unknown just when an operator needs to get in.
-    fn wall(&self) -> u64 {
-        self.host.clock.wall()
+    /// The time of day by which this node judges access tokens, in milliseconds since the Unix epoch.
+    pub fn time_for_tokens(&self) -> u64 {
+        self.host.clock.time_for_tokens(self.host.now)
     }
 }

@@ -331,7 +331,8 @@ impl Broker {
             || self.replicas.iter().any(|replica| replica.is_lagging(now));
         // A leader that confirms no writes needs both followers, and may reach only one while they reach each other.
         let is_unwitnessed = !self.witnessing.is_current(now) && now >= self.host.dazed_until;
-        self.host.health.reluctant = self.stopping.is_some() || is_slow || is_unwitnessed;
+        let doubts_time = self.timekeeping.has_long_doubted(self.host.clock.is_in_doubt(now), now);
+        self.host.health.reluctant = self.stopping.is_some() || is_slow || is_unwitnessed || doubts_time;
         let sends = self.host.counters.sends;
         self.host.is_busy = sends - std::mem::replace(&mut self.sends_at_tick, sends) >= BUSY_SENDS;
 

@@ -1,6 +1,5 @@
 //! Connects the node's [`Clock`](crate::host::Clock) to its peers, its log and its operator.
 
-use std::ops::Range;
 use std::time::Duration;
 
 use runnel_proto::NodeId;
@@ -12,10 +11,12 @@ use crate::notes::{Note, SavedClock};
 use crate::peer::{Beat, Trust};
 use crate::storage::Log;
 
-/// A peer's time of day counts only if the beat that it echoes is younger than this, so that it cannot be very stale.
+/// A peer's time of day is timely if the beat that it echoes is no older than the link's round trip and this.
 const TIMELY: Duration = Duration::from_millis(300);
-/// A link whose every round trip takes this long has its round trip added to [`TIMELY`], or no reading would ever count.
-const SLOW_LINK: Range<Duration> = Duration::from_millis(100)..Duration::from_millis(500);
+/// A peer's time of day never counts if the beat that it echoes is older than this.
+const STALE: Duration = Duration::from_secs(3);
+/// A node that has doubted the time for this long hands its shards over. After a pause, doubt lasts for a round trip.
+const LONG_DOUBT: Duration = Duration::from_secs(1);
 /// How often the clock is saved while the log is being written anyway, so that saving costs no sync.
 const BUSY_SAVE_INTERVAL: Duration = Duration::from_secs(1);
 /// How often the clock is saved on an idle node. After a restart, a leap below an eighth of the note's age goes unseen.
@@ -31,11 +32,18 @@ pub struct Timekeeping {
     saved_at: Option<Instant>,
     reported_leap: Option<Leap>,
     next_report_at: Instant,
+    in_doubt_since: Option<Instant>,
 }
 
 impl Timekeeping {
     pub fn new(boot: Option<Boot>) -> Timekeeping {
         Timekeeping { boot, ..Timekeeping::default() }
+    }
+
+    /// Call at each tick. Says whether the node has doubted the time for so long that another should lead.
+    pub fn has_long_doubted(&mut self, is_in_doubt: bool, now: Instant) -> bool {
+        self.in_doubt_since = is_in_doubt.then(|| self.in_doubt_since.unwrap_or(now));
+        self.in_doubt_since.is_some_and(|since| now >= since + LONG_DOUBT)
     }
 }
 
@@ -44,13 +52,14 @@ impl Broker {
     pub(super) fn hear_time(&mut self, from: NodeId, beat: &Beat, since: Instant) {
         let (now, is_quarantined) = (self.host.now, beat.trust() == Trust::Quarantined);
         let round_trips = self.host.peers.all.get(&from).and_then(|peer| peer.round_trips.extremes(now));
-        let link_delay =
-            round_trips.map(|extremes| extremes.shortest).filter(|delay| SLOW_LINK.contains(delay));
-        let is_timely = now < since + TIMELY + link_delay.unwrap_or_default();
-        if is_timely {
+        // A beat that has waited out a pause or a cut measures a round trip too, but one that is far too long.
+        let link_delay = round_trips.map(|extremes| extremes.shortest).filter(|&delay| delay < STALE);
+        let is_timely = now < since + STALE.min(TIMELY + link_delay.unwrap_or_default());
+        // A late reading is only blurred. It can keep narrow bounds checked, but could not bring wide ones together.
+        if is_timely || now < since + STALE && self.host.clock.is_checked(now) {
             self.host.peers.all.entry(from).or_default().wall = Some(match is_quarantined {
                 true => Reading::quarantined(beat.earliest, beat.latest, since, now),
-                false => Reading::new(beat.wall, beat.trust(), since, now),
+                false => Reading::new(beat.wall, beat.trust(), since, now).serving(beat.health.serving),
             });
         }
         // A starting node cannot tell by itself whether its wall clock is wrong, so it begins with a peer's bounds.

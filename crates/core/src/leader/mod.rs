@@ -82,6 +82,8 @@ pub struct Leader {
     fenced_until: Option<Instant>,
     /// The highest time that it has known to be reached, and when.
     reached: (LogTime, Instant),
+    /// Whether that time came from the log, and was far ahead of this node's bounds.
+    is_log_ahead: bool,
     /// Calls that wait for the clock to be checked or for a shortage of room to pass, each with its binding's generation.
     put_off: Vec<(ConnectionId, u64, Call)>,
     put_off_bytes: u64,
@@ -139,6 +141,7 @@ impl Leader {
             lease_until: Instant::ZERO,
             fenced_until: Some(fence),
             reached: (0, now),
+            is_log_ahead: false,
             put_off: Vec::new(),
             put_off_bytes: 0,
             ration: Ration::default(),
@@ -254,15 +257,21 @@ impl Leader {
     }
 }
 
+/// If the log's time is more than so many milliseconds ahead of a leader's bounds, it runs slowly. Otherwise it waits.
+const FAR_AHEAD: LogTime = 400;
+
 impl Leading<'_> {
     /// The present on the log's clock, which is never ahead of the true time. It goes on even if the log
     /// was once stamped too far ahead, but slowly, so that the true time catches up.
     fn time(&mut self) -> LogTime {
         let ((reached, at), now) = (self.leader.reached, self.host.now);
-        let carried = reached + (now - at - drift(now - at)).as_millis() as u64;
-        let known = self.host.clock.earliest(now).max(self.state.summary.time);
+        // Otherwise the monotonic clock has no say, since it may be the one clock that is wrong.
+        let passed = if self.leader.is_log_ahead { now - at - drift(now - at) } else { Duration::ZERO };
+        let (carried, confirmed) = (reached + passed.as_millis() as u64, self.host.clock.confirmed(now));
+        let known = confirmed.max(self.state.summary.time);
         if known > carried {
             self.leader.reached = (known, now);
+            self.leader.is_log_ahead = known > confirmed && known > self.host.clock.latest(now) + FAR_AHEAD;
         }
         known.max(carried)
     }

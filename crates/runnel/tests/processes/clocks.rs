@@ -11,8 +11,10 @@ use std::time::{Duration, Instant, SystemTime};
 
 use futures_util::stream::{FuturesOrdered, StreamExt};
 use runnel_bench::cluster::probe::Survey;
-use runnel_client::{Append, Client, Expiry, Form, NodeId, Position, ShardId, Token, TopicChange};
+use runnel_client::{Append, Client, Code, Expiry, Form, NodeId, Position, ShardId, Token, TopicChange};
+use runnel_proto::wire::event;
 
+use crate::harness::guarded::{Guarded, hello_with, talk};
 use crate::harness::program::{Running, run};
 use crate::harness::*;
 
@@ -135,6 +137,27 @@ async fn a_nodes_clock_jumps_an_hour_ahead() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_nodes_clock_jumps_an_hour_back() {
     a_clock_jumps(-HOUR_SECONDS).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_whose_clock_is_wrong_judges_tokens_by_the_clusters_time() {
+    let (mut guarded, node) = (Guarded::start(3, &[]), NodeId(1));
+    let clock = Clock { offset_file: guarded.cluster.root().join("clock") };
+    clock.set(0);
+    guarded.cluster.kill(node).unwrap();
+    let _skewed = Running::start(&mut clock.give_to(guarded.cluster.command(node)));
+    guarded.cluster.until_whole();
+
+    // A clock that is far behind would refuse the certificates, so this one is behind by only half a minute.
+    for offset_seconds in [DAY_SECONDS, -30] {
+        clock.set(offset_seconds);
+        tokio::time::sleep(3 * REREAD).await;
+        guarded.cluster.until_whole();
+        let mut socket = guarded.greet(&hello_with(&guarded.token("alice", &talk("a"))));
+        socket.expect(|event| matches!(event, event::Kind::Welcome(_)).then_some(()));
+        let expired = guarded.signer.sign("alice", SystemTime::now() - 2 * REREAD, &talk("a")).unwrap();
+        guarded.greet(&hello_with(&expired)).expect_fatal(Code::TokenExpired);
+    }
 }
 
 /// Makes, in topic `long`, one of each thing that a clock which is a day ahead would end.

@@ -79,8 +79,13 @@ pub struct Node {
     /// How far its wall clock is out when it is healthy, and how far it has been stepped, in milliseconds.
     skew: i64,
     pub step: i64,
-    /// Of its monotonic clock, in millionths.
+    /// How many hundredths of the time that passes its wall clock gains, and since when. That comes on top of `step`.
+    pub creep: (i64, Moment),
+    /// Of its monotonic clock, in millionths: at present, and when it does not drift.
     rate: u64,
+    pub usual_rate: u64,
+    /// When `rate` last changed, and the machine's uptime then.
+    uptime: (Moment, Duration),
     /// The longest that its disk takes, while that is slow.
     pub slowness: Option<Duration>,
     pub trap: Option<Trap>,
@@ -103,7 +108,8 @@ pub struct Process {
     /// The highest mark that has reached it from each node.
     pub heard: BTreeMap<NodeId, Mark>,
     pub zone_told_at: Moment,
-    started: Moment,
+    /// The machine's uptime when the process's monotonic clock read zero.
+    started: Duration,
     inbox: Vec<Input>,
     turn_at: Option<Moment>,
 }
@@ -124,7 +130,7 @@ pub enum Input {
 impl Node {
     pub fn new(setup: &Setup, chance: &mut Chance) -> Node {
         let skew = setup.skew.as_millis() as u64;
-        Node {
+        let node = Node {
             presence: Presence::Awaited,
             address: String::new(),
             zone: String::new(),
@@ -141,7 +147,10 @@ impl Node {
             starts: 0,
             skew: chance.within(0..2 * skew + 1) as i64 - skew as i64,
             step: 0,
+            creep: (0, Moment::ZERO),
             rate: chance.within(setup.rate.clone()),
+            usual_rate: 0,
+            uptime: Default::default(),
             slowness: None,
             trap: None,
             is_hung: false,
@@ -149,7 +158,36 @@ impl Node {
             disk_bytes: setup.disk_bytes,
             past: Past::default(),
             copy: None,
-        }
+        };
+        Node { usual_rate: node.rate, ..node }
+    }
+
+    /// What its monotonic clock shows.
+    fn uptime(&self, now: Moment) -> Duration {
+        let (since, uptime) = self.uptime;
+        uptime + micros((now - since).as_micros() as u64 * self.rate / MILLION)
+    }
+
+    /// When its monotonic clock will show `uptime`.
+    fn moment_of(&self, uptime: Duration) -> Moment {
+        let (since, then) = self.uptime;
+        since + micros((uptime.saturating_sub(then).as_micros() as u64 * MILLION).div_ceil(self.rate))
+    }
+
+    pub fn set_rate(&mut self, rate: u64, now: Moment) {
+        (self.uptime, self.rate) = ((now, self.uptime(now)), rate);
+    }
+
+    /// How many milliseconds a fault has put its wall clock out.
+    pub fn clock_error(&self, now: Moment) -> i64 {
+        let (percent, since) = self.creep;
+        self.step + (now - since).as_millis() as i64 * percent / 100
+    }
+
+    /// Puts its wall clock right, and has its monotonic clock run as usual.
+    pub fn mend_clocks(&mut self, now: Moment) {
+        (self.step, self.creep) = (0, (0, now));
+        self.set_rate(self.usual_rate, now);
     }
 }
 
@@ -220,10 +258,9 @@ impl World {
         self.node(id).past.mark = recovered.mark;
         let (config, cluster, disk) =
             (self.setup.config.clone(), self.node(id).given.clone(), self.node(id).disk);
-        let boot = Some(Boot {
-            id: u64::from(id.0) << 32 | self.node(id).reboots,
-            uptime_at_zero: micros(self.now.as_micros() as u64 * self.node(id).rate / MILLION),
-        });
+        let now = self.now;
+        let started = self.node(id).uptime(now);
+        let boot = Some(Boot { id: u64::from(id.0) << 32 | self.node(id).reboots, uptime_at_zero: started });
         let start =
             Start { config, cluster, node: id, disk, seed: self.chance.number(), now: Duration::ZERO, boot };
         let broker = match Broker::start(start, recovered) {
@@ -234,7 +271,7 @@ impl World {
                 return self.set_aside(id, &why);
             }
         };
-        let (process, started) = (ProcessId(self.chance.number()), self.now);
+        let process = ProcessId(self.chance.number());
         let (heard, inbox, turn_at) = Default::default();
         self.node(id).process = Some(Box::new(Process {
             id: process,
@@ -242,7 +279,7 @@ impl World {
             storage,
             is_paused: false,
             heard,
-            zone_told_at: started,
+            zone_told_at: now,
             started,
             inbox,
             turn_at,
@@ -274,6 +311,12 @@ impl World {
         self.process_mut(id).expect("the node is paused").started += span;
     }
 
+    /// Puts a node's wall clock and its monotonic clock ahead by `span`, as moving a virtual machine may.
+    pub fn step_both_clocks(&mut self, id: NodeId, span: Duration) {
+        self.step_clock(id, span.as_millis() as i64);
+        self.node(id).uptime.1 += span;
+    }
+
     /// Has a node started again in a moment, as its supervisor would.
     pub(super) fn restart_soon(&mut self, id: NodeId) {
         let pause = self.chance.span(millis(20)..millis(2_000));
@@ -283,10 +326,8 @@ impl World {
 
     /// Whether a running node's monotonic clock has yet to show `reading`.
     pub(super) fn is_before(&self, id: NodeId, reading: Duration) -> bool {
-        let rate = self.nodes[id.0 as usize - 1].rate;
-        let present =
-            |process: &Process| micros((self.now - process.started).as_micros() as u64 * rate / MILLION);
-        self.process(id).is_some_and(|process| present(process) < reading)
+        let uptime = self.nodes[id.0 as usize - 1].uptime(self.now);
+        self.process(id).is_some_and(|process| uptime - process.started < reading)
     }
 
     pub(super) fn post(&mut self, id: NodeId, input: Input) {
@@ -308,14 +349,15 @@ impl World {
 
     pub(super) fn turn(&mut self, id: NodeId) {
         let (now, node) = (self.now, &mut self.nodes[id.0 as usize - 1]);
+        let (uptime, error) = (node.uptime(now), node.skew + node.clock_error(now));
         let Some(process) = node.process.as_deref_mut() else { return };
         if process.turn_at.take_if(|at| *at <= now).is_none() || process.is_paused {
             return;
         }
         let _span = tracing::info_span!("node", id = id.0, at = ?now).entered();
-        let (broker, rate, started) = (&mut process.broker, node.rate, process.started);
-        let wall = ((EPOCH + now).as_millis() as u64).saturating_add_signed(node.skew + node.step);
-        broker.set_time(micros((now - started).as_micros() as u64 * rate / MILLION), wall);
+        let (broker, started) = (&mut process.broker, process.started);
+        let wall = ((EPOCH + now).as_millis() as u64).saturating_add_signed(error);
+        broker.set_time(uptime - started, wall);
         let before = milestones(broker);
         let mut callers = Vec::new();
         for input in process.inbox.drain(..) {
@@ -373,7 +415,8 @@ impl World {
         }
 
         let due = self.process(id).expect("it is running").broker.next_turn_at();
-        self.wake(id, (started + micros((due.as_micros() as u64 * MILLION).div_ceil(rate))).max(now + TURN));
+        let due = self.node(id).moment_of(started + due);
+        self.wake(id, due.max(now + TURN));
     }
 
     /// What a node says of itself, if it is running.

@@ -27,7 +27,7 @@ fn log_error(world: &mut World, client: ClientId) -> i64 {
 }
 
 #[track_caller]
-fn assert_log_error(world: &mut World, client: ClientId, expected: i64) {
+pub fn assert_log_error(world: &mut World, client: ClientId, expected: i64) {
     let error = log_error(world, client);
     assert!((error - expected).abs() <= TOLERANCE_MS, "the log's time is out by {error} ms, not {expected}");
 }

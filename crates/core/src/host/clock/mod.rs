@@ -4,6 +4,10 @@
 //! suspension longer and never shorter. The bounds advance with the monotonic clock, and move apart as fast as that
 //! clock can err. A vote among the wall clocks of the node and its peers brings them together again.
 //!
+//! One node's clocks may be wrong in any way, and a clock that drifts cannot notice that by itself. So a node that hears
+//! no peer never narrows its bounds, one clock decides only against another that is shown to be the wrong one, and
+//! the log gets only a [confirmed](Clock::confirmed) time.
+//!
 //! A wall clock outside its own node's bounds has *leapt*: the monotonic clock contradicts it. Log time never goes
 //! back, so following a false leap does lasting harm. A clock that has leapt is therefore *quarantined*, and has no
 //! vote until it is back within the bounds or has kept its new time for [`QUARANTINE`]. If no clock is left to vote,
@@ -26,6 +30,8 @@ use crate::peer::Trust;
 const NEAR: Micros = 250_000;
 /// A wall clock has jumped if it moves this much more than the monotonic clock's drift explains.
 const JUMP: Micros = 100_000;
+/// How far beyond the earliest time that the vote allows a node's own clock may pick the time. That clock may have crept.
+const BLUR: Micros = 350_000;
 /// In a longer gap between readings, drift could hide a jump or carry the bounds too far apart.
 const UNWATCHED: Micros = 1_000_000;
 /// How long a peer's reading keeps its vote. This node's monotonic clock carries it forward, and that drifts.
@@ -59,6 +65,8 @@ struct Bounds {
     updated_at: Micros,
     /// The offset of this node's wall clock at that moment. Coasting measures the time that has passed from it.
     wall_offset: Micros,
+    /// Whether a wall clock that is not known to be wrong had a part in the update.
+    is_backed: bool,
 }
 
 impl Bounds {
@@ -78,6 +86,8 @@ pub struct Clock {
     bounds: Option<Bounds>,
     /// False while the bounds are missing or provisional. Provisional bounds can expose a leap, but may be very wide.
     is_set: bool,
+    /// Whether the last vote was between two clocks that disagree, with nothing to say which is right.
+    is_disputed: bool,
 }
 
 impl Clock {
@@ -92,15 +102,15 @@ impl Clock {
         }
         let leap = saved.leap_began.map(|began| Leap { began, is_quarantined: true });
         let trust = if leap.is_some() { Trust::Wrong } else { Trust::Unknown };
-        let own = Reading { interval: Interval::point(offset(saved.wall, at)), at, trust };
+        let own = Reading { interval: Interval::point(offset(saved.wall, at)), at, trust, is_serving: false };
         let interval = Interval { least: offset(saved.earliest, at), most: offset(saved.latest, at) };
-        let bounds = Bounds { interval, updated_at: at, wall_offset: own.interval.least };
-        Clock { own, leap, bounds: Some(bounds), is_set: false }
+        let bounds = Bounds { interval, updated_at: at, wall_offset: own.interval.least, is_backed: false };
+        Clock { own, leap, bounds: Some(bounds), ..Clock::default() }
     }
 
     /// What [`Clock::restore`] needs, if there are bounds to save.
     pub fn save(&self, boot: Boot) -> Option<SavedClock> {
-        let Bounds { interval, updated_at, wall_offset } = self.bounds?;
+        let Bounds { interval, updated_at, wall_offset, .. } = self.bounds?;
         Some(SavedClock {
             boot: boot.id,
             uptime_micros: (micros(boot.uptime_at_zero) + updated_at) as u64,
@@ -121,14 +131,14 @@ impl Clock {
         self.bounds.is_some()
     }
 
-    /// Whether the bounds have been updated within the last second, so that drift has not carried them far apart.
+    /// Whether a vote has updated the bounds within the last second, so that drift has not carried them far apart.
     #[inline]
     pub fn is_checked(&self, now: Instant) -> bool {
-        self.was_checked_near(micros(now))
+        self.is_checked_at(micros(now))
     }
 
     #[inline]
-    fn was_checked_near(&self, now: Micros) -> bool {
+    fn is_checked_at(&self, now: Micros) -> bool {
         self.is_set && self.bounds.is_some_and(|bounds| now <= bounds.updated_at + UNWATCHED)
     }
 
@@ -136,6 +146,29 @@ impl Clock {
     #[inline]
     pub fn earliest(&self, now: Instant) -> LogTime {
         self.bounds.map_or(0, |bounds| time(bounds.at(micros(now)).least, micros(now)))
+    }
+
+    /// The earliest bound while that is checked, and otherwise what it was at the last vote. Nothing has compared the
+    /// monotonic clock with another since then, and a time that is in the log can never be taken back.
+    #[inline]
+    pub fn confirmed(&self, now: Instant) -> LogTime {
+        match self.bounds {
+            Some(bounds) if !self.is_checked(now) => time(bounds.interval.least, bounds.updated_at),
+            _ => self.earliest(now),
+        }
+    }
+
+    /// Whether this node cannot tell the time, or cannot tell which of two clocks has it. A node that hears more clocks may.
+    pub fn is_in_doubt(&self, now: Instant) -> bool {
+        self.is_disputed || !self.is_checked(now)
+    }
+
+    /// The time by which access tokens expire. That is this node's wall clock, unless sound clocks have outvoted it.
+    ///
+    /// The bounds alone would not do. They may be missing, or days ahead, just when an operator needs to get in.
+    pub fn time_for_tokens(&self, now: Instant) -> LogTime {
+        let is_outvoted = self.leap.is_some() && self.bounds.is_some_and(|bounds| bounds.is_backed);
+        if is_outvoted { self.latest(now) } else { self.wall() }
     }
 
     /// A time of day that has certainly not been passed, or 0 if there are no bounds.
@@ -156,7 +189,8 @@ impl Clock {
     pub fn trust(&self) -> Trust {
         match self.leap {
             Some(leap) if leap.is_quarantined => Trust::Quarantined,
-            _ => self.own.trust,
+            Some(_) => Trust::Wrong,
+            None => self.own.trust,
         }
     }
 
@@ -183,7 +217,7 @@ impl Clock {
         } else if trust == Trust::Right && gap > UNWATCHED {
             trust = Trust::Unknown;
         }
-        self.own = Reading { interval: Interval::point(offset), at: now, trust };
+        self.own = Reading { interval: Interval::point(offset), at: now, trust, is_serving: false };
     }
 
     /// Sets a starting node's clock from the bounds that a running peer had at some moment between `since` and now.
@@ -199,7 +233,7 @@ impl Clock {
     pub fn start_provisionally_from(&mut self, earliest: LogTime, latest: LogTime, since: Instant) {
         let (updated_at, wall_offset) = (self.own.at, self.wall_offset());
         let interval = Interval::between(earliest, latest, micros(since), updated_at);
-        self.bounds.get_or_insert(Bounds { interval, updated_at, wall_offset });
+        self.bounds.get_or_insert(Bounds { interval, updated_at, wall_offset, is_backed: false });
     }
 
     /// Updates the bounds from this node's wall clock and its peers'. `members` counts the node and its witnesses.
@@ -214,32 +248,50 @@ impl Clock {
             peers.filter(|reading| !self.is_set || now < reading.at + READING_LIFETIME).map(aged).collect();
         let heard = voters.len() + 1;
         let quarantined: Vec<Reading> = voters.extract_if(.., |it| it.trust == Trust::Quarantined).collect();
-        let expected = self.bounds.map(|bounds| bounds.at(now).tightened_by(&quarantined, now));
+        // The bounds of others can expose a jump that this node has missed, but one that is `Right` has missed none.
+        let exposing = if self.own.trust == Trust::Right { &[][..] } else { &quarantined };
+        let expected = self.bounds.map(|bounds| bounds.at(now).tightened_by(exposing, now));
         let fits = |reading: &Reading| expected.is_some_and(|it| it.overlaps(reading.interval.widened(NEAR)));
 
         self.track_leap(expected.is_none() || fits(&self.own));
+        // A peer's clock that fits its own bounds casts doubt on this node's, unless a third clock has just confirmed them.
+        let is_open_to_doubt =
+            self.own.trust != Trust::Wrong && (self.is_disputed || !self.is_checked_at(now));
+        let is_sound = |it: &Reading| {
+            it.trust == Trust::Right || it.trust == Trust::Unknown && it.is_serving && is_open_to_doubt
+        };
+        let sound_peers: Vec<Interval> =
+            voters.iter().filter(|it| is_sound(it)).map(|it| it.interval).collect();
         if self.trust() != Trust::Quarantined {
-            voters.push(self.own);
+            voters.push(Reading { trust: self.trust(), ..self.own });
         }
+        let unsuspected = voters.iter().filter(|it| it.trust != Trust::Wrong).count();
         // A vote outside the bounds counts in two cases only. Either most clocks are outside and have served their
-        // quarantine, or the clock has never jumped, which shows that this node's monotonic clock stood still.
+        // quarantine, or the clock has never jumped, so that this node's monotonic clock may be at fault.
         let dissenters = voters.iter().filter(|it| it.trust == Trust::Wrong && !fits(it)).count();
         if self.has_bounds() && 2 * dissenters <= heard {
-            voters.retain(|reading| reading.trust == Trust::Right || fits(reading));
+            voters.retain(|reading| reading.trust == Trust::Right || is_sound(reading) || fits(reading));
         }
 
-        // A node that has been paused must hear a peer first, since the peer's bounds may be much narrower.
-        let may_coast = heard > 1 || members == 1 || self.was_checked_near(now);
+        if heard == 1 && members > 1 {
+            return;
+        }
+        self.admit_contradiction(&sound_peers, voters.len());
+
+        self.is_disputed = false;
         match voters[..] {
-            [] if may_coast => self.coast(&quarantined),
-            [] => {}
+            [] if unsuspected == 0 => return self.coast(&quarantined),
+            [] => return,
             [only] if members > 1 => {
-                if only.trust == Trust::Right || heard > 1 {
-                    self.narrow(only.interval.least, only.interval.most);
+                let are_others_wrong = unsuspected == usize::from(only.trust != Trust::Wrong);
+                if only.trust != Trust::Right && !are_others_wrong {
+                    return;
                 }
+                self.narrow(only.interval.least, only.interval.most);
             }
-            [one, other] if (one.interval.least - other.interval.least).abs() > NEAR => {
-                let merit = |reading: &Reading| fits(reading).then(|| reading.rank());
+            [one, other] if !one.interval.overlaps(other.interval.widened(NEAR)) => {
+                // A clock that has never jumped may have crept, so it is no better than one that nobody has watched.
+                let merit = |reading: &Reading| reading.trust != Trust::Wrong;
                 match merit(&one).cmp(&merit(&other)) {
                     Ordering::Greater => self.narrow(one.interval.least, one.interval.most),
                     Ordering::Less => self.narrow(other.interval.least, other.interval.most),
@@ -247,6 +299,20 @@ impl Clock {
                 }
             }
             _ => self.follow_median(&mut voters),
+        }
+        if let Some(bounds) = &mut self.bounds {
+            bounds.is_backed = voters.iter().any(|it| it.trust != Trust::Wrong);
+        }
+    }
+
+    /// Stretches the bounds to take in the clocks of peers that are not known to have jumped, if at least half of the `votes` are
+    /// such clocks and lie outside. This node's monotonic clock may then be the wrong one, by more than [`drift`].
+    fn admit_contradiction(&mut self, sound_peers: &[Interval], votes: usize) {
+        let Some(bounds) = &mut self.bounds else { return };
+        let expected = bounds.at(self.own.at).widened(JUMP);
+        let outside = || sound_peers.iter().filter(|it| !it.overlaps(expected));
+        if 2 * outside().count() >= votes {
+            bounds.interval = outside().fold(bounds.interval, |interval, it| interval.spanning(*it));
         }
     }
 
@@ -296,6 +362,7 @@ impl Clock {
             // No third clock will ever settle the dispute, so the lower one wins.
             self.narrow(least, most);
         } else if self.is_set {
+            self.is_disputed = true;
             self.narrow_with_own(least, most, one.most.max(other.most));
         }
     }
@@ -303,7 +370,7 @@ impl Clock {
     /// Narrows the bounds to `least..=latest`. Network delay blurs the winning vote over `least..=most`, so this node's
     /// own wall clock, if it is right, picks the point within that range.
     fn narrow_with_own(&mut self, least: Micros, most: Micros, latest: Micros) {
-        let own = self.wall_offset();
+        let (own, most) = (self.wall_offset(), most.min(least + BLUR));
         match self.own.trust {
             Trust::Right if latest - own <= NEAR => self.narrow(own.clamp(least, most), own),
             Trust::Right => self.narrow(own.clamp(least, most), latest),
@@ -319,7 +386,8 @@ impl Clock {
     }
 
     fn set_bounds(&mut self, interval: Interval) {
-        self.bounds = Some(Bounds { interval, updated_at: self.own.at, wall_offset: self.wall_offset() });
+        let (updated_at, wall_offset) = (self.own.at, self.wall_offset());
+        self.bounds = Some(Bounds { interval, updated_at, wall_offset, is_backed: false });
         self.is_set = true;
     }
 }

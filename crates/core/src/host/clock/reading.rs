@@ -53,6 +53,11 @@ impl Interval {
         Interval { least: self.least + step, most: self.most + step }
     }
 
+    /// The smallest interval that contains both.
+    pub fn spanning(self, other: Interval) -> Interval {
+        Interval { least: self.least.min(other.least), most: self.most.max(other.most) }
+    }
+
     pub fn overlaps(self, other: Interval) -> bool {
         self.least <= other.most && other.least <= self.most
     }
@@ -78,27 +83,25 @@ pub struct Reading {
     /// When the reading arrived.
     pub(super) at: Micros,
     pub(super) trust: Trust,
+    /// Whether it is from a peer that serves, and so has bounds by which it would have noticed a leap.
+    pub(super) is_serving: bool,
 }
 
 impl Reading {
     /// A wall clock showed `time` at some moment between `since` and `now`.
     pub fn new(time: LogTime, trust: Trust, since: Instant, now: Instant) -> Reading {
         let interval = Interval { least: offset(time, micros(now)), most: offset(time, micros(since)) };
-        Reading { interval, at: micros(now), trust }
+        Reading { interval, at: micros(now), trust, is_serving: false }
+    }
+
+    /// Says whether the peer serves.
+    pub fn serving(self, is_serving: bool) -> Reading {
+        Reading { is_serving, ..self }
     }
 
     /// A peer whose wall clock is in quarantine had these bounds at some moment between `since` and `now`.
     pub fn quarantined(earliest: LogTime, latest: LogTime, since: Instant, now: Instant) -> Reading {
         let interval = Interval::between(earliest, latest, micros(since), micros(now));
-        Reading { interval, at: micros(now), trust: Trust::Quarantined }
-    }
-
-    /// Of two clocks that disagree, the one with the higher rank is believed.
-    pub(super) fn rank(&self) -> u8 {
-        match self.trust {
-            Trust::Wrong | Trust::Quarantined => 0,
-            Trust::Unknown => 1,
-            Trust::Right => 2,
-        }
+        Reading { interval, at: micros(now), trust: Trust::Quarantined, is_serving: false }
     }
 }

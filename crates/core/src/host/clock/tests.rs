@@ -65,7 +65,7 @@ fn one_wrong_clock_moves_nothing_and_two_move_the_time_ahead_after_ten_minutes()
     node.run(STEP, 9_000, &peers);
     assert_eq!(node.errors(), (9_000, 9_000));
     // It comes back only by running slowly.
-    node.run(8_000, 0, &[(0, Trust::Right); 2]);
+    node.run(8_000, 0, &[(0, Trust::Wrong); 2]);
     assert_eq!(node.errors(), (8_000, 8_000));
 }
 
@@ -164,6 +164,10 @@ fn a_step_that_a_pause_could_hide_is_not_followed() {
     assert!(node.errors().0 <= 0 && !node.clock.is_checked(node.now()));
     node.run(1_000, 500, &[(0, Trust::Unknown)]);
     assert_eq!(node.errors(), (0, 500));
+    // The peer's clock has never jumped, but it could be the one that has crept.
+    node.run(1_000, 500, &[(0, Trust::Right)]);
+    assert_eq!(node.errors(), (0, 500));
+    node.run(1_000, 500, &[(0, Trust::Right); 2]);
     node.run(1_000, 500, &[(0, Trust::Right)]);
     assert_eq!(node.errors(), (0, 0));
 }
@@ -175,7 +179,8 @@ fn the_last_readings_of_silent_peers_do_not_outvote_a_running_clock() {
     for _ in 0..200 {
         node.elapsed += STEP;
         node.clock.read_wall(DAY + node.elapsed, node.now());
-        node.clock.check([last; 2].into_iter(), 3);
+        let running = Reading::new(DAY + node.elapsed, Trust::Right, node.now(), node.now());
+        node.clock.check([last, last, last, running].into_iter(), 5);
     }
     assert_eq!(node.errors(), (0, 0));
 }
@@ -217,4 +222,31 @@ fn old_readings_do_not_carry_a_starting_node_ahead_of_the_time() {
     clock.read_wall(true_time, now);
     clock.check([reading; 2].into_iter(), 3);
     assert!((clock.earliest(now)..=clock.latest(now)).contains(&true_time), "{clock:?}");
+}
+
+#[test]
+fn tokens_expire_by_the_clusters_time_only_while_sound_clocks_outvote_the_nodes_own() {
+    for leap in [HOUR, -HOUR] {
+        let mut node = Node::new(100);
+        let error = |node: &Node| node.clock.time_for_tokens(node.now()) as i64 - (DAY + node.elapsed) as i64;
+        node.run(2 * TEN_MINUTES, leap, &[(0, Trust::Right); 2]);
+        assert_eq!(error(&node), 0);
+        node.run(8_000, leap, &[]);
+        assert_eq!(error(&node), 1_000, "a node that is cut off must let no token outlive its time");
+        node.run(100, 2 * leap, &[QUARANTINED; 2]);
+        assert_eq!(error(&node), 2 * leap);
+    }
+}
+
+#[test]
+fn a_node_that_hears_no_peer_does_not_follow_its_own_clock() {
+    for (gain, heard_for) in [(2, 0), (-2, 0), (2, 400), (-2, 400)] {
+        let mut node = Node::new(100);
+        for step in 0..2_000 {
+            node.run(STEP, gain * step, if step < heard_for { &[(0, Trust::Right); 2] } else { &[] });
+            let (earliest, latest) = node.errors();
+            assert!(earliest <= 0 && latest >= -250, "{earliest}..{latest}");
+        }
+        assert!(!node.clock.is_checked(node.now()));
+    }
 }
