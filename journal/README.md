@@ -278,3 +278,5 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [331](331-tokens-and-a-wrong-clock.md) One wrong clock refused good tokens.
 - [332](332-no-clock-over-slow-links.md) Over slow links, nodes could not connect or learn the time.
 - [333](333-a-hung-leader-stayed.md) A leader with a hung disk kept its shards for good.
+- [334](334-hanging-reads.md) A leader whose reads hung kept its shards.
+- [335](335-timers-and-slow-majorities.md) A majority with slow links or a slow disk did not serve.

@@ -29,13 +29,15 @@ pub const SLOW_BEAT: Duration = millis(1_000);
 pub const SHORTEST_LEASE: Duration = millis(100);
 /// No leader asks for a longer lease. Safety rests on all nodes having the same value, since a replica that has
 /// restarted assumes that it had granted this much.
-pub const LONGEST_LEASE: Duration = millis(1_000);
+pub const LONGEST_LEASE: Duration = millis(2_000);
+/// The longest round trip that the timers of leaders and elections allow for.
+pub const LONGEST_ROUND_TRIP: Duration = millis(1_500);
 /// The election timeout while heartbeats are punctual. It covers a heartbeat's period, and then an iteration of the
 /// engine in overload, which can take 150 ms.
 pub const SHORTEST_SILENCE: Duration = millis(280);
-/// The longest election timeout. A node that has been silent this long is taken to be down.
+/// The longest election timeout on a quick link. A node that has been silent this long is taken to be down.
 pub const SILENCE: Duration = millis(800);
-/// A leader that has not heard from a majority for this long steps down.
+/// A leader that has not heard from a majority for this long, and for what slow links add, steps down.
 pub const QUORUM_LOST: Duration = millis(1_000);
 /// A node stops confirming writes when it has one this old that too few witnesses have recorded.
 pub const UNWITNESSED: Duration = millis(900);

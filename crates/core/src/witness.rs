@@ -490,7 +490,7 @@ impl Witnessing {
         self.count_records();
     }
 
-    /// Whether writes may be confirmed. A rollback that nobody can prove is thus confined to the
+    /// Whether a write that is synced `now` may be confirmed. A rollback that nobody can prove is thus confined to the
     /// writes of [`UNWITNESSED`].
     pub fn is_current(&self, now: Instant) -> bool {
         self.unwitnessed.front().is_none_or(|(_, since)| now < *since + UNWITNESSED)

@@ -92,7 +92,7 @@ impl Broker {
     }
 
     fn log_synced(&mut self, end: Address, mark: Mark) {
-        self.synced = end;
+        self.unreleased.push_back((end, self.host.now));
         self.tally.synced(end);
         self.host.jobs.synced(end);
         if self.witnessing.may_tell(mark)
@@ -114,12 +114,16 @@ impl Broker {
         self.witnesses_changed();
     }
 
-    /// Lets the replicas act on what is durable, if the witnesses are keeping up.
+    /// Lets the replicas act on what is durable, as far as the witnesses have kept up. Slow witnesses thus delay a
+    /// write, but do not hold back the earlier ones.
     pub(super) fn release_synced(&mut self) {
-        if self.host.health.serving && self.witnessing.is_current(self.host.now) {
-            self.syncing.retain(|&shard| {
-                self.replicas.touch(shard).is_some_and(|replica| replica.synced(self.synced))
-            });
+        let count = self.unreleased.partition_point(|&(_, at)| self.witnessing.is_current(at));
+        if self.host.health.serving && count > 0 {
+            // The last one stays, for a replica that only later begins to wait for it.
+            self.unreleased.drain(..count - 1);
+            let (end, _) = self.unreleased[0];
+            self.syncing
+                .retain(|&shard| self.replicas.touch(shard).is_some_and(|replica| replica.synced(end)));
         }
     }
 }

@@ -153,7 +153,8 @@ pub struct Broker {
     /// By shard: the replica has been advanced, and its turn has not been finished.
     has_chore: Vec<bool>,
     /// How far the log is durable.
-    synced: Address,
+    /// Where each sync ended and when, until the replicas may act on it.
+    unreleased: VecDeque<(Address, Instant)>,
     /// Replicas that must be advanced at a moment of their own, such as the end of a fence or of a commit's wait.
     lingering: BTreeMap<ShardId, Instant>,
     /// Testimony that has been appended, by where.
@@ -330,9 +331,18 @@ impl Broker {
         self.host.health.is_settling = self.host.background_lane.due_at().is_some()
             || self.replicas.iter().any(|replica| replica.is_lagging(now));
         // A leader that confirms no writes needs both followers, and may reach only one while they reach each other.
-        let is_unwitnessed = !self.witnessing.is_current(now) && now >= self.host.dazed_until;
+        // Where slow links explain the wait, the next leader would soon wait too, and hand everything back.
+        let witnesses = self.witnessing.witnesses().filter_map(|node| self.host.peers.all.get(&node));
+        let allowance =
+            witnesses.map(|peer| peer.round_trips.slow_link_allowance()).max().unwrap_or_default();
+        let is_unwitnessed =
+            !self.witnessing.is_current(now.saturating_sub(allowance)) && now >= self.host.dazed_until;
         let doubts_time = self.timekeeping.has_long_doubted(self.host.clock.is_in_doubt(now), now);
-        self.host.health.reluctant = self.stopping.is_some() || is_slow || is_unwitnessed || doubts_time;
+        let has_stalled_read = self.host.jobs.has_stalled_read(now)
+            || self.replicas.iter().any(|replica| replica.awaits_stalled_index(now));
+        let reads_hang = has_stalled_read && now >= self.host.dazed_until;
+        self.host.health.reluctant =
+            self.stopping.is_some() || is_slow || is_unwitnessed || reads_hang || doubts_time;
         let sends = self.host.counters.sends;
         self.host.is_busy = sends - std::mem::replace(&mut self.sends_at_tick, sends) >= BUSY_SENDS;
 

@@ -11,7 +11,6 @@ use crate::config::{Boot, Config, Instant};
 use crate::excuse::Excuse;
 use crate::host::{Clock, Host};
 use crate::ids::SpaceId;
-use crate::message::Address;
 use crate::notes::Note;
 use crate::replica::{Replay, Replica};
 use crate::storage::{Logged, Recovered};
@@ -128,7 +127,7 @@ impl Broker {
             timekeeping: Timekeeping::new(start.boot),
             syncing: Vec::new(),
             has_chore: Vec::new(),
-            synced: Address(0),
+            unreleased: Default::default(),
             lingering: BTreeMap::new(),
             recording: VecDeque::new(),
             describing: VecDeque::new(),

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use runnel_proto::{NodeId, ShardId};
 
+use crate::config::{Instant, STALL};
 use crate::ids::{ConnectionId, Map, ReplicaId};
 use crate::message::Address;
 use crate::storage::{Job, JobId};
@@ -22,6 +23,21 @@ pub enum Purpose {
     Import,
     /// A page of channels for the shard's leader itself.
     Sweep,
+}
+
+impl Purpose {
+    /// Whether a delivery or an answer waits for the job.
+    fn is_leaders_read(self) -> bool {
+        matches!(self, Purpose::Client(_) | Purpose::Sweep)
+    }
+}
+
+/// The leaders' reads that were under way at one moment. Watching these costs a read no timer of its own.
+#[derive(Default)]
+struct WatchedReads {
+    last_id: u64,
+    unfinished: usize,
+    since: Instant,
 }
 
 /// A read for a follower that lags, which a leader began in `term`.
@@ -45,6 +61,8 @@ pub struct Jobs {
     last_id: u64,
     /// How many are for followers, which are rationed so that catching up does not crowd out clients.
     pub for_followers: usize,
+    leaders_reads: usize,
+    watched: WatchedReads,
 }
 
 impl Jobs {
@@ -52,6 +70,7 @@ impl Jobs {
     pub fn expect(&mut self, shard: ShardId, purpose: Purpose) -> JobId {
         self.last_id += 1;
         self.for_followers += usize::from(matches!(purpose, Purpose::Follower(_)));
+        self.leaders_reads += usize::from(purpose.is_leaders_read());
         self.purposes.insert(JobId(self.last_id), (shard, purpose));
         JobId(self.last_id)
     }
@@ -59,7 +78,19 @@ impl Jobs {
     pub fn finish(&mut self, id: JobId) -> (ShardId, Purpose) {
         let (shard, purpose) = self.purposes.remove(&id).expect("a job has one result");
         self.for_followers -= usize::from(matches!(purpose, Purpose::Follower(_)));
+        if purpose.is_leaders_read() {
+            self.leaders_reads -= 1;
+            self.watched.unfinished -= usize::from(id.0 <= self.watched.last_id);
+        }
         (shard, purpose)
+    }
+
+    /// Call at each tick. Says whether a read that a leader began has stalled. That outlasts the leadership.
+    pub fn has_stalled_read(&mut self, now: Instant) -> bool {
+        if self.watched.unfinished == 0 {
+            self.watched = WatchedReads { last_id: self.last_id, unfinished: self.leaders_reads, since: now };
+        }
+        now >= self.watched.since + STALL
     }
 
     pub fn push(&mut self, job: Job) {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::config::{BEAT, Instant, SHORTEST_SILENCE, SILENCE};
+use crate::config::{BEAT, Instant, LONGEST_ROUND_TRIP, SHORTEST_SILENCE, SILENCE};
 
 /// A late heartbeat lengthens the election timeout for between one and two of these periods.
 const LATENESS_PERIOD: Duration = Duration::from_secs(10);
@@ -116,6 +116,13 @@ impl RoundTrips {
     pub fn record(&mut self, round_trip: Duration, now: Instant) {
         self.window.record(round_trip, now, ROUND_TRIP_PERIOD);
         self.measured_at = now;
+    }
+
+    /// How long a healthy peer can fall silent because its link is slow. TCP waits a round trip whenever its window
+    /// is full. This is zero on a link that is quicker than a heartbeat, and it outlasts the peer's echoes.
+    pub fn slow_link_allowance(&self) -> Duration {
+        let shortest = self.window.extremes().map_or(Duration::ZERO, |it| it.shortest);
+        if shortest < BEAT { Duration::ZERO } else { shortest.min(LONGEST_ROUND_TRIP) }
     }
 
     /// The shortest round trip shows what the link itself takes, and the longest shows what load adds.

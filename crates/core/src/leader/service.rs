@@ -61,6 +61,10 @@ impl Progress {
         is_stalled.then_some(if committed > applied { Service::NotApplying } else { Service::NotCommitting })
     }
 
+    pub fn has_applied_nothing_for(&self, span: Duration, now: Instant) -> bool {
+        !is_within(self.applied_at, span, now)
+    }
+
     fn has_applied_within(&self, span: Duration, state: &State, now: Instant) -> bool {
         state.summary.index != self.applied_index || is_within(self.applied_at, span, now)
     }

@@ -25,6 +25,9 @@ const ELECTION: Duration = Duration::from_millis(250);
 /// end at any moment, and promise 11 then leaves 10 s.
 const LONGEST_ELECTION: Duration = Duration::from_secs(4);
 
+/// What an election is given besides, if it needs a node whose disk or witnesses are slow.
+const SLOW_VOTE: Duration = Duration::from_secs(3);
+
 /// How long a request for a pre-vote waits for this replica to give up on its leader too.
 const PRE_VOTE_LIFETIME: Duration = BEAT.saturating_mul(2);
 
@@ -41,7 +44,7 @@ pub struct Vigil {
     /// Pre-votes asked for, and elections begun, since there last was a leader.
     campaigns: u32,
     elections: u32,
-    /// It has put off its own campaign for another's. It does so only once, since the other may be unable to win.
+    /// It has put off its own campaign for another's. It does so once for each election, since the other may be unable to win.
     has_yielded: bool,
     handed_over: bool,
 }
@@ -65,7 +68,7 @@ impl Vigil {
         let patience = LONGEST_ELECTION.min((ELECTION + round_trip) * (1 << self.elections.min(4)));
         self.campaign_at = host.now + patience + jitter(patience.min(LONGEST_ELECTION / 2), host);
         self.elections += 1;
-        (self.leader_heard_at, self.handed_over) = (None, handed_over);
+        (self.leader_heard_at, self.handed_over, self.has_yielded) = (None, handed_over, false);
     }
 
     /// This replica leads. Says whether it was asked to.
@@ -87,7 +90,15 @@ impl Replica {
     }
 
     fn stagger(&self, host: &Host) -> Duration {
-        STAGGER + 2 * self.link_delay(host)
+        STAGGER + 2 * self.prompt_link_delay(host).unwrap_or_else(|| self.link_delay(host))
+    }
+
+    /// What slow links and slow disks add to an election.
+    pub(super) fn election_delay(&self, host: &Host) -> Duration {
+        match self.prompt_link_delay(host) {
+            Some(delay) if !host.health.reluctant => delay,
+            _ => self.link_delay(host) + SLOW_VOTE,
+        }
     }
 
     /// The node has just begun to serve. The beats that it has had say whether there is a leader.
@@ -107,7 +118,8 @@ impl Replica {
         // Other shards' traffic shows that the leader's node is alive, though not that it still leads this shard.
         let alive_at = heard_at.max(peer.replicated_at);
         let timeout = peer.lateness.timeout().max(host.lateness.timeout());
-        Some(latest.min(alive_at + timeout.max(host.timeout_floor.timeout(host.now))))
+        let on_a_quick_link = latest.min(alive_at + timeout.max(host.timeout_floor.timeout(host.now)));
+        Some(on_a_quick_link + peer.round_trips.slow_link_allowance())
     }
 
     /// Two followers never notice a failure at quite the same moment, so the later one keeps the other's request.
@@ -124,17 +136,28 @@ impl Replica {
         if host.now >= arrived_at + PRE_VOTE_LIFETIME {
             return;
         }
-        let is_own_log_better =
-            (self.consensus.last_term(), self.consensus.last_index()) > (message.log_term, message.index);
+        let (own_log, their_log) =
+            ((self.consensus.last_term(), self.consensus.last_index()), (message.log_term, message.index));
+        let goes_first = own_log == their_log && self.id().0 < message.from;
         self.consensus.step(message);
-        if self.vigil.elections != 0 {
+        if own_log > their_log {
+            if self.vigil.elections == 0 {
+                self.vigil.campaign_at = host.now;
+            }
             return;
         }
-        if is_own_log_better {
-            self.vigil.campaign_at = host.now;
-        } else if !std::mem::replace(&mut self.vigil.has_yielded, true) {
-            self.vigil.campaign_at = self.vigil.campaign_at.max(host.now + self.stagger(host));
+        // Two that ask at the same time grant each other's requests, and would split the vote unless one withdrew.
+        let is_asking = self.consensus.role() == StateRole::PreCandidate;
+        if is_asking && goes_first || std::mem::replace(&mut self.vigil.has_yielded, true) {
+            return;
         }
+        let mut pause = self.stagger(host);
+        if is_asking {
+            self.consensus.step_down(0);
+            // The answers to its own request must pass unused, and the link may be slower than it was last measured.
+            pause = pause.max(SILENCE);
+        }
+        self.vigil.campaign_at = self.vigil.campaign_at.max(host.now + pause);
     }
 
     pub(super) fn watch_leader(&mut self, host: &mut Host) {
@@ -170,7 +193,7 @@ impl Replica {
     /// Call when Raft may have gone on from pre-votes to an election.
     pub(super) fn note_candidacy(&mut self, before: StateRole, host: &mut Host) {
         if before == StateRole::PreCandidate && self.consensus.role() == StateRole::Candidate {
-            self.vigil.await_election(false, self.link_delay(host), host);
+            self.vigil.await_election(false, self.election_delay(host), host);
         }
     }
 

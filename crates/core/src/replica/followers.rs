@@ -9,7 +9,7 @@ use runnel_proto::wire::Shard;
 use smallvec::SmallVec;
 
 use super::Replica;
-use crate::config::{BEAT, Instant, QUORUM_LOST, SILENCE};
+use crate::config::{BEAT, Instant, LONGEST_ROUND_TRIP, QUORUM_LOST, SILENCE};
 use crate::consensus::{APPEND_BYTES, Follower};
 use crate::host::{Extremes, Fetch, Host, Purpose};
 use crate::ids::ReplicaId;
@@ -249,7 +249,22 @@ impl Replica {
 
     /// What the network adds to every step that needs a majority. The timers of elections and handovers allow for it.
     pub(super) fn link_delay(&self, host: &Host) -> Duration {
-        self.quorum_round_trip(host, |it| it.shortest).unwrap_or_default().min(SILENCE)
+        self.quorum_round_trip(host, |it| it.shortest).unwrap_or_default().min(LONGEST_ROUND_TRIP)
+    }
+
+    /// The round trip to a majority whose disks and witnesses keep up, if there is one. Others are slow to vote.
+    pub(super) fn prompt_link_delay(&self, host: &Host) -> Option<Duration> {
+        let is_prompt =
+            |id: ReplicaId| host.peers.all.get(&id.node()).is_some_and(|peer| !peer.health.reluctant);
+        let round_trip = self.quorum_round_trip_among(host, |it| it.shortest, is_prompt);
+        round_trip.map(|it| it.min(LONGEST_ROUND_TRIP))
+    }
+
+    /// When a leader steps down, unless it hears from a majority. Word that it leads takes a round trip to come back.
+    fn steps_down_at(&self, host: &Host) -> Instant {
+        let peers = self.member_nodes().filter_map(|node| host.peers.all.get(&node));
+        let allowance = peers.map(|peer| peer.round_trips.slow_link_allowance()).max().unwrap_or_default();
+        self.followers.majority_at + QUORUM_LOST + 2 * allowance
     }
 
     pub(super) fn fit_lease(&mut self, host: &Host) {
@@ -295,7 +310,8 @@ impl Replica {
             }
             // A follower is not behind before it has had time to answer, however slow its link or frequent its beats.
             let round_trips = host.peers.all.get(&from).and_then(|peer| peer.round_trips.extremes(host.now));
-            let allowance = BEAT / 2 + round_trips.map_or(Duration::ZERO, |it| it.shortest).min(SILENCE);
+            let allowance =
+                BEAT / 2 + round_trips.map_or(Duration::ZERO, |it| it.shortest).min(LONGEST_ROUND_TRIP);
             if matched >= heard.owed || host.now >= heard.owed_since + allowance {
                 (heard.keeps_up, heard.matched) = (matched >= heard.owed, matched);
                 (heard.owed, heard.owed_since) = (last_index, host.now);
@@ -345,7 +361,7 @@ impl Replica {
         let now = host.now;
         self.fit_lease(host);
         self.count_confirmations(host);
-        if now >= host.dazed_until.max(self.followers.majority_at + QUORUM_LOST) {
+        if now >= host.dazed_until.max(self.steps_down_at(host)) {
             tracing::warn!(shard = self.shard.0, "a majority is out of reach: stepping down");
             self.consensus.step_down(0);
             self.lose_leader(host);

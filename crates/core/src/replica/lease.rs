@@ -20,6 +20,9 @@ use crate::host::drift;
 
 /// A lease lasts for this many round trips. One passes before it is granted, and another before it is renewed.
 const ROUND_TRIPS: u32 = 3;
+/// It lasts no longer than this, unless less than [`SPARE`] would then be left of it when it has been granted.
+const LONGEST_USUAL_LEASE: Duration = Duration::from_secs(1);
+const SPARE: Duration = Duration::from_millis(400);
 
 /// One replica's knowledge of leases: those that it asks for as a leader, and those that others may hold.
 pub struct Leases {
@@ -48,7 +51,8 @@ impl Leases {
     /// Fits the length of the leases that this replica asks for to the time that a majority takes to answer.
     pub fn fit_to(&mut self, round_trip: Duration, now: Instant) {
         self.asked_until = self.wanted_until(now);
-        self.length = (ROUND_TRIPS * round_trip).clamp(SHORTEST_LEASE, LONGEST_LEASE);
+        let usual = (ROUND_TRIPS * round_trip).clamp(SHORTEST_LEASE, LONGEST_USUAL_LEASE);
+        self.length = usual.max((round_trip + round_trip.min(SPARE)).min(LONGEST_LEASE));
     }
 
     /// The end of the lease that a message sent `now` asks for. No later message asks for an earlier end.

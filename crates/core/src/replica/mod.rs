@@ -24,7 +24,7 @@ use runnel_proto::{NodeId, ShardId};
 
 pub use recovery::Replay;
 
-use crate::config::{Instant, TICK};
+use crate::config::{Instant, STALL, TICK};
 use crate::consensus::Consensus;
 use crate::counters::Counters;
 use crate::host::{Host, Load};
@@ -248,7 +248,7 @@ impl Replica {
                 }
             }
             MsgTimeoutNow | MsgRequestVote if vote != self.consensus.vote() => {
-                self.vigil.await_election(kind == MsgTimeoutNow, self.link_delay(host), host)
+                self.vigil.await_election(kind == MsgTimeoutNow, self.election_delay(host), host)
             }
             _ => {}
         }
@@ -535,6 +535,14 @@ impl Replica {
         if let Some(leader) = &mut self.leader {
             Leading { leader, state: &mut self.state, host }.probe(&self.progress);
         }
+    }
+
+    /// Whether this replica leads, and has long been unable to apply a committed entry, as when reads of the index hang.
+    pub fn awaits_stalled_index(&self, now: Instant) -> bool {
+        let (applied, committed) = (self.state.summary.index, self.consensus.committed());
+        self.consensus.leads()
+            && self.progress.has_applied_nothing_for(STALL, now)
+            && self.progress.stall(None, applied, committed, now) == Some(Service::NotApplying)
     }
 
     /// Whether the shard accepts and delivers messages, if this replica leads it.

@@ -91,7 +91,8 @@ impl World {
     }
 
     pub(super) fn disk_event(&mut self, id: NodeId, process: ProcessId, event: DiskEvent) {
-        let is_hung = self.node(id).is_hung;
+        let is_hung =
+            self.node(id).is_hung || self.node(id).do_reads_hang && matches!(event, DiskEvent::Read(_));
         let Some(process) = self.process_mut(id).filter(|running| running.id == process) else { return };
         if process.is_paused || is_hung {
             return process.storage.put_off.push(event);

@@ -91,6 +91,8 @@ pub struct Node {
     pub trap: Option<Trap>,
     /// Its disk does nothing at all.
     pub is_hung: bool,
+    /// Its disk reads nothing, but goes on writing.
+    pub do_reads_hang: bool,
     /// Something else has taken its disk's room, so its store may run out.
     pub is_filled: bool,
     /// The size of its disk otherwise.
@@ -154,6 +156,7 @@ impl Node {
             slowness: None,
             trap: None,
             is_hung: false,
+            do_reads_hang: false,
             is_filled: false,
             disk_bytes: setup.disk_bytes,
             past: Past::default(),

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use runnel_client::NodeId;
-use runnel_sim::{AvailabilityWatch, Setup, World};
+use runnel_sim::{AvailabilityWatch, ClientId, Setup, Subject, World};
 
 use crate::cast::*;
 
@@ -63,5 +63,109 @@ fn a_leader_whose_disk_hangs_before_it_has_applied_its_first_entry_hands_over() 
         world.hang_disk(B);
         world.start(A);
         watch.run_for(world, LASTING);
+    });
+}
+
+#[test]
+fn a_leader_whose_reads_hang_hands_over_and_is_not_given_its_shard_back() {
+    play_so_often(
+        4,
+        |seed| Setup::plain(3, seed),
+        |world, client| {
+            let message = world.sent(client);
+            world.hang_reads(A);
+            let hold = world.attached(client);
+            world.await_message(hold, message);
+            for _ in 0..30 {
+                world.run_for(seconds(1));
+                assert_eq!(world.leader(SHARD), Some(B));
+            }
+        },
+    );
+}
+
+#[test]
+fn a_leader_that_cannot_read_its_index_hands_over() {
+    play_so_often(4, with_short_memory, |world, client| {
+        world.sent(client);
+        await_eviction(world, A);
+        world.hang_reads(A);
+        assert_serves_in_time(world, client);
+    });
+}
+
+/// Attaches and sends, and requires a delivery within the 10 s of promise 11.
+fn assert_serves_in_time(world: &mut World, client: ClientId) {
+    let began = world.now();
+    let (_, hold) = world.attach(client, &chat(), GROUP);
+    let message = world.sent(client);
+    world.await_message(hold, message);
+    assert!(world.now() < began + seconds(10), "it took {:?}", world.now() - began);
+}
+
+#[test]
+fn a_busy_shard_serves_over_round_trips_of_over_a_second() {
+    play_so_often(
+        4,
+        |seed| Setup::plain(3, seed),
+        |world, client| {
+            slow_all_links(world, 1_200);
+            world.run_for(seconds(15));
+            let sends: Vec<_> = (0..150)
+                .map(|_| {
+                    world.run_for(Duration::from_millis(100));
+                    world.send(client, &Subject::new("default", "other"), 10)
+                })
+                .collect();
+            assert_serves_in_time(world, client);
+            sends.into_iter().for_each(|send| drop(world.outcome(send).unwrap()));
+        },
+    );
+}
+
+#[test]
+fn a_leader_stays_while_only_slow_links_delay_its_witnesses() {
+    play_so_often(
+        4,
+        |seed| Setup::plain(3, seed),
+        |world, client| {
+            slow_all_links(world, 1_000);
+            world.run_for(seconds(30));
+            let term = |world: &World| world.status(B).unwrap().replicas[1].term;
+            let before = term(world);
+            for _ in 0..10 {
+                world.sent(client);
+                world.run_for(seconds(2));
+            }
+            assert_eq!(term(world), before);
+        },
+    );
+}
+
+#[test]
+fn a_shard_serves_with_one_node_down_and_a_slow_disk_on_another() {
+    play(3, |world, client| {
+        world.sent(client);
+        world.slow_disk(C, Some(seconds(1)));
+        for _ in 0..10 {
+            world.sent(client);
+            world.run_for(Duration::from_millis(500));
+        }
+        world.kill(A);
+        assert_serves_in_time(world, client);
+    });
+}
+
+#[test]
+fn two_replicas_that_campaign_together_over_a_slow_link_do_not_split_the_vote() {
+    play(3, |world, client| {
+        let term = |world: &World| world.status(B).unwrap().replicas[1].term;
+        let before = term(world);
+        // The link has only just become slow, so the usual pause between their campaigns is too short.
+        world.slow_link(B, C, Duration::from_millis(100));
+        world.slow_link(C, B, Duration::from_millis(100));
+        world.kill(A);
+        assert_serves_in_time(world, client);
+        assert_eq!(term(world), before + 1);
     });
 }
