@@ -30,8 +30,9 @@ use crate::peer::Trust;
 const NEAR: Micros = 250_000;
 /// A wall clock has jumped if it moves this much more than the monotonic clock's drift explains.
 const JUMP: Micros = 100_000;
-/// How far beyond the earliest time that the vote allows a node's own clock may pick the time. That clock may have crept.
-const BLUR: Micros = 350_000;
+/// How far beyond the earliest time that the vote allows a node's own clock may pick the time. That clock may have crept,
+/// so this is well under [`NEAR`]. Otherwise it could carry the bounds so far that a right clock no longer fits them.
+const BLUR: Micros = 100_000;
 /// In a longer gap between readings, drift could hide a jump or carry the bounds too far apart.
 const UNWATCHED: Micros = 1_000_000;
 /// How long a peer's reading keeps its vote. This node's monotonic clock carries it forward, and that drifts.
@@ -134,12 +135,7 @@ impl Clock {
     /// Whether a vote has updated the bounds within the last second, so that drift has not carried them far apart.
     #[inline]
     pub fn is_checked(&self, now: Instant) -> bool {
-        self.is_checked_at(micros(now))
-    }
-
-    #[inline]
-    fn is_checked_at(&self, now: Micros) -> bool {
-        self.is_set && self.bounds.is_some_and(|bounds| now <= bounds.updated_at + UNWATCHED)
+        self.is_set && self.bounds.is_some_and(|bounds| micros(now) <= bounds.updated_at + UNWATCHED)
     }
 
     /// A time of day that has certainly been reached, or 0 if there are no bounds.
@@ -254,9 +250,8 @@ impl Clock {
         let fits = |reading: &Reading| expected.is_some_and(|it| it.overlaps(reading.interval.widened(NEAR)));
 
         self.track_leap(expected.is_none() || fits(&self.own));
-        // A peer's clock that fits its own bounds casts doubt on this node's, unless a third clock has just confirmed them.
-        let is_open_to_doubt =
-            self.own.trust != Trust::Wrong && (self.is_disputed || !self.is_checked_at(now));
+        // A peer's clock that fits its own bounds casts doubt on this node's, unless this node has seen clocks leap.
+        let is_open_to_doubt = self.own.trust != Trust::Wrong;
         let is_sound = |it: &Reading| {
             it.trust == Trust::Right || it.trust == Trust::Unknown && it.is_serving && is_open_to_doubt
         };
@@ -352,7 +347,9 @@ impl Clock {
         } else if !(least - NEAR..=most + NEAR).contains(&self.wall_offset()) {
             self.own.trust = Trust::Wrong;
         }
-        self.narrow_with_own(least, most, latest);
+        // A reading that was long on its way says little. If this node's clock fits it, that need not lengthen suspensions.
+        let fitting = (self.own.trust != Trust::Wrong).then(|| self.wall_offset().max(least) + NEAR);
+        self.narrow_with_own(least, most, fitting.map_or(latest, |fitting| fitting.min(latest)));
     }
 
     /// Handles two votes that disagree when nothing says which is right. The bounds then take in both.

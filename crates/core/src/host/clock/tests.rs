@@ -250,3 +250,26 @@ fn a_node_that_hears_no_peer_does_not_follow_its_own_clock() {
         assert!(!node.clock.is_checked(node.now()));
     }
 }
+
+#[test]
+fn a_late_reading_leaves_the_bounds_of_a_node_that_was_cut_off_within_the_tolerance() {
+    let mut node = Node::new(100);
+    node.run(20_000, 0, &[]);
+    let late =
+        Reading::new(DAY + node.elapsed - 10, Trust::Right, node.now() - Duration::from_secs(1), node.now());
+    node.clock.check([late].into_iter(), 3);
+    assert!(node.is_within(400), "{:?}", node.errors());
+}
+
+#[test]
+fn a_creeping_clock_cannot_use_a_late_reading_to_push_a_right_one_out_of_the_bounds() {
+    let mut node = Node::new(100);
+    for step in 0..200 {
+        node.elapsed += STEP;
+        let (now, time) = (node.now(), DAY + node.elapsed);
+        let delay = if step < 150 { Duration::from_millis(400) } else { Duration::ZERO };
+        node.clock.read_wall(time + 3 * step, now);
+        node.clock.check([Reading::new(time, Trust::Unknown, now.saturating_sub(delay), now)].into_iter(), 3);
+        assert!(node.errors().0 <= 100, "{:?}", node.errors());
+    }
+}
