@@ -230,6 +230,11 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [311](311-a-follow-returned-expired-messages.md) A follow that went on returned messages that had expired or been deleted.
 - [310](310-a-change-of-topics-waits-for-every-shard.md) A change of topics was answered before every shard had it, and messages were lost under the old settings.
 - [312](312-a-snapshot-restored-twice.md) A snapshot that was restored twice gave out the same lives again, and running clients were refused for good.
+- [345](345-room-is-counted-when-it-is-promised.md) Calls on full disks spent the room that deletes and merges need.
+- [346](346-a-pinned-log.md) Entries that a replica could not apply kept the log until the disk was full.
+- [347](347-a-move-that-never-ended.md) A move under load copied its shard again and again on a half empty disk.
+- [348](348-a-transfer-waited-with-room.md) A transfer that had not fitted waited 10 s although room had come.
+- [349](349-a-bad-sector-in-a-new-table.md) A bad sector in a table that had just been written stopped the node.
 - [400](400-strangers-took-all-files.md) Strangers on both ports could take all of a node's open files.
 - [401](401-unfinished-https-handshakes.md) Unfinished HTTPS handshakes took memory without a useful bound.
 - [402](402-limits-only-for-each-connection.md) One token multiplied every limit by opening more connections.

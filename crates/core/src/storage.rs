@@ -22,6 +22,17 @@ pub trait Log {
     fn append_entry(&mut self, header: EntryHeader, data: &[u8]) -> Address;
     /// Appends bytes that only the broker understands, and says where they will lie.
     fn append_note(&mut self, note: &[u8]) -> Address;
+    /// Asks for the log's present segment to end soon, because only a finished segment can be reclaimed.
+    fn end_segment(&mut self) {}
+}
+
+/// About the most that an entry of the index takes beside its channel's name and record.
+pub const INDEX_ENTRY_BYTES: u64 = 24;
+
+/// The most that a checkpoint writes for a channel's unread keys. It has one for each group, so a call of a hundred
+/// bytes can cost the index a hundred times as much.
+pub fn unread_key_bytes(name: &[u8], groups: usize) -> u64 {
+    groups as u64 * (name.len() as u64 + INDEX_ENTRY_BYTES)
 }
 
 /// What is stored with an entry's data.
@@ -146,6 +157,8 @@ pub struct Room {
     pub merge_bytes: u64,
     /// The part of the threshold that is allocated ahead of time.
     pub reserve_bytes: u64,
+    /// How many checkpoints of this run had been stored when the room was measured.
+    pub checkpoints: u64,
     /// What all segments take, with their garbage.
     pub segment_bytes: u64,
     /// About how much a copy of each space's last checkpoint would take, in the order of the spaces.

@@ -96,6 +96,12 @@ impl Summary {
         self.topics.get(self.place_of(topic)?)
     }
 
+    /// How many groups a topic has, or 0 if there is no such topic.
+    #[inline]
+    pub(crate) fn group_count(&self, topic: TopicId) -> usize {
+        self.eras(topic).map_or(0, |eras| eras.topic().groups.len())
+    }
+
     #[inline]
     pub(crate) fn eras_mut(&mut self, topic: TopicId) -> Option<&mut Eras> {
         self.place_of(topic).map(|at| &mut self.topics[at])

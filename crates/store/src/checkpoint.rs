@@ -1,5 +1,6 @@
 //! Stores a checkpoint: one ingestion, so that a crash leaves all of it or none.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use prost::Message;
@@ -8,6 +9,7 @@ use runnel_core::ids::{GroupId, SpaceId};
 use runnel_core::storage::{Changes, Checkpoint, Placed, Unread};
 use runnel_core::summary::Summary;
 
+use crate::catalog::Catalog;
 use crate::contents::{Item, Label, Packer};
 use crate::error::Error;
 use crate::keys::{IndexKey, LISTED, Writes};
@@ -18,10 +20,10 @@ use crate::segments::SegmentId;
 pub fn store(parts: &Parts, checkpoint: Checkpoint) -> Result<(), Error> {
     let Checkpoint { replay_from, log_reaches, mut spaces, next_space, changes, .. } = checkpoint;
     let mut writes = room_for(&changes);
-    let summaries: Vec<_> = changes.into_iter().map(|changes| add(changes, &mut writes)).collect();
+    let earlier = parts.ledger.view().catalog;
+    let summaries: Vec<_> = changes.into_iter().map(|changes| add(changes, &earlier, &mut writes)).collect();
     spaces.sort_unstable();
 
-    parts.counters.checkpoints.add(1);
     parts.ledger.commit(writes, |catalog| {
         // Earlier segments are complete and listed, or else have been reclaimed.
         let growing = parts.segments.lengths(SegmentId::of(catalog.replay_from())..SegmentId::FIRST_KEPT);
@@ -41,10 +43,12 @@ pub fn store(parts: &Parts, checkpoint: Checkpoint) -> Result<(), Error> {
         catalog.standing.next_space = next_space.0;
 
         let mut all = std::mem::take(&mut catalog.summaries);
-        all.extend(summaries);
+        all.extend(summaries.iter().cloned());
         all.retain(|&space, _| !catalog.is_retired(space));
         catalog.summaries = all;
-    })
+    })?;
+    parts.counters.checkpoints.add(1);
+    Ok(())
 }
 
 /// A guess that is seldom too low. The writes are the node's largest allocation, and grown by doubling they
@@ -68,8 +72,11 @@ fn room_for(all: &[Changes]) -> Writes {
 }
 
 /// Gives what is left for the catalog.
-fn add(changes: Changes, writes: &mut Writes) -> (SpaceId, Arc<Summary>) {
+fn add(changes: Changes, earlier: &Catalog, writes: &mut Writes) -> (SpaceId, Arc<Summary>) {
     let space = changes.space;
+    // A group that is new has no unread keys to remove, and the broker has set no room aside for removing them.
+    let earlier_groups: BTreeSet<GroupId> =
+        earlier.summaries.get(&space).into_iter().flat_map(|summary| summary.groups()).collect();
     for (session, outcomes) in &changes.sessions {
         writes.put_or_remove(IndexKey::Session(space, *session), outcomes);
     }
@@ -83,7 +90,7 @@ fn add(changes: Changes, writes: &mut Writes) -> (SpaceId, Arc<Summary>) {
         let groups = changes.summary.eras(key.topic).into_iter().flat_map(|eras| &eras.topic().groups);
         for group in groups.map(|group| GroupId(group.id)) {
             let is_unread = record.unread_groups().any(|unread| unread == group);
-            if is_unread || was_listed {
+            if is_unread || was_listed && earlier_groups.contains(&group) {
                 writes.put_or_remove(
                     IndexKey::Unread(space, group, key.name),
                     if is_unread { LISTED } else { &[] },

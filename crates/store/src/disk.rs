@@ -123,7 +123,7 @@ impl Disk for Directory {
     }
 
     fn free_bytes(&self) -> io::Result<u64> {
-        Ok(free_bytes(&self.0)?.saturating_add(self.1.bytes()))
+        self.1.with_free_bytes(&self.0)
     }
 
     fn set_reserve(&self, bytes: u64) {

@@ -71,7 +71,7 @@ impl Kept {
         parts: &Parts,
         haul: Haul,
         mut writes: Writes,
-        change: impl FnOnce(&mut Catalog),
+        change: impl Fn(&mut Catalog),
     ) -> Result<(), Error> {
         if haul.messages.is_empty() {
             return parts.ledger.commit(writes, change);

@@ -235,6 +235,12 @@ impl Writes {
         self.bytes.len()
     }
 
+    /// Takes back the writes that were made since [`Writes::bytes`] gave `bytes`. They must have replaced no earlier one.
+    pub fn truncate(&mut self, bytes: usize) {
+        self.slots.retain(|slot| slot.start < bytes);
+        self.bytes.truncate(bytes);
+    }
+
     /// By strictly rising key. Of two writes to one key, the later counts.
     pub fn sorted(&mut self) -> impl Iterator<Item = Write<'_>> {
         let bytes = &self.bytes;

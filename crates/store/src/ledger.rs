@@ -46,11 +46,24 @@ impl Ledger {
     }
 
     /// Makes some writes and a change of the catalog durable, all or none.
-    pub fn commit(
-        self: &Arc<Self>,
-        mut writes: Writes,
-        change: impl FnOnce(&mut Catalog),
-    ) -> Result<(), Error> {
+    ///
+    /// A commit that waits for room holds no lock, because the commits and merges that make room need it. So `change`
+    /// may be called again, on a later catalog.
+    pub fn commit(self: &Arc<Self>, mut writes: Writes, change: impl Fn(&mut Catalog)) -> Result<(), Error> {
+        let own_bytes = writes.bytes();
+        loop {
+            match self.try_commit(&mut writes, &change) {
+                Err(Error::Io(error))
+                    if is_out_of_room(&error) && self.disk.make_room(writes.bytes() as u64) =>
+                {
+                    writes.truncate(own_bytes);
+                }
+                result => return result,
+            }
+        }
+    }
+
+    fn try_commit(self: &Arc<Self>, writes: &mut Writes, change: impl Fn(&mut Catalog)) -> Result<(), Error> {
         while self.view().index.is_crowded() && self.compact(Reach::Step)? {}
         if self.view().index.is_crowded() {
             // No merge fits beside the reserve, and the index takes only so many more commits without one.
@@ -61,14 +74,8 @@ impl Ledger {
         let earlier = self.view().catalog;
         let mut catalog = Catalog { version: earlier.version + 1, ..Catalog::clone(&earlier) };
         change(&mut catalog);
-        catalog.write_changes(&earlier, &mut writes);
-        let bytes = writes.bytes() as u64;
-        loop {
-            match self.index.ingest(&mut writes.sorted().inspect(|&write| self.count(write))) {
-                Err(Error::Io(error)) if is_out_of_room(&error) && self.disk.make_room(bytes) => {}
-                result => break result?,
-            }
-        }
+        catalog.write_changes(&earlier, writes);
+        self.index.ingest(&mut writes.sorted().inspect(|&write| self.count(write)))?;
         self.publish(Arc::new(catalog))
     }
 
@@ -103,6 +110,11 @@ impl Ledger {
         Ok(merged)
     }
 
+    /// See [`Index::lacks_room`].
+    pub fn lacks_room(&self) -> bool {
+        self.index.lacks_room()
+    }
+
     /// See [`Index::scrub`].
     pub fn scrub(&self, bytes: usize) -> Result<(), Error> {
         self.index.scrub(bytes)
@@ -123,5 +135,99 @@ impl Ledger {
         };
         entries.add(1);
         total.add(bytes);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io;
+    use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+    use std::sync::{OnceLock, Weak};
+
+    use super::*;
+    use crate::disk::File;
+    use crate::index::{Filter, Lsm};
+    use crate::segments::SegmentId;
+
+    /// An index whose first ingestion meets a full disk.
+    struct FullOnce(Lsm, AtomicBool);
+
+    impl Index for FullOnce {
+        fn snapshot(&self) -> Result<Arc<dyn Snapshot>, Error> {
+            self.0.snapshot()
+        }
+
+        fn ingest(&self, writes: &mut dyn Iterator<Item = Write<'_>>) -> Result<(), Error> {
+            match self.1.swap(true, Relaxed) {
+                false => Err(Error::Io(io::ErrorKind::StorageFull.into())),
+                true => self.0.ingest(writes),
+            }
+        }
+
+        fn compact(&self, reach: Reach, filter: Filter) -> Result<bool, Error> {
+            self.0.compact(reach, filter)
+        }
+
+        fn scrub(&self, bytes: usize) -> Result<(), Error> {
+            self.0.scrub(bytes)
+        }
+    }
+
+    /// A disk that gets its room from a commit, as reclaiming does. It has no files.
+    #[derive(Default)]
+    struct Reclaiming(OnceLock<Weak<Ledger>>);
+
+    impl Disk for Reclaiming {
+        fn make_room(&self, _: u64) -> bool {
+            let ledger = self.0.get().and_then(Weak::upgrade).unwrap();
+            assert!(!ledger.committing.is_locked(), "reclaiming would wait for the commit that waits for it");
+            ledger.commit(Writes::default(), |catalog| catalog.standing.kept_segments = 7).is_ok()
+        }
+
+        fn list(&self) -> io::Result<Vec<(String, u64)>> {
+            unreachable!()
+        }
+
+        fn create(&self, _: &str) -> io::Result<Arc<dyn File>> {
+            unreachable!()
+        }
+
+        fn open(&self, _: &str) -> io::Result<Arc<dyn File>> {
+            unreachable!()
+        }
+
+        fn rename(&self, _: &str, _: &str) -> io::Result<()> {
+            unreachable!()
+        }
+
+        fn remove(&self, _: &str) -> io::Result<()> {
+            unreachable!()
+        }
+
+        fn sync_names(&self) -> io::Result<()> {
+            unreachable!()
+        }
+
+        fn free_bytes(&self) -> io::Result<u64> {
+            unreachable!()
+        }
+    }
+
+    #[test]
+    fn a_commit_that_waits_for_room_lets_others_pass_and_then_builds_on_them() {
+        let folder = tempfile::tempdir().unwrap();
+        let index = FullOnce(Lsm::open(folder.path(), 1 << 20).unwrap(), false.into());
+        let view = View { catalog: Arc::default(), index: index.snapshot().unwrap() };
+        let disk = Arc::new(Reclaiming::default());
+        let ledger = Arc::new(Ledger::new(Box::new(index), disk.clone(), view, Arc::default()));
+        disk.0.set(Arc::downgrade(&ledger)).unwrap();
+
+        let add_segment = |catalog: &mut Catalog| {
+            catalog.segments.insert(SegmentId(catalog.standing.kept_segments), 1);
+        };
+        ledger.commit(Writes::default(), add_segment).unwrap();
+        let stored = Catalog::load(&*ledger.view().index).unwrap().unwrap();
+        assert_eq!(stored.standing.kept_segments, 7);
+        assert_eq!(Vec::from_iter(stored.segments), [(SegmentId(7), 1)]);
     }
 }

@@ -11,6 +11,8 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use parking_lot::Mutex;
+
 /// The name of the reserve's file in the data folder.
 pub const RESERVE_FILE: &str = "reserve";
 /// How often a write that waits for room is tried again.
@@ -30,12 +32,20 @@ pub struct Reserve {
     has_warned_of_waiting: AtomicBool,
     /// The file system cannot allocate blocks ahead of time, so it is not asked again.
     is_unsupported: AtomicBool,
+    /// Held while blocks pass between the reserve and the file system, when neither would count them.
+    changing: Mutex<()>,
 }
 
 impl Reserve {
     pub fn in_folder(folder: &Path) -> Reserve {
         let [may_wait, has_warned_of_waiting, is_unsupported] = Default::default();
-        Reserve { path: folder.join(RESERVE_FILE), may_wait, has_warned_of_waiting, is_unsupported }
+        Reserve {
+            path: folder.join(RESERVE_FILE),
+            may_wait,
+            has_warned_of_waiting,
+            is_unsupported,
+            changing: Mutex::default(),
+        }
     }
 
     /// How much room the reserve holds now.
@@ -43,12 +53,24 @@ impl Reserve {
         self.path.metadata().map_or(0, |file| file.blocks() * 512)
     }
 
+    /// The room in the reserve, and what is free beside it in `folder`. Too low an answer would have calls refused.
+    pub(crate) fn with_free_bytes(&self, folder: &Path) -> io::Result<u64> {
+        let _changing = self.changing.lock();
+        Ok(crate::disk::free_bytes(folder)?.saturating_add(self.bytes()))
+    }
+
+    fn release(&self) -> bool {
+        let _changing = self.changing.lock();
+        fs::remove_file(&self.path).is_ok()
+    }
+
     /// Allocates the reserve, or releases it if `bytes` is 0. A node can run without one, so a failure is only logged.
     pub fn set(&self, bytes: u64) {
         if bytes == 0 {
-            let _ = fs::remove_file(&self.path);
+            self.release();
         } else if self.bytes() < bytes && !self.is_unsupported.load(Relaxed) {
             self.has_warned_of_waiting.store(false, Relaxed);
+            let _changing = self.changing.lock();
             let Err(error) = self.allocate(bytes) else { return };
             let _ = fs::remove_file(&self.path);
             self.is_unsupported.store(error.kind() == io::ErrorKind::Unsupported, Relaxed);
@@ -73,7 +95,7 @@ impl Reserve {
 
     /// Call when a write has met a full disk. Releases the reserve or else pauses, and says whether to try again.
     pub fn make_room(&self) -> bool {
-        if fs::remove_file(&self.path).is_ok() {
+        if self.release() {
             tracing::warn!("the disk is full, so the node has released its reserve");
             return true;
         }

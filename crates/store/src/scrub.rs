@@ -111,18 +111,20 @@ pub struct Survey {
 }
 
 impl Survey {
-    /// Says whether a round has just ended and found enough garbage to pay for a sweep.
-    pub fn step(&mut self, parts: &Parts) -> Result<bool, Error> {
+    /// If a round has just ended and found enough garbage to pay for a sweep, gives about how much that would write.
+    /// A step that `is_urgent` is as long as any, and settles for half as much garbage.
+    pub fn step(&mut self, parts: &Parts, is_urgent: bool) -> Result<Option<u64>, Error> {
         let View { catalog, index } = parts.ledger.view();
         if self.from.is_none() && self.version.replace(catalog.version) == Some(catalog.version) {
-            return Ok(false);
+            return Ok(None);
         }
         let written = parts.counters.index_entries.get();
         let count =
             ((written - std::mem::replace(&mut self.written, written)) / 4).clamp(MIN_SURVEYED, MAX_SURVEYED);
         let logged = parts.counters.log_bytes.get();
         let is_idle = self.clean_at.is_some_and(|before| logged < before + WRITING_BYTES);
-        let (count, before) = (if is_idle { IDLY_SURVEYED } else { count }, (self.bytes, self.garbage));
+        let count = if is_idle { IDLY_SURVEYED } else { count };
+        let (count, before) = (if is_urgent { MAX_SURVEYED } else { count }, (self.bytes, self.garbage));
 
         let mut entries = index.range(self.from.take().unwrap_or_default()..keys::all().end);
         for entry in entries.by_ref().take(count as usize) {
@@ -135,9 +137,11 @@ impl Survey {
         self.clean_at = is_clean.then_some(logged);
         self.from = entries.next().transpose()?.map(|(key, _)| key.to_vec());
         if self.from.is_some() {
-            return Ok(false);
+            return Ok(None);
         }
         let (bytes, garbage) = (std::mem::take(&mut self.bytes), std::mem::take(&mut self.garbage));
-        Ok(garbage * SWEEP_AT_ONE_IN >= bytes && garbage >= u64::from(parts.options.segment_bytes / 32))
+        let one_in = if is_urgent { 2 * SWEEP_AT_ONE_IN } else { SWEEP_AT_ONE_IN };
+        let pays = garbage * one_in >= bytes && garbage >= u64::from(parts.options.segment_bytes / 32);
+        Ok(pays.then(|| index.bytes().min(bytes - garbage)))
     }
 }

@@ -1,10 +1,9 @@
 //! The store as a node sees it: recovery, jobs, and the steps of its background work.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
-use runnel_core::storage::{Done, Job, Missing, Recovered, RoomWanted};
+use runnel_core::storage::{Done, Job, Missing, Recovered, Room, RoomWanted};
 
 use crate::catalog::{self, Catalog};
 use crate::counters::Counters;
@@ -17,7 +16,7 @@ use crate::ledger::{Ledger, View};
 use crate::log::{self, LogBuffer, LogWriter, Secret};
 use crate::options::Options;
 use crate::parts::Parts;
-use crate::reclaim::Reclaimer;
+use crate::reclaim::{Reclaimer, measure_room};
 use crate::scrub::{Scrubber, Survey};
 use crate::segments::{SegmentId, Segments};
 use crate::spares::Spares;
@@ -46,7 +45,8 @@ pub struct Store {
     reclaimer: Mutex<Reclaimer>,
     scrubber: Mutex<Scrubber>,
     survey: Mutex<Survey>,
-    sweep_wanted: AtomicBool,
+    /// About how much a sweep would write, if the survey has asked for one.
+    sweep_wanted: Mutex<Option<u64>>,
     /// What the last checkpoint said.
     room_wanted: Mutex<RoomWanted>,
 }
@@ -99,7 +99,7 @@ impl Store {
                 reclaimer: Mutex::default(),
                 scrubber: Mutex::default(),
                 survey: Mutex::default(),
-                sweep_wanted: AtomicBool::new(false),
+                sweep_wanted: Mutex::default(),
                 room_wanted: Mutex::default(),
             }),
         })
@@ -140,17 +140,44 @@ impl Store {
     /// Makes one merge in the index, which may take seconds. Says whether more work may be waiting.
     pub fn compact(&self) -> Result<bool, Error> {
         let Parts { ledger, disk, counters, .. } = &*self.parts;
-        if self.sweep_wanted.load(Relaxed)
-            && disk.free_bytes()? / 2 > ledger.view().index.bytes()
-            && ledger.compact(Reach::Sweep)?
-        {
+        let Room { free_bytes: free, threshold_bytes, reserve_bytes, .. } = measure_room(&self.parts)?;
+        // The scrub would take hours to find a deleted topic's entries, and they may be what fills the disk.
+        let is_urgent = free < threshold_bytes.saturating_add(threshold_bytes / 4);
+        if is_urgent {
+            self.survey(true)?;
+        }
+        // The room that the broker keeps for a merge includes the reserve.
+        let make_way_for = |bytes: u64| {
+            let needed = bytes.saturating_add(reserve_bytes / 8);
+            if (needed..needed.saturating_add(reserve_bytes)).contains(&free) {
+                disk.set_reserve(0);
+            }
+            needed <= free
+        };
+        let may_sweep = |&mut bytes: &mut u64| match is_urgent {
+            true => make_way_for(bytes),
+            false => free / 2 > ledger.view().index.bytes(),
+        };
+        let is_sweep_due = self.sweep_wanted.lock().take_if(may_sweep).is_some();
+        if is_sweep_due && ledger.compact(Reach::Sweep)? {
             counters.index_sweeps.add(1);
             // What the survey has seen since it asked is out of date.
             *self.survey.lock() = Survey::default();
-            self.sweep_wanted.store(false, Relaxed);
+            *self.sweep_wanted.lock() = None;
             return Ok(true);
         }
+        if ledger.lacks_room() {
+            make_way_for(ledger.view().index.merge_bytes());
+        }
         ledger.compact(Reach::Step)
+    }
+
+    /// Looks for garbage in some more of the index.
+    fn survey(&self, is_urgent: bool) -> Result<(), Error> {
+        if let Some(bytes) = self.survey.lock().step(&self.parts, is_urgent)? {
+            *self.sweep_wanted.lock() = Some(bytes);
+        }
+        Ok(())
     }
 
     /// Watches the free room, and empties a few segments that hold little. Says whether more work
@@ -171,9 +198,7 @@ impl Store {
     /// Checks about 1 MiB more of the disk, and looks for garbage in the index. It is never done,
     /// so the caller sets the pace. Gives false each time that it has been over all the messages.
     pub fn scrub(&self, done: &mut Vec<Done>) -> Result<bool, Error> {
-        if self.survey.lock().step(&self.parts)? {
-            self.sweep_wanted.store(true, Relaxed);
-        }
+        self.survey(false)?;
         self.scrubber.lock().step(&self.parts, done)
     }
 

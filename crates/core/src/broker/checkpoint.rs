@@ -34,6 +34,8 @@ pub struct Checkpoints {
     pub replayed_bytes: u64,
     /// A replica has been deleted, testimony outdone or entries kept for a member. Only a checkpoint lets the store drop those.
     pub has_garbage: bool,
+    /// The last one found no room to write the stuck replicas' entries again, so the log after those has to stay.
+    pub is_log_pinned: bool,
     /// Where each replica stood when the checkpoint that is being collected came to it.
     collected: Vec<CheckpointNote>,
 }
@@ -74,6 +76,7 @@ impl Broker {
         self.checkpoints.work_since(tally, &self.host.counters)
             >= config.checkpoint_bytes * u64::from(percent) / 100
             || self.host.is_checkpoint_wanted
+            || self.host.room.is_debt_large() && self.replicas.iter().any(|it| it.state.has_changes())
             || is_old
                 && (self.checkpoints.has_garbage
                     || self.replicas.iter().any(|replica| replica.state.has_changes()))
@@ -96,6 +99,9 @@ impl Broker {
             ..Note::default()
         };
         self.host.is_checkpoint_wanted = false;
+        if self.host.room.is_headroom_small() {
+            log.end_segment();
+        }
         let replay_from = everything.append(self.host.next_space, log);
         // What has been written since the last tick decides whether unapplied entries fit a second time.
         self.host.room.count_work(work(log.tally, &self.host.counters));
@@ -103,6 +109,8 @@ impl Broker {
             &mut self.checkpoints.began,
             (self.host.now, replay_from, work(log.tally, &self.host.counters)),
         );
+        let to_carry: u64 = self.replicas.iter().map(|replica| replica.bytes_before(stale)).sum();
+        self.checkpoints.is_log_pinned = to_carry > self.host.room.for_carrying();
         (self.checkpoints.replayed_bytes, self.checkpoints.early) = (0, (self.host.random() % 50) as u32);
         self.checkpoints.phase =
             Phase::Collecting(Checkpoint { replay_from, ..Checkpoint::default() }, 0, stale);
@@ -111,7 +119,9 @@ impl Broker {
     fn collect(&mut self, mut checkpoint: Checkpoint, next: usize, stale: Address, log: &mut impl Log) {
         for (at, replica) in self.replicas.all.iter_mut().enumerate().skip(next) {
             let Some(replica) = replica else { continue };
-            if let Some(unapplied) = replica.unapplied_from(stale, &mut self.host, log) {
+            if let Some(unapplied) =
+                replica.unapplied_from(stale, !self.checkpoints.is_log_pinned, &mut self.host, log)
+            {
                 checkpoint.replay_from = checkpoint.replay_from.min(unapplied);
             }
             let mut note = replica.checkpoint_note();
@@ -124,6 +134,7 @@ impl Broker {
             }
             self.checkpoints.collected.push(note);
             if replica.state.has_changes() {
+                self.host.room.saving(self.host.counters.checkpoints + 1, replica.state.unsaved_bytes());
                 checkpoint.changes.push(replica.state.take_changes());
                 self.checkpoints.phase = Phase::Collecting(checkpoint, at + 1, stale);
                 return;

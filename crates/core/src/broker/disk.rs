@@ -15,7 +15,7 @@ impl Broker {
         match done {
             Done::Synced(end, mark) => self.log_synced(end, mark),
             Done::Checkpointed => self.checkpointed(),
-            Done::NearlyFull(is_full) => self.host.health.nearly_full = is_full,
+            Done::NearlyFull(is_full) => self.fullness_reported(is_full),
             Done::Room(room) => self.room_reported(room),
             Done::Loaded(space, records) => {
                 let replica = self.shard_of(space).and_then(|shard| self.replicas.touch(shard));

@@ -13,7 +13,7 @@ use super::tally::Tally;
 use crate::config::Instant;
 use crate::control::Disks;
 use crate::ids::SpaceId;
-use crate::leader::shard_allowance;
+use crate::leader::{Leader, shard_allowance};
 use crate::peer::ShardRoom;
 use crate::replica::Replica;
 use crate::storage::{Room, RoomWanted};
@@ -32,9 +32,16 @@ pub struct RoomKeeper {
     spaces: Vec<SpaceId>,
     /// No copy is discarded before then.
     next_discard_at: Instant,
+    /// What the store has said last. It does not know what checkpoints have yet to write.
+    is_nearly_full: bool,
 }
 
 impl Broker {
+    pub(super) fn fullness_reported(&mut self, is_nearly_full: bool) {
+        self.room_keeper.is_nearly_full = is_nearly_full;
+        self.update_health(work(&self.tally, &self.host.counters));
+    }
+
     pub(super) fn room_reported(&mut self, room: Room) {
         let work = work(&self.tally, &self.host.counters);
         self.host.room.reported(room, work - self.tally.unsynced_bytes());
@@ -45,9 +52,17 @@ impl Broker {
     /// Updates what beats say about the disk.
     fn update_health(&mut self, work: u64) {
         self.host.room.count_work(work);
+        let unsaved = |it: &Replica| it.state.unsaved_bytes() + it.leader().map_or(0, Leader::promised_bytes);
+        self.host.room.set_unsaved(self.replicas.iter().map(unsaved).sum());
+        self.host.room.stuck_bytes = self.replicas.iter().map(Replica::stuck_bytes).sum();
         let has_log_only = self.replicas.iter().any(Replica::is_log_only);
-        let for_logs = if has_log_only { self.room_for_log_only() } else { u64::MAX };
+        let for_logs = match has_log_only {
+            // The last eighth of their room is for deletes.
+            true => self.room_for_log_only().saturating_sub(self.log_only_limit() / 8),
+            false => u64::MAX,
+        };
         let host = &mut self.host;
+        host.health.nearly_full = self.room_keeper.is_nearly_full || host.room.is_bound_to_fill();
         host.health.room_for_moves = host.room.for_moves();
         host.health.shard_allowance = match host.health.nearly_full || has_log_only {
             true => shard_allowance(host.room.headroom().min(for_logs), self.replicas.iter().count()),
@@ -55,11 +70,14 @@ impl Broker {
         };
     }
 
-    /// How much more the log-only replicas may take together. Their entries stay in memory, and checkpoints write them
+    /// How much the log-only replicas may take together. Their entries stay in memory, and checkpoints write them
     /// again before the segments with their old places can go.
+    fn log_only_limit(&self) -> u64 {
+        self.host.config.backlog_bytes.min(self.host.room.for_needed_entries() / 2)
+    }
+
     fn room_for_log_only(&self) -> u64 {
-        let limit = self.host.config.backlog_bytes.min(self.host.room.for_needed_entries() / 2);
-        limit.saturating_sub(self.replicas.iter().map(Replica::log_only_bytes).sum())
+        self.log_only_limit().saturating_sub(self.replicas.iter().map(Replica::log_only_bytes).sum())
     }
 
     pub(super) fn tick_room(&mut self, tally: &Tally) {
@@ -68,6 +86,7 @@ impl Broker {
         self.host.room.is_relied_on = self.replicas.iter().any(Replica::is_relied_on);
         self.pause_followers();
         self.discard_a_copy();
+        self.unpin_log();
 
         let wanted = if self.replicas_without_room() > 0 {
             RoomWanted::Here
@@ -139,6 +158,21 @@ impl Broker {
         }
     }
 
+    /// Discards a stuck replica whose entries keep the log from being reclaimed, if both other voters have them all.
+    /// The log would otherwise grow until the disk is full, and no delete could make room.
+    fn unpin_log(&mut self) {
+        if !self.checkpoints.is_log_pinned || self.host.room.stuck_bytes <= self.host.room.for_carrying() {
+            return;
+        }
+        let candidates =
+            self.replicas.iter().filter(|it| it.stuck_bytes() > 0 && it.can_discard() && !it.is_pulling());
+        if let Some(shard) = candidates.max_by_key(|replica| replica.stuck_bytes()).map(|it| it.shard) {
+            self.replicas.touch(shard).expect("it was just found").discard(&mut self.host);
+            // The next checkpoint judges whether that was enough.
+            self.checkpoints.is_log_pinned = false;
+        }
+    }
+
     /// Whether the driver should delete the data that it has set aside now, before the node is whole. That is so if the
     /// rebuild has long had no room, and other nodes have all that it needs.
     pub fn needs_room_to_rebuild(&self) -> bool {
@@ -203,8 +237,10 @@ mod tests {
     use crate::broker::Start;
     use crate::config::Config;
     use crate::ids::ReplicaId;
-    use crate::peer::{CatchUp, Lead, Report};
-    use crate::storage::{Mark, Recovered};
+    use crate::message::Address;
+    use crate::notes::LogEnd;
+    use crate::peer::{CatchUp, Entry, Lead, RaftMessage, Report};
+    use crate::storage::{EntryHeader, Log, Mark, Recovered};
 
     /// The broker of node 3, just started in a cluster of three nodes and two shards.
     fn started_broker() -> Broker {
@@ -225,6 +261,59 @@ mod tests {
             let demand = &broker.replicas.get(ShardId(1)).unwrap().demand;
             assert_eq!(demand.catch_up.log_bytes, None);
             assert_eq!(demand.is_paused, is_paused, "with {free_bytes} bytes free");
+        }
+    }
+
+    struct NoLog;
+
+    impl Log for NoLog {
+        fn append_entry(&mut self, _: EntryHeader, _: &[u8]) -> Address {
+            Address(1)
+        }
+
+        fn append_note(&mut self, _: &[u8]) -> Address {
+            Address(1)
+        }
+    }
+
+    /// Node 3's broker, whose replica of shard 1 is stuck with an entry of 1,000 bytes. The other two have `on_others`.
+    fn stuck_broker(free_bytes: u64, on_others: u64) -> Broker {
+        let mut broker = started_broker();
+        let (from, to) = (ReplicaId::founder(NodeId(1)).0, ReplicaId::founder(NodeId(3)).0);
+        let (replica, host) = (broker.replicas.touch(ShardId(1)).unwrap(), &mut broker.host);
+        let entries = vec![Entry { term: 2, membership: false, data: vec![0; 1_000].into() }];
+        let kind = raft::eraftpb::MessageType::MsgAppend as i32;
+        let append =
+            RaftMessage { kind, from, to, term: 2, index: 1, log_term: 1, entries, ..Default::default() };
+        replica.receive(append, host);
+        replica.advance(host, &mut NoLog);
+        let catch_up =
+            CatchUp { on_all_others: Some(LogEnd { term: 2, index: on_others }), ..CatchUp::default() };
+        let lead = Some(Lead { to, catch_up, ..Lead::default() });
+        replica.reported(
+            NodeId(1),
+            Report { shard: 1, replica: from, term: 2, lead, ..Report::default() },
+            None,
+            host,
+        );
+        replica.unapplied_from(Address(u64::MAX), false, host, &mut NoLog);
+        broker.checkpoints.is_log_pinned = free_bytes < 1_000;
+        broker.room_reported(Room { free_bytes, ..Room::default() });
+        broker
+    }
+
+    #[test]
+    fn no_call_may_take_the_room_that_a_stuck_replica_needs_for_its_entries() {
+        assert_eq!(stuck_broker(1_500, 2).host.room.headroom(), 500);
+        assert!(stuck_broker(900, 2).host.room.for_needed_entries() > 0, "it could never get unstuck");
+    }
+
+    #[test]
+    fn a_replica_that_pins_the_log_is_discarded_if_both_others_have_more() {
+        for (free_bytes, on_others, has_copy) in [(900, 3, false), (900, 2, true), (1_100, 3, true)] {
+            let mut broker = stuck_broker(free_bytes, on_others);
+            broker.tick_room(&Tally::default());
+            assert_eq!(broker.replicas.get(ShardId(1)).unwrap().has_copy(), has_copy);
         }
     }
 

@@ -71,4 +71,8 @@ impl<L: Log> Log for Tallied<'_, L> {
         let address = self.log.append_note(note);
         self.count(address, note.len())
     }
+
+    fn end_segment(&mut self) {
+        self.log.end_segment();
+    }
 }

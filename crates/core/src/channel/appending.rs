@@ -76,6 +76,11 @@ impl Record {
         })
     }
 
+    /// Whether an append without messages would create the record, or give it a longer order.
+    pub fn would_grow(&self, terms: &Terms) -> bool {
+        !self.exists() || terms.order.len() > self.extras.as_ref().map_or(0, |extras| extras.order.len())
+    }
+
     /// Nothing if the append is its producer's next, or has no producer.
     fn judge_producer(&self, terms: &Terms) -> Option<Verdict> {
         let Producer { epoch, seq, .. } = terms.producer?;

@@ -5,8 +5,13 @@
 //!     |       1.25 thresholds                                transfers stop, so that they fill no disk
 //!     |       the threshold                                  the disk is nearly full
 //!     |       the reserve, and room for a merge              followers pause if their shards can do without them
-//!     v       half of the reserve                            only rationed calls are still written
+//!     v       a quarter of the reserve, and room for a merge only deletes are still written
 //! ```
+//!
+//! One rule covers every write: **room counts as used from the moment when it is promised.** A call takes a little of
+//! the log at once, and perhaps far more of the index at the next checkpoint. That part is the node's *debt*, and no
+//! floor counts it as free. So each checkpoint fits, and so does the merge after it, and nothing but deletes can reach
+//! the last floor. A node can therefore always start, apply a delete, and reclaim what was deleted.
 
 use crate::ids::SpaceId;
 use crate::storage::Room;
@@ -16,6 +21,12 @@ pub struct DiskRoom {
     room: Room,
     /// The broker's total of work that `room` accounts for.
     work: u64,
+    /// What the calls that have been accepted will add to the index, unless a checkpoint has taken them.
+    unsaved_bytes: u64,
+    /// What the checkpoints that `room` does not account for add to the index, each with its number.
+    checkpoints: Vec<(u64, u64)>,
+    /// The entries that stuck replicas have not applied. Checkpoints write them again, or no later log could go.
+    pub stuck_bytes: u64,
     /// What the transfers under way have yet to receive.
     pub expected_bytes: u64,
     /// Some shard would stop accepting sends if this disk became nearly full, so no transfer may make it so.
@@ -25,14 +36,68 @@ pub struct DiskRoom {
 impl Default for DiskRoom {
     fn default() -> DiskRoom {
         let room = Room { free_bytes: u64::MAX, ..Room::default() };
-        DiskRoom { room, work: 0, expected_bytes: 0, is_relied_on: false }
+        DiskRoom {
+            room,
+            work: 0,
+            unsaved_bytes: 0,
+            checkpoints: Vec::new(),
+            stuck_bytes: 0,
+            expected_bytes: 0,
+            is_relied_on: false,
+        }
     }
 }
 
 impl DiskRoom {
     /// Takes a report that accounts for the broker's `work` so far.
     pub fn reported(&mut self, room: Room, work: u64) {
+        self.checkpoints.retain(|&(number, _)| number > room.checkpoints);
         (self.room, self.work) = (room, work);
+    }
+
+    /// Takes the sum of what all replicas have yet to hand to a checkpoint.
+    pub fn set_unsaved(&mut self, bytes: u64) {
+        self.unsaved_bytes = bytes;
+    }
+
+    /// Counts what a call that has just been accepted will add to the index.
+    #[inline]
+    pub fn promise(&mut self, bytes: u64) {
+        self.unsaved_bytes += bytes;
+    }
+
+    /// Keeps counting unsaved changes that the checkpoint `number` has taken, until a report accounts for them.
+    pub fn saving(&mut self, number: u64, bytes: u64) {
+        self.unsaved_bytes = self.unsaved_bytes.saturating_sub(bytes);
+        match self.checkpoints.last_mut() {
+            Some((last, total)) if *last == number => *total += bytes,
+            _ => self.checkpoints.push((number, bytes)),
+        }
+    }
+
+    /// What checkpoints are bound to add to the index.
+    #[inline]
+    fn debt(&self) -> u64 {
+        self.unsaved_bytes + self.checkpoints.iter().map(|(_, bytes)| bytes).sum::<u64>()
+    }
+
+    /// What the index will need for a merge once the debt is paid.
+    #[inline]
+    fn merge_bytes(&self) -> u64 {
+        self.room.merge_bytes + self.debt()
+    }
+
+    /// Whether the disk will be nearly full once the debt is paid. The margin lets the store, whose judgement does
+    /// not flap, find the same by then.
+    pub fn is_bound_to_fill(&self) -> bool {
+        let threshold = self.room.threshold_bytes + self.debt();
+        self.above(threshold.saturating_sub(self.room.reserve_bytes / 2)) == 0
+    }
+
+    /// Whether a checkpoint should begin now. The debt is an upper bound, so paying it early keeps calls from being
+    /// refused for room that they will not take.
+    pub fn is_debt_large(&self) -> bool {
+        self.unsaved_bytes > self.room.free_bytes.max(self.room.reserve_bytes) / 8
     }
 
     /// Counts the work since the last call against the room, so that writers slow down even if reports are late.
@@ -52,8 +117,9 @@ impl DiskRoom {
         at.map_or(0, |at| self.room.spaces[at].1)
     }
 
+    #[inline]
     fn above(&self, floor: u64) -> u64 {
-        self.room.free_bytes.saturating_sub(floor)
+        self.room.free_bytes.saturating_sub(floor.saturating_add(self.debt() + self.stuck_bytes))
     }
 
     /// All the room that the log has or could have.
@@ -78,17 +144,31 @@ impl DiskRoom {
 
     /// The room that can be used without touching the reserve, or the room for a merge.
     pub fn above_reserve(&self) -> u64 {
-        self.above(self.room.reserve_bytes + self.room.merge_bytes)
+        self.above(self.room.reserve_bytes + self.merge_bytes())
     }
 
-    /// The room from which calls are rationed. It spares enough for a merge and for the log to finish its segment.
+    /// The room from which calls are rationed. It spares enough for a merge, and for deletes and their checkpoints.
+    #[inline]
     pub fn headroom(&self) -> u64 {
-        self.above(self.room.reserve_bytes / 2 + self.room.merge_bytes)
+        self.above(self.room.reserve_bytes / 4 + self.merge_bytes())
+    }
+
+    /// The room for writing stuck replicas' entries again. It comes back as soon as their old places are reclaimed.
+    pub fn for_carrying(&self) -> u64 {
+        let free = self.room.free_bytes.saturating_sub(self.debt());
+        free.saturating_sub(self.room.reserve_bytes / 8).max(free / 16)
+    }
+
+    /// Whether the log's unfinished segment, which may be all garbage, is too large a part of the headroom.
+    pub fn is_headroom_small(&self) -> bool {
+        self.headroom() < self.room.reserve_bytes / 2
     }
 
     /// The room for entries without which their shard cannot commit or delete. There is some while any is free.
     pub fn for_needed_entries(&self) -> u64 {
-        self.above(self.room.reserve_bytes / 2).max(self.room.free_bytes / 16)
+        // A stuck replica's entries do not count here, because it may take one more entry to have them applied.
+        let least = self.room.free_bytes.saturating_sub(self.debt()) / 16;
+        self.above(self.room.reserve_bytes / 2).max(least)
     }
 
     /// Whether the disk would have room to spare if its segments held only `bytes`.

@@ -22,7 +22,7 @@ impl Leading<'_> {
         check(append, topic)?;
         let key = Key { topic: TopicId(topic.id), name: &call.channel };
         // Like a commit, a close adds nothing, and lets its channel's readers come to an end.
-        // If it would create the channel, a nearly full disk refuses it when it is applied.
+        // If it would create the channel or lengthen its order, a nearly full disk refuses it when it is applied.
         if !(append.messages.is_empty() && append.form.as_ref().is_some_and(|form| form.closed)) {
             self.check_intake()?;
         }

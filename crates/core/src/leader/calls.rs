@@ -12,6 +12,7 @@ use super::budget::too_many_outcomes;
 use super::pages::{PageCall, PageKind};
 use super::pools::Scope;
 use super::queries::{Condition, Query, Wanted};
+use super::ration::Need;
 use super::sessions::Bindings;
 use crate::channel::Key;
 use crate::command::{Action, Change, Command, EVERY_GROUP, Origin};
@@ -21,6 +22,7 @@ use crate::host::Load;
 use crate::ids::{ConnectionId, GroupId, SessionId, TopicId};
 use crate::message::Stored;
 use crate::state::{Recollection, Usage};
+use crate::storage::unread_key_bytes;
 
 /// How many messages a loan is for, unless its member says otherwise.
 const DEFAULT_TURN: u64 = 64;
@@ -239,13 +241,39 @@ impl Leading<'_> {
         Ok(())
     }
 
-    /// Whether the shard can take one more call of any kind into its log now.
+    /// Whether the shard can take one more call of any kind into its log now. If so, the room is promised to it.
     #[inline]
     fn check_load(&mut self, asker: Asker, call: &Call) -> Result<(), Error> {
-        if self.is_log_overloaded() || !self.leader.ration.admit(asker.connection, || call.encoded_len()) {
+        use call::Kind::{Admin, Delete, Describe, Extend, Inspect, Join, List, Read, Release};
+        let (need, writes_record) = match &call.kind {
+            Some(Delete(_)) => (Need::MakesRoom, true),
+            Some(
+                Admin(_) | Describe(_) | Extend(_) | Inspect(_) | Join(_) | List(_) | Read(_) | Release(_),
+            ) => (Need::MakesRoom, false),
+            _ => (Need::TakesRoom, true),
+        };
+        // The ration follows the room only by the heartbeat, and far more than the room can be accepted in one.
+        if need == Need::TakesRoom && (self.leader.ration.is_for_deletes() || self.host.room.headroom() == 0)
+        {
+            self.host.counters.shed += 1;
+            let why = "the disks have room only for deletes; if this lasts, delete channels or topics, or grow the disks";
+            return Err(Error::new(Code::Overloaded, why));
+        }
+        let topic = if writes_record { self.topic_named(&call.topic) } else { None };
+        let for_index = topic.map_or(0, |topic| unread_key_bytes(&call.channel, topic.groups.len()));
+        let bytes = || call.encoded_len() as u64 + for_index;
+        if self.is_log_overloaded() || !self.leader.ration.admit(asker.connection, need, bytes) {
             return self.shed(Code::Overloaded);
         }
+        self.promise(for_index);
         Ok(())
+    }
+
+    /// Counts what a command that is about to be logged can add to the index against the node's room.
+    #[inline]
+    pub(super) fn promise(&mut self, bytes: u64) {
+        self.leader.promised.0 += bytes;
+        self.host.room.promise(bytes);
     }
 
     /// Whether the node is too far behind to add any call or session to this shard's log.

@@ -95,6 +95,8 @@ pub struct Leader {
     batches: Batches,
     /// Entries that are not committed, each with the end of the lease that its commit will prove.
     in_flight: VecDeque<(u64, Instant)>,
+    /// What the calls in `batches` can add to the index, and the same for each entry that is not applied.
+    promised: (u64, VecDeque<(u64, u64)>),
     pub stopwatch: Stopwatch,
     /// The version of the last topics that this leader has proposed, or 0.
     proposed_topics_version: u64,
@@ -149,6 +151,7 @@ impl Leader {
             has_log_only_voter: false,
             batches: Batches::new(first_index),
             in_flight: VecDeque::new(),
+            promised: Default::default(),
             stopwatch: Stopwatch::default(),
             proposed_topics_version: 0,
             unconfirmed_topics: None,
@@ -246,6 +249,11 @@ impl Leader {
         }
     }
 
+    /// The most that the calls which are accepted and not yet applied will add to the index.
+    pub fn promised_bytes(&self) -> u64 {
+        self.promised.0 + self.promised.1.iter().map(|(_, bytes)| bytes).sum::<u64>()
+    }
+
     /// Proposes nothing before then, unless more comes that is in a hurry.
     pub fn postpone(&mut self, until: Instant) {
         self.batches.postpone(until);
@@ -327,6 +335,8 @@ impl Leading<'_> {
                 if is_thrifty { consensus.propose_thriftily(data) } else { consensus.propose(data, false) }
             });
             self.leader.in_flight.push_back((index, lease_until));
+            let (in_batches, in_entries) = &mut self.leader.promised;
+            in_entries.push_back((index, std::mem::take(in_batches)));
             self.leader.stopwatch.proposed(index, now);
             self.leader.proposed_at = now;
         }
@@ -343,6 +353,8 @@ impl Leading<'_> {
     pub fn applied(&mut self, unanimous: impl FnOnce() -> bool) {
         if self.state.summary.index < self.leader.first_index {
             return;
+        }
+        while self.leader.promised.1.pop_front_if(|(index, _)| *index <= self.state.summary.index).is_some() {
         }
         if !std::mem::replace(&mut self.leader.announced, true) {
             self.host.clients.broadcast(&event::Kind::Route(self.route()));

@@ -3,6 +3,8 @@
 //! Commits, deletes and reads must go on then, and each of them adds to the log and the index. That room
 //! comes back after a checkpoint, but a flood of calls could fill the disk first. So each nearly full node
 //! tells its shards' leaders how much they may log per heartbeat, and the amount falls with its free room.
+//! A call is charged for both the log and the index. With no headroom the amount is zero, and only the calls that
+//! an operator needs in order to delete something go on.
 //!
 //! A shard may also be short of room only for a moment, as while a full leader hands over to a follower that has
 //! room. Its calls then wait, so that no client sees a refusal which the next leader would not have made.
@@ -15,14 +17,28 @@ use crate::ids::{ConnectionId, Map};
 /// In one heartbeat, a node's shards may together use its headroom divided by this, which is 4% of it a second.
 /// The room that a call takes comes back only seconds later, after a checkpoint and the end of its log segment.
 const HEADROOM_DIVISOR: u64 = 256;
-/// A node's shards may log this much in each heartbeat without any headroom, since only calls can make room.
+/// They may use this much more, so that consuming stays useful until the headroom has all but gone.
 const TRICKLE_BYTES: u64 = 32 << 10;
+/// The trickle is at most the headroom divided by this.
+const TRICKLE_DIVISOR: u64 = 4;
+/// What a shard may log in each heartbeat for [`Need::MakesRoom`] when its allowance is zero.
+const FOR_DELETES_BYTES: u64 = 1 << 10;
 /// The longest that calls wait for a passing shortage of room to end. It covers two attempts at a handover.
 const LONGEST_WAIT: Duration = Duration::from_secs(3);
 
 /// How many bytes each of a nearly full node's shards may log in one heartbeat.
 pub fn shard_allowance(headroom: u64, shards: usize) -> u32 {
-    ((headroom / HEADROOM_DIVISOR + TRICKLE_BYTES) / shards.max(1) as u64).try_into().unwrap_or(u32::MAX)
+    let bytes = headroom / HEADROOM_DIVISOR + TRICKLE_BYTES.min(headroom / TRICKLE_DIVISOR);
+    bytes.div_ceil(shards.max(1) as u64).try_into().unwrap_or(u32::MAX)
+}
+
+/// Whether a call may use the room that is kept for making room.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Need {
+    /// It is a delete, or it writes no channel's record and may be a step towards one.
+    MakesRoom,
+    /// It may write a channel's record.
+    TakesRoom,
 }
 
 /// What is left of a shard's allowance in the present heartbeat, and who has used the rest.
@@ -30,6 +46,8 @@ pub fn shard_allowance(headroom: u64, shards: usize) -> u32 {
 pub struct Ration {
     /// `None` while every replica has room.
     left: Option<u64>,
+    /// The allowance is zero, so what is left is only for [`Need::MakesRoom`].
+    is_for_deletes: bool,
     used_by: Map<ConnectionId, u64>,
     renews_at: Instant,
     /// Until when calls wait for the shortage to end, before any is refused for it.
@@ -46,7 +64,8 @@ impl Ration {
                 (Some(_), Some(_)) => self.calls_wait_until.filter(|&until| now < until),
             };
             *self = Ration {
-                left: allowance.map(|it| it.max(1).into()),
+                left: allowance.map(|it| if it == 0 { FOR_DELETES_BYTES } else { it.into() }),
+                is_for_deletes: allowance == Some(0),
                 used_by: Map::default(),
                 renews_at: now + BEAT,
                 calls_wait_until,
@@ -71,27 +90,29 @@ impl Ration {
         self.left.is_some() && !self.makes_calls_wait()
     }
 
-    pub fn is_used_up(&self) -> bool {
-        self.left == Some(0)
+    /// Whether calls are rationed, because the shard has no majority with room at present.
+    pub fn is_in_force(&self) -> bool {
+        self.left.is_some()
     }
 
-    /// Counts a command of about `bytes` against the allowance.
-    pub fn charge(&mut self, bytes: usize) {
-        self.left = self.left.map(|left| left.saturating_sub(CALL_BYTES + bytes as u64));
+    /// Whether every call of [`Need::TakesRoom`] is refused.
+    #[inline]
+    pub fn is_for_deletes(&self) -> bool {
+        self.is_for_deletes
     }
 
     /// Says whether a connection may log a call, and counts it if so. A connection that has used as much as is
     /// left must wait, so that a flood leaves something for an operator's calls.
     #[inline]
-    pub fn admit(&mut self, connection: ConnectionId, bytes: impl FnOnce() -> usize) -> bool {
+    pub fn admit(&mut self, connection: ConnectionId, need: Need, bytes: impl FnOnce() -> u64) -> bool {
         let Some(left) = self.left else { return true };
         let used = self.used_by.get(&connection).copied().unwrap_or(0);
-        if used >= left {
+        if used >= left || self.is_for_deletes && need == Need::TakesRoom {
             return false;
         }
-        let bytes = bytes();
-        self.used_by.insert(connection, used + CALL_BYTES + bytes as u64);
-        self.charge(bytes);
+        let bytes = CALL_BYTES + bytes();
+        self.used_by.insert(connection, used + bytes);
+        self.left = Some(left.saturating_sub(bytes));
         true
     }
 }
@@ -104,7 +125,7 @@ mod tests {
     fn a_flood_stays_within_the_allowance_and_leaves_some_for_others() {
         const ALLOWANCE: u32 = 100 * (CALL_BYTES as u32 + 72);
         let admitted = |ration: &mut Ration, connection| {
-            (0..1_000).filter(|_| ration.admit(ConnectionId(connection), || 72)).count()
+            (0..1_000).filter(|_| ration.admit(ConnectionId(connection), Need::TakesRoom, || 72)).count()
         };
         let mut ration = Ration::default();
         assert_eq!(admitted(&mut ration, 1), 1_000);
@@ -113,13 +134,21 @@ mod tests {
         assert_eq!([1, 2, 1].map(|connection| admitted(&mut ration, connection)), [50, 25, 0]);
         assert_eq!((3..100).map(|connection| admitted(&mut ration, connection)).sum::<usize>(), 25);
         ration.update(Some(ALLOWANCE), BEAT / 2);
-        assert!(ration.is_used_up());
+        assert_eq!(admitted(&mut ration, 100), 0);
 
-        // Even a node without headroom, and with very many shards, lets one call through.
-        ration.update(Some(shard_allowance(0, usize::MAX)), BEAT);
+        // Even a node with little headroom, and with very many shards, lets one call through.
+        ration.update(Some(shard_allowance(1 << 10, usize::MAX)), BEAT);
         assert_eq!(admitted(&mut ration, 1), 1);
         ration.update(None, BEAT);
         assert_eq!(admitted(&mut ration, 1), 1_000);
+    }
+
+    #[test]
+    fn without_headroom_only_calls_that_make_room_go_on() {
+        let mut ration = Ration::default();
+        ration.update(Some(shard_allowance(0, 3)), Instant::ZERO);
+        assert!(!ration.admit(ConnectionId(1), Need::TakesRoom, || 1));
+        assert!(ration.admit(ConnectionId(1), Need::MakesRoom, || 1));
     }
 
     #[test]

@@ -2,17 +2,19 @@
 //!
 //! New settings take effect without that. But the census, and the index's list of what each group has to
 //! read, follow only records that are written. So the leader goes through the topic once, at its leisure.
+//! That can make the index many times larger, so it waits while the disks are nearly full.
 
 use bytes::Bytes;
 use runnel_proto::Token;
+use runnel_proto::limits::MAX_NAME_BYTES;
 
 use super::Leading;
 use super::sweep::Sweep;
-use crate::channel::Eras;
+use crate::channel::{Eras, Key};
 use crate::command::{Command, EVERY_GROUP};
 use crate::host::Load;
 use crate::ids::TopicId;
-use crate::storage::{JobId, Records};
+use crate::storage::{JobId, Records, unread_key_bytes};
 
 /// A node looks at 20,000 records a second at most.
 const PER_TICK: usize = 500;
@@ -24,6 +26,8 @@ pub struct Recount {
     /// Of the description that called for it.
     version: u64,
     sweep: Sweep,
+    /// The names whose records the index lacked when the sweep began. They come first.
+    unsaved: Vec<Box<[u8]>>,
 }
 
 impl Leading<'_> {
@@ -33,29 +37,42 @@ impl Leading<'_> {
             return self.leader.recount = None;
         };
         if self.leader.recount.as_ref().is_none_or(|begun| (begun.topic, begun.version) != (topic, version)) {
-            let (sweep, unsaved) = Sweep::begin(topic, Bytes::new(), None, self.state);
-            self.leader.recount = Some(Recount { topic, version, sweep });
-            self.rewrite(&unsaved);
+            let (sweep, records) = Sweep::begin(topic, Bytes::new(), None, self.state);
+            let uncounted = records.iter().filter(|&(key, bytes)| self.is_uncounted(key, bytes));
+            let unsaved = uncounted.map(|(key, _)| key.name.into()).collect();
+            self.leader.recount = Some(Recount { topic, version, sweep, unsaved });
         }
-        if let Some(Recount { sweep, .. }) = &mut self.leader.recount
+        let most_per_record =
+            unread_key_bytes(&[0; MAX_NAME_BYTES], self.state.summary.group_count(topic).max(1));
+        let fitting = (self.host.room.headroom() / most_per_record / 4).clamp(1, PER_TICK as u64) as usize;
+        let eras = self.state.summary.eras(topic).map_or(1, Eras::count);
+        let count = fitting.div_ceil(self.host.leaders.max(1) * eras.div_ceil(ERAS_PER_RECORD));
+        if let Some(Recount { sweep, unsaved, .. }) = &mut self.leader.recount
             && !sweep.is_over()
             && self.host.load == Load::Normal
-            && !self.leader.ration.is_used_up()
+            && !self.leader.ration.is_in_force()
         {
-            let eras = self.state.summary.eras(topic).map_or(1, Eras::count);
-            let most = PER_TICK.div_ceil(self.host.leaders.max(1) * eras.div_ceil(ERAS_PER_RECORD));
-            sweep.ask(most, self.leader.shard, self.state, self.host);
+            if unsaved.is_empty() {
+                sweep.ask(count, self.leader.shard, self.state, self.host);
+            }
+            for name in unsaved.split_off(unsaved.len().saturating_sub(count)) {
+                self.rewrite(Key { topic, name: &name });
+            }
         }
     }
 
     /// Takes a page of a sweep, if it is for this.
     pub(super) fn recount_page(&mut self, job: JobId, page: &Records) {
-        if let Some(Recount { topic, version, sweep }) = &mut self.leader.recount
+        if let Some(Recount { topic, version, sweep, .. }) = &mut self.leader.recount
             && sweep.awaits(job)
             && sweep.takes(page, self.state)
         {
             let end = sweep.is_over().then_some(Command::Swept(*topic, *version));
-            self.rewrite(page);
+            for (key, record) in page.iter() {
+                if self.is_uncounted(key, record) {
+                    self.rewrite(key);
+                }
+            }
             if let Some(end) = end {
                 self.host.counters.recounts += 1;
                 self.leader.batches.push(end, self.host.now);
@@ -63,12 +80,12 @@ impl Leading<'_> {
         }
     }
 
-    fn rewrite(&mut self, records: &Records) {
-        for (key, bytes) in records.iter() {
-            if self.state.summary.record(key.topic, bytes).is_ok_and(|record| record.is_uncounted) {
-                self.leader.ration.charge(key.name.len() + bytes.len());
-                self.leader.batches.push(Command::Recall(key, EVERY_GROUP, Token(0)), self.host.now);
-            }
-        }
+    fn is_uncounted(&self, key: Key, record: &[u8]) -> bool {
+        self.state.summary.record(key.topic, record).is_ok_and(|record| record.is_uncounted)
+    }
+
+    fn rewrite(&mut self, key: Key) {
+        self.promise(unread_key_bytes(key.name, self.state.summary.group_count(key.topic)));
+        self.leader.batches.push(Command::Recall(key, EVERY_GROUP, Token(0)), self.host.now);
     }
 }

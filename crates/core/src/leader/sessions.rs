@@ -16,6 +16,7 @@ use super::budget::Budget;
 use super::holds::Hold;
 use super::pages::PageCall;
 use super::queries::Query;
+use super::ration::Need;
 use crate::command::Command;
 use crate::config::Instant;
 use crate::host::Connection;
@@ -140,7 +141,9 @@ impl Leading<'_> {
         let bindings = &self.leader.bindings.by_session;
         let kept = |session: &SessionId| !bindings.get(session).is_some_and(|binding| binding.forgetting);
         let Some(session) = self.state.sessions.of_client(&client).filter(kept) else {
-            if self.is_log_overloaded() || !self.leader.ration.admit(connection, || client.len()) {
+            if self.is_log_overloaded()
+                || !self.leader.ration.admit(connection, Need::MakesRoom, || client.len() as u64)
+            {
                 return self.close(connection);
             }
             if !self.leader.bindings.budget.admits_session(self.state.sessions.ledger(), subject) {

@@ -92,6 +92,8 @@ pub struct Replica {
     is_rebuilt: bool,
     /// That has been so at some time since the start.
     was_rebuilt: bool,
+    /// The last entry that was applied when a checkpoint last found the replica stuck.
+    stuck_at: Option<u64>,
     /// When the replica last had a [`Chore`].
     chore_at: Instant,
     progress: Progress,
@@ -144,6 +146,7 @@ impl Replica {
             members_known_at: 0,
             is_rebuilt: false,
             was_rebuilt: false,
+            stuck_at: None,
             chore_at: Instant::ZERO,
             progress: Progress::default(),
         };
@@ -511,14 +514,39 @@ impl Replica {
         [self.state.space, self.transfer.space()].into_iter().filter(|space| space.0 != 0)
     }
 
-    /// Says where the entries begin that are not applied. If that is before `stale`, the shard is
-    /// stuck, and they are written again, if they fit, so that it does not keep the whole log from being reclaimed.
-    pub fn unapplied_from(&mut self, stale: Address, host: &mut Host, log: &mut impl Log) -> Option<Address> {
-        let bytes = self.state.pending_bytes();
-        if self.state.pending_mut().front()?.address < stale && bytes <= host.room.for_needed_entries() {
-            host.room.count_bytes(bytes);
-            host.counters.entries_carried += 1;
-            self.rewrite_unapplied(log);
+    /// How much a checkpoint must write again so that this replica keeps none of the log before `stale`.
+    pub fn bytes_before(&self, stale: Address) -> u64 {
+        if self.state.first_pending_address().is_some_and(|it| it < stale) {
+            self.state.pending_bytes()
+        } else {
+            0
+        }
+    }
+
+    /// How much every checkpoint will have to write again, for as long as this replica applies nothing.
+    pub fn stuck_bytes(&self) -> u64 {
+        let is_stuck = self.stuck_at == Some(self.state.summary.index) && !self.is_log_only();
+        if is_stuck { self.state.pending_bytes() } else { 0 }
+    }
+
+    /// Says where the entries begin that are not applied. If that is before `stale`, the shard is stuck, and they are
+    /// written again, if they fit, so that it does not keep the whole log from being reclaimed. That helps only if
+    /// `all_fit`: those of the node's other stuck replicas too.
+    pub fn unapplied_from(
+        &mut self,
+        stale: Address,
+        all_fit: bool,
+        host: &mut Host,
+        log: &mut impl Log,
+    ) -> Option<Address> {
+        if self.state.first_pending_address()? < stale {
+            self.stuck_at = Some(self.state.summary.index);
+            let bytes = self.state.pending_bytes();
+            if all_fit && bytes <= host.room.for_carrying() {
+                host.room.count_bytes(bytes);
+                host.counters.entries_carried += 1;
+                self.rewrite_unapplied(log);
+            }
         }
         self.state.pending_mut().iter().map(|entry| entry.address).min()
     }

@@ -10,7 +10,7 @@
 
 use std::time::Duration;
 
-use raft::eraftpb::Message;
+use raft::eraftpb::{EntryType, Message};
 use runnel_proto::NodeId;
 use smallvec::SmallVec;
 
@@ -30,6 +30,9 @@ use crate::summary::Summary;
 const HUNG_AFTER: Duration = Duration::from_secs(2);
 /// A voter with room that has been silent for less than this, and is still connected, may only have been held up.
 const BRIEF_SILENCE: Duration = Duration::from_secs(2);
+
+/// More than how many times its own size an entry can add to the index, times the appends that come in one tick.
+const WORST_GROWTH: u64 = 1 << 12;
 
 /// A follower's need for room on its disk.
 #[derive(Default)]
@@ -87,8 +90,14 @@ impl Replica {
             voters.iter().copied().filter(|id| !is_stalled(id)).collect();
         let is_stopped = !self.is_majority(&confirming, None);
         voters.retain(|&mut id| health(id.node()).is_some_and(|health| !is_full(id, health)));
-        let full = self.voters().filter_map(|id| health(id.node()).filter(|&health| is_full(id, health)));
-        let allowance = full.map(|health| health.shard_allowance).min();
+        let full =
+            self.voters().filter_map(|id| Some((id, health(id.node()).filter(|&it| is_full(id, it))?)));
+        // A voter that takes no entries must not stop the others by having no room for any.
+        let allowance = |(id, health): (ReplicaId, Health)| match health.shard_allowance {
+            0 if !is_stopped && !confirming.contains(&id) => u32::MAX,
+            allowance => allowance,
+        };
+        let allowance = full.map(allowance).min();
         let has_majority = self.is_majority(&voters, None);
         (self.followers.with_room, self.followers.is_stopped) = (voters, is_stopped);
         // A nearly full leader writes every entry too, so it accepts sends only while it hands over and they fit.
@@ -229,6 +238,11 @@ impl Replica {
         let fits = bytes <= room;
         if fits {
             host.room.count_bytes(bytes);
+            // Decoding the entries is worth its time only if what they can add to the index might not fit.
+            if bytes.saturating_mul(WORST_GROWTH) > room {
+                let commands = append.entries.iter().filter(|it| it.entry_type == EntryType::EntryNormal);
+                host.room.promise(commands.map(|entry| self.state.unread_key_bytes_of(&entry.data)).sum());
+            }
         }
         fits
     }
@@ -505,7 +519,7 @@ mod tests {
         receive(&mut replica, &mut host, 1, Message { entries: vec![entry].into(), ..append });
         for (free_bytes, carried) in [(900, 0), (1_100, 1)] {
             host.room.reported(Room { free_bytes, ..Room::default() }, 0);
-            replica.unapplied_from(Address(u64::MAX), &mut host, &mut NoLog);
+            replica.unapplied_from(Address(u64::MAX), true, &mut host, &mut NoLog);
             assert_eq!(host.counters.entries_carried, carried);
         }
     }

@@ -35,6 +35,8 @@ pub struct Transfer {
     pull: Option<Pull>,
     /// No pull begins before then, because the last one did not fit on the disk or was too old.
     retry_at: Instant,
+    /// The last one did not fit, so the wait also ends when the disk is no longer nearly full.
+    awaits_room: bool,
 }
 
 struct Pull {
@@ -138,6 +140,9 @@ impl Replica {
         let patience =
             |pull: &Pull| if source.is_some_and(|node| node != pull.from) { 2 * REPEAT } else { PATIENCE };
         transfer.pull.take_if(|pull| pull.importing.is_none() && now >= pull.progress_at + patience(pull));
+        if transfer.awaits_room && !host.health.nearly_full {
+            (transfer.awaits_room, transfer.retry_at) = (false, now);
+        }
         let may_begin = transfer.pull.is_none() && host.pulls < MAX_PULLS && now >= transfer.retry_at;
         let fits = size.saturating_add(host.room.expected_bytes) < room;
         if let Some(from) = source.filter(|_| may_begin && fits) {
@@ -222,7 +227,7 @@ impl Replica {
                     shard = self.shard.0,
                     "a shard transfer does not fit on the disk, and will start again"
                 );
-                self.transfer.retry_at = host.now + PATIENCE;
+                (self.transfer.awaits_room, self.transfer.retry_at) = (true, host.now + PATIENCE);
             }
             Err(error) => {
                 tracing::warn!(shard = self.shard.0, %error, "a shard transfer failed, and will start again")
@@ -257,5 +262,31 @@ impl Replica {
             tracing::info!(shard = self.shard.0, index, "received the shard");
         }
         self.consensus.report_committed();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use runnel_proto::wire::Member;
+
+    use super::*;
+    use crate::config::Config;
+
+    #[test]
+    fn a_transfer_that_did_not_fit_begins_again_as_soon_as_there_is_room() {
+        let cluster = crate::control::found(1, vec![Member::default(); 3], 1);
+        let mut host = Host::new(NodeId(3), Config::default(), cluster, 0, Instant::ZERO);
+        let mut replica = Replica::founder(ShardId(1), &mut host);
+        let is_pulling = |replica: &mut Replica, host: &mut Host, is_nearly_full| {
+            host.health.nearly_full = is_nearly_full;
+            replica.out_of_reach(NodeId(1), 9, host);
+            replica.tend_transfer(host);
+            replica.is_pulling()
+        };
+        assert!(is_pulling(&mut replica, &mut host, true));
+        replica.transfer.pull.as_mut().unwrap().importing = Some(JobId(1));
+        replica.imported(JobId(1), Err(Malformed), &mut host);
+        assert!(!is_pulling(&mut replica, &mut host, true));
+        assert!(is_pulling(&mut replica, &mut host, false));
     }
 }

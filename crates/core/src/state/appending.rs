@@ -56,7 +56,7 @@ impl State {
         let verdict = record.judge(terms)?;
         if is_accepted(verdict) {
             // The leader has checked the disks for an append with messages.
-            if self.summary.disk_full && terms.count == 0 && !record.exists() {
+            if self.summary.disk_full && terms.count == 0 && record.would_grow(terms) {
                 return Err(Code::DiskFull);
             }
             // A worker that must append before it can commit would otherwise never make room in a full channel.

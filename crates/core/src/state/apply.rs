@@ -348,7 +348,10 @@ impl State {
             let after = record.census_entry(eras.topic());
             eras.census.replace(before, after, now);
         }
+        let groups = self.summary.group_count(topic);
+        self.dirty_bytes -= self.table.checkpoint_bytes(slot, groups);
         self.table.put(slot, record);
+        self.dirty_bytes += self.table.checkpoint_bytes(slot, groups);
     }
 
     fn change(
@@ -447,6 +450,9 @@ impl State {
         });
         self.summary.topics = topics.collect();
         self.summary.topics_version = cluster.version;
+        let groups = |slot| self.summary.group_count(self.table.get(slot).0.topic);
+        self.dirty_bytes =
+            self.table.dirty().iter().map(|&slot| self.table.checkpoint_bytes(slot, groups(slot))).sum();
         removed
     }
 

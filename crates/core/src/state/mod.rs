@@ -25,7 +25,7 @@ use crate::command::{self, Membership};
 use crate::ids::{Map, SpaceId};
 use crate::message::{Address, Location};
 use crate::notes::LogEnd;
-use crate::storage::{Changes, EntryHeader, Placed, Records, Saved};
+use crate::storage::{Changes, EntryHeader, INDEX_ENTRY_BYTES, Placed, Records, Saved, unread_key_bytes};
 use crate::summary::Summary;
 
 /// An entry that has been appended and not applied.
@@ -52,6 +52,8 @@ pub struct State {
     placed: Vec<(SlotId, Placed)>,
     runs: BTreeMap<Position, Run>,
     saving_runs: BTreeMap<Position, Run>,
+    /// The sum of [`Table::checkpoint_bytes`] over all slots.
+    dirty_bytes: u64,
     /// The entries that the newest checkpoint reflects, and the newest durable one.
     saving_index: u64,
     saved_index: u64,
@@ -74,6 +76,7 @@ impl State {
             placed: Vec::new(),
             runs: BTreeMap::new(),
             saving_runs: BTreeMap::new(),
+            dirty_bytes: 0,
             saving_index: 0,
             saved_index: 0,
             is_placeholder: false,
@@ -171,6 +174,11 @@ impl State {
         self.pending_bytes
     }
 
+    /// Where the first entry that is not applied lies in the log.
+    pub fn first_pending_address(&self) -> Option<Address> {
+        self.pending.front().map(|entry| entry.address)
+    }
+
     /// The entries that are not applied. Only their addresses may be changed.
     pub fn pending_mut(&mut self) -> &mut VecDeque<Pending> {
         &mut self.pending
@@ -195,10 +203,21 @@ impl State {
         self.saving_index != self.summary.index && !self.is_placeholder
     }
 
+    /// About the most that the changes since [`State::take_changes`] will add to the index.
+    pub fn unsaved_bytes(&self) -> u64 {
+        self.dirty_bytes + self.placed.len() as u64 * INDEX_ENTRY_BYTES
+    }
+
+    /// The most that applying an entry's commands can make a checkpoint write for unread keys.
+    pub fn unread_key_bytes_of(&self, commands: &[u8]) -> u64 {
+        let keys = command::decode_entry(commands).1.map_while(|command| command.ok()?.key().ok());
+        keys.flatten().map(|key| unread_key_bytes(key.name, self.summary.group_count(key.topic))).sum()
+    }
+
     /// Hands over what has changed since the last call, for a checkpoint.
     pub fn take_changes(&mut self) -> Changes {
         let placed = self.take_placed();
-        self.saving_index = self.summary.index;
+        (self.saving_index, self.dirty_bytes) = (self.summary.index, 0);
         self.saving_runs = std::mem::take(&mut self.runs);
         let (records, unread) = self.table.begin_saving();
         Changes {

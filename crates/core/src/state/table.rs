@@ -15,7 +15,7 @@ use crate::channel::{Key, Record};
 use crate::codec::{Malformed, Put, Reader};
 use crate::config::BEAT;
 use crate::ids::TopicId;
-use crate::storage::{Records, Unread};
+use crate::storage::{INDEX_ENTRY_BYTES, Records, Unread, unread_key_bytes};
 
 id! {
     /// A place in the table. It means the same name for as long as it is pinned.
@@ -268,6 +268,22 @@ impl Table {
             self.dirty.push(id);
             self.bulk += (slot.bytes.len() / BULK_BYTES) as u64;
         }
+    }
+
+    /// The most that the next checkpoint will write for a slot whose topic has so many groups.
+    #[inline]
+    pub fn checkpoint_bytes(&self, id: SlotId, groups: usize) -> u64 {
+        let slot = &self.slots[id.0 as usize];
+        if slot.flags & DIRTY == 0 {
+            return 0;
+        }
+        let groups = if slot.flags & (UNREAD | LISTED) == 0 { 0 } else { groups };
+        INDEX_ENTRY_BYTES + slot.bytes.len() as u64 + unread_key_bytes(slot.parts().0.name, groups)
+    }
+
+    /// The slots that have changed since the last checkpoint began.
+    pub fn dirty(&self) -> &[SlotId] {
+        &self.dirty
     }
 
     /// What the large records that have become unsaved since the last call count as.

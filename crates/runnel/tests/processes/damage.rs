@@ -129,3 +129,20 @@ async fn a_sector_that_cannot_be_read_is_repaired_while_another_node_is_dead() {
     };
     repairs_while_a_node_is_dead(|options| options.environment = environment, harm).await;
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread")]
+async fn a_table_of_the_index_that_cannot_be_read_back_is_repaired_while_another_node_is_dead() {
+    let folder = tempfile::tempdir().unwrap();
+    let (library, order) = (folder.path().join("bad_new_table.so"), folder.path().join("order"));
+    let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/processes/harness/bad_new_table.c");
+    let mut compiler = std::process::Command::new("cc");
+    compiler.args(["-O2", "-shared", "-fPIC", "-o"]).arg(&library).arg(source).arg("-ldl");
+    assert!(compiler.status().expect("a C compiler is installed").success());
+
+    let environment =
+        vec![("LD_PRELOAD".into(), library.into()), ("BAD_TABLES".into(), order.clone().into())];
+    let harm =
+        |data: &Path, _: &Path, _| std::os::unix::fs::symlink(data.canonicalize().unwrap(), &order).unwrap();
+    repairs_while_a_node_is_dead(|options| options.environment = environment, harm).await;
+}

@@ -115,6 +115,23 @@ async fn a_merge_that_does_not_fit_leaves_room_for_the_log_and_waits_for_more() 
 }
 
 #[tokio::test]
+async fn a_merge_that_did_not_fit_is_tried_again_when_its_input_may_have_become_garbage() {
+    isolated(async |namespaces| {
+        let rig = Rig::due_for_a_merge(&namespaces);
+        leave_free(&rig.root, 16 << 20);
+        assert!(!rig.merge());
+        let before = rig.table_bytes();
+        let merges_garbage = |round| {
+            rig.ingest(round, 1);
+            rig.index.compact(Reach::Step, Box::new(|_, _| Verdict::Remove)).unwrap()
+        };
+        assert!((ROUNDS..ROUNDS + 20).any(merges_garbage));
+        assert!(rig.index.snapshot().unwrap().bytes() < before / 4);
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn a_merge_that_meets_a_full_disk_takes_back_only_what_it_wrote() {
     isolated(async |namespaces| {
         let rig = Arc::new(Rig::due_for_a_merge(&namespaces));

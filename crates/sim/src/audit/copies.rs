@@ -20,6 +20,10 @@ pub type CallKey = (ShardId, SessionId, u64);
 pub struct Tap<'a, L>(pub &'a mut L, pub &'a mut Vec<Logged>);
 
 impl<L: Log> Log for Tap<'_, L> {
+    fn end_segment(&mut self) {
+        self.0.end_segment();
+    }
+
     fn append_entry(&mut self, header: EntryHeader, data: &[u8]) -> Address {
         let address = self.0.append_entry(header, data);
         self.1.push(Logged::Entry(header, address, Bytes::copy_from_slice(data)));

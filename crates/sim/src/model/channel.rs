@@ -52,7 +52,7 @@ pub struct Life {
     /// The latest send or append that was accepted.
     written_at: u64,
     pub form: Form,
-    order: Vec<u8>,
+    pub order: Vec<u8>,
     /// The last epoch and seq of each.
     producers: BTreeMap<[u8; 16], (u64, u64)>,
     /// The last message that is older than `history`, and the later ones in their steps, each with its time.

@@ -264,10 +264,13 @@ impl Replay {
 
     fn append(&mut self, key: Key, terms: &Terms, bodies: Vec<Body>, coverage: &mut Coverage) -> Outcome {
         let (name, mut channel) = self.load(key, coverage)?;
-        let before = channel.life.last;
+        let (before, order_bytes) = (channel.life.last, channel.life.order.len());
         let mut lives = self.lives;
         let appended = channel.append(terms, self.now, &mut lives)?;
-        if self.is_disk_full && terms.count == 0 && lives != self.lives {
+        if self.is_disk_full
+            && terms.count == 0
+            && (lives != self.lives || channel.life.order.len() > order_bytes)
+        {
             return Err(Code::DiskFull);
         }
         self.lives = lives;

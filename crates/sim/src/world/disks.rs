@@ -42,7 +42,7 @@ impl World {
     }
 
     /// The size of a running node's index.
-    pub(crate) fn index_bytes(&self, id: NodeId) -> Option<u64> {
+    pub fn index_bytes(&self, id: NodeId) -> Option<u64> {
         let counters = self.process(id)?.storage.store.counters();
         counters.into_iter().find(|(name, _)| *name == "held_index_bytes").map(|(_, bytes)| bytes)
     }

@@ -22,7 +22,7 @@ use super::lsm_files::{self, Scrubber};
 use super::lsm_room::{self, Gauge};
 use super::lsm_writeback::Writeback;
 use super::{Entries, Filter, Index, Reach, Snapshot, Value, Verdict, Write};
-use crate::error::Error;
+use crate::error::{Error, is_bad_sector};
 use crate::reserve::is_out_of_room;
 
 /// Level 1 holds [`LEVEL_ONE_TABLES`] of these, and each further level ten times more.
@@ -38,6 +38,9 @@ const MERGE_AT_TINY_TABLES: usize = 96;
 /// `lsm-tree` stores a level's number of runs in one byte.
 const MAX_RUNS: usize = u8::MAX as usize;
 const CROWDED_AT_RUNS: usize = 128;
+/// A merge that did not fit is tried again after so many ingestions, even with no more room. They may have turned
+/// much of its input into garbage.
+const RETRY_AFTER_VERSIONS: u64 = 16;
 
 /// See the module.
 pub struct Lsm {
@@ -56,7 +59,7 @@ struct Merging {
     is_settled: bool,
     /// How much the last merge had written, if it was given up for lack of room.
     fell_short_at: Option<u64>,
-    /// The last version that was crowded, and in which nothing could be merged.
+    /// The last version in which a merge was given up.
     stuck_in: Option<u64>,
 }
 
@@ -110,6 +113,7 @@ impl Lsm {
         let is_pressing = self.tables()?.is_crowded() && merging.stuck_in != Some(before.id());
         if let Some(bytes) = merging.fell_short_at
             && !is_pressing
+            && merging.stuck_in.is_some_and(|version| before.id() < version + RETRY_AFTER_VERSIONS)
             && lsm_room::allowance(&self.path)? <= bytes + bytes / 4
         {
             return Ok(false);
@@ -170,7 +174,7 @@ impl Index for Lsm {
     fn ingest(&self, writes: &mut dyn Iterator<Item = Write<'_>>) -> Result<(), Error> {
         let _ingesting = self.ingesting.lock();
         let mut table = None;
-        // An ingestion only writes, and a write or a sync that fails must stop the node.
+        // A write or a sync that fails must stop the node.
         let result = guarded_with(Error::Io, || {
             if self.tree.current_version().l0().run_count() >= MAX_RUNS {
                 let why = "the index can take no more until there is room to merge it";
@@ -200,6 +204,10 @@ impl Index for Lsm {
             // The next start removes any other table that the ingestion has begun.
             lsm_room::remove_tables(&self.path, |id| Some(id) == table)?;
         }
+        // An ingestion ends by reading its table back, and a bad sector there is damage like any other.
+        if matches!(&result, Err(Error::Io(error)) if is_bad_sector(error)) {
+            lsm_files::check_readable(&self.path, |id| table.is_none_or(|first| id >= first))?;
+        }
         result
     }
 
@@ -212,6 +220,10 @@ impl Index for Lsm {
                 Ok(matches!(swept, Merge::Done))
             }
         }
+    }
+
+    fn lacks_room(&self) -> bool {
+        self.merging.lock().fell_short_at.is_some()
     }
 
     fn scrub(&self, bytes: usize) -> Result<(), Error> {

@@ -15,7 +15,7 @@ use runnel_core::codec::Reader;
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_128};
 
 use crate::disk::sync_directory;
-use crate::error::Error;
+use crate::error::{Error, is_bad_sector};
 
 /// A table has about ten.
 const MAX_SECTIONS: u32 = 64;
@@ -80,6 +80,19 @@ pub fn read_current(path: &Path) -> Result<(u64, u128), Error> {
         return Err(Error::Damaged("index/current is cut short".into()));
     };
     Ok((u64::from_le_bytes(number), u128::from_le_bytes(checksum)))
+}
+
+/// Reports damage if one of some tables has a sector that cannot be read. They need not be whole.
+pub fn check_readable(path: &Path, is_wanted: impl Fn(TableId) -> bool) -> Result<(), Error> {
+    for entry in fs::read_dir(path.join(TABLES_FOLDER))? {
+        let entry = entry?;
+        let is_wanted = entry.file_name().to_str().and_then(|name| name.parse().ok()).is_some_and(&is_wanted);
+        let read_all = || io::copy(&mut fs::File::open(entry.path())?, &mut io::sink());
+        if is_wanted && let Some(error) = read_all().err().filter(is_bad_sector) {
+            return Err(Error::reading(entry.path().display(), error));
+        }
+    }
+    Ok(())
 }
 
 fn read(path: &Path, name: &str) -> Result<Vec<u8>, Error> {

@@ -12,8 +12,9 @@ use lsm_tree::file::TABLES_FOLDER;
 
 use crate::disk::free_bytes;
 
-/// A merge leaves this much for the log and the checkpoints, or half of what was free if that is less.
-const SPARED_BYTES: u64 = 128 << 20;
+/// A merge leaves this much for the log and the checkpoints, beside the reserve, or half of what was free if that is
+/// less. It must be well below what the broker keeps free beyond the room for a merge.
+const SPARED_BYTES: u64 = 16 << 20;
 const LOOK_EVERY_BYTES: usize = 1 << 20;
 
 fn spared(free: u64) -> u64 {

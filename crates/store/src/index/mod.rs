@@ -60,6 +60,10 @@ pub trait Index: Send + Sync {
     /// Merges through the filter, and says whether it did anything. A merge that has no room on the disk
     /// is given up, which is no error.
     fn compact(&self, reach: Reach, filter: Filter) -> Result<bool, Error>;
+    /// Whether the last [`Reach::Step`] that was begun had to be given up.
+    fn lacks_room(&self) -> bool {
+        false
+    }
     /// Checks about so many more bytes against their checksums, past any cache, round and round.
     fn scrub(&self, bytes: usize) -> Result<(), Error>;
 }

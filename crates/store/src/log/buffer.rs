@@ -11,6 +11,9 @@ const MAX_BATCH_BYTES: usize = 1 << 30;
 /// The next batch's buffer starts as large as the last batch was, up to this.
 const MAX_RESERVED_BYTES: usize = 4 << 20;
 
+/// A segment that is ended early has at least its usual size divided by this, so that there are not too many.
+const SHORTEST_DIVISOR: u32 = 8;
+
 /// The batch that is being filled. It does no IO.
 #[derive(Debug)]
 pub struct LogBuffer {
@@ -21,6 +24,8 @@ pub struct LogBuffer {
     bytes: Vec<u8>,
     /// The memory of a batch that has been written, which the next batch reuses.
     spare: Vec<u8>,
+    /// The segment ends with this batch, unless it is still tiny.
+    is_ending: bool,
 }
 
 /// Appends on their way to the disk. Batches must be written in the order in which they were sealed.
@@ -40,6 +45,7 @@ impl LogBuffer {
             number,
             bytes: vec![0; HEADER_BYTES],
             spare: Vec::new(),
+            is_ending: false,
         }
     }
 
@@ -68,7 +74,8 @@ impl LogBuffer {
 
         // The next batch's place is fixed before its size is known, so this one's stands in for it.
         let (segment, end) = (SegmentId::of(self.address), offset_of(self.address) + length as u32);
-        let fits = end as usize + length <= self.segment_bytes as usize;
+        let is_ending = std::mem::take(&mut self.is_ending) && end >= self.segment_bytes / SHORTEST_DIVISOR;
+        let fits = end as usize + length <= self.segment_bytes as usize && !is_ending;
         self.address = if fits { segment.at(end) } else { segment.next().at(0) };
         self.number += 1;
         Some(batch)
@@ -97,5 +104,9 @@ impl Log for LogBuffer {
     fn append_note(&mut self, note: &[u8]) -> Address {
         let start = frame::put_note(&mut self.bytes, note);
         self.placed(start, note.len())
+    }
+
+    fn end_segment(&mut self) {
+        self.is_ending = true;
     }
 }

@@ -30,10 +30,8 @@ const SEGMENTS_PER_STEP: usize = 8;
 const STEPS_PER_EXTRA_LOOK: u64 = 16;
 /// A merge needs room for its output before its input goes, but seldom more than this, unless compaction is behind.
 const USUAL_COMPACTION_BYTES: u64 = 512 << 20;
-/// The log is kept for transfers only while so many times the threshold for a nearly full disk is free, so that
-/// no send is refused for it.
-const THRESHOLDS_FOR_TRANSFERS: u64 = 4;
-/// The disk is short of room while less than so many times that threshold is free.
+/// The disk is short of room while less than so many times the threshold for a nearly full disk is free. The log is
+/// then no longer kept for transfers, so that no send is refused for it.
 const THRESHOLDS_WHEN_SHORT: u64 = 2;
 /// The room is reported again when it may have changed by the threshold divided by this.
 const REPORT_DIVISOR: u64 = 64;
@@ -130,7 +128,9 @@ impl Reclaimer {
         room.spaces = self.sizes.of_spaces(&view.catalog, view.index.bytes());
         let is_news = self.reported.as_ref().is_none_or(|(before, logged_before)| {
             let change = before.free_bytes.abs_diff(room.free_bytes).saturating_add(logged - logged_before);
-            change > room.threshold_bytes / REPORT_DIVISOR || before.spaces != room.spaces
+            change > room.threshold_bytes / REPORT_DIVISOR
+                || before.spaces != room.spaces
+                || before.checkpoints != room.checkpoints
         });
         if !is_news && !self.nearly_full {
             return Ok(None);
@@ -163,7 +163,7 @@ impl Reclaimer {
         let headroom = free.saturating_sub(merge_bytes + reserve / 2);
         // A nearly full node leads only shards that refuse sends anyway, and moving those is what makes room.
         self.has_room_for_transfers =
-            free >= threshold.saturating_mul(THRESHOLDS_FOR_TRANSFERS) || self.nearly_full && headroom > 0;
+            free >= threshold.saturating_mul(THRESHOLDS_WHEN_SHORT) || self.nearly_full && headroom > 0;
         self.is_impatient = self.nearly_full || wanted == RoomWanted::Here;
         let pressure = Pressure {
             is_urgent: self.nearly_full || wanted != RoomWanted::No,
@@ -247,7 +247,8 @@ impl Reclaimer {
 }
 
 /// The free room and the thresholds, without the sizes of the segments and the spaces.
-fn measure_room(parts: &Parts) -> Result<Room, Error> {
+pub fn measure_room(parts: &Parts) -> Result<Room, Error> {
+    let checkpoints = parts.counters.checkpoints.get();
     let index = parts.ledger.view().index;
     let merge_bytes = index.bytes().min(USUAL_COMPACTION_BYTES).max(index.merge_bytes());
     Ok(Room {
@@ -255,6 +256,7 @@ fn measure_room(parts: &Parts) -> Result<Room, Error> {
         threshold_bytes: parts.options.min_free_bytes.saturating_add(merge_bytes),
         merge_bytes,
         reserve_bytes: parts.options.reserve_bytes(),
+        checkpoints,
         ..Room::default()
     })
 }

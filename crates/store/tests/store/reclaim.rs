@@ -251,3 +251,16 @@ fn readers_never_miss_a_message_that_is_being_moved() {
     });
     assert!(rig.counter("relocated_messages") > 1_000);
 }
+
+#[test]
+fn a_nearly_full_disk_has_its_index_swept_without_waiting_for_the_scrub() {
+    let drive = Drive::new(0);
+    drive.set_capacity(1 << 20);
+    let options = runnel_store::Options { min_free_bytes: 1 << 20, ..TINY };
+    let mut rig = Rig::new(drive.open(options).unwrap(), IDLE, HISTORY);
+    (0..100).for_each(|number| _ = rig.send(&format!("channel-{number}"), 1));
+    rig.checkpoint().unwrap();
+    rig.checkpoint_with(Vec::new()).unwrap();
+    rig.store.compact().unwrap();
+    assert_eq!(rig.counter("index_sweeps"), 1);
+}

@@ -169,6 +169,30 @@ fn the_entries_after_a_transfer_outlast_their_history_until_it_is_forgotten() {
 }
 
 #[test]
+fn the_entries_after_a_transfer_are_kept_until_the_disk_is_short_of_room() {
+    const THRESHOLD: u64 = 1 << 20;
+    for (capacity, is_kept) in [(3 * THRESHOLD, true), (2 * THRESHOLD, false)] {
+        let drive = Drive::new(0);
+        drive.set_capacity(capacity);
+        let options = runnel_store::Options { min_free_bytes: THRESHOLD, ..TINY };
+        let mut rig = Rig::new(drive.open(options).unwrap(), crate::rig::IDLE, HISTORY);
+        rig.chatter(1).unwrap();
+        rig.checkpoint().unwrap();
+        assert!(export(&rig.store, 1, 0).is_some());
+        rig.chatter(1).unwrap();
+        let first = rig.last_entry;
+        for _ in 0..3 {
+            rig.chatter(60).unwrap();
+            rig.wait(HISTORY);
+            rig.checkpoint().unwrap();
+            tidy(&rig.store).unwrap();
+        }
+        let entries = run(&rig.store, Job::Entries(JobId(0), vec![first])).unwrap();
+        assert_eq!(matches!(entries, Done::Entries(_, Ok(_))), is_kept);
+    }
+}
+
+#[test]
 fn a_chunk_can_be_had_again_until_the_next_is_or_the_transfer_is_abandoned() {
     let mut rig = source(0);
     assert_eq!(export(&rig.store, 1, 1), None);

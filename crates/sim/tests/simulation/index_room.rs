@@ -1,0 +1,131 @@
+//! Small calls that make the index grow a lot. However many are made, every node must keep the room for a merge of its
+//! index, and a delete must bring sends back. A simulated index takes no room on its disk, so the scripts compare the two.
+
+use runnel_client::protocol::Operation;
+use runnel_client::{Code, Reply, Token, TopicChange};
+use runnel_proto::wire::{Append, Form};
+use runnel_sim::{ClientId, Crowd, Setup, Subject, World};
+
+use crate::cast::*;
+use crate::disk_space::{DISK, RESERVE};
+
+/// No history is kept of this topic, so it takes any kind of call.
+const TOPIC: &str = "feeds";
+
+fn start() -> (World, ClientId) {
+    let mut world = World::ready(Setup { shards: 2, ..Setup::small_disks(3, 0) });
+    let client = world.add_client();
+    let topic = TopicChange { name: TOPIC.into(), ..TopicChange::default() };
+    assert_eq!(world.ask(client, Operation::CreateTopic(topic)), Ok(()));
+    (world, client)
+}
+
+fn add_groups(world: &mut World, client: ClientId) {
+    let add_groups = (0..31).map(|number| format!("g{number}")).collect();
+    let change = TopicChange { name: TOPIC.into(), add_groups, ..TopicChange::default() };
+    assert_eq!(world.ask(client, Operation::SetTopic(change)), Ok(()));
+}
+
+fn channels(count: usize, name_bytes: usize) -> Vec<Subject> {
+    (0..count).map(|number| Subject::new(TOPIC, &format!("{number:0name_bytes$}"))).collect()
+}
+
+fn send_to_each(world: &mut World, client: ClientId, channels: &[Subject]) {
+    for channel in channels {
+        let send = world.send(client, channel, 1);
+        world.outcome(send).unwrap();
+    }
+}
+
+fn assert_a_merge_fits_and_a_delete_makes_room(mut world: World, client: ClientId) {
+    for _ in 0..30 {
+        world.run_for(seconds(1));
+        for node in world.node_ids() {
+            let (index, free) = (world.index_bytes(node).unwrap(), world.free_bytes(node));
+            assert!(index < free, "node {node} has an index of {index} bytes, and only {free} are free");
+        }
+    }
+    assert_eq!(world.ask(client, Operation::DeleteTopic(TOPIC.into())), Ok(()));
+    let mut crowd = Crowd::new(&mut world);
+    crowd.delete(&mut world, 50);
+    crowd.assert_all_serve(&mut world);
+}
+
+#[test]
+fn a_close_that_would_lengthen_its_record_is_refused_on_full_disks() {
+    let (mut world, client) = start();
+    let channels = channels(1, 4);
+    send_to_each(&mut world, client, &channels);
+    Crowd::new(&mut world).send(&mut world, DISK);
+    for (order_bytes, expected) in [(255, Some(Code::DiskFull)), (0, None)] {
+        let form = Some(Form { closed: true, ..Form::default() });
+        let close = Append { form, order: vec![b'x'; order_bytes].into(), ..Append::default() };
+        let call =
+            world.call(client, &channels[0], None, |channel| Operation::Append(channel, Box::new(close)));
+        assert_eq!(world.outcome(call).err().map(|failure| failure.code()), expected);
+    }
+}
+
+#[test]
+fn records_stop_growing_while_a_merge_still_fits() {
+    let (mut world, client) = start();
+    add_groups(&mut world, client);
+    let channels = channels(150, 4);
+    send_to_each(&mut world, client, &channels);
+    Crowd::new(&mut world).send(&mut world, DISK);
+    // A failure's reason is kept in the record, for each group.
+    let groups = (0..31).map(|number| format!("g{number}").as_str().into()).collect::<Vec<_>>();
+    let mut leases = groups.iter().flat_map(|group| channels.iter().map(move |it| (it, group))).peekable();
+    let (mut granted, end) = (0, world.now() + seconds(60));
+    while let Some(&(channel, group)) = leases.peek().filter(|_| world.now() < end) {
+        let call = world.call(client, channel, Some(group), |it| Operation::Lease(it, seconds(3_600)));
+        let Ok(Reply::Leased(lease)) = world.outcome(call) else {
+            world.run_for(seconds(1) / 10);
+            continue;
+        };
+        let fail = |it| Operation::FailLease(it, Token(lease.token), "x".repeat(256), None);
+        let call = world.call(client, channel, Some(group), fail);
+        granted += u64::from(world.outcome(call).is_ok());
+        leases.next();
+    }
+    assert!(granted > 100, "only {granted} failures were noted");
+    assert_a_merge_fits_and_a_delete_makes_room(world, client);
+}
+
+#[test]
+fn new_groups_are_listed_only_as_far_as_there_is_room() {
+    let (mut world, client) = start();
+    send_to_each(&mut world, client, &channels(1_500, 250));
+    add_groups(&mut world, client);
+    assert_a_merge_fits_and_a_delete_makes_room(world, client);
+}
+
+#[test]
+fn sends_are_refused_before_their_checkpoint_outgrows_the_disk() {
+    let (mut world, client) = start();
+    add_groups(&mut world, client);
+    world.set_deadline(client, seconds(3));
+    for some in channels(1_000, 250).chunks(50) {
+        let sends: Vec<_> = some.iter().map(|channel| world.send(client, channel, 1)).collect();
+        sends.into_iter().for_each(|send| _ = world.outcome(send));
+    }
+    assert_a_merge_fits_and_a_delete_makes_room(world, client);
+}
+
+#[test]
+fn without_headroom_a_lease_is_refused_and_a_delete_is_not() {
+    let (mut world, client) = start();
+    let channels = channels(1, 4);
+    send_to_each(&mut world, client, &channels);
+    // A little less than a quarter of the reserve is left, whatever the nodes reclaim.
+    for _ in 0..20 {
+        for node in world.node_ids() {
+            world.leave_free(node, world.free_bytes(node).min(RESERVE / 5));
+        }
+        world.run_for(seconds(1) / 5);
+    }
+    let lease = world.call(client, &channels[0], None, |it| Operation::Lease(it, seconds(60)));
+    assert_eq!(world.outcome(lease).err().map(|failure| failure.code()), Some(Code::Overloaded));
+    let delete = world.call(client, &channels[0], None, |channel| Operation::Delete { channel, force: true });
+    assert!(world.outcome(delete).is_ok());
+}
