@@ -7,6 +7,6 @@ leader whose disk hangs applies nothing. So it had one try, or none if its disk 
 
 **Fix.** Only changes of members, and handovers that are not urgent, wait for that. The successor learns of earlier leases from its voters, as in any election.
 
-**Test.** `a_leader_whose_disk_hangs_before_it_has_applied_its_first_entry_hands_over`.
+**Test.** `a_leader_whose_disk_hangs_tries_again_after_a_handover_has_failed`.
 
 **Cost.** None.

@@ -12,7 +12,7 @@ In `very-slow-links`, with a round trip of 1 s, almost no send was acknowledged.
 | Each node in turn found its witnesses late, and handed all its shards to another. | It allows one round trip more before it hands over. |
 | A lease of 1 s had ended before it was granted. | A lease outlasts its round trip by 400 ms, up to 2 s in all. |
 
-**Tests.** The last four in [`slow_links.rs`](../crates/sim/tests/simulation/slow_links.rs).
+**Tests.** They are in [`slow_links.rs`](../crates/sim/tests/simulation/slow_links.rs).
 
 **Cost.** A replica that restarts must assume that it had granted 2 s, and not 1 s. If it votes at once while a third node is down, attaches and suspends wait a second longer.
 Over slow links a failure is noticed a round trip later. No format changed, but nodes with the two limits on leases must not be mixed.

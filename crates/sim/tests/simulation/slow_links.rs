@@ -169,3 +169,41 @@ fn two_replicas_that_campaign_together_over_a_slow_link_do_not_split_the_vote() 
         assert_eq!(term(world), before + 1);
     });
 }
+
+#[test]
+fn a_leader_whose_disk_hangs_tries_again_after_a_handover_has_failed() {
+    watch(|world, watch| {
+        world.hang_disk(A);
+        let handovers = world.counter(A, "handovers");
+        let client = world.add_client();
+        world.send(client, &chat(), 1);
+        world.run_for(Duration::from_millis(900));
+        // The order to campaign is lost, and the followers are in no state to notice the silence.
+        [B, C].into_iter().for_each(|node| world.cut(A, node));
+        [B, C].into_iter().for_each(|node| world.pause(node));
+        world.run_until("A hands over", seconds(1), |world| world.counter(A, "handovers") > handovers);
+        world.run_for(Duration::from_millis(50));
+        [B, C].into_iter().for_each(|node| world.mend(A, node));
+        [B, C].into_iter().for_each(|node| world.unpause(node));
+        watch.run_for(world, LASTING);
+    });
+}
+
+#[test]
+fn an_election_is_not_begun_again_while_a_slow_disk_syncs_its_vote() {
+    play(3, |world, client| {
+        world.hang_disk(C);
+        world.sent(client);
+        world.run_for(seconds(2));
+        world.release_disk(C);
+        world.run_for(seconds(1));
+        let term = |world: &World| world.status(B).unwrap().replicas[1].term;
+        let before = term(world);
+        world.hang_disk(C);
+        world.kill(A);
+        world.run_for(seconds(2));
+        world.release_disk(C);
+        assert_serves_in_time(world, client);
+        assert_eq!(term(world), before + 1);
+    });
+}
