@@ -12,3 +12,6 @@ decoded stops the node, and nothing is set aside. A test [pins the source of eve
 `an_intact_entry_that_cannot_be_read_is_not_damage`, and `no_format_changes_without_its_version`.
 
 **Cost.** Earlier folders and nodes are refused, and there is no conversion. A node no longer rebuilds by itself if a bug has written an index entry that it can't read.
+
+The client protocol had changed under its number too, and is now version 2. A client of version 1 is refused with `WRONG_VERSION`. The bare clients of the audit and the
+reproductions send the new number, and are otherwise unchanged.

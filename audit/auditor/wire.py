@@ -7,7 +7,7 @@ import re
 import zlib
 from pathlib import Path
 
-MAGIC = b"RUNNELC\x01"
+MAGIC = b"RUNNELC\x02"
 NEVER = 2**64 - 1
 MESSAGE_OVERHEAD = 64
 

@@ -2,7 +2,7 @@
 
 import { MAX_FRAME_BYTES } from "./limits.js";
 
-export const PREAMBLE = Buffer.from("RUNNELC\x01");
+export const PREAMBLE = Buffer.from("RUNNELC\x02");
 const LENGTH_BYTES = 4;
 
 export function framed(payload: Uint8Array): Buffer {

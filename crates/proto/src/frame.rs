@@ -256,8 +256,8 @@ mod tests {
 
     #[test]
     fn preambles_tell_callers_and_versions_apart() {
-        assert_eq!(Caller::from_preamble(b"RUNNELC\x01"), Ok(Caller::Client));
-        assert_eq!(Caller::from_preamble(b"RUNNELC\x02").unwrap_err().code(), Code::WrongVersion);
+        assert_eq!(Caller::from_preamble(b"RUNNELC\x02"), Ok(Caller::Client));
+        assert_eq!(Caller::from_preamble(b"RUNNELC\x03").unwrap_err().code(), Code::WrongVersion);
         assert_eq!(Caller::from_preamble(b"RUNNELN\x09"), Ok(Caller::Node));
         assert_eq!(Caller::from_preamble(b"GET / HT").unwrap_err().code(), Code::BadFrame);
     }

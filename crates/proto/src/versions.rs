@@ -4,7 +4,7 @@
 use std::fmt;
 
 /// Of the protocol between clients and nodes.
-pub const CLIENT_PROTOCOL: Versions = Versions { oldest: 1, newest: 1 };
+pub const CLIENT_PROTOCOL: Versions = Versions { oldest: 2, newest: 2 };
 /// Of all that passes between nodes, entries and shard transfers included.
 pub const NODE_PROTOCOL: Versions = Versions { oldest: 3, newest: 3 };
 /// Of everything in a data folder.

@@ -29,7 +29,7 @@ from .wire import runnel_pb2 as pb
 from .wire.cluster_pb2 import Cluster
 from .wire.codes import Code
 
-PREAMBLE = b"RUNNELC\x01"
+PREAMBLE = b"RUNNELC\x02"
 # One frame takes no further requests past this size.
 FULL_FRAME_BYTES = 256 << 10
 # The most that one read takes. Left to itself, asyncio has the system map and unmap 256 KiB for each.

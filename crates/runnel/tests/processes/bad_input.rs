@@ -137,7 +137,7 @@ async fn a_connection_that_makes_no_sense_is_told_why_and_closed() {
         socket
     };
 
-    let wrong_version = opening_with(b"RUNNELC\x02").expect_fatal(Code::WrongVersion);
+    let wrong_version = opening_with(b"RUNNELC\x03").expect_fatal(Code::WrongVersion);
     assert!(wrong_version.message.contains("version"));
     opening_with(b"GET / HTTP/1.1\r\n\r\n").expect_fatal(Code::BadFrame);
     going_on_with(&u32::MAX.to_be_bytes()).expect_fatal(Code::BadFrame);

@@ -240,8 +240,8 @@ async fn a_new_node_says_that_its_peer_is_of_another_release() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_client_of_another_version_is_told_and_logged_once() {
     let cluster = Cluster::start(1);
-    for (version, remedy) in [(0, "upgrade the client"), (2, "upgrade the nodes")] {
-        let said = format!("the client speaks protocol version {version}, and the node speaks 1: {remedy}");
+    for (version, remedy) in [(1, "upgrade the client"), (3, "upgrade the nodes")] {
+        let said = format!("the client speaks protocol version {version}, and the node speaks 2: {remedy}");
         for _ in 0..20 {
             let mut socket = Socket::connect(cluster.address(NodeId(1)));
             socket.write(&[b"RUNNELC", &[version][..]].concat());
