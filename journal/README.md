@@ -285,3 +285,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [333](333-a-hung-leader-stayed.md) A leader with a hung disk kept its shards for good.
 - [334](334-hanging-reads.md) A leader whose reads hung kept its shards.
 - [335](335-timers-and-slow-majorities.md) A majority with slow links or a slow disk did not serve.
+- [438](438-a-witness-that-returns-too-late.md) Open: why two nodes must wait when the third fails just as one of them returns.

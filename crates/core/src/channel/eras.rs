@@ -128,6 +128,16 @@ mod tests {
         assert_eq!(eras.count(), 2);
     }
 
+    /// This bug is open, and is among the README's known issues.
+    #[test]
+    #[should_panic(expected = "eras pile up")]
+    fn an_idle_that_gets_longer_and_longer_leaves_few_eras() {
+        let topic = |days: u64| Topic { idle: days * 86_400_000, ..Topic::default() };
+        let mut eras = Eras::new(topic(1), 0);
+        (2..3_000).for_each(|days| eras.change(&topic(days), days));
+        assert!(eras.count() <= 1_000, "eras pile up: {}", eras.count());
+    }
+
     #[test]
     fn an_era_that_has_ended_does_not_keep_the_names_of_its_groups() {
         let topic = |change: u32| {
