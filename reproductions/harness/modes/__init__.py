@@ -37,7 +37,7 @@ async def insist(make, seconds=150):
 
 
 class Base(Nemesis):
-    NODES, SECONDS, GAP, DISK_MIB, FAULTS, RULES = 3, 80, 2.5, 1100, USUAL, []
+    NODES, SECONDS, GAP, DISK_MIB, IS_SECURE, FAULTS, RULES = 3, 80, 2.5, 1100, False, USUAL, []
 
     def __init__(self, seed):
         self.seed, self.facts, self.is_loading = seed, [], True
@@ -46,18 +46,13 @@ class Base(Nemesis):
     async def found(self):
         nodes = int(os.environ.get("NODES", self.NODES))
         links, machines = Links(), {node: Machine() for node in range(1, nodes + 1)}
-        cluster = Cluster(nodes, shards=12, disk_mib=self.DISK_MIB, start=False, env=lambda node: machines[node].env | self.settings(node))
+        cluster = Cluster(nodes, shards=12, disk_mib=self.DISK_MIB, secure=self.IS_SECURE, start=False, env=lambda node: machines[node].env | {
+            "RUNNEL_HTTP": f"{ip(node)}:{HTTP_PORT}", "RUNNEL_CACHE_BYTES": "32KiB"})
         super().__init__(cluster, links, machines, self.seed, self.FAULTS)
-        self.before_founding()
         cluster.found()
+        os.environ.update(cluster.access)
         self.client, self.channel_of_shard = await connect(cluster)
         return cluster
-
-    def settings(self, node):
-        return {"RUNNEL_HTTP": f"{ip(node)}:{HTTP_PORT}", "RUNNEL_CACHE_BYTES": "32KiB"}
-
-    def before_founding(self):
-        pass
 
     async def prepare(self):
         """Runs before the load begins."""

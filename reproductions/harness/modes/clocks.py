@@ -1,4 +1,4 @@
-"""Every client has a token. One wall clock drifts by 8% while its node is cut off, and later is wrong by hours in each direction."""
+"""Every client has TLS and a token. One wall clock drifts by 8% while its node is cut off, and later is wrong by hours in each direction."""
 import asyncio, os, random, time
 
 import runnel
@@ -8,6 +8,7 @@ from modes import Rule, outcome, serving
 
 
 class Mode(serving.Serving):
+    IS_SECURE = True
     RULES = serving.RULES + [
         Rule("D15 a new client with a good token is served", "good token", lambda it: it.code == "ok", lambda it: {"code": "TOKEN_EXPIRED"}),
         Rule("D15 D65 D67 a token that has expired grants nothing", "expired token", lambda it: it.code != "ok", lambda it: {"code": "ok"}),
@@ -16,12 +17,9 @@ class Mode(serving.Serving):
     def token(self, expires):
         return sh(f"cd {self.cluster.root} && '{BIN}' token create app --admin --topic '*' --expires {expires}").strip()
 
-    def before_founding(self):
-        sh(f"cd {self.cluster.root} && '{BIN}' token add-key")
+    async def prepare(self):
         self.expired, os.environ["RUNNEL_TOKEN"] = self.token("1s"), self.token("1h")
-
-    def settings(self, node):
-        return super().settings(node) | {"RUNNEL_TOKEN_KEYS": f"{self.cluster.root}/token-keys.json"}
+        await super().prepare()
 
     async def harm(self):
         percent, hours = self.random.choice([8, -8]), self.random.choice([2, 24])
