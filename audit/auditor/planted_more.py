@@ -67,8 +67,12 @@ def recall_early(events, channel):
 
 
 def lose_loan(events, channel):
-    if all(attach["outcome"] != "unknown" for attach in channel.all("attach")):
-        return interrupt(events, fresh_loan(channel), "HOLD_LOST")
+    loan, attaches = fresh_loan(channel), channel.all("attach")
+    if loan and all(attach["outcome"] != "unknown" for attach in attaches):
+        # A newer attach that began before the loan's answer would be a cause.
+        newer = [attach for attach in ok(attaches) if attach["token"] > loan.attach["token"]]
+        if all(attach["start"] > loan.attach["end"] + 1e-6 for attach in newer):
+            return interrupt(events, loan, "HOLD_LOST")
 
 
 def displace_by_loan(events, channel):
