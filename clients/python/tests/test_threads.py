@@ -214,6 +214,26 @@ def test_an_interrupted_wait_loses_no_message_and_no_end(shared: blocking.Client
             assert not list(messages)
 
 
+def test_an_interrupt_on_the_way_out_of_the_library_loses_no_message(shared: blocking.Client) -> None:
+    def trace(frame: FrameType, event: str, result: object) -> Any:
+        # Python 3.10 may run a signal's handler after each return. This picks the last one in the library.
+        is_last = frame.f_back and frame.f_back.f_back and frame.f_back.f_back.f_code.co_filename == __file__
+        if event == "return" and is_last and isinstance(result, runnel.Message):
+            raise Interrupt
+        return trace
+
+    shared.append("way-out", list("abcd"))
+    with shared.attach("way-out") as hold:
+        for text, take in zip("abc", [hold.next, hold.next_event, iter(hold).__next__], strict=True):
+            sys.settrace(trace)
+            try:
+                with pytest.raises(Interrupt):
+                    take()
+            finally:
+                sys.settrace(None)
+            assert hold.next(PATIENCE).text == text
+
+
 def test_a_wait_that_is_interrupted_before_the_loop_has_begun_it_takes_nothing(
     shared: blocking.Client, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -46,6 +46,39 @@ class _Call(Errand[Any]):
         self._task: asyncio.Task[Any] | None = None
         self._is_abandoned = False
 
+    def run(self) -> Any:
+        """Makes the call from the application's thread, and waits for its result.
+
+        Python 3.10 may run a signal's handler just after any function has returned. So the outermost function
+        of a call that takes a message calls this directly, and passes any error to `abandon_if_interrupted`.
+        """
+        engine = self._engine
+        if engine.is_inherited():
+            raise Refused(Code.CLIENT_COPIED)
+        if is_on(engine.loop):
+            raise RuntimeError("a blocking call would stop the client's own event loop; use another thread")
+        try:
+            try:
+                engine.loop.call_soon_threadsafe(self.start)
+            except RuntimeError:
+                if engine.loop.is_closed():
+                    raise Refused(Code.CLOSED) from None
+                raise
+            return self.wait(engine.loop)
+        except BaseException as error:
+            # This is not left to the method below, on entering which a second signal could strike.
+            if error is not self.error:
+                engine.interrupted.append(self.abandon)
+            self.abandon_if_interrupted(error)
+            raise
+
+    def abandon_if_interrupted(self, error: BaseException) -> None:
+        """Has the loop undo the call, unless `error` is the call's own outcome."""
+        if error is not self.error and not self._engine.is_inherited():
+            self._engine.interrupted.append(self.abandon)
+            with contextlib.suppress(RuntimeError):
+                self._engine.loop.call_soon_threadsafe(self._engine.undo_interrupted)
+
     def start(self) -> None:
         # What an interrupted call took goes back before this one can take what follows it.
         self._engine.undo_interrupted()
@@ -55,6 +88,8 @@ class _Call(Errand[Any]):
 
     def abandon(self) -> None:
         """Ends a wait, which would otherwise take a message, or gives back what it has taken already."""
+        if self._is_abandoned:
+            return
         self._is_abandoned = True
         if self._task is not None and not self._task.cancel():
             self._finish(self._task)
@@ -78,32 +113,8 @@ class _Wrapper(Generic[Inner]):
         self._inner = inner
 
     def _run(self, function: Callable[[], Any], undo: _Undo | None = None) -> Any:
-        """Makes a call on the client's loop, and waits for its result.
-
-        Python runs a signal's handler only around calls and loops. So whoever passes `undo` must return the
-        result without making another call, or a `KeyboardInterrupt` there would lose it.
-        """
-        engine = self._inner._engine
-        if engine.is_inherited():
-            raise Refused(Code.CLIENT_COPIED)
-        if is_on(engine.loop):
-            raise RuntimeError("a blocking call would stop the client's own event loop; use another thread")
-        call = _Call(engine, function, undo)
-        try:
-            try:
-                engine.loop.call_soon_threadsafe(call.start)
-            except RuntimeError:
-                if engine.loop.is_closed():
-                    raise Refused(Code.CLOSED) from None
-                raise
-            return call.wait(engine.loop)
-        except BaseException as error:
-            if error is not call.error:
-                # This comes first, so that a second signal cannot prevent it.
-                engine.interrupted.append(call.abandon)
-                with contextlib.suppress(RuntimeError):
-                    engine.loop.call_soon_threadsafe(engine.undo_interrupted)
-            raise
+        """Makes a call on the client's loop, and waits for its result."""
+        return _Call(self._inner._engine, function, undo).run()
 
 
 class _Items(Iterator[T]):
@@ -113,11 +124,15 @@ class _Items(Iterator[T]):
         self._wrapper, self._take, self._undo = wrapper, take, undo
 
     def __next__(self) -> T:
+        call = _Call(self._wrapper._inner._engine, self._take, self._undo)
         try:
-            item: T = self._wrapper._run(self._take, self._undo)
+            item: T = call.run()
+            return item
         except StopAsyncIteration:
             raise StopIteration from None
-        return item
+        except BaseException as error:
+            call.abandon_if_interrupted(error)
+            raise
 
 
 def _let_go(outcome: object) -> None:
@@ -210,11 +225,23 @@ class Hold(_Wrapper[runnel.Hold]):
 
         Nor does an exception from a signal's handler, such as `KeyboardInterrupt`.
         """
-        return self._wait(self._inner.next, timeout)
+        call = self._taking(self._inner.next, timeout)
+        try:
+            taken: runnel.Message = call.run()
+            return taken
+        except BaseException as error:
+            call.abandon_if_interrupted(error)
+            raise
 
     def next_event(self, timeout: float | None = None) -> runnel.Message | runnel.Held | runnel.Finished:
         """Like `next`, but gives `Finished` at the end, and a `Held` when messages have been handed back."""
-        return self._wait(self._inner.next_event, timeout)
+        call = self._taking(self._inner.next_event, timeout)
+        try:
+            taken: runnel.Message | runnel.Held | runnel.Finished = call.run()
+            return taken
+        except BaseException as error:
+            call.abandon_if_interrupted(error)
+            raise
 
     def release(self) -> None:
         """Like `detach`, but it neither waits for the broker nor fails."""
@@ -230,7 +257,7 @@ class Hold(_Wrapper[runnel.Hold]):
     def __exit__(self, *_: object) -> None:
         self.release()
 
-    def _wait(self, take: Callable[[], Awaitable[T]], timeout: float | None) -> T:
+    def _taking(self, take: Callable[[], Awaitable[T]], timeout: float | None) -> _Call:
         async def wait() -> T:
             # `take` runs in this very task, so that it cannot take a message once the task is cancelled.
             task, is_late = asyncio.current_task(), False
@@ -250,8 +277,7 @@ class Hold(_Wrapper[runnel.Hold]):
             finally:
                 timer.cancel()
 
-        result: T = self._run(take if timeout is None else wait, self._give_back)
-        return result
+        return _Call(self._inner._engine, take if timeout is None else wait, self._give_back)
 
     def _give_back(self, outcome: object) -> None:
         holding = self._inner._holding
