@@ -49,7 +49,7 @@ pub struct Connection {
     trust: OnceLock<Result<Option<Tls>, Error>>,
 }
 
-/// Whether it is for the access token, so that neither waiting nor another node would help.
+/// Whether it is for the access token.
 pub fn is_denial(failure: &Failure) -> bool {
     matches!(failure.error().code(), Code::Unauthenticated | Code::TokenExpired | Code::Forbidden)
 }

@@ -37,10 +37,8 @@ pub async fn status(every_shard: bool, connection: &Connection) -> Result<()> {
         None => ask_servers(connection).await?,
     };
     if nodes.iter().all(|node| node.status.is_err()) {
-        if let Some(denial) =
-            nodes.iter().filter_map(|node| node.status.as_ref().err()).find(|it| is_denial(it))
-        {
-            return Err(denial.clone().into());
+        if let Some(denial) = denial(nodes.iter().map(|node| &node.status)) {
+            return Err(denial.into());
         }
         let addresses = nodes.iter().map(|node| node.address.as_str()).collect::<Vec<_>>().join(", ");
         let cause = nodes.first().and_then(|node| node.status.as_ref().err());
@@ -100,6 +98,17 @@ pub async fn survey(connection: &Connection) -> Result<Outcome<Survey>> {
         Ok(cluster) => Ok(asker.survey(cluster).await),
         Err(failure) => Err(failure),
     })
+}
+
+/// A refusal of the token, unless some node accepts it. One node may have a wrong clock or old keys.
+pub fn denial<'a>(mut statuses: impl Iterator<Item = &'a Outcome<NodeStatus>> + Clone) -> Option<Failure> {
+    let denial = statuses.clone().filter_map(|status| status.as_ref().err()).find(|it| is_denial(it));
+    denial.filter(|_| statuses.all(Result::is_err)).cloned()
+}
+
+/// The [`denial`] of the nodes on the command line. A client that also tries a frozen node reports only a timeout.
+pub async fn denial_by_servers(connection: &Connection) -> Result<Option<Failure>> {
+    Ok(denial(ask_servers(connection).await?.iter().map(|node| &node.status)))
 }
 
 fn asker(connection: &Connection) -> Result<Builder> {

@@ -71,15 +71,24 @@ async fn look(connection: &Connection) -> Result<Result<Look, String>> {
     let survey = match status::survey(connection).await? {
         Ok(survey) => survey,
         Err(failure) if is_denial(&failure) => return Err(failure.into()),
-        Err(_) => return Ok(Err(format!("no node serves at {}", connection.servers.join(", ")))),
+        Err(_) => match status::denial_by_servers(connection).await? {
+            Some(denial) => return Err(denial.into()),
+            None => return Ok(Err(format!("no node serves at {}", connection.servers.join(", ")))),
+        },
     };
+    if let Some(denial) = status::denial(survey.reports.iter().map(|report| &report.status)) {
+        return Err(denial.into());
+    }
     let mut statuses = Vec::new();
     let mut silent = None;
     for (member, report) in survey.cluster.members.iter().zip(&survey.reports) {
         match &report.status {
-            Err(failure) if is_denial(failure) => return Err(failure.clone().into()),
             _ if member.dead => {}
             Ok(status) => statuses.push(status),
+            Err(failure) if is_denial(failure) => {
+                let why = printable(failure.error().message.as_bytes());
+                return Ok(Err(format!("node {} at {} refuses the token: {why}", member.id, member.address)));
+            }
             Err(_) => _ = silent.get_or_insert(member),
         }
     }

@@ -6,9 +6,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, SystemTime};
 
-use runnel_auth::Signer;
+use runnel_auth::{KeySet, Signer};
 use runnel_client::{Code, NodeId, Pool};
 use runnel_proto::wire::{Renewed, event, request};
+use rustix::process::Signal;
 
 use crate::harness::guarded::{Guarded, LONG, SHARD, hello_with, sign, talk};
 use crate::harness::program::{Running, run, runnel};
@@ -149,6 +150,32 @@ async fn commands_take_a_token_from_a_flag_a_variable_or_a_file() {
     assert!(!run(of("send --help").env("RUNNEL_TOKEN", &alice)).await.ok().contains(alice.trim()));
     run(&mut of("token create alice --send --prefix ''")).await.failed(1, "--prefix is empty");
     run(&mut of("serve --data never --token-keys signing-key.pem")).await.failed(1, "not a JSON Web Key Set");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cluster_wait_gives_up_on_a_token_only_if_no_node_accepts_it() {
+    let mut guarded = Guarded::start(3, &[]);
+    let (odd, other_keys) = (NodeId(3), guarded.folder.path().join("other-keys.json"));
+    let mut keys = KeySet::default();
+    keys.add(&Signer::generate());
+    fs::write(&other_keys, keys.to_json()).unwrap();
+    guarded.cluster.kill(odd).unwrap();
+    let usual = guarded.cluster.command(odd);
+    let args =
+        usual.get_args().map(|arg| if arg == guarded.keys_file() { other_keys.as_os_str() } else { arg });
+    let node = Running::start(Command::new(usual.get_program()).args(args));
+
+    let ops = run(&mut command(&guarded, "token create ops --admin --topic '*'")).await.ok();
+    let mut wait = Running::start(&mut command(&guarded, &format!("cluster wait --token {ops}")));
+    wait.read_errors_until(&format!(
+        "waiting: node {odd} at {} refuses the token",
+        guarded.cluster.address(odd)
+    ));
+
+    node.signal(Signal::STOP);
+    let forged = sign(&Signer::generate(), "ops", LONG, &talk(""));
+    let mut wait = command(&guarded, &format!("cluster wait --timeout 30s --token {forged}"));
+    run(&mut wait).await.failed(3, "UNAUTHENTICATED");
 }
 
 #[tokio::test(flavor = "multi_thread")]
