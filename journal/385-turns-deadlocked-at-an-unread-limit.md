@@ -6,7 +6,7 @@
 
 **Fix.** The limits on what is unread do not refuse an append by the producer named `loan`, if its epoch is the token of a loan of that channel which the same
 session holds. The workers of turns now use that name. Only a client that may consume can have a loan, and it could make room by committing anyway.
-`Turns.open` refuses such a limit on the output topic.
+`Turns.open` refuses such a limit on the output topic. This exception had no bound at first, and [now has one](460-a-borrower-passed-every-limit.md).
 
 A fix in the clients alone would have to commit first. But a conversation whose only message is committed is never lent again, so a worker's death
 would lose the turn, and a full topic can consist of only such conversations.

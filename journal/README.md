@@ -249,6 +249,10 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [434](434-isolated-channels-in-the-way.md) Isolated channels kept a pool from lending any other.
 - [435](435-a-timely-extend.md) A loan was recalled although its `extend` had come in time.
 - [385](385-turns-deadlocked-at-an-unread-limit.md) At a limit on what is unread, no turn could start, so none could make room.
+- [460](460-a-borrower-passed-every-limit.md) That fix let any client with a loan pass the limits on what is unread without bound.
+- [461](461-cluster-wait-misjudged-a-token.md) `cluster wait` gave up on a good token that one node refused, and not on a bad one beside a frozen node.
+- [462](462-python-3-10-still-skipped-messages.md) On Python 3.10 a signal could still make a blocking hold skip a message.
+- [463](463-the-audit-planted-a-violation-that-was-none.md) The audit could fail by chance, on a planted violation that was none.
 - [360](360-refusals-that-nobody-saw.md) Sends were dropped without a word behind a refusal that nobody had looked at.
 - [361](361-an-interrupted-wait-skipped-a-message.md) A signal made Python's blocking `next` skip a message, and a cancelled wait ended `tail` as if the channel had closed.
 - [362](362-a-refused-detach-ended-the-hold.md) A detach that Python refused on the spot ended the hold in the library only.

@@ -194,7 +194,8 @@ impl<'a> Command<'a> {
             Command::Full(topic, full) => {
                 out.push(tag::FULL);
                 out.number(topic.0);
-                out.extend([u8::from(full.of_channels), u8::from(full.of_bytes)]);
+                let bytes = u8::from(full.of_bytes) | u8::from(full.of_loan_headroom) << 1;
+                out.extend([u8::from(full.of_channels), bytes]);
             }
             Command::DiskFull(is_full) => out.extend([tag::DISK_FULL, u8::from(is_full)]),
             Command::Swept(topic, version) => {
@@ -259,7 +260,12 @@ impl<'a> Command<'a> {
             }
             tag::FULL => {
                 let (topic, [channels, bytes]) = (TopicId(reader.number()?), reader.array()?);
-                return Ok(Command::Full(topic, Full { of_channels: channels != 0, of_bytes: bytes != 0 }));
+                let full = Full {
+                    of_channels: channels != 0,
+                    of_bytes: bytes & 1 != 0,
+                    of_loan_headroom: bytes & 2 != 0,
+                };
+                return Ok(Command::Full(topic, full));
             }
             tag::DISK_FULL => return Ok(Command::DiskFull(reader.number::<u8>()? != 0)),
             tag::SWEPT => return Ok(Command::Swept(TopicId(reader.number()?), reader.number()?)),
@@ -478,7 +484,7 @@ mod tests {
                 Command::Call(origin, Action::Change(key, GroupId(small), Token(0), Change::Lease { span: small })),
                 Command::Swept(TopicId(small), b),
                 Command::DiskFull(a % 2 == 0),
-                Command::Full(TopicId(small), Full { of_channels: a % 2 == 0, of_bytes: b % 2 == 0 }),
+                Command::Full(TopicId(small), Full { of_channels: a % 2 == 0, of_bytes: b % 2 == 0, of_loan_headroom: b % 4 < 2 }),
                 Command::Call(origin, Action::Send(&bytes)),
                 Command::Call(Origin { previous: c, ..origin }, Action::Send(&bytes)),
                 Command::Call(origin, Action::Append(&bytes)),

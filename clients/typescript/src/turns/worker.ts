@@ -19,7 +19,7 @@ import { endNeedlessPause } from "./pauses.js";
 import type { EndRecord, Ending, OutputRecord, Resumed, StartRecord, Unfinished } from "./transcript.js";
 import { type Transcript, hasCode, outputTopic } from "./transcript.js";
 
-/** The broker lets this producer pass the limits on what is unread, since only its records can make room. */
+/** The broker gives this producer headroom above the limits on what is unread, since only it can make room. */
 const PRODUCER = "loan";
 /** An answer's text, as JSON, has to fit in the one message that records the turn's end. */
 const MAX_ANSWER_BYTES = 1_000_000;
@@ -42,6 +42,7 @@ const SETBACKS = [
   "OVERLOADED",
   "DISK_FULL",
   "TOPIC_FULL",
+  "LIMIT_REACHED",
   "TOO_MANY_CHANNELS",
   "DAMAGED",
   "SESSION_FORGOTTEN",

@@ -12,6 +12,7 @@ mod timeline;
 
 use std::collections::BTreeMap;
 
+use runnel_proto::limits::{LOAN_HEADROOM_BYTES, LOAN_HEADROOM_MESSAGES};
 use runnel_proto::wire::{Topic, TopicCensus};
 use runnel_proto::{Code, NEVER};
 
@@ -64,6 +65,26 @@ pub struct Full {
     /// `max_topic_unread_bytes`.
     #[prost(bool, tag = "2")]
     pub of_bytes: bool,
+    /// The higher `max_topic_unread_bytes` of [`with_loan_headroom`].
+    #[prost(bool, tag = "3")]
+    pub of_loan_headroom: bool,
+}
+
+/// The limits of a topic as they apply to a borrower's own appends to its channel.
+///
+/// A worker that must append before it can commit could otherwise never make room in a full channel. Only a topic
+/// that keeps what has been read has such workers, and in any other the operator relies on the limits to bound the disks.
+pub fn with_loan_headroom(topic: &Topic) -> Topic {
+    let raise = |limit: u64, headroom: u64| match limit != 0 && topic.history == NEVER {
+        true => limit.saturating_mul(2).saturating_add(headroom),
+        false => limit,
+    };
+    Topic {
+        max_unread_messages: raise(topic.max_unread_messages, LOAN_HEADROOM_MESSAGES),
+        max_unread_bytes: raise(topic.max_unread_bytes, LOAN_HEADROOM_BYTES),
+        max_topic_unread_bytes: raise(topic.max_topic_unread_bytes, LOAN_HEADROOM_BYTES),
+        ..Topic::default()
+    }
 }
 
 impl Full {
@@ -72,6 +93,7 @@ impl Full {
         Full {
             of_channels: (1..=channels).contains(&topic.max_channels),
             of_bytes: (1..=unread_bytes).contains(&topic.max_topic_unread_bytes),
+            of_loan_headroom: (1..=unread_bytes).contains(&with_loan_headroom(topic).max_topic_unread_bytes),
         }
     }
 }
@@ -228,6 +250,15 @@ impl Census {
         }
         let limit = topic.max_topic_unread_bytes;
         if limit != 0 && has_messages && (self.full.of_bytes || self.unread_bytes >= limit) {
+            return Err(Code::TopicFull);
+        }
+        Ok(())
+    }
+
+    /// Refuses a borrower's append of messages once the topic has used up the `limits` of [`with_loan_headroom`].
+    pub fn admit_borrower(&self, limits: &Topic) -> Result<(), Code> {
+        let limit = limits.max_topic_unread_bytes;
+        if limit != 0 && (self.full.of_loan_headroom || self.unread_bytes >= limit) {
             return Err(Code::TopicFull);
         }
         Ok(())

@@ -433,6 +433,7 @@ impl Leading<'_> {
         let said = self.leader.full.entry(topic).or_insert(eras.census.full);
         full.of_channels |= said.of_channels && !is_sure;
         full.of_bytes |= said.of_bytes && !is_sure;
+        full.of_loan_headroom |= said.of_loan_headroom && !is_sure;
         if std::mem::replace(said, full) != full {
             self.leader.batches.push(Command::Full(topic, full), self.host.now);
         }

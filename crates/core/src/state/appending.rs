@@ -1,10 +1,10 @@
 //! Adding messages to a channel: one by a send, or any number by an append.
 
 use runnel_proto::Code;
-use runnel_proto::wire::Topic;
 
 use super::{Outcome, Pending, SlotId, State};
 use crate::append::{Append, Receipt};
+use crate::census::with_loan_headroom;
 use crate::channel::{Record, Run, is_accepted};
 use crate::counters::Counters;
 use crate::ids::{SessionId, TopicId};
@@ -59,11 +59,14 @@ impl State {
             if self.summary.disk_full && terms.count == 0 && record.would_grow(terms) {
                 return Err(Code::DiskFull);
             }
-            // A worker that must append before it can commit would otherwise never make room in a full channel.
-            let no_limits = Topic::default();
-            let limits = if record.is_by_borrower(terms, session) { &no_limits } else { eras.topic() };
-            eras.census.admit(limits, !record.is_in_use(), terms.count != 0, time)?;
-            record.accept(terms, limits, time, &mut lives)?;
+            if terms.count != 0 && record.is_by_borrower(terms, session) {
+                let limits = with_loan_headroom(eras.topic());
+                eras.census.admit_borrower(&limits)?;
+                record.accept(terms, &limits, time, &mut lives)?;
+            } else {
+                eras.census.admit(eras.topic(), !record.is_in_use(), terms.count != 0, time)?;
+                record.accept(terms, eras.topic(), time, &mut lives)?;
+            }
             counters.bulk += terms.count.saturating_sub(1);
             let history = eras.topic().history;
             self.summary.lives = lives;

@@ -9,7 +9,8 @@ use runnel_client::{
     Append, AppendMode, Client, Code, Event, Expiry, Form, NodeId, Pool, Position, Producer, TopicChange,
     Verdict,
 };
-use runnel_proto::limits::MAX_APPENDED;
+use runnel_proto::NEVER;
+use runnel_proto::limits::{LOAN_HEADROOM_BYTES, LOAN_HEADROOM_MESSAGES, MAX_APPENDED};
 use runnel_proto::wire::{Reattach, Send, answer, call, event};
 
 use crate::harness::wire::{Session, cost};
@@ -120,6 +121,7 @@ async fn only_a_loan_s_own_producer_passes_the_limits_on_what_is_unread() {
         max_unread_messages: Some(1),
         max_unread_bytes: Some(1),
         max_topic_unread_bytes: Some(1),
+        history: Some(NEVER),
         ..topic("default")
     };
     client.set_topic(limits).await.unwrap();
@@ -140,6 +142,51 @@ async fn only_a_loan_s_own_producer_passes_the_limits_on_what_is_unread() {
     assert_refused(client.append("chat", by("loan", token, 1)).await, Code::TopicFull);
     assert_refused(client.append("chat", by("loan", hold.token().0, 0)).await, Code::TopicFull);
     assert_has_numbers(&client, ("default", "chat"), 2).await;
+}
+
+/// Makes a topic with one message, and lets that channel's borrower add `append` at most so many `times`.
+/// Returns how many of those appends were stored, and the code of the first refusal.
+async fn append_as_borrower(
+    client: &Client,
+    limits: TopicChange,
+    append: &Append,
+    times: u64,
+) -> (u64, Option<Code>) {
+    let name = limits.name.clone();
+    client.create_topic(limits).await.unwrap();
+    client.append((&*name, "chat"), numbers([1])).await.unwrap();
+    let mut worker = client.join(Pool::new().in_topic(name.clone()).deadline(10 * PATIENCE)).unwrap();
+    let loan = in_time("a loan", worker.next()).await.unwrap();
+    for seq in 0..times {
+        let producer = Some(Producer { id: "loan".into(), epoch: loan.lent().held.token.0, seq });
+        if let Err(failure) = client.append((&*name, "chat"), Append { producer, ..append.clone() }).await {
+            return (seq, Some(failure.error().code()));
+        }
+    }
+    (times, None)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_borrower_passes_a_limit_only_by_its_headroom_and_only_where_history_is_kept() {
+    let cluster = Cluster::start(1);
+    let client = cluster.client().await;
+    let kept = |name| TopicChange { history: Some(NEVER), ..topic(name) };
+    let (small, large) = (numbers([2]), Send { body: vec![0; 1 << 19].into(), headers: vec![] });
+    let large = Append { messages: vec![large], ..Append::default() };
+
+    let limits = TopicChange { max_unread_messages: Some(3), ..topic("dropped") };
+    assert_eq!(append_as_borrower(&client, limits, &small, 9).await, (2, Some(Code::LimitReached)));
+
+    // With the first message, two of these come to one less than twice the limit and the headroom.
+    let half = numbers(0..LOAN_HEADROOM_MESSAGES / 2 + 2);
+    let limits = TopicChange { max_unread_messages: Some(3), ..kept("messages") };
+    assert_eq!(append_as_borrower(&client, limits, &half, 9).await, (2, Some(Code::LimitReached)));
+
+    let fit = LOAN_HEADROOM_BYTES >> 19;
+    let limits = TopicChange { max_unread_bytes: Some(1), ..kept("bytes") };
+    assert_eq!(append_as_borrower(&client, limits, &large, fit + 9).await, (fit, Some(Code::LimitReached)));
+    let limits = TopicChange { max_topic_unread_bytes: Some(1), ..kept("whole") };
+    assert_eq!(append_as_borrower(&client, limits, &large, fit + 9).await, (fit, Some(Code::TopicFull)));
 }
 
 /// What a hold gets until it is told of the end, as each `seq`.

@@ -102,7 +102,7 @@ fn the_commands_of_an_entry() {
         Command::Touch(key),
         Command::Renew(key, GroupId(2), Token(4), 5),
         Command::Swept(TopicId(1), 2),
-        Command::Full(TopicId(1), Full { of_channels: true, of_bytes: false }),
+        Command::Full(TopicId(1), Full { of_channels: true, of_bytes: false, of_loan_headroom: false }),
         change(Change::Fail { reason: "r", round: None }),
         change(Change::Skip(Position::new(5, 6))),
         Command::Abandon(key, GroupId(2), Token(4)),

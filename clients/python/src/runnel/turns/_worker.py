@@ -30,7 +30,7 @@ from ._transcript import Record, Resumed, Status, Transcript, TurnState, Unfinis
 
 log = logging.getLogger("runnel")
 
-# The broker lets this producer pass the limits on what is unread, since only its records can make room.
+# The broker gives this producer headroom above the limits on what is unread, since only it can make room.
 PRODUCER = "loan"
 # An answer's text, as JSON, has to fit in the one message that records the turn's end.
 MAX_ANSWER_BYTES = 1_000_000
@@ -50,6 +50,7 @@ _SETBACKS = frozenset(
         Code.OVERLOADED,
         Code.DISK_FULL,
         Code.TOPIC_FULL,
+        Code.LIMIT_REACHED,
         Code.TOO_MANY_CHANNELS,
         Code.DAMAGED,
         Code.SESSION_FORGOTTEN,
