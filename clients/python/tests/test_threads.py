@@ -224,7 +224,8 @@ def test_an_interrupt_on_the_way_out_of_the_library_loses_no_message(shared: blo
 
     shared.append("way-out", list("abcd"))
     with shared.attach("way-out") as hold:
-        for text, take in zip("abc", [hold.next, hold.next_event, iter(hold).__next__], strict=True):
+        takes: list[Callable[[], object]] = [hold.next, hold.next_event, iter(hold).__next__]
+        for text, take in zip("abc", takes, strict=True):
             sys.settrace(trace)
             try:
                 with pytest.raises(Interrupt):
