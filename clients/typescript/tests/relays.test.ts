@@ -98,17 +98,6 @@ test("the direct path takes over when it returns", async (context) => {
   await rejects(vouch(relay, { node: 9, timeout: PATIENCE_MS }), /knows no node 9/);
 });
 
-test("they survive with TLS and tokens too", async (context) => {
-  const command = async (words: string) => (await run(PROGRAM, words.split(" "), { cwd: folder })).stdout;
-  await command("certs create 127.0.0.1 --dir certs");
-  await command("token add-key");
-  process.env.RUNNEL_TLS = join(folder, "certs/127.0.0.1");
-  process.env.RUNNEL_TOKEN_KEYS = join(folder, "token-keys.json");
-  process.env.RUNNEL_TLS_CA = join(folder, "certs/ca.pem");
-  process.env.RUNNEL_TOKEN = (await command("token create tester --admin --topic *")).trim();
-  await surviveFaults(context);
-});
-
 test("many silent nodes cost few sockets", async (context) => {
   using s = await stage();
   const sweeps = context.mock.method(Nodes.prototype, "sweepRelays");
@@ -133,4 +122,15 @@ test("many silent nodes cost few sockets", async (context) => {
   for (let sweep = 0; sweep < 12; sweep++) nodes.sweepRelays([1]);
   const attempts = [...nodes.connections].filter((connection) => connection.isRelayed).length;
   ok(attempts >= 20 && attempts <= 20 + 16, `${attempts} relayed attempts`);
+});
+
+test("they survive with TLS and tokens too", async (context) => {
+  const command = async (words: string) => (await run(PROGRAM, words.split(" "), { cwd: folder })).stdout;
+  await command("certs create 127.0.0.1 --dir certs");
+  await command("token add-key");
+  process.env.RUNNEL_TLS = join(folder, "certs/127.0.0.1");
+  process.env.RUNNEL_TOKEN_KEYS = join(folder, "token-keys.json");
+  process.env.RUNNEL_TLS_CA = join(folder, "certs/ca.pem");
+  process.env.RUNNEL_TOKEN = (await command("token create tester --admin --topic *")).trim();
+  await surviveFaults(context);
 });
