@@ -253,6 +253,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [461](461-cluster-wait-misjudged-a-token.md) `cluster wait` gave up on a good token that one node refused, and not on a bad one beside a frozen node.
 - [462](462-python-3-10-still-skipped-messages.md) On Python 3.10 a signal could still make a blocking hold skip a message.
 - [463](463-the-audit-planted-a-violation-that-was-none.md) The audit could fail by chance, on a planted violation that was none.
+- [464](464-the-attack-on-the-clients-and-turns.md) What an independent attack on the fixes to the clients and to turns tried and found.
 - [360](360-refusals-that-nobody-saw.md) Sends were dropped without a word behind a refusal that nobody had looked at.
 - [361](361-an-interrupted-wait-skipped-a-message.md) A signal made Python's blocking `next` skip a message, and a cancelled wait ended `tail` as if the channel had closed.
 - [362](362-a-refused-detach-ended-the-hold.md) A detach that Python refused on the spot ended the hold in the library only.
