@@ -291,3 +291,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [334](334-hanging-reads.md) A leader whose reads hung kept its shards.
 - [335](335-timers-and-slow-majorities.md) A majority with slow links or a slow disk did not serve.
 - [438](438-a-witness-that-returns-too-late.md) Open: why two nodes must wait when the third fails just as one of them returns.
+- [500](500-the-attack-on-limits-and-clocks.md) A delete ended a lease, a stopped wall clock accepted expired tokens, and a lease let an attach past a limit.

@@ -194,9 +194,9 @@ impl Broker {
             self.host.lateness.record(self.ticks.next_at(), now);
         }
         self.host.now = now;
-        let is_new = self.host.clock.wall() != wall;
+        let is_due = self.timekeeping.is_check_due(self.host.clock.wall() != wall, now);
         self.host.clock.read_wall(wall, now);
-        if is_new {
+        if is_due {
             self.check_time();
             self.dismiss_expired();
         }

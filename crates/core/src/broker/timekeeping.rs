@@ -5,7 +5,7 @@ use std::time::Duration;
 use runnel_proto::NodeId;
 
 use super::Broker;
-use crate::config::{Boot, Instant};
+use crate::config::{Boot, Instant, TICK};
 use crate::host::{Leap, Reading};
 use crate::notes::{Note, SavedClock};
 use crate::peer::{Beat, Trust};
@@ -33,11 +33,22 @@ pub struct Timekeeping {
     reported_leap: Option<Leap>,
     next_report_at: Instant,
     in_doubt_since: Option<Instant>,
+    last_check_at: Instant,
 }
 
 impl Timekeeping {
     pub fn new(boot: Option<Boot>) -> Timekeeping {
         Timekeeping { boot, ..Timekeeping::default() }
+    }
+
+    /// Says whether to check the time in this turn. That is once for each millisecond that the wall clock shows, and
+    /// once a tick if it has stopped, since only a check finds it wrong.
+    pub fn is_check_due(&mut self, has_wall_moved: bool, now: Instant) -> bool {
+        let is_due = has_wall_moved || now >= self.last_check_at + TICK;
+        if is_due {
+            self.last_check_at = now;
+        }
+        is_due
     }
 
     /// Call at each tick. Says whether the node has doubted the time for so long that another should lead.

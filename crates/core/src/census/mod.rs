@@ -187,7 +187,7 @@ impl Census {
         *self = Census { recount: version, deaths: self.deaths, full: self.full, holds, ..Census::default() };
     }
 
-    /// Refuses an attach that would make a record, if the shard has far more holds than the topic may have channels.
+    /// Refuses an attach to a name with no channel or holder, if the shard has far more holds than the topic may have channels.
     /// A held name is no channel, so nothing else would bound such records.
     pub fn admit_held_name(&self, topic: &Topic) -> Result<(), Code> {
         let most = topic.max_channels.saturating_mul(2 * topic.groups.len() as u64).max(MIN_HOLDS);

@@ -25,5 +25,5 @@ fn a_lease_that_outlasts_its_channel_is_counted_once_until_it_lapses() {
     assert_eq!(write(2_000, &create), [(1, 0), (1, 1), (0, 1)]);
     let renew = |record: &mut Record| assert!(record.renew(GroupId(1), Token(1), 20_000, 0));
     assert_eq!(write(20_000, &renew), [(1, 1), (1, 1), (0, 1)]);
-    assert_eq!(write(21_000, &|record| record.delete(false).unwrap()), [(0, 1); 3]);
+    assert_eq!(write(21_000, &|record| record.cursors[0].release()), [(0, 1); 3]);
 }

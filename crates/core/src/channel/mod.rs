@@ -153,7 +153,7 @@ impl Record {
     }
 
     /// Whether the name has a channel, a suspension or a lease. Such a name counts towards the topic's
-    /// `max_channels`, appears in listings and can be deleted.
+    /// `max_channels` and appears in listings.
     #[inline]
     pub fn is_in_use(&self) -> bool {
         self.exists() || self.is_suspended() || self.leased_until() != 0

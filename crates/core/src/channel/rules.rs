@@ -270,17 +270,13 @@ impl Record {
     }
 
     /// Ends the present life and any suspension. Holds go on, but must drop what they have of that life.
-    /// If the name has nothing but leases, it ends those.
+    /// A lease is a hold too, so a name that has only leases has nothing to delete.
     pub fn delete(&mut self, force: bool) -> Result<(), Code> {
-        if !self.is_in_use() {
+        if !self.exists() && !self.is_suspended() {
             return Err(Code::NoSuchChannel);
         }
         if !force && self.read_by_all() < self.last {
             return Err(Code::Unread);
-        }
-        if !self.exists() && !self.is_suspended() {
-            self.cursors.iter_mut().filter(|cursor| cursor.is_leased()).for_each(Cursor::release);
-            return Ok(());
         }
         self.cursors.iter_mut().for_each(Cursor::hand_back_after_skip);
         self.end_life();

@@ -370,7 +370,8 @@ impl State {
         match change {
             Change::Commit(position) => record.commit(hold, position, now, self.summary.lives)?,
             Change::Attach => {
-                if record.is_vacant() {
+                // A lease or a suspension does not excuse the attach, since either can be ended straight afterwards.
+                if !record.exists() && !record.cursors.iter().any(Cursor::is_held_by_session) {
                     eras.census.admit_held_name(eras.topic())?;
                 }
                 let token = Token(self.summary.tokens + 1);

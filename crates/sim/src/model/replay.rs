@@ -290,13 +290,8 @@ impl Replay {
         let ((group, token, session), now) = (caller, self.now);
         let done = answer::Kind::Done(Empty {});
         if let Change::Delete { force } = change {
-            if !channel.exists() && !channel.is_suspended() {
-                let leased = channel.cursors.values_mut().filter(|cursor| is_leased(cursor));
-                let ended: Vec<Hold> = leased.filter_map(|cursor| cursor.hold.take()).collect();
-                return if ended.is_empty() { Err(Code::NoSuchChannel) } else { Ok(done) };
-            }
-            if !force && channel.unread() > 0 {
-                return Err(Code::Unread);
+            if !channel.exists() && !channel.is_suspended() || !force && channel.unread() > 0 {
+                return Err(if channel.exists() { Code::Unread } else { Code::NoSuchChannel });
             }
             channel.cursors.values_mut().for_each(Cursor::hand_back_after_skip);
             channel.die();

@@ -427,6 +427,11 @@ impl World {
         self.process(id).map(|process| process.broker.status())
     }
 
+    /// The time of day by which a running node judges access tokens, in milliseconds since the Unix epoch.
+    pub fn time_for_tokens(&self, id: NodeId) -> Option<u64> {
+        self.process(id).map(|process| process.broker.time_for_tokens())
+    }
+
     /// How often a node's broker has been started.
     pub(crate) fn starts(&self, id: NodeId) -> u64 {
         self.nodes[id.0 as usize - 1].starts

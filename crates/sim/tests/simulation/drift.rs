@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use runnel_client::protocol::{Operation, Suspension};
-use runnel_sim::{ClientId, DRIFTING, Setup, World, simulate_all};
+use runnel_sim::{ClientId, DRIFTING, EPOCH, Setup, World, simulate_all};
 
 use crate::cast::*;
 use crate::leaps::assert_log_error;
@@ -100,5 +100,31 @@ fn a_leader_whose_two_clocks_jump_an_hour_together_stamps_nothing_with_that_time
         world.send(client, &chat(), 1);
         world.step_both_clocks(A, seconds(3_600));
         assert_time_stays_right(world, client, seconds(10));
+    });
+}
+
+/// Stops A's wall clock. From the start of a millisecond on, no rounding moves it.
+fn stop_wall_clock(world: &mut World) {
+    world.run_for(Duration::from_millis(world.now().as_millis() as u64 + 1) - world.now());
+    world.drift_clock(A, -100, false);
+}
+
+#[test]
+fn a_node_whose_wall_clock_has_stopped_judges_tokens_by_the_clusters_time() {
+    play(3, |world, _| {
+        stop_wall_clock(world);
+        world.run_for(seconds(10));
+        let error = world.time_for_tokens(A).unwrap() as i64 - (EPOCH + world.now()).as_millis() as i64;
+        assert!(error.abs() <= 400, "tokens are judged by a time that is out by {error} ms");
+    });
+}
+
+#[test]
+fn a_wall_clock_that_stops_while_the_third_node_is_down_does_not_stop_the_log() {
+    play(3, |world, client| {
+        world.kill(C);
+        stop_wall_clock(world);
+        world.run_for(seconds(10));
+        assert_time_stays_right(world, client, seconds(5));
     });
 }

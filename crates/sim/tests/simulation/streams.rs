@@ -338,7 +338,22 @@ fn a_follow_that_goes_on_at_a_deposed_leader_gets_no_message_that_has_been_delet
 }
 
 #[test]
-fn a_leased_name_counts_towards_max_channels_and_can_be_deleted() {
+fn a_lease_outlasts_any_number_of_deletes_and_sees_the_next_life() {
+    play(|world, [client, operator], _| {
+        let token = leased(world, client);
+        for expected in [Ok(()), Err(Code::NoSuchChannel)] {
+            let delete =
+                world.call(operator, &feed(), None, |channel| Operation::Delete { channel, force: true });
+            assert_eq!(world.outcome(delete).map(drop).map_err(|failure| failure.code()), expected);
+        }
+        sent(world, operator);
+        let follow = follow_for(world, client, token, Follow::default());
+        assert_eq!(followed(world.outcome(follow)).messages.len(), 1);
+    });
+}
+
+#[test]
+fn a_leased_name_counts_towards_max_channels_until_an_attach_displaces_the_lease() {
     crate::cast::play(3, |world, client| {
         let change =
             runnel_client::TopicChange { name: "feeds".into(), max_channels: Some(1), ..Default::default() };
@@ -353,9 +368,8 @@ fn a_leased_name_counts_towards_max_channels_and_can_be_deleted() {
             world.outcome(lease).map(drop).map_err(|failure| failure.code())
         };
         assert_eq!(lease_other(world), Err(Code::TooManyChannels));
-        let delete =
-            world.call(client, &feed(), None, |feed| Operation::Delete { channel: feed, force: false });
-        world.outcome(delete).unwrap();
+        let (attach, _) = world.attach(client, &feed(), GROUP);
+        world.outcome(attach).unwrap();
         world.run_for(seconds(3));
         assert_eq!(lease_other(world), Ok(()));
     });
@@ -375,6 +389,12 @@ fn max_channels_bounds_the_holds_on_names_that_have_no_channel() {
         };
         (0..2_048).for_each(|number| _ = attach(world, number).unwrap());
         assert_eq!(attach(world, 5_000).err(), Some(Code::TooManyChannels));
+
+        // The attach would end the lease, and leave a hold that nothing had admitted.
+        let leased = Subject::new("feeds", "n6000");
+        let lease = world.call(client, &leased, Some(&GROUP.into()), |it| Operation::Lease(it, seconds(20)));
+        world.outcome(lease).unwrap();
+        assert_eq!(attach(world, 6_000).err(), Some(Code::TooManyChannels));
 
         // A name that is held already can change hands, and a detach makes room.
         let taken_over = attach(world, 0).unwrap();

@@ -1,0 +1,48 @@
+# 500. The attack on the fixes to replicas, limits and clocks
+
+Somebody who wrote none of the fixes [320](320-replicas-disagreed-on-a-limit.md) to 324 and [330](330-a-drifting-clock.md) to 335 tried to break them.
+
+## A delete ended a lease
+
+**How it showed.** In `overlapping-faults`, a lease of 600 s got `HOLD_LOST` after 3 s. `delete-ends-a-lease` shows it every time.
+
+**Cause.** Fix 322 let a `delete` end the leases of a name that had nothing else. A name is in that state whenever a channel has expired or been deleted under its lease,
+so a late or repeated delete took away a hold, which must outlast its channel.
+
+**Fix.** Such a delete answers `NO_SUCH_CHANNEL` again. Leased names are still counted, listed and bounded. An attach displaces an unwanted lease.
+
+**Test.** `a_lease_outlasts_any_number_of_deletes_and_sees_the_next_life`, with the mutant `stream-delete-ends-a-lease`.
+
+## A stopped wall clock accepted expired tokens
+
+**How it showed.** By reading, and then in the simulator. A node whose wall clock stands still judged tokens by that time for ever. With a second node down, the log's time stood still too.
+
+**Cause.** A node checked the time, and dismissed expired connections, only when its wall clock showed a new millisecond. So it never found that clock wrong, and told its peers that it was right.
+
+**Fix.** It also checks once a tick has passed without a check. Nothing changes for a clock that runs.
+
+**Tests.** The last two in [`drift.rs`](../crates/sim/tests/simulation/drift.rs), with the mutant `clock-unchecked-once-it-has-stopped`.
+
+## A lease let an attach past the limit on holds
+
+**How it showed.** By reading, and then in the simulator. A lease and then an attach to the same name left a hold that nothing had admitted, and gave the name's place in `max_channels` back.
+
+**Cause.** Only an attach to a vacant record was checked.
+
+**Fix.** Every attach to a name that has no channel and no holder is checked.
+
+**Test.** `max_channels_bounds_the_holds_on_names_that_have_no_channel`, with the mutant `channel-lease-excuses-an-attach`.
+
+**Cost of all three.** No format has changed. A leased name cannot be deleted, and at the limit on holds an attach to a leased or suspended name is refused too.
+
+## What held, and what did not
+
+No way was found to make replicas differ, to expire a channel early by changing settings, or to outlast a fence with a lease.
+
+The clocks of three to five nodes were also run by themselves, in 10,500 random histories of jumps, drift, cuts, pauses, restarts and slow links, with one clock wrong.
+While its monotonic clock stayed within 8%, no node's confirmed time was ever more than 106 ms ahead. These remain:
+
+- With only two nodes up, a clock that loses time holds the log back, and what began meanwhile ends early by that lag. `slow-clock-and-one-down` shows it. A clock that gains
+  makes suspensions late instead, which is why seed 16001239 failed. Journal 330 says what a fix would take.
+- A monotonic clock that drifts with its wall clock by more than an eighth can pass its time to a restarting node that hears no other. To the first node, that looks the same as a peer that has rebooted with a wrong clock.
+- Over slow links the log lags by the delay of one way, which passes the tolerance of 400 ms from a round trip of about 1 s on.
