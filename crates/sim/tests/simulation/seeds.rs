@@ -1,9 +1,9 @@
 //! Drawn simulations. Look into a failure with `cargo run --release -p runnel-sim --example run -- --seeds N`.
 
 use runnel_sim::{
-    CHANGING, CROWDED, CROWDED_STORMS, DAMAGED_AGAIN, DAMAGING, LASTING, LEAPS_AND_RESTARTS, LOW_LIMITS,
-    MANY_BAD_DISKS, MORE_LASTING, OVERLAPPING, POOLED, RESTORING, SECOND_FAULTS, SLOW_LINKS, STREAMING,
-    UNREACHABLE, simulate, simulate_all,
+    AIMED_DAMAGE, CHANGING, CROWDED, CROWDED_STORMS, DAMAGED_AGAIN, DAMAGING, LASTING, LEAPS_AND_RESTARTS,
+    LOW_LIMITS, MANY_BAD_DISKS, MORE_LASTING, OVERLAPPING, POOLED, RESTORING, SECOND_FAULTS, SLOW_LINKS,
+    STREAMING, UNREACHABLE, simulate, simulate_all,
 };
 
 /// Each of these once failed, but takes another course now and no longer meets its bug. Journal entry 188 names the
@@ -48,6 +48,12 @@ fn seeds_with_overlapping_faults_keep_every_promise() {
         MANY_BAD_DISKS..MANY_BAD_DISKS + 24,
         LOW_LIMITS..LOW_LIMITS + 48,
     ]);
+    assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
+}
+
+#[test]
+fn seeds_with_damage_at_headers_and_at_the_end_of_the_log_keep_every_promise() {
+    let campaign = simulate_all(std::slice::from_ref(&(AIMED_DAMAGE..AIMED_DAMAGE + 60)));
     assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
 }
 
