@@ -11,6 +11,9 @@ use std::thread;
 
 use runnel_bench::cluster::{disk, free_addresses};
 use runnel_client::{Code, NodeId};
+use runnel_core::channel::Key;
+use runnel_core::ids::{SpaceId, TopicId};
+use runnel_core::storage::{Changes, Checkpoint, Job, Saved};
 
 use crate::harness::program::{run, runnel};
 use crate::harness::wire::Socket;
@@ -149,6 +152,40 @@ async fn an_intact_index_of_an_unknown_version_is_refused() {
         });
     };
     is_refused(rewrite, &["identity", "log"], &["the index", "version is 9", "format 3"]).await;
+}
+
+/// Stores bytes that are no record as the record of a channel, whichever shard and topic that is in.
+fn store_unreadable_record(folder: &Path, name: &[u8]) {
+    let folder = runnel_store::Folder::lock(folder).unwrap();
+    let opened = folder.open(runnel_store::Options::default()).unwrap();
+    let mut checkpoint = Checkpoint::default();
+    for Saved { space, summary, .. } in opened.recovered.spaces {
+        let mut changes = Changes { space, summary, ..Changes::default() };
+        (0..4).for_each(|topic| changes.records.push(Key { topic: TopicId(topic), name }, &[0xff]));
+        checkpoint.changes.push(changes);
+        checkpoint.spaces.push(space);
+    }
+    checkpoint.next_space = SpaceId(checkpoint.spaces.iter().max().expect("it has a checkpoint").0 + 1);
+    opened.store.run(Job::Checkpoint(checkpoint), &mut Vec::new()).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_intact_record_that_cannot_be_read_stops_the_node_and_nothing_is_set_aside() {
+    let mut cluster = Cluster::start(3);
+    let client = cluster.client().await;
+    until("every shard is in a checkpoint", async || {
+        client.send("bulk", random_body(512 << 10)).await.unwrap();
+        cluster.status(NODE).await.counters["checkpoints"] >= 2
+    })
+    .await;
+    cluster.kill(NODE).unwrap();
+    store_unreadable_record(&cluster.folder(NODE), b"odd");
+
+    // The node loads the record when it catches up with this send.
+    client.send("odd", "hello").await.unwrap();
+    let ended = run(&mut cluster.command(NODE)).await;
+    ended.failed(1, "a record in the index is intact").failed(1, "release that wrote it");
+    assert!(!cluster.folder(NODE).join("set-aside").exists());
 }
 
 /// A frame with the greeting of a node that speaks these versions, and has a field that is not known yet.
