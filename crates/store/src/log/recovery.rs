@@ -214,6 +214,10 @@ pub fn recover(disk: &dyn Disk, catalog: &Catalog, secret: Secret) -> Result<Rep
         file.write_at(&bytes, offset_of(address).into())?;
         file.sync()?;
     }
+    // The first segment's name may not be durable yet, and a power cut must not take both that and its stand-in.
+    if replay.leftovers.iter().any(|name| name == EMPTY_LOG) {
+        disk.sync_names()?;
+    }
     replay.leftovers.iter().try_for_each(|name| disk.remove(name))?;
     disk.sync_names()?;
     // The writer may have been stopped between naming the newest segment and closing the one before.

@@ -219,6 +219,52 @@ fn a_batch_that_reaches_beyond_the_filler_is_never_torn_into_damage() {
 }
 
 #[test]
+fn a_new_log_survives_a_kill_at_any_change_and_then_a_power_cut_at_any_change_of_the_next_start() {
+    for (kill, cut, seed) in (0..20).flat_map(|kill| (0..160).map(move |it| (kill, it % 10, it))) {
+        let (drive, mut written, random) = (Drive::new(seed), Written::default(), &mut random(seed));
+        drive.fail_after(Some(kill));
+        drive.open(TINY).and_then(|mut opened| written.write(&mut opened, random, 20)).unwrap_err();
+        drive.fail_after(Some(cut));
+        assert!(matches!(drive.open(TINY), Ok(_) | Err(Error::Io(_))));
+        drive.crash(&mut *random);
+        assert!(written.check(&drive.open(TINY).unwrap()) >= written.synced);
+    }
+}
+
+#[test]
+fn kills_power_cuts_and_full_disks_in_any_order_are_never_damage_and_leave_the_end_guarded() {
+    for seed in 0..200 {
+        let (drive, mut written, random) = (Drive::new(seed), Written::default(), &mut random(seed));
+        for _ in 0..8 {
+            let options = Options { min_free_bytes: [0, u64::MAX][random() as usize % 2], ..TINY };
+            // Several starts are cut short in a row, with no whole recovery between them.
+            for _ in 0..4 {
+                let used: u64 = drive.files().iter().map(|(_, length)| length).sum();
+                drive.set_capacity([u64::MAX, used + random() % 20_000][random() as usize % 2]);
+                drive.fail_after(Some(random() % [8, 20, 200][random() as usize % 3]));
+                let result = drive.open(options).and_then(|mut opened| {
+                    let count = written.check(&opened);
+                    assert!(count >= written.synced, "seed {seed}");
+                    written.batches.truncate(count);
+                    written.synced = count;
+                    written.work(&mut opened, random)
+                });
+                assert!(matches!(result, Ok(()) | Err(Error::Io(_))), "seed {seed}: {result:?}");
+                if random().is_multiple_of(2) {
+                    drive.crash(&mut *random);
+                }
+            }
+            if written.synced > 0 && random().is_multiple_of(8) {
+                let copy = drive.clone();
+                let synced = written.check(&copy.open(TINY).unwrap());
+                copy.crash(&mut *random);
+                assert_that_the_end_is_guarded(&copy, &Written { synced, ..written.clone() });
+            }
+        }
+    }
+}
+
+#[test]
 fn a_body_that_imitates_the_log_is_not_taken_for_it() {
     const FIRST_SEGMENT: &str = "0000000001.log";
     let write = |opened: &mut Opened, body: &[u8]| {
