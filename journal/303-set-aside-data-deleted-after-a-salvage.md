@@ -5,7 +5,7 @@
 **Cause.** A node deleted `set-aside/` once it voted everywhere, or once a rebuild lacked room while every shard had a source. Both show that other replicas have all that the
 shard has committed. After a salvage that no longer includes what it had committed before.
 
-**Fix.** Each place in `set-aside/` notes the version of the cluster's description. One that is older than the last salvage, or lacks the note, is never
+**Fix.** Each place in `set-aside/` notes the version of the cluster's description. After a salvage, one that is older or lacks the note is never
 deleted, not even to make room, and the node logs where it is.
 
 **Tests.** `folder::what_was_set_aside_before_a_salvage_is_never_discarded`, and `disasters::a_salvage_deletes_nothing_that_was_set_aside` with real processes.

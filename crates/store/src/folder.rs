@@ -33,7 +33,7 @@ const INDEX: &str = "index";
 const SET_ASIDE: &str = "set-aside";
 /// In [`SET_ASIDE`]. While it exists, a move is unfinished.
 const MOVING: &str = "moving";
-/// In each place that has been set aside: the version of the cluster's description at that time, in decimal.
+/// In each place that has been set aside: the cluster's id and the version of its description at that time, in decimal.
 const SET_ASIDE_AT: &str = "cluster-version";
 /// A start that finds less free than this releases the reserve, since it may write before the store is open.
 const START_BYTES: u64 = 1 << 20;
@@ -234,17 +234,20 @@ impl Folder {
     /// Notes in a `place` that has just been set aside which description of the cluster was the latest then.
     pub fn date_set_aside(&self, place: &Path, cluster: &Cluster) {
         // Without the note, the place is taken to be older than any salvage. So a full disk or a crash does no harm.
-        let _ = fs::write(place.join(SET_ASIDE_AT), cluster.version.to_string());
+        let _ = fs::write(place.join(SET_ASIDE_AT), format!("{} {}", cluster.id, cluster.version));
     }
 
     /// Deletes what has been set aside, once other replicas are known to have all that their shards have committed.
-    /// That says nothing of what a shard had before a salvage. So whatever is older than one stays, and is returned.
+    /// That says nothing of another cluster's data, or of what a shard had before a salvage. Those stay, and are returned.
     pub fn discard_set_aside(&self, cluster: &Cluster) -> Result<Vec<PathBuf>, Error> {
         let salvaged_at = cluster.shards.iter().map(|shard| shard.salvaged_version).max().unwrap_or(0);
         let (aside, mut kept) = (self.path.join(SET_ASIDE), Vec::new());
         for place in if_present(names(&aside))?.unwrap_or_default().iter().map(|name| aside.join(name)) {
-            let set_aside_at = fs::read_to_string(place.join(SET_ASIDE_AT)).ok();
-            if set_aside_at.and_then(|version| version.parse().ok()).unwrap_or(0) < salvaged_at {
+            let note = fs::read_to_string(place.join(SET_ASIDE_AT)).unwrap_or_default();
+            let (id, version) = note.split_once(' ').unwrap_or_default();
+            let is_foreign =
+                id.parse().map_or_else(|_| has_foreign_identity(&place, cluster), |id: u64| id != cluster.id);
+            if is_foreign || version.parse().unwrap_or(0) < salvaged_at {
                 kept.push(place);
             } else if place.is_dir() {
                 fs::remove_dir_all(place)?;
@@ -254,6 +257,14 @@ impl Folder {
             if_present(fs::remove_dir_all(aside))?;
         }
         Ok(kept)
+    }
+}
+
+/// Whether a place that has been set aside has an intact identity of another cluster, or of another format.
+fn has_foreign_identity(place: &Path, cluster: &Cluster) -> bool {
+    match Identity::from_file(&fs::read(place.join(IDENTITY)).unwrap_or_default()) {
+        Ok(identity) => identity.cluster.is_some_and(|own| own.id != cluster.id),
+        Err(error) => !matches!(error, Error::Damaged(_)),
     }
 }
 

@@ -174,10 +174,11 @@ impl Broker {
     }
 
     /// Whether the driver should delete the data that it has set aside now, before the node is whole. That is so if the
-    /// rebuild has long had no room, and other nodes have all that it needs.
+    /// rebuild has long had no room, and two other nodes each have all that it needs.
     pub fn needs_room_to_rebuild(&self) -> bool {
         let is_stuck = |replica: &Replica| replica.waited_for_room(self.host.now) >= Some(ROOM_PATIENCE);
-        self.replicas.iter().any(is_stuck) && !self.replicas.iter().any(Replica::lacks_a_source)
+        let may_need_it = |replica: &Replica| replica.may_need_set_aside_data(self.host.now);
+        self.replicas.iter().any(is_stuck) && !self.replicas.iter().any(may_need_it)
     }
 
     /// How many of the node's replicas cannot catch up for lack of room.

@@ -19,6 +19,7 @@ use runnel_proto::NodeId;
 use runnel_proto::wire::replica_status;
 
 use super::Replica;
+use crate::config::{Instant, SILENCE};
 use crate::host::Host;
 use crate::notes::{CheckpointNote, LogEnd};
 use crate::peer::{CatchUp, Report};
@@ -32,6 +33,8 @@ pub struct Repair {
     pub(super) is_backlog_full: bool,
     /// The nodes that last reported a damaged replica, each with the last entry that its replica has applied.
     damaged_peers: BTreeMap<NodeId, LogEnd>,
+    /// The nodes that last reported a copy which could replace this replica's, each with the time of that report.
+    good_peers: BTreeMap<NodeId, Instant>,
 }
 
 impl Repair {
@@ -52,6 +55,7 @@ impl Replica {
 
     pub(super) fn mark_damaged(&mut self, host: &mut Host) {
         self.repair.is_damaged = true;
+        self.repair.good_peers.clear();
         host.counters.damaged_replicas += 1;
         self.member_nodes().for_each(|node| host.peers.beat_soon(node));
         self.withdraw_if_repairing(host);
@@ -90,9 +94,16 @@ impl Replica {
         self.repair.is_backlog_full || self.repair.is_damaged && must_discard
     }
 
-    /// Whether the replica has no good copy of its shard, and no other node is offering it one.
-    pub fn lacks_a_source(&self) -> bool {
-        (self.repair.is_damaged || self.is_empty()) && !self.transfer.has_source()
+    /// Whether data that the node has set aside could be the last good copy of some of this shard. One other copy does
+    /// not rule that out, since it may have damage that only a transfer will find.
+    pub fn may_need_set_aside_data(&self, now: Instant) -> bool {
+        if self.is_rebuilt && !self.repair.is_damaged {
+            return false;
+        }
+        let good_copies = self.repair.good_peers.values().filter(|&&at| now < at + SILENCE).count();
+        // A replica that began empty can't know what it had. A leader that is rebuilding it has a majority with all of that.
+        let is_being_rebuilt = self.vigil.has_leader() && (!self.is_empty() || self.transfer.has_source());
+        good_copies < 2 || !(self.repair.is_damaged || is_being_rebuilt)
     }
 
     /// What the log must say of a checkpoint that is taken now, in case the index loses it.
@@ -118,6 +129,14 @@ impl Replica {
                     !self.repair.is_damaged && unsaved.contains(&needed.index.max(1));
             }
             None => _ = self.repair.damaged_peers.remove(&from),
+        }
+        let is_good = match self.repair.is_damaged {
+            true => report.offered_bytes.is_some(),
+            false => report.damaged_at.is_none() && !report.has_no_copy && report.last_index > 0,
+        };
+        match is_good {
+            true => _ = self.repair.good_peers.insert(from, host.now),
+            false => _ = self.repair.good_peers.remove(&from),
         }
         self.withdraw_if_repairing(host);
         if let Some(bytes) = report.offered_bytes.filter(|_| self.repair.is_damaged && !self.leads()) {

@@ -467,6 +467,23 @@ mod tests {
     }
 
     #[test]
+    fn set_aside_data_is_needed_unless_two_other_nodes_offer_a_repair_now() {
+        let (mut replica, mut host) = follower();
+        replica.found_damage("a test says so", &mut host);
+        let mut is_needed_after = |node, offered_bytes, delay| {
+            host.now += delay;
+            let report =
+                Report { replica: founder(node).0, last_index: 5, offered_bytes, ..Report::default() };
+            replica.reported(NodeId(node), report, None, &mut host);
+            replica.may_need_set_aside_data(host.now)
+        };
+        assert!(is_needed_after(1, Some(9), Duration::ZERO), "the only source may be damaged too");
+        assert!(is_needed_after(2, None, Duration::ZERO), "node 2 is behind");
+        assert!(!is_needed_after(2, Some(9), Duration::ZERO));
+        assert!(is_needed_after(1, Some(9), SILENCE), "node 2 has gone");
+    }
+
+    #[test]
     fn a_learner_may_discard_its_copy_although_a_voter_has_less() {
         let (mut replica, mut host) = follower();
         let message = |msg_type, term, index| Message { msg_type, term, index, ..Message::default() };

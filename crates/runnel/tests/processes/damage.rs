@@ -3,11 +3,12 @@
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::time::Duration;
 
 use runnel_bench::cluster::{Options, disk};
-use runnel_client::{NodeId, NodeState};
+use runnel_client::{Client, NodeId, NodeState};
 
-use crate::harness::isolation::isolated;
+use crate::harness::isolation::{Namespaces, isolated};
 use crate::harness::*;
 
 const GOOD: NodeId = NodeId(1);
@@ -77,31 +78,72 @@ async fn a_flipped_bit_in_the_index_is_repaired_while_another_node_is_dead() {
     repairs_while_a_node_is_dead(|_| {}, |folder, _, _| damage_index(folder)).await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn what_was_set_aside_makes_way_for_a_repair_that_has_no_room() {
+/// A cluster whose backlog does not fit a second time on the disk of the node that is to be damaged.
+async fn without_room_for_a_repair(namespaces: &Namespaces, name: &str) -> (Cluster, Client) {
     // Transfers leave 320 MiB of such a disk free, so the backlog fits on it once but not twice.
     const DISK_BYTES: usize = 512 << 20;
     const BACKLOG_MIB: usize = 140;
-    let root = Path::new(env!("CARGO_TARGET_TMPDIR")).join("repair-without-room");
-    isolated(async |namespaces| {
-        namespaces.mount_disk(&root, 4 * DISK_BYTES);
-        namespaces.mount_disk(&root.join(format!("node-{DAMAGED}")), DISK_BYTES);
-        let mut cluster = Cluster::start_with(3, |options| options.data = Some(root.clone()));
-        let client = cluster.client().await;
-        for number in 0..2 * BACKLOG_MIB {
-            client.send(format!("backlog-{number}").as_str(), random_body(512 << 10)).await.unwrap();
-        }
-        // The second checkpoint from now begins after the whole backlog.
-        let checkpoints = async || cluster.status(DAMAGED).await.counters["checkpoints"];
-        let before = checkpoints().await;
-        until("the backlog is in a checkpoint", async || {
-            client.send("small-talk", "hello").await.unwrap();
-            checkpoints().await >= before + 2
-        })
-        .await;
+    let root = Path::new(env!("CARGO_TARGET_TMPDIR")).join(name);
+    namespaces.mount_disk(&root, 4 * DISK_BYTES);
+    namespaces.mount_disk(&root.join(format!("node-{DAMAGED}")), DISK_BYTES);
+    let cluster = Cluster::start_with(3, |options| options.data = Some(root.clone()));
+    let client = cluster.client().await;
+    for number in 0..2 * BACKLOG_MIB {
+        client.send(format!("backlog-{number}").as_str(), random_body(512 << 10)).await.unwrap();
+    }
+    // The second checkpoint from now begins after the whole backlog.
+    let checkpoints = async || cluster.status(DAMAGED).await.counters["checkpoints"];
+    let before = checkpoints().await;
+    until("the backlog is in a checkpoint", async || {
+        client.send("small-talk", "hello").await.unwrap();
+        checkpoints().await >= before + 2
+    })
+    .await;
+    (cluster, client)
+}
 
+#[tokio::test(flavor = "multi_thread")]
+async fn what_was_set_aside_makes_way_for_a_repair_that_has_no_room() {
+    isolated(async |namespaces| {
+        let (cluster, client) = without_room_for_a_repair(&namespaces, "repair-without-room").await;
+        damage_index(&cluster.folder(DAMAGED));
+        until_repaired(&cluster).await;
+        assert_eq!(read_all(&client, "backlog-0").await.len(), 1);
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_was_set_aside_makes_way_for_a_rebuild_that_has_no_room() {
+    isolated(async |namespaces| {
+        let (mut cluster, client) = without_room_for_a_repair(&namespaces, "rebuild-without-room").await;
+        cluster.kill(DAMAGED).unwrap();
+        flip_bit(&cluster.folder(DAMAGED).join("identity"), 20).unwrap();
+        cluster.start_node(DAMAGED).unwrap();
+        cluster.until_whole();
+        assert!(cluster.status(DAMAGED).await.counters["transfers"] > 0);
+        assert_eq!(read_all(&client, "backlog-0").await.len(), 1);
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_was_set_aside_stays_while_only_one_other_node_has_the_data() {
+    isolated(async |namespaces| {
+        let (mut cluster, client) = without_room_for_a_repair(&namespaces, "repair-from-one-node").await;
         cluster.kill(DEAD).unwrap();
         damage_index(&cluster.folder(DAMAGED));
+        until("the repair has no room", async || {
+            let status = cluster.builder().node_status(&cluster.address(DAMAGED).to_string()).await;
+            let counted = ["damaged_replicas", "replicas_without_room"];
+            status.is_ok_and(|it| counted.iter().all(|&name| it.counters[name] > 0))
+        })
+        .await;
+        // A repair waits for 10 s before it takes the room.
+        tokio::time::sleep(Duration::from_secs(13)).await;
+        assert!(cluster.folder(DAMAGED).join("set-aside/1/index").exists());
+
+        cluster.start_node(DEAD).unwrap();
         until_repaired(&cluster).await;
         assert_eq!(read_all(&client, "backlog-0").await.len(), 1);
     })

@@ -75,6 +75,20 @@ fn what_was_set_aside_before_a_salvage_is_never_discarded() {
 }
 
 #[test]
+fn what_was_set_aside_in_another_cluster_is_never_discarded() {
+    let (_directory, folder) = used_folder();
+    let [former, present] = [1, 2].map(|id| Cluster { id, ..Cluster::default() });
+    let dated = folder.set_aside().unwrap();
+    folder.date_set_aside(&dated, &former);
+    let [undated, own] = [&former, &present].map(|cluster| {
+        folder.save_identity(&Identity { cluster: Some(cluster.clone()), ..Identity::default() }).unwrap();
+        folder.set_aside().unwrap()
+    });
+    assert_eq!(folder.discard_set_aside(&present).unwrap().len(), 2);
+    assert!(dated.join("log").exists() && undated.exists() && !own.exists());
+}
+
+#[test]
 fn no_other_user_can_reach_the_data_even_in_a_folder_that_was_restored_as_public() {
     let (directory, folder) = used_folder();
     let path = |name| directory.path().join(name);
