@@ -294,3 +294,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [335](335-timers-and-slow-majorities.md) A majority with slow links or a slow disk did not serve.
 - [438](438-a-witness-that-returns-too-late.md) Open: why two nodes must wait when the third fails just as one of them returns.
 - [500](500-the-attack-on-limits-and-clocks.md) A delete ended a lease, a stopped wall clock accepted expired tokens, and a lease let an attach past a limit.
+- [521](521-two-answers-to-a-fail-after-a-delete.md) A `fail` after a delete had two answers.

@@ -152,7 +152,8 @@ export class Hold implements AsyncIterable<Message>, AsyncDisposable {
   /**
    * Says that the first uncommitted message could not be handled. It comes again after a back-off, with
    * all that follow it. After the topic's `maxAttempts` the channel is parked until a resume. It is refused
-   * with `WRONG_POSITION` if an operator has skipped or deleted the message meanwhile.
+   * with `WRONG_POSITION` if an operator has skipped the message meanwhile, and with `NOTHING_UNREAD` if the
+   * channel was deleted.
    */
   fail(options: FailOptions = {}): Promise<Paused> {
     return limits.attemptWith(options, limits.FAIL_OPTIONS, () =>

@@ -144,7 +144,8 @@ class Hold:
 
         It comes again after a back-off, with all that follow it. After the topic's `max_attempts` the
         channel is parked until a resume. `inspect` shows the first 256 bytes of the reason to an operator.
-        It is refused with `WRONG_POSITION` if an operator has skipped or deleted the message meanwhile.
+        It is refused with `WRONG_POSITION` if an operator has skipped the message meanwhile, and
+        with `NOTHING_UNREAD` if the channel was deleted.
         """
         wire = self._holding.wire()
         wire.fail.CopyFrom(failure(reason))

@@ -178,6 +178,7 @@ fn check_had_unread<'a>(channel: &Channel<'a>, group: &Group<'a>, fail: &Step<'a
         tally.violated(Promise::Fail, "a fail was accepted with nothing unread", [fail.event]);
     } else if fail.ending == Ending::Refused(Code::NothingUnread)
         && let Some(unread) = channel.unread(group, fail.span)
+        && !may_be_for_a_deleted_life(channel, fail)
     {
         tally.violated(
             Promise::Fail,
@@ -185,4 +186,20 @@ fn check_had_unread<'a>(channel: &Channel<'a>, group: &Group<'a>, fail: &Step<'a
             [unread.event, fail.event],
         );
     }
+}
+
+/// Whether the channel may have been deleted during the hold, and the holder had taken nothing that came later.
+fn may_be_for_a_deleted_life<'a>(channel: &Channel<'a>, fail: &Step<'a>) -> bool {
+    let Some(hold) = channel.holds.iter().find(|hold| hold.calls.iter().any(|call| call.is(fail))) else {
+        return false;
+    };
+    let taken = hold.deliveries.iter().rfind(|taken| taken.span.end < fail.span.start);
+    let sent = taken.and_then(|taken| channel.log.entry(taken.position));
+    let since = sent.map_or(hold.attach.span.start, |sent| sent.span.start.max(hold.attach.span.start));
+    channel.steps.iter().any(|step| {
+        matches!(step.operation(), Operation::Delete { .. })
+            && step.may_have_effect()
+            && step.span.start <= fail.span.end
+            && since <= step.span.end
+    })
 }

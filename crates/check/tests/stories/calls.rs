@@ -225,4 +225,14 @@ fn a_fail_is_wrong_about_what_is_unread() {
         story.commit("a", at(1), refused_if(bug));
         story.call("a", Operation::Fail { hold: HoldId(1), outcome: Refused(Code::NothingUnread) });
     });
+    plant(Fail, "though a message was unread", |story, bug| {
+        taken(story);
+        story.delete(true, Ok(()));
+        let reborn = runnel_proto::Position::new(2, 1);
+        story.send(reborn);
+        if bug {
+            story.take("a", reborn);
+        }
+        story.call("a", Operation::Fail { hold: HoldId(1), outcome: Refused(Code::NothingUnread) });
+    });
 }

@@ -61,7 +61,7 @@ impl Lease {
     }
 
     /// Like [`fail_with`](Self::fail_with), for a message that was taken in `round`. It is refused with
-    /// `WRONG_POSITION` if an operator has skipped or deleted that message since.
+    /// `WRONG_POSITION` if an operator has skipped that message since, and with `NOTHING_UNREAD` if it was deleted.
     pub fn fail_in(&self, round: Option<u64>, reason: &str) -> Pending<Paused> {
         let operation = Operation::FailLease(self.channel.clone(), self.token, reason.into(), round);
         Pending::call(&self.handle, self.patience, PAUSED, operation)

@@ -24,7 +24,9 @@ impl Record {
         let last = self.last;
         let cursor = self.held(hold.0, hold.1, hold.2)?;
         if round < cursor.round_after_skip && cursor.committed < last {
-            Err(Code::WrongPosition)
+            // A skip commits, so with nothing committed the message was of an earlier life. The answer is then the
+            // same whether or not the next life has begun.
+            Err(if cursor.committed == 0 { Code::NothingUnread } else { Code::WrongPosition })
         } else {
             Ok(())
         }

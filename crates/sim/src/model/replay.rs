@@ -370,7 +370,7 @@ impl Replay {
             Change::Fail { round: Some(round), .. }
                 if cursor.hold.is_some_and(|it| round < it.round_after_skip) =>
             {
-                return Err(Code::WrongPosition);
+                return Err(if cursor.committed == 0 { Code::NothingUnread } else { Code::WrongPosition });
             }
             Change::Fail { .. } => {
                 let paused = &mut cursor.paused;

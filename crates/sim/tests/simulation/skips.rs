@@ -42,10 +42,10 @@ fn fail(world: &mut World, hold: HoldId) -> Result<(), Code> {
     world.outcome(fail).map(drop).map_err(|failure| failure.code())
 }
 
-fn assert_only_a_new_fail_counts(world: &mut World, client: ClientId, hold: HoldId) {
+fn assert_only_a_new_fail_counts(world: &mut World, client: ClientId, hold: HoldId, refusal: Code) {
     // By now the library has begun the next round, of which the application knows nothing.
     world.run_for(seconds(1));
-    assert_eq!(fail(world, hold), Err(Code::WrongPosition));
+    assert_eq!(fail(world, hold), Err(refusal));
     assert_eq!(world.inspect(client, &feed()).unwrap().groups[0].paused.unwrap().attempts, 0);
     world.go_on(hold);
     world.run_for(seconds(1));
@@ -56,7 +56,7 @@ fn assert_only_a_new_fail_counts(world: &mut World, client: ClientId, hold: Hold
 fn a_late_fail_does_not_count_against_the_message_after_a_skipped_one() {
     play(|world, client, hold, [first, ..]| {
         skip(world, client, first);
-        assert_only_a_new_fail_counts(world, client, hold);
+        assert_only_a_new_fail_counts(world, client, hold, Code::WrongPosition);
     });
 }
 
@@ -66,7 +66,7 @@ fn a_late_fail_does_not_count_against_the_life_after_a_deleted_one() {
         let delete = world.call(client, &feed(), None, |channel| Operation::Delete { channel, force: true });
         world.outcome(delete).unwrap();
         sent(world, client);
-        assert_only_a_new_fail_counts(world, client, hold);
+        assert_only_a_new_fail_counts(world, client, hold, Code::NothingUnread);
     });
 }
 
