@@ -8,6 +8,7 @@
 //!   certificate only if the client has shown one, so the target grants no right that the client lacks.
 //! - **It reaches nothing but the target.** The client's bytes are copied only after the target's own `Welcome`.
 //! - **It says when its client has hung up.** The target could not otherwise tell a pool worker's death from the relay's.
+//!   A second relay only passes that on, since its own client is the first relay.
 //! - **It buffers almost nothing.** Each direction reads again only when its last read has been written. So a slow
 //!   reader pushes back on the writer through TCP, as it does without a relay.
 
@@ -104,6 +105,7 @@ impl Relays {
             Some(runtime) => runtime,
             none => none.insert(start_threads()?),
         };
+        let is_first_relay = relay.hello.relay_hops == 1;
         let hello = framed([Request { kind: Some(request::Kind::Hello(relay.hello)) }]);
         let dialler = Arc::new(Dialler {
             target: relay.target,
@@ -123,8 +125,10 @@ impl Relays {
                 Ok(mut target) => {
                     counters.established.fetch_add(1, Relaxed);
                     if copy_both_ways(&mut client, &mut target, &counters).await {
-                        let hung_up = Request { kind: Some(request::Kind::HungUp(Empty {})) };
-                        target.link.outlet.push(framed([hung_up]));
+                        if is_first_relay {
+                            let hung_up = Request { kind: Some(request::Kind::HungUp(Empty {})) };
+                            target.link.outlet.push(framed([hung_up]));
+                        }
                         drop(client);
                         let _ = timeout(LINGER, target.close()).await;
                         return;

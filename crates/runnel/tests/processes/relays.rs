@@ -256,6 +256,33 @@ async fn a_relay_tells_the_leader_that_a_worker_has_hung_up() {
     until("a death is counted", has_counted).await;
 }
 
+/// The test plays the first of two relays, which either fails or reports that its worker has hung up.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_second_relay_does_not_take_the_first_one_s_failure_for_a_worker_s_death() {
+    let cluster = Cluster::start(3);
+    let client = cluster.client().await;
+    let mut names = (0..).map(|number| format!("job-{number}"));
+    let mut attempts_after_a_close = async |says_hung_up| {
+        let name = names.next().unwrap();
+        client.send(name.as_str(), "work").await.unwrap();
+        let shard = client.locate(name.as_str()).unwrap().shard;
+        let leader = cluster.leader(shard).await;
+        let hello = Hello { relay_to: leader.0, relay_hops: 1, ..hello() };
+        let socket = Socket::greet(cluster.address(cluster.others(leader)[0]), hello.clone());
+        let borrow = call::Kind::Attach(Attach { loan: Some(Loan::default()), ..Attach::default() });
+        let mut session = wire::Session::over(socket, hello, shard, "default");
+        session.call(&name, 0, borrow).unwrap();
+        if says_hung_up {
+            session.socket.request(request::Kind::HungUp(Default::default()));
+        }
+        drop(session);
+        tokio::time::sleep(2 * QUIET).await;
+        group(&client, name.as_str()).await.paused.unwrap().attempts
+    };
+    until("a death is counted", async || attempts_after_a_close(true).await == 1).await;
+    assert_eq!(attempts_after_a_close(false).await, 0);
+}
+
 /// A client that does not read leaves its backlog with the target, which stops delivering.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_relay_pushes_back_instead_of_buffering() {
