@@ -8,6 +8,7 @@
 //! generation, whose versions, terms, lives, tokens and sessions lie above all earlier ones. They all start from the time
 //! of the salvage in microseconds, since a snapshot that is restored twice has no memory of the first time.
 
+use runnel_proto::wire::node_status::State as NodeState;
 use runnel_proto::wire::replica_status::{Repair, Role};
 use runnel_proto::wire::{Cluster, NodeStatus, ReplicaStatus, Salvage, Shard, Source};
 use runnel_proto::{Code, Error, NodeId};
@@ -76,7 +77,11 @@ fn loss(shard: &Shard, survivors: &[NodeStatus]) -> Option<(u32, Option<Source>)
     };
     let votes = |node: NodeId| replicas.iter().any(|(status, of)| status.node == node.0 && will_vote(of));
     let source = Source { shard: shard.id, node: holder.node, disk: holder.disk };
-    (!best.has_majority(votes)).then_some((shard.id, Some(source)))
+    // A node that waits has not applied the end of its log, in which the shard may have gained its other voters.
+    let may_have_grown = holder.state() == NodeState::Waiting && best.voters.len() < shard.nodes.len();
+    let lacks_placed_majority = 2 * shard.node_ids().filter(|&node| votes(node)).count() <= shard.nodes.len();
+    let is_lost = !best.has_majority(votes) || may_have_grown && lacks_placed_majority;
+    is_lost.then_some((shard.id, Some(source)))
 }
 
 /// The description that follows from a salvage.
@@ -154,6 +159,23 @@ mod tests {
         let again = salvaged(&snapshot(), NOW + 20_000);
         assert!(again.version >= lost.version + 10_000_000);
         assert_eq!(again.shards[1].salvaged_version, again.version);
+    }
+
+    #[test]
+    fn a_restored_node_whose_checkpoint_is_from_when_it_was_the_only_voter_is_a_source() {
+        let losses = |state: NodeState| {
+            let replica = ReplicaStatus { shard: 1, last_index: 9, voters: vec![3], ..Default::default() };
+            let status = NodeStatus {
+                node: 3,
+                disk: 7,
+                state: state.into(),
+                replicas: vec![replica],
+                ..Default::default()
+            };
+            loss(&snapshot().shards[1], &[status])
+        };
+        assert_eq!(losses(NodeState::Waiting), Some((1, Some(Source { shard: 1, node: 3, disk: 7 }))));
+        assert_eq!(losses(NodeState::Serving), None);
     }
 
     #[test]
