@@ -295,3 +295,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [438](438-a-witness-that-returns-too-late.md) Open: why two nodes must wait when the third fails just as one of them returns.
 - [500](500-the-attack-on-limits-and-clocks.md) A delete ended a lease, a stopped wall clock accepted expired tokens, and a lease let an attach past a limit.
 - [521](521-two-answers-to-a-fail-after-a-delete.md) A `fail` after a delete had two answers.
+- [470](470-the-first-of-two-relays-failed.md) The failure of the first of two relays counted as a worker's death.
+- [471](471-a-deposed-leader-denied-a-new-topic.md) A deposed leader denied a topic whose creation had been answered.
+- [472](472-a-restored-node-passed-for-a-majority.md) A restored node passed for a majority, and the salvage left it waiting.
+- [473](473-the-attack-on-topics-witnesses-and-pools.md) The attack on the fixes to topics, salvage, witnesses and pools, and a late `fail` that still counts.

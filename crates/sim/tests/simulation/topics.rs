@@ -2,10 +2,10 @@
 //! group, so it hears of topics only from other nodes.
 
 use runnel_client::protocol::Operation;
-use runnel_client::{Code, Failure, Reply, TopicChange};
+use runnel_client::{Code, Failure, ReplicaRole, Reply, TopicChange};
 use runnel_sim::{ClientId, Setup, Subject, World};
 
-use crate::cast::{D, Script, play_so_often, seconds};
+use crate::cast::{A, D, SHARD, Script, play, play_so_often, seconds};
 
 const TOPIC: &str = "jobs";
 
@@ -89,5 +89,26 @@ fn a_change_that_waits_is_still_not_answered_by_the_next_leader_of_the_control_g
 
         world.rejoin(D);
         world.outcome(set).unwrap();
+    });
+}
+
+/// This bug is open, and is among the README's known issues.
+#[test]
+#[should_panic(expected = "UnknownTopic")]
+fn a_deposed_leader_does_not_deny_a_topic_whose_creation_has_been_answered() {
+    play(3, |world, loyal| {
+        let informed = world.add_client();
+        world.sent(loyal);
+        world.sent(informed);
+        world.depose(A, loyal);
+        world.stall_requests(informed, A);
+        assert_eq!(world.ask(informed, Operation::CreateTopic(jobs())), Ok(()));
+        let replicas = world.status(A).unwrap().replicas;
+        assert!(replicas.iter().any(|it| it.shard == SHARD.0 && it.role() == ReplicaRole::Leader));
+
+        let send = world.send(loyal, &Subject::new(TOPIC, "job"), 10);
+        world.run_for(seconds(2));
+        world.unstall(loyal);
+        world.outcome(send).unwrap();
     });
 }

@@ -1,0 +1,10 @@
+# A deposed leader denied a topic whose creation had been answered
+
+**How it showed.** In a script, a leader is replaced while it and one client know nothing of that. Another client creates a topic, which is ok. The first
+client's send to that topic was then refused with `UNKNOWN_TOPIC`.
+
+**Cause.** A change of topics waits until no earlier leader has a lease (journal 310). But a leader refused such calls at once, with or without its lease.
+
+**This is open.** A leader without its lease should tell such a refusal only after a new entry has been committed, as it does for an `inspect`.
+
+**Test.** `topics::a_deposed_leader_does_not_deny_a_topic_whose_creation_has_been_answered`, which is expected to fail.
