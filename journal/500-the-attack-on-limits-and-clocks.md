@@ -13,15 +13,18 @@ so a late or repeated delete took away a hold, which must outlast its channel.
 
 **Test.** `a_lease_outlasts_any_number_of_deletes_and_sees_the_next_life`, with the mutant `stream-delete-ends-a-lease`.
 
-## A stopped wall clock accepted expired tokens
+## Under a stopped wall clock, connections outlived their tokens
 
-**How it showed.** By reading, and then in the simulator. A node whose wall clock stands still judged tokens by that time for ever. With a second node down, the log's time stood still too.
+**How it showed.** By reading. It was not run with real processes.
 
-**Cause.** A node checked the time, and dismissed expired connections, only when its wall clock showed a new millisecond. So it never found that clock wrong, and told its peers that it was right.
+**Cause.** A node closed the connections whose tokens had expired only when its wall clock showed a new millisecond. New tokens were judged rightly, by the cluster's time.
 
-**Fix.** It also checks once a tick has passed without a check. Nothing changes for a clock that runs.
+**Fix.** It also looks once a tick has passed. Nothing changes for a clock that runs.
 
-**Tests.** The last two in [`drift.rs`](../crates/sim/tests/simulation/drift.rs), with the mutant `clock-unchecked-once-it-has-stopped`.
+**Test.** `expired_connections_are_looked_for_although_the_wall_clock_has_stopped`, with the mutant `clock-unchecked-once-it-has-stopped`.
+
+**A wrong guess.** Such a node seemed never to check its clock at all, but every beat from a peer has it do so. The two scripts with a stopped clock in
+[`drift.rs`](../crates/sim/tests/simulation/drift.rs) therefore pass without this fix too.
 
 ## A lease let an attach past the limit on holds
 

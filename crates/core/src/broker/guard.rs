@@ -197,3 +197,27 @@ impl Broker {
         self.host.clock.time_for_tokens(self.host.now)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use runnel_proto::NodeId;
+    use runnel_proto::wire::Cluster;
+
+    use crate::broker::{Broker, Start};
+    use crate::config::{Config, Instant, TICK};
+    use crate::storage::Recovered;
+
+    /// The time for tokens goes on then, once the other nodes' clocks have outvoted this one.
+    #[test]
+    fn expired_connections_are_looked_for_although_the_wall_clock_has_stopped() {
+        const WALL: u64 = 1_800_000_000_000;
+        let (config, cluster, now) = (Config::default(), Cluster::default(), Instant::ZERO);
+        let start = Start { config, cluster, node: NodeId(1), disk: u64::MAX, seed: 0, now, boot: None };
+        let recovered = Recovered { mark: Default::default(), spaces: Vec::new(), log: Vec::new() };
+        let mut broker = Broker::start(start, recovered).unwrap();
+        broker.set_time(now, WALL);
+        broker.watch_expiry(WALL);
+        broker.set_time(now + TICK, WALL);
+        assert_eq!(broker.next_expiry, u64::MAX);
+    }
+}

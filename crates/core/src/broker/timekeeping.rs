@@ -42,7 +42,7 @@ impl Timekeeping {
     }
 
     /// Says whether to check the time in this turn. That is once for each millisecond that the wall clock shows, and
-    /// once a tick if it has stopped, since only a check finds it wrong.
+    /// once a tick if it has stopped, since access tokens expire all the same.
     pub fn is_check_due(&mut self, has_wall_moved: bool, now: Instant) -> bool {
         let is_due = has_wall_moved || now >= self.last_check_at + TICK;
         if is_due {
