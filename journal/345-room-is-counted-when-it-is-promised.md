@@ -37,4 +37,4 @@ Merging only the newest small tables would have made a node independent of the r
 - A group that is added to a topic while its disks are full is not found by pools until there is room.
 - Applying refuses one more kind of close, so all replicas need this rule. No format has changed.
 - Each call costs the leader one more look at its topic, and each replica two sums. That was not measured.
-- Sends resume only after a sweep of the index, on a thread that gives way to all others. With four times as many runnable threads as cores, that took over a minute. At normal priority it took 12 s.
+- Sends resume only after a sweep of the index. With four times as many runnable threads as cores, that took 12 s, once the thread had [its normal priority](510-a-busy-host-kept-disks-full.md).

@@ -2,6 +2,9 @@
 //!
 //! Each kind of work has its own, so that a sync never waits for a read, nor a read for a checkpoint,
 //! nor a checkpoint for a compaction. They all end when [`Disk`] is dropped.
+//!
+//! None of them has a lowered priority. A full disk gets its room back only by compacting and tidying, which a busy
+//! host would then starve, and an unprivileged thread cannot raise its priority again.
 
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -27,10 +30,6 @@ const SCRUB_PAUSES: (Duration, Duration) = (Duration::from_millis(500), Duration
 /// The scrub takes its shorter pause only once the log has grown by this much. A step looks at over 4,000 entries of
 /// the index, which is about as many as this much log can have changed.
 const SCRUB_AFTER_BYTES: u64 = 512 << 10;
-
-/// Background work gives way at once to a thread that a message is waiting for, yet never starves.
-#[cfg(target_os = "linux")]
-const BACKGROUND_NICENESS: i32 = 10;
 
 pub struct Disk {
     log: Arc<LogQueue>,
@@ -174,9 +173,6 @@ impl<R: Fn(Result<Done, Error>)> Worker<R> {
 
 /// `bell` rings after every write, and ends a long rest.
 fn repeat(stopped: &Receiver<()>, bell: &Receiver<()>, mut step: impl FnMut() -> bool) {
-    // On Linux a priority is the thread's own. Elsewhere it would be the whole node's.
-    #[cfg(target_os = "linux")]
-    let _ = rustix::process::nice(BACKGROUND_NICENESS);
     loop {
         let (has_work, has_rung) = (step(), bell.try_recv().is_ok());
         let rested = match (has_work, has_rung) {

@@ -264,3 +264,25 @@ async fn a_flood_of_calls_that_change_nothing_never_fills_what_is_left_of_a_disk
     })
     .await;
 }
+
+/// A busy host would leave such a thread a tenth of its share, and the disk would stay full for minutes after a delete.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_threads_that_make_room_have_no_lower_priority_than_the_rest() {
+    let cluster = Cluster::start(1);
+    cluster.client().await.send("chat", "hello").await.unwrap();
+    let process = PathBuf::from(format!("/proc/{}", cluster.pid(NodeId(1)).unwrap()));
+    let name_and_niceness = |task: &Path| {
+        let stat = fs::read_to_string(task.join("stat")).ok()?;
+        let (name, fields) = stat.split_once('(')?.1.rsplit_once(") ")?;
+        Some((name.to_owned(), fields.split(' ').nth(16)?.to_owned()))
+    };
+    let (_, niceness) = name_and_niceness(&process).unwrap();
+    for name in ["compact", "tidy"] {
+        let thread = || {
+            let tasks = fs::read_dir(process.join("task")).unwrap();
+            tasks.filter_map(|task| name_and_niceness(&task.ok()?.path())).find(|it| it.0 == name)
+        };
+        until("the thread has started", async || thread().is_some()).await;
+        assert_eq!(thread().unwrap().1, niceness, "the niceness of `{name}`");
+    }
+}
