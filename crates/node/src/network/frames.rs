@@ -19,7 +19,8 @@ use runnel_proto::{Code, Error};
 use super::{Network, Party};
 
 /// The most of one frame that is passed to the broker at once, unless a single item is larger.
-const SLICE_ITEMS: usize = 4_096;
+/// One append can have as many messages, and cannot be sliced.
+const SLICE_ITEMS: usize = MAX_APPENDED;
 const SLICE_BYTES: usize = 512 << 10;
 /// Postponed frames that have taken longer than this in a turn then wait for as long as they took.
 const LONG: Duration = Duration::from_millis(10);
@@ -206,7 +207,7 @@ mod tests {
             };
             Vec::from_iter(std::iter::from_fn(next))
         };
-        assert_eq!(slices(request::Kind::Ping(Empty {}), 10_000), [4_096, 4_096, 1_808]);
+        assert_eq!(slices(request::Kind::Ping(Empty {}), 21_808), [10_000, 10_000, 1_808]);
         assert_eq!(slices(request::Kind::Renew("x".repeat(300 << 10)), 5), [2, 2, 1]);
     }
 }
