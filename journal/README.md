@@ -301,3 +301,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [473](473-the-attack-on-topics-witnesses-and-pools.md) The attack on the fixes to topics, salvage, witnesses and pools, and a late `fail` that still counts.
 - [500](500-the-attack-on-limits-and-clocks.md) A delete ended a lease, connections outlived their tokens under a stopped wall clock, and a lease let an attach past a limit.
 - [510](510-a-busy-host-kept-disks-full.md) A busy host starved the threads that give a full disk its room back.
+- [513](513-the-attack-on-full-disks.md) Open: a flood of new sessions takes the room that deletes need.
