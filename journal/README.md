@@ -286,6 +286,10 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [411](411-frames-that-stalled-a-node.md) A few frames stalled nodes for seconds.
 - [412](412-trace-context-multiplied.md) A trace context multiplied an upload by 364 on each disk.
 - [413](413-listed-readers-each-followed.md) Live readers of listed messages each fetched their own copy.
+- [490](490-large-reads-piled-up.md) Large reads piled up faster than the engine took them.
+- [491](491-slow-readers-were-closed.md) The limit on unread answers closed honest readers.
+- [492](492-one-subject-took-all-connections.md) One subject could take all of a node's connections.
+- [493](493-the-attack-on-the-bounds.md) The attack on the bounds, and two queues that were not counted.
 - [330](330-a-drifting-clock.md) One drifting clock ended suspensions early.
 - [331](331-tokens-and-a-wrong-clock.md) One wrong clock refused good tokens.
 - [332](332-no-clock-over-slow-links.md) Over slow links, nodes could not connect or learn the time.

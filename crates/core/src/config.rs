@@ -124,6 +124,8 @@ pub struct Config {
     pub needs_tokens: bool,
     /// What each of them may ask.
     pub per_connection: PerConnection,
+    /// The limits for all connections together are multiples of `per_connection`, or of these if they are higher.
+    pub shared_floor: PerConnection,
 }
 
 impl Default for Config {
@@ -155,6 +157,7 @@ impl Default for Config {
             excuse_after: Duration::from_secs(7),
             needs_tokens: false,
             per_connection: PerConnection::default(),
+            shared_floor: PerConnection::default(),
         }
     }
 }

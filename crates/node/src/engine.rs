@@ -26,6 +26,7 @@ use crate::membership::Membership;
 use crate::network::{Dialled, Network};
 use crate::pace::Pace;
 use crate::sentry::{Finding, Sentry};
+use crate::untaken::{Counted, Untaken};
 use crate::uptime::MonotonicClock;
 use crate::{Config, Error, Vitals};
 
@@ -35,7 +36,7 @@ const HOUSEKEEPING: Duration = Duration::from_millis(250);
 
 #[allow(clippy::large_enum_variant, reason = "nearly all are the large one")]
 enum News {
-    Disk(Result<Done, runnel_store::Error>),
+    Disk(Result<Done, runnel_store::Error>, Option<Counted>),
     Synced(Result<Done, runnel_store::Error>, Duration),
     Dialled(Dialled),
     Admitted(Admitted),
@@ -118,12 +119,16 @@ pub fn run(
     let network = Network::new(poll.registry().try_clone()?, listener, node, config, clock)?;
     std::thread::scope(|scope| {
         let (reporter, syncer) = (mailbox.clone(), mailbox.clone());
+        let untaken = Arc::new(Untaken::default());
         let disk = Disk::start(
             scope,
             &store,
             buffer,
             writer,
-            move |result| reporter.post(News::Disk(result)),
+            move |result| {
+                let counted = result.as_ref().ok().and_then(|done| untaken.admit(done));
+                reporter.post(News::Disk(result, counted))
+            },
             move |result, took| syncer.post(News::Synced(result, took)),
         )?;
         let may_have_set_aside = true;
@@ -206,7 +211,7 @@ impl Engine<'_> {
                     self.network.handle_verdict(id, verdict, &mut self.broker)
                 }
                 News::Found(Finding::Keys(keys)) => self.broker.handle_keys(&keys),
-                News::Disk(result) => self.broker.handle_done(result?),
+                News::Disk(result, _counted) => self.broker.handle_done(result?),
                 News::Synced(result, took) => {
                     // After a failed sync nobody knows what the disk holds, so that ends the node.
                     self.broker.handle_done(result?);

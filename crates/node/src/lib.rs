@@ -25,6 +25,7 @@ mod queue;
 mod relay;
 mod scribes;
 mod sentry;
+mod untaken;
 mod uptime;
 mod versions;
 mod vitals;

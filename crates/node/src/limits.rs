@@ -1,8 +1,12 @@
 //! How much of a node callers can take up with connections alone.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
+use parking_lot::Mutex;
+use runnel_core::ids::SubjectId;
+use runnel_core::shares::Shares;
 use runnel_proto::limits::{MAX_FRAME_BYTES, MAX_MESSAGE_BYTES};
 use rustix::process::{Resource, getrlimit};
 
@@ -91,6 +95,24 @@ pub struct Sockets {
     pub(crate) door: AtomicUsize,
     /// Relayed connections, each of which has two sockets. `engine` includes those.
     pub(crate) relayed: AtomicUsize,
+    /// How many clients, direct or relayed, each subject of a token has on the native port.
+    pub(crate) subjects: Mutex<Shares>,
+}
+
+/// Counts a client among those of its subject until it is dropped.
+pub(crate) struct Share(Arc<Sockets>, SubjectId);
+
+impl Share {
+    pub fn take(sockets: Arc<Sockets>, subject: SubjectId) -> Share {
+        sockets.subjects.lock().count(subject, 1);
+        Share(sockets, subject)
+    }
+}
+
+impl Drop for Share {
+    fn drop(&mut self) {
+        self.0.subjects.lock().count(self.1, -1);
+    }
 }
 
 impl Sockets {

@@ -29,7 +29,7 @@ use runnel_proto::{Code, Error, NodeId, wire};
 use runnel_tls::Credentials;
 use slab::Slab;
 
-use crate::limits::{KEY_BITS, Room};
+use crate::limits::{KEY_BITS, Room, Share};
 use crate::link::{Line, Link};
 use crate::lobby::{Lobby, Ticket};
 use crate::overload::Overload;
@@ -87,6 +87,8 @@ struct Connection {
     /// Until it has proved who it is.
     ticket: Option<Ticket>,
     is_welcomed: bool,
+    /// Once its access token has been verified.
+    share: Option<Share>,
     /// What has come of its next frame, and since when.
     half_sent: usize,
     half_sent_at: Instant,
@@ -267,6 +269,7 @@ impl Network {
             heard_at: self.now,
             ticket: None,
             is_welcomed: false,
+            share: None,
             half_sent: 0,
             half_sent_at: self.now,
             progress_told_at: self.now,
@@ -453,7 +456,7 @@ impl Network {
             if connection.unsent < SMALL_WRITE_BYTES && !is_last {
                 broker.handle_backlog(id, connection.unsent);
                 outlets.push(connection.link.outlet.clone());
-                self.count_buffered(key);
+                self.count_buffered(key, broker);
                 continue;
             }
             self.flush(key, broker);
@@ -480,7 +483,7 @@ impl Network {
         connection.unsent = unsent;
         if let Party::Client(id) = connection.party {
             broker.handle_backlog(id, unsent);
-            self.count_buffered(key);
+            self.count_buffered(key, broker);
         }
     }
 

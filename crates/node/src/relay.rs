@@ -35,6 +35,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
 
+use crate::limits::Share;
 use crate::link::{Link, Outlet, Session};
 use crate::{Sockets, greeting};
 
@@ -100,7 +101,13 @@ impl Relays {
     }
 
     /// Takes over a client's connection. `addresses` may lead to the target, and are in the order of preference.
-    pub fn start(&mut self, mut client: Link, relay: Relay, addresses: Vec<String>) -> io::Result<()> {
+    pub fn start(
+        &mut self,
+        mut client: Link,
+        share: Option<Share>,
+        relay: Relay,
+        addresses: Vec<String>,
+    ) -> io::Result<()> {
         let runtime = match &mut self.runtime {
             Some(runtime) => runtime,
             none => none.insert(start_threads()?),
@@ -118,7 +125,7 @@ impl Relays {
         let permits = self.dial_permits.entry(relay.target).or_insert_with(new_permits).clone();
         let (place, counters) = (Place::take(self.sockets.clone()), self.counters.clone());
         runtime.spawn(async move {
-            let _place = place;
+            let _counted = (place, share);
             let Ok(mut client) = End::new(client) else { return };
             let target = dialler.target;
             match dialler.reach(addresses, &permits).await {

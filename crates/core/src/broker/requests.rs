@@ -72,6 +72,16 @@ impl Broker {
         self.host.clients.set_backlog(id, bytes);
     }
 
+    /// Says whether clients together have left so much unread that the slow ones among them should be given less.
+    pub fn handle_short_of_buffers(&mut self, is_short: bool) {
+        self.host.clients.is_short = is_short;
+    }
+
+    /// The memory that is kept for requests which a client has given up, until it reads what it has been sent.
+    pub fn stale_bytes(&self, id: ConnectionId) -> usize {
+        self.host.clients.stale_bytes(id)
+    }
+
     /// Says whether clients' calls are waiting so long to be read that sends had better be refused.
     pub fn handle_behind(&mut self, is_behind: bool) {
         self.host.is_behind = is_behind;

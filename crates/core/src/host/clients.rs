@@ -107,9 +107,12 @@ pub struct Connection {
 }
 
 impl Connection {
+    fn turn_users(&self) -> usize {
+        self.holds + self.follows + self.waiting_pages
+    }
+
     fn has_too_many_turns(&self) -> bool {
-        let users = self.holds + self.follows + self.waiting_pages;
-        self.ready.len() + self.pages.len() > 2 * users + MAX_STALE_TURNS
+        self.ready.len() + self.pages.len() > 2 * self.turn_users() + MAX_STALE_TURNS
     }
 }
 
@@ -120,6 +123,9 @@ pub struct Clients {
     /// Calls and requests that an access token did not grant.
     pub forbidden: u64,
     room: usize,
+    /// Clients together have left much unread, so one whose socket is full gets less room.
+    pub is_short: bool,
+    shared_floor: PerConnection,
     /// Of the connections that have a token: their holds, and their follows and pages that wait.
     holds: Shares,
     waiting_reads: Shares,
@@ -134,12 +140,14 @@ pub struct Clients {
 }
 
 impl Clients {
-    pub fn new(room: usize, seed: u64) -> Clients {
+    pub fn new(room: usize, shared_floor: PerConnection, seed: u64) -> Clients {
         Clients {
             all: Map::default(),
             refused_tokens: 0,
             forbidden: 0,
             room,
+            is_short: false,
+            shared_floor,
             holds: Shares::default(),
             waiting_reads: Shares::default(),
             gathered: 0,
@@ -226,21 +234,34 @@ impl Clients {
 
     /// Whether the node has room for one more hold of a subject, if each connection may have `limit`.
     pub fn has_room_to_hold(&self, subject: SubjectId, limit: usize) -> bool {
-        admits(&self.holds, subject, limit.max(PerConnection::default().holds))
+        admits(&self.holds, subject, limit.max(self.shared_floor.holds))
     }
 
     /// Whether the node has room for one more follow, `read` or `list` of a subject, if each connection may have `limit`.
     pub fn has_room_to_read(&self, subject: SubjectId, limit: usize) -> bool {
-        admits(&self.waiting_reads, subject, limit.max(PerConnection::default().waiting))
+        admits(&self.waiting_reads, subject, limit.max(self.shared_floor.waiting))
     }
 
     #[inline]
     pub fn has_room(&self, id: ConnectionId) -> bool {
         self.gathered < ALL_TURN_BYTES
-            && self
-                .all
-                .get(&id)
-                .is_some_and(|connection| connection.out.len() + connection.backlog < self.room)
+            && self.all.get(&id).is_some_and(|connection| {
+                connection.out.len() + connection.backlog < self.room
+                    && !(self.is_short && connection.backlog >= self.room / 4)
+            })
+    }
+
+    /// Whether messages that have come from disk should be read again later instead of being sent now. A connection
+    /// has room when its reads begin, but together they can bring many times as much.
+    pub fn is_overfed(&self, id: ConnectionId) -> bool {
+        self.is_short && !self.has_room(id)
+    }
+
+    /// The memory of a connection's ready set, beyond what its holds, follows and pages account for.
+    pub fn stale_bytes(&self, id: ConnectionId) -> usize {
+        let Some(connection) = self.all.get(&id) else { return 0 };
+        let turns = connection.ready.capacity() + connection.pages.capacity();
+        turns.saturating_sub(2 * (connection.turn_users() + MODEST)) * size_of::<(ShardId, Turn)>()
     }
 
     pub fn enqueue(&mut self, id: ConnectionId, shard: ShardId, turn: Turn) {
@@ -391,7 +412,7 @@ mod tests {
     const MALLORY: SubjectId = SubjectId(2);
 
     fn connected(subjects: impl IntoIterator<Item = SubjectId>) -> Clients {
-        let mut clients = Clients::new(1 << 20, 0);
+        let mut clients = Clients::new(1 << 20, PerConnection::default(), 0);
         for (id, subject) in (0..).zip(subjects) {
             clients.all.insert(ConnectionId(id), Connection { subject, ..Connection::default() });
         }
@@ -436,6 +457,19 @@ mod tests {
         }
         assert_eq!(ids.map(|id| clients.all[&id].closing), [false, true]);
         assert!(clients.all[&ids[1]].ready.len() < MAX_STALE_TURNS);
+    }
+
+    #[test]
+    fn the_turns_of_follows_that_are_dropped_all_at_once_count_as_stale_until_they_are_used_up() {
+        let (mut clients, id) = (connected([MALLORY]), ConnectionId(0));
+        clients.count_follows(id, 250_000);
+        (0..250_000)
+            .for_each(|number| clients.enqueue(id, ShardId(1), Turn::Follow { number, goes_on: true }));
+        assert_eq!(clients.stale_bytes(id), 0);
+        clients.count_follows(id, -250_000);
+        assert!(clients.stale_bytes(id) > 250_000 * size_of::<Turn>());
+        while clients.next_turn().is_some() {}
+        assert_eq!(clients.stale_bytes(id), 0);
     }
 
     #[test]

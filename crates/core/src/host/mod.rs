@@ -107,7 +107,7 @@ impl Host {
     pub fn new(node: NodeId, config: Config, cluster: Cluster, seed: u64, now: Instant) -> Host {
         Host {
             node,
-            clients: Clients::new(config.connection_bytes, seed),
+            clients: Clients::new(config.connection_bytes, config.shared_floor, seed),
             config,
             cluster,
             now,

@@ -320,6 +320,7 @@ impl Leading<'_> {
                 self.await_lease(id);
                 return false;
             }
+            Ok(_) if self.host.clients.is_overfed(self.leader.holds[id].connection) => {}
             Ok(messages) => {
                 for message in messages {
                     if self.next_step(id, &record).ok().map(|seq| record.position(seq)) == message.position {

@@ -10,6 +10,7 @@ use runnel_proto::{Code, Error, Position};
 
 use super::Leading;
 use super::asker::{Asker, FollowId};
+use super::sessions::Binding;
 use crate::channel::{Key, Record};
 use crate::host::{Purpose, Turn};
 use crate::ids::{ConnectionId, GroupId, LogTime, TopicId};
@@ -89,11 +90,12 @@ impl Leading<'_> {
 
     /// A `read` or `list` has its turn.
     pub fn serve_page(&mut self, connection: ConnectionId) {
-        let Some(page) =
-            self.leader.bindings.of(connection).and_then(|(_, binding)| binding.pages.pop_front())
-        else {
-            return;
-        };
+        let Some((_, Binding { pages, .. })) = self.leader.bindings.of(connection) else { return };
+        let Some(page) = pages.pop_front() else { return };
+        // Only the calls that wait are counted, so the memory of a burst must not outlast it.
+        if pages.len() < pages.capacity() / 4 {
+            pages.shrink_to(2 * pages.len() + 4);
+        }
         self.host.clients.count_pages(connection, -1);
         match page.kind {
             PageKind::List(topic, unread_by, list) => self.list(page.asker, topic, unread_by, list),

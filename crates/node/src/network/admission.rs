@@ -7,19 +7,22 @@ use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 
 use mio::net::TcpStream;
-use runnel_core::ids::ConnectionId;
+use runnel_core::ids::{ConnectionId, SubjectId};
+use runnel_core::shares::is_short;
 use runnel_core::{Broker, Verified};
 use runnel_proto::{Code, Error, frame};
 
 use super::{Network, Party};
 use crate::door::Admitted;
 use crate::greeting::{self, Greeting, NOT_A_NODE};
-use crate::limits::KEY_BITS;
+use crate::limits::{KEY_BITS, Share};
 use crate::link::Link;
 
 /// So that a flood of connections can't make a turn long: how many one accepts, and how many a sweep refuses.
 const TURN_ACCEPTS: usize = 64;
 const SWEEP_REFUSALS: usize = 256;
+/// A subject with no more clients is let in also when the node is short of room for them.
+const MODEST_CLIENTS: usize = 16;
 
 impl Network {
     /// With TLS, the door does this.
@@ -113,15 +116,33 @@ impl Network {
         if is_renewal {
             broker.handle_verified(id, verdict);
         } else if !self.refuse_if_full(key, broker) {
+            if verdict.as_ref().is_ok_and(|verified| !self.take_share(key, verified.subject)) {
+                let why = "the node has all the clients that it may for this token's subject; raise --max-connections \
+                           and the limit on open files";
+                return self.refuse(key, Error::new(Code::Overloaded, why), broker);
+            }
             broker.handle_verified(id, verdict);
             self.note_welcome(key, id, broker);
         }
     }
 
+    /// Counts a client for its subject, unless the subject has many and the node is short of room.
+    fn take_share(&mut self, key: usize, subject: SubjectId) -> bool {
+        let has_room = !is_short(self.clients() + 1, self.room.clients)
+            || self.connections[key].link.is_node
+            || self.sockets.subjects.lock().is_modest(subject, 1, MODEST_CLIENTS);
+        self.connections[key].share = has_room.then(|| Share::take(self.sockets.clone(), subject));
+        has_room
+    }
+
+    /// A relayed connection counts twice.
+    fn clients(&self) -> usize {
+        self.welcomed + 2 * self.relays.open()
+    }
+
     fn refuse_if_full(&mut self, key: usize, broker: &mut Broker) -> bool {
         // So that an operator with a node's certificate can always get in.
-        let clients = self.welcomed + 2 * self.relays.open();
-        let is_full = clients >= self.room.clients && !self.connections[key].link.is_node;
+        let is_full = self.clients() >= self.room.clients && !self.connections[key].link.is_node;
         if is_full {
             let most = self.room.clients;
             let remedy =

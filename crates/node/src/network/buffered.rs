@@ -11,15 +11,20 @@ use runnel_core::ids::SubjectId;
 
 use super::{Network, Party};
 
+/// Slow readers are given less from this fraction of the limit on, so that hundreds of them fit into the rest.
+const SHORT_DIVISOR: usize = 8;
+
 impl Network {
-    pub(super) fn count_buffered(&mut self, key: usize) {
+    pub(super) fn count_buffered(&mut self, key: usize, broker: &Broker) {
         let connection = &mut self.connections[key];
-        let memory = connection.link.outlet.memory();
+        let stale = if let Party::Client(id) = connection.party { broker.stale_bytes(id) } else { 0 };
+        let memory = connection.link.outlet.memory() + stale;
         self.buffered = self.buffered - std::mem::replace(&mut connection.buffered, memory) + memory;
     }
 
     /// Closes connections if there is too much, and enough of them that this is seldom needed.
     pub(super) fn shed_buffered(&mut self, broker: &mut Broker) {
+        broker.handle_short_of_buffers(self.buffered > self.limits.buffered_bytes / SHORT_DIVISOR);
         if self.buffered <= self.limits.buffered_bytes {
             return;
         }
@@ -27,7 +32,7 @@ impl Network {
         let mut holders = Vec::new();
         for key in counted.map(|(key, _)| key).collect::<Vec<_>>() {
             // Small writes are counted before they are made, and most have long been taken.
-            self.count_buffered(key);
+            self.count_buffered(key, broker);
             let subject = match self.connections[key].party {
                 Party::Client(id) => Some(broker.subject_of(id)),
                 _ => None,

@@ -22,7 +22,8 @@ impl Network {
         let addresses = [address].into_iter().chain(linked).chain(second_relays).collect();
         let socket = connection.link.outlet.as_raw_fd();
         let deregistered = self.registry.deregister(&mut SourceFd(&socket));
-        if let Err(error) = deregistered.and_then(|()| self.relays.start(connection.link, relay, addresses))
+        if let Err(error) =
+            deregistered.and_then(|()| self.relays.start(connection.link, connection.share, relay, addresses))
             && self.complaints.is_due("a relay can't start", self.now)
         {
             tracing::warn!(%error, "can't relay a client's connection");

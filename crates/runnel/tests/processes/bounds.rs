@@ -262,3 +262,21 @@ async fn frames_that_are_postponed_keep_their_order_and_lose_nothing() {
         assert!(matches!(session.answer(number), Ok(answer::Kind::Sent(position)) if position.seq == number));
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_subject_that_opens_all_the_connections_that_it_can_leaves_room_for_another() {
+    let guarded = Guarded::start(1, &["--max-connections=64"]);
+    let connect = |subject| {
+        let mut socket = guarded.greet(&hello_with(&guarded.token(subject, &talk(""))));
+        let is_welcome = socket.expect(|event| match event {
+            wire::event::Kind::Welcome(_) => Some(true),
+            wire::event::Kind::Fatal(_) => Some(false),
+            _ => None,
+        });
+        is_welcome.then_some(socket)
+    };
+    let greedy: Vec<_> = (0..70).map_while(|_| connect("mallory")).collect();
+    assert!(greedy.len() > 48 && connect("alice").is_some());
+    drop(greedy);
+    until("the subject has room again", async || connect("mallory").is_some()).await;
+}

@@ -7,4 +7,5 @@ mod frames;
 mod joiners;
 mod node;
 mod requests;
+mod shares;
 mod strategies;

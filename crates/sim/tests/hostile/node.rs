@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::BytesMut;
+use runnel_core::config::Config;
 use runnel_core::ids::ConnectionId;
 use runnel_core::storage::Done;
 use runnel_core::{Broker, Chore, Start, control};
@@ -35,23 +36,23 @@ pub struct Node {
 
 impl Node {
     pub fn new() -> Node {
-        Node::start(Drive::new(1), Duration::ZERO)
+        Node::with(Config::default())
+    }
+
+    pub fn with(config: Config) -> Node {
+        Node::start(Drive::new(1), Duration::ZERO, config)
     }
 
     /// Starts again from the disk, with no connections.
     pub fn restart(self) -> Node {
-        Node::start(self.drive.clone(), self.now)
+        Node::start(self.drive.clone(), self.now, Config::default())
     }
 
-    fn start(drive: Drive, now: Duration) -> Node {
+    fn start(drive: Drive, now: Duration, config: Config) -> Node {
         let options = Options { segment_bytes: 64 << 10, min_free_bytes: 0, ..Options::default() };
         let mut disk = drive.open(options).unwrap();
         // So that records go through the index too.
-        let config = runnel_core::config::Config {
-            cache_bytes: 64,
-            checkpoint_age: Duration::from_millis(200),
-            ..Default::default()
-        };
+        let config = Config { cache_bytes: 64, checkpoint_age: Duration::from_millis(200), ..config };
         let cluster = control::found(
             1,
             vec![runnel_proto::wire::Member {

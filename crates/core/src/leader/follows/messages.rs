@@ -87,7 +87,8 @@ impl Leading<'_> {
         if result.is_err() && self.state.record(slot).holds(first) {
             return Some(self.drop_follow(id));
         }
-        self.advance(id, Occasion::Read(result.unwrap_or_default()));
+        let messages = result.ok().filter(|_| !self.host.clients.is_overfed(id.0));
+        self.advance(id, Occasion::Read(messages.unwrap_or_default()));
         None
     }
 
