@@ -1,10 +1,10 @@
 """Every client has TLS and a token. One wall clock drifts by 8% while its node is cut off, and later is wrong by hours in each direction."""
 import asyncio, os, random, time
+from subprocess import DEVNULL, PIPE
 
-import runnel
 from cluster import BIN, addr, sh
 from links import both_ways, host
-from modes import Rule, outcome, serving
+from modes import Rule, serving
 
 
 class Mode(serving.Serving):
@@ -44,10 +44,13 @@ class Mode(serving.Serving):
 
     async def be_wrong(self, hours):
         async def knock(kind, token):
-            servers = random.sample([addr(it) for it in self.cluster.ids], len(self.cluster.ids))
-            client, name = runnel.Client(servers, token=token), random.choice(list(self.channel_of_shard.values()))
-            self.note(kind, hours=hours, servers=servers, name=name, code=(await outcome(client.send(name, b"knock", timeout=10)))[0])
-            client.abort()
+            """Each is a process of its own, since so many new clients with TLS would hold up this one's event loop."""
+            servers = ",".join(random.sample([addr(it) for it in self.cluster.ids], len(self.cluster.ids)))
+            name = random.choice(list(self.channel_of_shard.values()))
+            process = await asyncio.create_subprocess_exec(BIN, "send", name, "knock", "--deadline", "10s", stdout=DEVNULL, stderr=PIPE,
+                                                           env=os.environ | {"RUNNEL_SERVERS": servers, "RUNNEL_TOKEN": token})
+            words = (await process.communicate())[1].decode()
+            self.note(kind, hours=hours, servers=servers, name=name, code=words or "failed" if process.returncode else "ok")
 
         mend, knocks = self.machines[self.bad_clock].add("clock_ms", hours * 3_600_000), []
         self.history.append((time.monotonic(), 20, f"clock of {self.bad_clock} is out by {hours} h"))
