@@ -1,5 +1,5 @@
 """Sends fill all disks. Many groups then consume a backlog and channels are deleted, while one node at a time restarts."""
-import asyncio, os, random, shutil
+import asyncio, itertools, os, random, shutil
 
 from modes import Base, Rule, insist, now, outcome
 from probes import failing, probe_until_served
@@ -16,6 +16,7 @@ class Mode(Base):
              lambda it: {"moved_back": ["g0"]}),
         Rule("D25 D29 sends resume once the operator has deleted a topic", "resumed", lambda it: it.deletion == "ok" and not it.stopped,
              lambda it: {"stopped": [1]}),
+        Rule("D30 SIGTERM ends a node within 20 s, with status 0", "terminate", lambda it: it.status == 0, lambda it: {"status": -9}),
     ]
 
     async def prepare(self):
@@ -70,9 +71,12 @@ class Mode(Base):
         consumers = asyncio.gather(*[self.consume(work, end) for _ in range(CONSUMERS)])
         # A restart makes room, so the first part has none.
         await asyncio.sleep(0.6 * self.seconds)
+        stops = itertools.cycle([self.kill, self.terminate])
         while now() + 15 < end:
             await asyncio.sleep(self.random.uniform(5, 15))
-            await self.random.choice([self.kill, self.terminate])(self.bad_disk, 3)
+            process, stop = self.cluster.processes[self.bad_disk], next(stops)
+            await stop(self.bad_disk, 3)
+            self.note(stop.__name__, status=process.returncode)
         await consumers
         filling.cancel()
         await self.last(f"the operator deletes a topic, with {self.free_mib()} MiB free", 0)
