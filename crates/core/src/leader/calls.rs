@@ -70,9 +70,25 @@ impl Leading<'_> {
         {
             self.leader.pools.answered((connection, loan.member));
         }
-        if let Err(error) = result {
+        if let Err(error) = result.or_else(|error| self.defer_doubtful_refusal(asker, call, error)) {
             self.refuse(connection, call.number, error);
         }
+    }
+
+    /// A leader without its lease may have been deposed, and have missed a change of topics that has been answered.
+    /// A refusal that rests on the topics then waits for a new entry. Any other is given back, to be told at once.
+    #[cold]
+    fn defer_doubtful_refusal(&mut self, asker: Asker, call: &Call, error: Error) -> Result<(), Error> {
+        let rests_on_topics =
+            matches!(error.code(), Code::UnknownTopic | Code::UnknownGroup | Code::MessageTooLarge);
+        if !rests_on_topics || self.has_lease() {
+            return Err(error);
+        }
+        self.check_room_to_wait(asker.connection)?;
+        self.check_load(asker, call)?;
+        self.leader.batches.hurry(self.host.now);
+        self.wait(Query::Refusal(asker, error));
+        Ok(())
     }
 
     #[inline]

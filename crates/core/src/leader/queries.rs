@@ -94,13 +94,15 @@ pub enum Query {
     },
     Inspect(Asker, SlotId),
     Describe(Asker),
+    /// It is true only if this node was still the leader when the call came.
+    Refusal(Asker, Error),
     Page(PageCall),
 }
 
 impl Query {
     fn slot(&self) -> Option<SlotId> {
         match self {
-            Query::Open { .. } | Query::Join { .. } | Query::Describe(_) => None,
+            Query::Open { .. } | Query::Join { .. } | Query::Describe(_) | Query::Refusal(..) => None,
             Query::Outcome { wanted, .. } => wanted.map(|wanted| wanted.slot),
             Query::Reattach { wanted, .. } | Query::Extend { wanted, .. } => Some(wanted.slot),
             Query::Inspect(_, slot) | Query::Follow { slot, .. } => Some(*slot),
@@ -128,7 +130,7 @@ impl Query {
             | Query::Join { asker, .. }
             | Query::Follow { asker, .. }
             | Query::Page(PageCall { asker, .. }) => Some(asker),
-            Query::Inspect(asker, _) | Query::Describe(asker) => Some(asker),
+            Query::Inspect(asker, _) | Query::Describe(asker) | Query::Refusal(asker, _) => Some(asker),
         }
     }
 }
@@ -231,6 +233,7 @@ impl Leading<'_> {
                 let cluster = self.confirmed_description();
                 self.answer(asker.connection, asker.number, answer::Kind::Cluster(cluster));
             }
+            Query::Refusal(asker, error) => self.refuse(asker.connection, asker.number, error),
             Query::Page(page) => {
                 self.waited(connection, is_attach);
                 return self.queue_page(page);

@@ -113,6 +113,15 @@ impl Leading<'_> {
         }
     }
 
+    /// For a call that has to wait although those of its kind usually don't.
+    pub(super) fn check_room_to_wait(&self, from: ConnectionId) -> Result<(), Error> {
+        let most = self.host.config.per_connection.waiting;
+        match self.host.clients.all.get(&from) {
+            Some(connection) if connection.waiting >= most => Err(too_many_calls(most)),
+            _ => Ok(()),
+        }
+    }
+
     /// For a hold that comes back to this node.
     pub(super) fn check_room_to_return(&self, to: ConnectionId) -> Result<(), Error> {
         let most = self.host.config.per_connection.holds.saturating_mul(FAILOVER_SLACK);

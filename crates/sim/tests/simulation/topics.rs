@@ -92,9 +92,7 @@ fn a_change_that_waits_is_still_not_answered_by_the_next_leader_of_the_control_g
     });
 }
 
-/// This bug is open, and is among the README's known issues.
 #[test]
-#[should_panic(expected = "UnknownTopic")]
 fn a_deposed_leader_does_not_deny_a_topic_whose_creation_has_been_answered() {
     play(3, |world, loyal| {
         let informed = world.add_client();
