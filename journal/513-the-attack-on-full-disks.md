@@ -11,11 +11,7 @@ stored for ten minutes, and its budget is 1 GiB of memory, which has nothing to 
 **What to try.** Without headroom, admit only a few sessions for each subject, as `Budget` already does when it is short of memory. A cluster without tokens has
 only one subject, so it would also have to forget absent sessions early.
 
-## Two smaller faults, which are also open
-
-- Without headroom, a shard takes about seven calls in each heartbeat, and deletes share them with reads. A dozen readers can have a channel's deletion refused with
-  `OVERLOADED`. A topic's deletion goes to the control group, and is not affected. Deletes need a share of their own.
-- Every read over HTTP is a `follow`, which is refused without headroom as if it wrote a record. It does that only to renew a `ttl`.
+Two smaller faults are fixed: [511](511-readers-kept-a-delete-out.md) and [512](512-reads-over-http-without-headroom.md).
 
 ## What held
 

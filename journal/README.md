@@ -307,3 +307,5 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [500](500-the-attack-on-limits-and-clocks.md) A delete ended a lease, connections outlived their tokens under a stopped wall clock, and a lease let an attach past a limit.
 - [510](510-a-busy-host-kept-disks-full.md) A busy host starved the threads that give a full disk its room back.
 - [513](513-the-attack-on-full-disks.md) Open: a flood of new sessions takes the room that deletes need.
+- [511](511-readers-kept-a-delete-out.md) On full disks, readers kept a delete out.
+- [512](512-reads-over-http-without-headroom.md) Reads over HTTP were refused when the disks had room only for deletes.

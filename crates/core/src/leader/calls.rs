@@ -260,20 +260,21 @@ impl Leading<'_> {
     /// Whether the shard can take one more call of any kind into its log now. If so, the room is promised to it.
     #[inline]
     fn check_load(&mut self, asker: Asker, call: &Call) -> Result<(), Error> {
-        use call::Kind::{Admin, Delete, Describe, Extend, Inspect, Join, List, Read, Release};
+        use call::Kind::{Admin, Delete, Describe, Extend, Follow, Inspect, Join, List, Read, Release};
         let (need, writes_record) = match &call.kind {
             Some(Delete(_)) => (Need::MakesRoom, true),
-            Some(
-                Admin(_) | Describe(_) | Extend(_) | Inspect(_) | Join(_) | List(_) | Read(_) | Release(_),
-            ) => (Need::MakesRoom, false),
+            Some(Admin(_)) => (Need::MakesRoom, false),
+            Some(Describe(_) | Extend(_) | Inspect(_) | Join(_) | List(_) | Read(_) | Release(_)) => {
+                (Need::Reads, false)
+            }
+            // A reader's follow writes only to renew a ttl, and does not try that without headroom.
+            Some(Follow(follow)) if call.token == 0 && (follow.goes_on || self.lacks_headroom()) => {
+                (Need::Reads, false)
+            }
             _ => (Need::TakesRoom, true),
         };
-        // The ration follows the room only by the heartbeat, and far more than the room can be accepted in one.
-        if need == Need::TakesRoom && (self.leader.ration.is_for_deletes() || self.host.room.headroom() == 0)
-        {
-            self.host.counters.shed += 1;
-            let why = "the disks have room only for deletes; if this lasts, delete channels or topics, or grow the disks";
-            return Err(Error::new(Code::Overloaded, why));
+        if need == Need::TakesRoom && self.lacks_headroom() {
+            return Err(self.refuse_without_headroom());
         }
         let topic = if writes_record { self.topic_named(&call.topic) } else { None };
         let for_index = topic.map_or(0, |topic| unread_key_bytes(&call.channel, topic.groups.len()));
@@ -283,6 +284,19 @@ impl Leading<'_> {
         }
         self.promise(for_index);
         Ok(())
+    }
+
+    /// Whether the disks have room only for deletes.
+    #[inline]
+    pub(super) fn lacks_headroom(&self) -> bool {
+        // The ration follows the room only by the heartbeat, and far more than the room can be accepted in one.
+        self.leader.ration.is_for_deletes() || self.host.room.headroom() == 0
+    }
+
+    pub(super) fn refuse_without_headroom(&mut self) -> Error {
+        self.host.counters.shed += 1;
+        let why = "the disks have room only for deletes; if this lasts, delete channels or topics, or grow the disks";
+        Error::new(Code::Overloaded, why)
     }
 
     /// Counts what a command that is about to be logged can add to the index against the node's room.

@@ -142,7 +142,7 @@ impl Leading<'_> {
         let kept = |session: &SessionId| !bindings.get(session).is_some_and(|binding| binding.forgetting);
         let Some(session) = self.state.sessions.of_client(&client).filter(kept) else {
             if self.is_log_overloaded()
-                || !self.leader.ration.admit(connection, Need::MakesRoom, || client.len() as u64)
+                || !self.leader.ration.admit(connection, Need::Connects, || client.len() as u64)
             {
                 return self.close(connection);
             }

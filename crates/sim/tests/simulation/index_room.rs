@@ -3,7 +3,8 @@
 
 use runnel_client::protocol::Operation;
 use runnel_client::{Code, Reply, Token, TopicChange};
-use runnel_proto::wire::{Append, Form};
+use runnel_proto::wire::form::Expiry;
+use runnel_proto::wire::{Append, Follow, Form};
 use runnel_sim::{ClientId, Crowd, Setup, Subject, World};
 
 use crate::cast::*;
@@ -34,6 +35,16 @@ fn send_to_each(world: &mut World, client: ClientId, channels: &[Subject]) {
     for channel in channels {
         let send = world.send(client, channel, 1);
         world.outcome(send).unwrap();
+    }
+}
+
+/// Leaves a little less than a quarter of the reserve, whatever the nodes reclaim.
+fn take_all_headroom(world: &mut World) {
+    for _ in 0..20 {
+        for node in world.node_ids() {
+            world.leave_free(node, world.free_bytes(node).min(RESERVE / 5));
+        }
+        world.run_for(seconds(1) / 5);
     }
 }
 
@@ -117,15 +128,54 @@ fn without_headroom_a_lease_is_refused_and_a_delete_is_not() {
     let (mut world, client) = start();
     let channels = channels(1, 4);
     send_to_each(&mut world, client, &channels);
-    // A little less than a quarter of the reserve is left, whatever the nodes reclaim.
-    for _ in 0..20 {
-        for node in world.node_ids() {
-            world.leave_free(node, world.free_bytes(node).min(RESERVE / 5));
-        }
-        world.run_for(seconds(1) / 5);
-    }
+    take_all_headroom(&mut world);
     let lease = world.call(client, &channels[0], None, |it| Operation::Lease(it, seconds(60)));
     assert_eq!(world.outcome(lease).err().map(|failure| failure.code()), Some(Code::Overloaded));
     let delete = world.call(client, &channels[0], None, |channel| Operation::Delete { channel, force: true });
     assert!(world.outcome(delete).is_ok());
+}
+
+/// Every read over HTTP is a follow.
+#[test]
+fn without_headroom_a_follow_is_refused_only_if_it_would_have_to_renew_a_ttl() {
+    let (mut world, client) = start();
+    let channels = channels(2, 4);
+    let form = Some(Form { expiry: Some(Expiry::Ttl(600_000)), ..Form::default() });
+    let create = Append { form, ..Append::default() };
+    let call = world.call(client, &channels[1], None, |channel| Operation::Append(channel, Box::new(create)));
+    world.outcome(call).unwrap();
+    send_to_each(&mut world, client, &channels);
+    take_all_headroom(&mut world);
+    let cases = [(0, false, Ok(1)), (1, false, Err(Code::Overloaded)), (1, true, Ok(1))];
+    for (channel, goes_on, expected) in cases {
+        let follow = Follow { goes_on, ..Follow::default() };
+        let call = world.call(client, &channels[channel], None, |it| Operation::Follow(it, follow));
+        let outcome = world.outcome(call).map_err(|failure| failure.code()).map(|reply| match reply {
+            Reply::Followed(followed) => followed.messages.len(),
+            other => panic!("a follow gave {other:?}"),
+        });
+        assert_eq!(outcome, expected);
+    }
+}
+
+#[test]
+fn without_headroom_a_crowd_of_readers_does_not_keep_a_delete_out() {
+    let (mut world, client) = start();
+    let channels = channels(1, 4);
+    send_to_each(&mut world, client, &channels);
+    let readers: Vec<_> = (0..12).map(|_| world.add_client()).collect();
+    readers.iter().for_each(|&reader| send_to_each(&mut world, reader, &channels));
+    take_all_headroom(&mut world);
+    // The ration is renewed at each heartbeat, so the deletes come at several moments between two.
+    for round in 0..10 {
+        world.run_for(seconds(1) / 100 * round);
+        for &reader in &readers {
+            world.call(reader, &channels[0], None, Operation::Inspect);
+        }
+        world.run_for(seconds(1) / 100);
+        let delete =
+            world.call(client, &channels[0], None, |channel| Operation::Delete { channel, force: true });
+        let refusal = world.outcome(delete).err().map(|failure| failure.code());
+        assert_eq!(refusal, (round > 0).then_some(Code::NoSuchChannel));
+    }
 }

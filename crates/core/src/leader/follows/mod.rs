@@ -43,6 +43,8 @@ struct Follow {
     /// When it last went behind the log. Whenever it is looked at again, all that was acknowledged by then is applied.
     current_at: Option<Instant>,
     renewals: u8,
+    /// There was no room to renew the channel's ttl, so the follow is refused if the channel turns out to have one.
+    is_touch_skipped: bool,
     wait: Wait,
 }
 
@@ -93,15 +95,25 @@ impl Leading<'_> {
         if asked.max_bytes == 0 || asked.max_bytes as usize > PAGE_BYTES {
             asked.max_bytes = PAGE_BYTES as u32;
         }
+        let is_touch_skipped = !asked.goes_on && self.lacks_headroom();
         let (slot, follows) = (self.state.table.pin(key), &mut self.leader.follows);
         follows.last_number = follows.last_number.wrapping_add(1);
         let id = (asker.connection, follows.last_number);
         let deadline = self.host.now + Duration::from_millis(asked.wait.min(MAX_WAIT).into());
-        let follow =
-            Follow { asker, slot, lease, asked, deadline, current_at: None, renewals: 0, wait: Wait::Job };
+        let follow = Follow {
+            asker,
+            slot,
+            lease,
+            asked,
+            deadline,
+            current_at: None,
+            renewals: 0,
+            is_touch_skipped,
+            wait: Wait::Job,
+        };
         follows.all.insert(id, follow);
         self.host.clients.count_follows(asker.connection, 1);
-        if !asked.goes_on {
+        if !asked.goes_on && !is_touch_skipped {
             self.leader.batches.push(Command::Touch(key), self.host.now);
         }
         if asked.goes_on && self.state.table.is_loaded(slot) {
@@ -122,6 +134,10 @@ impl Leading<'_> {
         }
         let Follow { slot, deadline, current_at, .. } = *follow;
         let record = self.state.record(slot);
+        if std::mem::take(&mut follow.is_touch_skipped) && record.exists() && record.ttl().is_some() {
+            let refusal = self.refuse_without_headroom();
+            return self.end_follow(id, answer::Kind::Refused(refusal));
+        }
         let view = match follow.lease {
             Some(lease) => View::of_lease(&record, &follow.asked, lease, time),
             None => View::of_reader(&record, &follow.asked),
