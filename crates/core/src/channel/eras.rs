@@ -134,7 +134,7 @@ mod tests {
     fn an_idle_that_gets_longer_and_longer_leaves_few_eras() {
         let topic = |days: u64| Topic { idle: days * 86_400_000, ..Topic::default() };
         let mut eras = Eras::new(topic(1), 0);
-        (2..3_000).for_each(|days| eras.change(&topic(days), days));
+        (2..3_000).for_each(|days| eras.change(&topic(days), 20_000 * 86_400_000 + days));
         assert!(eras.count() <= 1_000, "eras pile up: {}", eras.count());
     }
 

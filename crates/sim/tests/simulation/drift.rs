@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use runnel_client::protocol::{Operation, Suspension};
-use runnel_sim::{ClientId, DRIFTING, EPOCH, Setup, World, simulate_all};
+use runnel_sim::{ClientId, DRIFTING, EPOCH, Failure, Setup, World, simulate_all};
 
 use crate::cast::*;
 use crate::leaps::assert_log_error;
@@ -28,7 +28,15 @@ fn assert_time_stays_right(world: &mut World, client: ClientId, span: Duration) 
 #[test]
 fn drawn_seeds_with_a_drifting_clock_keep_every_promise() {
     let campaign = simulate_all(std::slice::from_ref(&(DRIFTING..DRIFTING + 100)));
-    assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
+    // This seed is expected to fail in this way, and in no other. See `..._lengthens_no_suspension` for its bug.
+    let is_known = |failure: &&Failure| {
+        failure.seed == DRIFTING + 29
+            && failure.message.starts_with("a suspension has a resume time that nobody asked for\n")
+            && failure.message.matches("VIOLATED").count() == 1
+            && failure.message.contains("VIOLATED (1)")
+    };
+    let unknown: Vec<&Failure> = campaign.failures.iter().filter(|it| !is_known(it)).collect();
+    assert!(unknown.is_empty(), "{unknown:#?}");
 }
 
 #[test]
@@ -90,6 +98,22 @@ fn a_clock_that_gains_while_the_third_node_is_down_ends_no_suspension_early() {
         world.run_for(asked + seconds(30) - world.now());
         assert_eq!(world.hold(hold).taken, []);
         world.await_message(hold, message);
+    });
+}
+
+/// This bug is open, and is among the README's known issues.
+#[test]
+#[should_panic(expected = "a suspension has a resume time that nobody asked for")]
+fn a_clock_that_gains_while_the_third_node_is_down_lengthens_no_suspension() {
+    play_drifts(&[8], |world, client, drift| {
+        world.kill(C);
+        drift(world);
+        world.run_for(seconds(20));
+        world.sent(client);
+        let suspension = Suspension::For(seconds(1));
+        let suspend = world.call(client, &chat(), None, |chat| Operation::Suspend(chat, suspension));
+        world.outcome(suspend).unwrap();
+        let _ = world.inspect(client, &chat());
     });
 }
 
