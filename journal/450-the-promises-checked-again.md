@@ -16,7 +16,7 @@ They shared 32 cores with builds and simulations, at a load of 100 to 330 except
 | 35ca696 | `failovers` 8105 | `slow` 8213, `clocks` 8214 and 8301, `full` 8215 (bug 1); `full` 8215, `crowded` 8104 (bug 2); `members` 8101, `outages` 8102, `relays` 8103, `secured` 8106 (overload) |
 | d06d982 | `http` 8107, `faults` 8108, `agents` 8109, `overload` 8110, `salvage` 8111, `full` 8112; `one-bad-node` 8125, 8126 | `relays` 8103 at normal priority (one status gave no report) |
 | 4f21dee | `slow` 8413, `balancer` 8416, `topics` 8417, `disks` 8418, `calls` 8419; `overlapping-faults` 8420 to 8422, on 3, 5 and 6 nodes; `bench-notices-violations`; at normal priority, `members` 8401, `outages` 8402, `crowded` 8404, `secured` 8406 | `full` 8415 (bug 2); `CREEP=8` 8423, `CREEP=-8` 8424 (bug 3); `clocks` 8414 (two faults of the check, after whose repair it held) |
-| 4126b2c | `full` 8415, on a quieter machine | |
+| 4126b2c | On a quieter machine: the mode `full` 8415, and the act `relays` 8503 | |
 
 ## What they found
 
@@ -27,7 +27,6 @@ They shared 32 cores with builds and simulations, at a load of 100 to 330 except
 
 **Overload.** The audit runs at a low priority, and starved. Its failures were waits, its own tokens and leases running out, and incomplete metrics. None lost, repeated or
 reordered a message. Starvation is the likely cause, but is not proved. Two of them concern status and have no other evidence, so C33 counts as broken.
-The act `relays` has not passed since the fixes.
 
 ## Faults of the check
 
