@@ -23,7 +23,7 @@ They shared 32 cores with builds and simulations, at a load of 100 to 330 except
 1. **Deleting a name whose channel had gone ended its lease** (C26, D9, D10). A fix had just brought that in. It is fixed, and `delete-ends-a-lease` shows it.
 2. **On a busy machine, full disks refused commits for over 30 s,** sends stayed refused for 45 s after a deletion, and SIGTERM took over 20 s (D25, D30).
    4126b2c runs compaction at the normal priority. The run that passed after it had far less competition, so it does not prove that fix.
-3. **A drifting clock is followed while all clocks have leapt** (B8, C25, D12, D15 to D17, D45). It is as old as b01cabf, and open. `drift-during-a-leap` shows it.
+3. **A drifting clock is followed while all clocks have leapt** (B8, C25, D12, D15 to D17, D45). It is as old as b01cabf. `drift-during-a-leap` showed it, and [540](540-a-drifting-clock-during-a-leap.md) has the fix.
 
 **Overload.** The audit runs at a low priority, and starved. Its failures were waits, its own tokens and leases running out, and incomplete metrics. None lost, repeated or
 reordered a message. Starvation is the likely cause, but is not proved. Two of them concern status and have no other evidence, so C33 counts as broken.

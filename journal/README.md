@@ -311,3 +311,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [511](511-readers-kept-a-delete-out.md) On full disks, readers kept a delete out.
 - [512](512-reads-over-http-without-headroom.md) Reads over HTTP were refused when the disks had room only for deletes.
 - [439](439-a-late-suspension-between-two-clocks.md) Open: a gaining clock lengthens suspensions while the third node is down.
+- [540](540-a-drifting-clock-during-a-leap.md) A drifting clock was followed while all clocks had leapt. Two related cases are open.

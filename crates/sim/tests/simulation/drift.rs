@@ -6,7 +6,7 @@ use runnel_client::protocol::{Operation, Suspension};
 use runnel_sim::{ClientId, DRIFTING, EPOCH, Failure, Setup, World, simulate_all};
 
 use crate::cast::*;
-use crate::leaps::assert_log_error;
+use crate::leaps::{assert_log_error, step_clocks};
 
 /// Plays a script for each way to drift. It gets a function that begins the drift of A's clocks.
 fn play_drifts(percents: &[i64], script: impl Fn(&mut World, ClientId, &dyn Fn(&mut World))) {
@@ -98,6 +98,56 @@ fn a_clock_that_gains_while_the_third_node_is_down_ends_no_suspension_early() {
         world.run_for(asked + seconds(30) - world.now());
         assert_eq!(world.hold(hold).taken, []);
         world.await_message(hold, message);
+    });
+}
+
+#[test]
+fn a_clock_that_drifts_while_all_clocks_have_leapt_changes_nothing() {
+    for (leap, drifts_first) in [(-60_000, true), (-60_000, false), (60_000, true), (60_000, false)] {
+        play_drifts(&[8, -8, 30, -30], |world, client, drift| {
+            if drifts_first {
+                drift(world);
+                world.run_for(seconds(10));
+            }
+            let (message, ends) = (world.sent(client), world.now() + seconds(20));
+            let suspension = Suspension::For(seconds(20));
+            let suspend = world.call(client, &chat(), None, |chat| Operation::Suspend(chat, suspension));
+            world.outcome(suspend).unwrap();
+            let hold = world.attached(client);
+            step_clocks(world, &[A, B, C], leap);
+            world.run_for(seconds(1));
+            drift(world);
+            assert_time_stays_right(world, client, seconds(17));
+            world.run_for(ends - Duration::from_millis(250) - world.now());
+            assert_eq!(world.hold(hold).taken, []);
+            world.run_for(Duration::from_millis(650));
+            assert_eq!(world.hold(hold).taken, [message]);
+            step_clocks(world, &[B, C], 0);
+            assert_time_stays_right(world, client, seconds(3));
+        });
+    }
+}
+
+/// This bug is open, and is among the README's known issues.
+#[test]
+#[should_panic(expected = "the log's time is out by")]
+fn a_clock_that_drifts_during_a_leap_while_the_third_node_is_down_changes_nothing() {
+    play_drifts(&[8], |world, client, drift| {
+        step_clocks(world, &[A, B, C], -60_000);
+        world.kill(C);
+        drift(world);
+        assert_time_stays_right(world, client, seconds(20));
+    });
+}
+
+/// This bug is open, and is among the README's known issues.
+#[test]
+#[should_panic(expected = "the log's time is out by")]
+fn a_clock_that_drifts_while_only_the_others_have_leapt_changes_nothing() {
+    play_drifts(&[8], |world, client, drift| {
+        step_clocks(world, &[B, C], -60_000);
+        drift(world);
+        assert_time_stays_right(world, client, seconds(20));
     });
 }
 

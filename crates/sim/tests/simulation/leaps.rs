@@ -32,7 +32,7 @@ pub fn assert_log_error(world: &mut World, client: ClientId, expected: i64) {
     assert!((error - expected).abs() <= TOLERANCE_MS, "the log's time is out by {error} ms, not {expected}");
 }
 
-fn step_clocks(world: &mut World, nodes: &[NodeId], millis: i64) {
+pub fn step_clocks(world: &mut World, nodes: &[NodeId], millis: i64) {
     nodes.iter().for_each(|&node| world.step_clock(node, millis));
 }
 

@@ -11,7 +11,8 @@
 //! A wall clock outside its own node's bounds has *leapt*: the monotonic clock contradicts it. Log time never goes
 //! back, so following a false leap does lasting harm. A clock that has leapt is therefore *quarantined*, and has no
 //! vote until it is back within the bounds or has kept its new time for [`QUARANTINE`]. If no clock is left to vote,
-//! the bounds *coast*: they advance at the rate of the wall clock, which is still good, and ignore what it shows.
+//! the bounds *coast*: they advance at the rate of the wall clock, and ignore what it shows. That rate may be wrong too,
+//! so a node never coasts away from the bounds of a majority.
 
 mod reading;
 
@@ -326,13 +327,13 @@ impl Clock {
         self.leap = Some(Leap { began, is_quarantined: lasted < QUARANTINE });
     }
 
-    /// Advances the bounds without a vote, and tightens them by those of peers that are coasting too.
+    /// Advances the bounds without a vote, and checks them against those of peers that are coasting too.
     fn coast(&mut self, quarantined: &[Reading]) {
         let Some(bounds) = self.bounds else { return };
         let (now, step) = (self.own.at, self.wall_offset() - bounds.wall_offset);
         let has_run_steadily = step.abs() <= JUMP;
         let interval = if has_run_steadily { bounds.interval.shifted(step) } else { bounds.at(now) };
-        self.set_bounds(interval.tightened_by(quarantined, now));
+        self.set_bounds(interval.stretched_to_majority(quarantined, now).tightened_by(quarantined, now));
     }
 
     /// Narrows the bounds to the median of the votes, and judges this node's wall clock by it.

@@ -62,11 +62,23 @@ impl Interval {
         self.least <= other.most && other.least <= self.most
     }
 
+    /// Stretches these bounds until no majority of this node and its quarantined peers lies wholly to one side of them.
+    /// One peer alone moves nothing, because it may be the one whose clock drifts.
+    pub fn stretched_to_majority(self, quarantined: &[Reading], now: Micros) -> Interval {
+        let (peers, majority) = (quarantined.len(), quarantined.len().div_ceil(2) + 1);
+        if peers < majority {
+            return self;
+        }
+        let mut theirs: Vec<Interval> = quarantined.iter().map(|it| it.with_margin(now)).collect();
+        let not_after = theirs.select_nth_unstable_by_key(majority - 1, |it| it.most).1.most;
+        let not_before = theirs.select_nth_unstable_by_key(peers - majority, |it| it.least).1.least;
+        Interval { least: self.least.min(not_after), most: self.most.max(not_before) }
+    }
+
     /// Intersects these bounds with those that quarantined peers have reported, ignoring any that contradict them.
     pub fn tightened_by(mut self, quarantined: &[Reading], now: Micros) -> Interval {
         for reading in quarantined {
-            // Without a margin, nodes that copy bounds from each other would add up their jitter and run fast.
-            let theirs = reading.interval.widened(JUMP + drift_micros(now - reading.at));
+            let theirs = reading.with_margin(now);
             if self.overlaps(theirs) {
                 self = Interval { least: self.least.max(theirs.least), most: self.most.min(theirs.most) };
             }
@@ -92,6 +104,12 @@ impl Reading {
     pub fn new(time: LogTime, trust: Trust, since: Instant, now: Instant) -> Reading {
         let interval = Interval { least: offset(time, micros(now)), most: offset(time, micros(since)) };
         Reading { interval, at: micros(now), trust, is_serving: false }
+    }
+
+    /// A quarantined peer's bounds, carried forward to `now`. Without a margin, nodes that copy bounds from each other
+    /// would add up their jitter and run fast.
+    fn with_margin(&self, now: Micros) -> Interval {
+        self.interval.widened(JUMP + drift_micros(now - self.at))
     }
 
     /// Says whether the peer serves.
