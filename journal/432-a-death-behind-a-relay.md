@@ -18,6 +18,9 @@ Telling a reset from an orderly close would have needed no new request, but a pr
 
 A worker that dies in the middle of a frame is still not counted, since nothing can follow half a frame. Its loans move after 3 s, as before.
 
+`turn-behind-balancer` then passed in one run of two. In the other, takeovers were quick and no innocent conversation was parked, but the poison killed three servers and was not lent a
+fourth time within 50 s. Probably every server had an isolated loan already, which is the open bug of `isolated-turn-waits`.
+
 ## The tests
 
 `relays::a_relay_tells_the_leader_that_a_worker_has_hung_up` with real processes, `worker_deaths::a_worker_s_death_behind_a_relay_counts` in the simulator, and the mutant

@@ -17,6 +17,9 @@ Somebody who wrote none of these changes read them at `b757f89`. **Nothing was b
 | Slices of 10,000 items ([411](411-frames-that-stalled-a-node.md)) | No. The constant has changed. | The unit test is. **`bounds::frames_that_are_postponed_…` is not:** its 10,000 sends now fit in one slice, so it needs more. |
 | Version 2 of the client protocol | No. | Yes, since a version on each side is still refused. But a client of version 1 would still be right, and [the rules](../docs/versions.md#changing-a-format) say to keep speaking it. |
 
+Afterwards `is_late_fail` was removed, and the test of postponed frames got 12,000 sends. Version 1 of the client protocol stays refused. Clients of two different
+protocols have used that number, and the earlier ones keep neither the order of pipelined sends nor isolated loans.
+
 ## Fixes that were only read
 
 These are 460 to 462, 470 to 472, 480, 481, 490 to 493, 500, 510 to 512 and 521. Reading found no lost data and no wrong answer, apart from one narrow gap in 480:

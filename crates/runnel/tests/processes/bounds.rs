@@ -242,7 +242,7 @@ async fn live_readers_of_listed_messages_share_one_follow() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn frames_that_are_postponed_keep_their_order_and_lose_nothing() {
-    const SENDS: u64 = 10_000;
+    const SENDS: u64 = 12_000;
     let guarded = Guarded::start(1, &[]);
     let mut session = guarded.session(&hello_with(&guarded.token("any", &talk(""))), SHARD, "");
     let call = |number: u64, bytes| {

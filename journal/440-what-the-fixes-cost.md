@@ -1,0 +1,16 @@
+# What the fixes of the known bugs cost
+
+Each entry under "Bugs" gives its own cost in availability and formats. This one has the only measurement of speed so far.
+
+`runnel bench scenarios/dense.toml --set measure=45s` ran alternately on `b01cabf` and `b757f89`, three times each, on one virtual machine with 32 AMD EPYC cores.
+In the first pair the host took CPU time away, and more from `b01cabf`. No run had a violation, a failed send or an election.
+
+| | `b01cabf` | `b757f89` |
+|---|---|---|
+| Median, ms | 13.2, 4.7, 5.8 | 8.3, 5.9, 6.1 |
+| p99 in the worst 10 s, ms | 40.2, 19.3, 20.7 | 29.6, 18.2, 16.5 |
+| CPU for each message, µs | 94, 97, 97 | 93, 97, 96 |
+| Memory of all nodes, GB | 2.11, 2.09, 2.05 | 2.08, 2.06, 2.09 |
+
+In the two undisturbed pairs the median rose by 0.4 and 1.2 ms. The second sync of a large batch ([300](300-damage-to-the-last-batch.md)) could explain that, but three runs do not show it.
+This machine is slower than the one behind the README's figures, which have not been measured again.
