@@ -30,10 +30,15 @@ reordered a message. Starvation is the likely cause, but is not proved. Two of t
 
 ## Faults of the check
 
-- A `fail` may now be refused with `WRONG_POSITION` after a deletion. The checker allows that only where the record shows such a deletion, and has a plant for it.
+- For a while a `fail` was refused with `WRONG_POSITION` after a deletion, and the checker allowed it. Both have been undone, and the plant for it stays.
 - C17 blamed a holder that was told 0.64 s after it was displaced, because the rule looked once, at any moment. It now looks no sooner than 3 s after the newest attach.
 - The mode `clocks` first had tokens without TLS, for which nodes serve no streams. Its new clients then shared an event loop that they overloaded, and four
   missed their deadline. Each is now a process of its own.
+
+## The named cases
+
+At `b757f89`, 102 of the 103 cases that were expected to pass did. The other was `turn-behind-balancer` ([432](432-a-death-behind-a-relay.md)). With those results, 105 promises
+held, 17 were broken and 6 were not checked.
 
 ## Not covered
 

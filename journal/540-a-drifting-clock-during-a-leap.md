@@ -10,7 +10,11 @@ ignored once they no longer overlapped. So the drifting node left the others beh
 which clock was outvoted, so it also works if the drift begins during the leap. One peer alone moves nothing, so the drifting node cannot drag a sound one along.
 
 **The cost.** No format changes. The drifting node stays at the edge of the margin that peers' bounds are given, so its time is out by 100 to 150 ms plus the network's delay.
-That is within the 250 ms by which clocks count as right. If most machines' monotonic clocks stand still during a leap of all clocks, they now outvote one that kept running.
+That is within the 250 ms by which clocks count as right.
+
+**The attack.** As first written, the fix let two suspended virtual machines outvote one that had kept running, and a suspension then ended 30 s early. So a node now stretches
+its bounds only across a gap of up to 250 ms, as drift opens one. `two_suspended_machines_do_not_outvote_one_that_kept_running_through_a_leap` tests that. A drifting node can
+still get away during a leap if its links are slow, as it could before.
 
 **The test.** `drift::a_clock_that_drifts_while_all_clocks_have_leapt_changes_nothing` has a clock gain or lose 8% and 30%, alone or with its monotonic clock, from before or
 during a leap either way. Its mutant is `clock-coasts-away-from-the-majority`.

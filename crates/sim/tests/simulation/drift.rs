@@ -102,6 +102,25 @@ fn a_clock_that_gains_while_the_third_node_is_down_ends_no_suspension_early() {
 }
 
 #[test]
+fn two_suspended_machines_do_not_outvote_one_that_kept_running_through_a_leap() {
+    play(3, |world, client| {
+        world.sent(client);
+        step_clocks(world, &[A], 3_600_000);
+        world.run_for(seconds(3));
+        [B, C].into_iter().for_each(|node| world.pause(node));
+        world.run_for(seconds(30));
+        for node in [B, C] {
+            world.hold_back_monotonic_clock(node, seconds(30));
+            world.unpause(node);
+        }
+        world.run_for(seconds(2));
+        step_clocks(world, &[A], 0);
+        world.run_for(seconds(2));
+        assert_time_stays_right(world, client, seconds(3));
+    });
+}
+
+#[test]
 fn a_clock_that_drifts_while_all_clocks_have_leapt_changes_nothing() {
     for (leap, drifts_first) in [(-60_000, true), (-60_000, false), (60_000, true), (60_000, false)] {
         play_drifts(&[8, -8, 30, -30], |world, client, drift| {

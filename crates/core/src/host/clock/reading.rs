@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{JUMP, drift_micros};
+use super::{JUMP, NEAR, drift_micros};
 use crate::config::Instant;
 use crate::ids::LogTime;
 use crate::peer::Trust;
@@ -72,6 +72,10 @@ impl Interval {
         let mut theirs: Vec<Interval> = quarantined.iter().map(|it| it.with_margin(now)).collect();
         let not_after = theirs.select_nth_unstable_by_key(majority - 1, |it| it.most).1.most;
         let not_before = theirs.select_nth_unstable_by_key(peers - majority, |it| it.least).1.least;
+        // Drift opens a gap gradually. A sudden one means that monotonic clocks have stood still or jumped, perhaps most.
+        if self.least - not_after > NEAR || not_before - self.most > NEAR {
+            return self;
+        }
         Interval { least: self.least.min(not_after), most: self.most.max(not_before) }
     }
 
