@@ -38,7 +38,21 @@ reordered a message. Starvation is the likely cause, but is not proved. Two of t
 ## The named cases
 
 At `b757f89`, 102 of the 103 cases that were expected to pass did. The other was `turn-behind-balancer` ([432](432-a-death-behind-a-relay.md)). With those results, 105 promises
-held, 17 were broken and 6 were not checked.
+held, 17 were broken and 6 were not checked. `records-grow-when-full` passed at `4ce6fde`.
+
+## The check repeated at `4ce6fde`
+
+`SEED=910000 audit/promises` ran beside the test suite. One later change, to how a clock coasts ([540](540-a-drifting-clock-during-a-leap.md)), is not in that commit. All twelve acts of
+the audit held, and no run lost an acknowledged message. These four runs did not hold:
+
+| Run | What it showed |
+|---|---|
+| The mode `slow`, seed 910013 | A shard waited for 22.7 s when a node died beside one with syncs of a second. This bug is open, as `slow-disk-and-a-death-under-load`. |
+| `overlapping-faults` with `CREEP=-8`, seed 910024 | Messages had wrong times, and three streams were abandoned early. The first of each came just as a node was killed, which fits the open bug of `slow-clock-and-one-down`. |
+| `overlapping-faults` with `CREEP=8`, seed 910023 | No verdict, because the checker missed its own plant for B14. |
+| The mode `balancer`, seed 910016 | No verdict. The harness crashed on an incomplete line of its log of attempts. |
+
+The first breaks the rule for C31 and D19 to D21. So 101 promises held, 21 were broken and 6 were not checked.
 
 ## Not covered
 
