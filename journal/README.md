@@ -313,3 +313,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [439](439-a-late-suspension-between-two-clocks.md) Open: a gaining clock lengthens suspensions while the third node is down.
 - [540](540-a-drifting-clock-during-a-leap.md) A drifting clock was followed while all clocks had leapt. Two related cases are open.
 - [440](440-what-the-fixes-cost.md) What the fixes cost in speed, as far as that has been measured.
+- [441](441-a-deposed-leader-took-a-holder-back.md) A deposed leader told a displaced holder that its token was still good.

@@ -438,6 +438,10 @@ impl Leading<'_> {
             let query =
                 Query::Reattach { asker, wanted, token: Token(call.token), round: reattach.round, taken };
             self.leader.holds.loans.claim(asker.session, Token(call.token), reattach.elapsed);
+            // Without its lease this node may have been deposed, and its successor may have answered a newer attach.
+            if !self.has_lease() {
+                self.leader.batches.hurry(self.host.now);
+            }
             self.wait(query);
             return Ok(());
         }

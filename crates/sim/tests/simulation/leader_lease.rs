@@ -166,3 +166,17 @@ fn a_deposed_leader_keeps_no_record_in_memory_for_the_calls_that_it_has_dropped(
         await_eviction(world, A);
     });
 }
+
+#[test]
+fn a_deposed_leader_gives_no_hold_back_to_a_client_that_reconnects() {
+    play(3, |world, client| {
+        world.attached(client);
+        world.run_for(seconds(1));
+        assert_eq!(world.gauge(A, "holds"), 1);
+        world.depose(A, client);
+        world.run_for(std::time::Duration::from_millis(400));
+        world.break_connection(client, A);
+        world.run_for(std::time::Duration::from_millis(200));
+        assert_eq!(world.gauge(A, "holds"), 0);
+    });
+}
