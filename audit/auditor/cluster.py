@@ -66,7 +66,9 @@ class Node:
     def stop(self, how=signal.SIGKILL):
         self.cluster.record.expect("nodes", f"{self.host} does not end by itself", None, self.process.poll())
         self.process.send_signal(how)
-        return self.process.wait(PATIENCE)
+        status, wanted = self.process.wait(PATIENCE), 0 if how == signal.SIGTERM else -how
+        self.cluster.record.expect("nodes", f"{self.host} ends with the status that its signal gives", wanted, status)
+        return status
 
     def files(self, pattern):
         return [path for path in sorted(self.data.glob(pattern)) if path.is_file() and path.stat().st_size]
