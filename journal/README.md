@@ -314,3 +314,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [540](540-a-drifting-clock-during-a-leap.md) A drifting clock was followed while all clocks had leapt. Two related cases are open.
 - [440](440-what-the-fixes-cost.md) What the fixes cost in speed, as far as that has been measured.
 - [441](441-a-deposed-leader-took-a-holder-back.md) A deposed leader told a displaced holder that its token was still good.
+- [610](610-two-runs-without-a-verdict.md) Two faults of the check gave no verdict, and fault tests could miss a node's crash.
+- [611](611-round-trips-of-two-seconds.md) Open: round trips of two seconds stop shards.
+- [612](612-a-reboot-with-a-wrong-clock.md) Open: two nodes that reboot while the third is down wait for their clocks to agree.
+- [613](613-inspect-hides-the-holder.md) Open: after a handover, `inspect` says that nobody holds a channel.
