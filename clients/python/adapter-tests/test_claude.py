@@ -127,3 +127,28 @@ async def test_a_topic_that_would_expire_entries_is_refused(client: runnel.Clien
     await client.admin.describe()
     with pytest.raises(runnel.Refused, match="set its history to never"):
         await store.append(KEY, entries)
+
+
+async def test_a_transcript_that_has_lost_its_start_is_not_loaded_as_if_it_were_whole(
+    client: runnel.Client,
+) -> None:
+    topic = uuid.uuid4().hex
+    await client.admin.create_topic(topic, groups=[], idle=math.inf, history=math.inf)
+    store = RunnelSessionStore(client, topic=topic)
+    await store.append(KEY, [entry(1)])
+    await client.admin.set_topic(topic, history=0.001)
+    while (await client.read(store._channel(KEY), topic=topic)).messages:
+        await asyncio.sleep(0.1)
+    await client.admin.set_topic(topic, history=math.inf)
+    for number in (2, 3):
+        with pytest.raises(runnel.Refused, match="has lost its start"):
+            await store.load(KEY)
+        await asyncio.wait_for(store.append(KEY, [entry(number)]), PATIENCE / 6)
+
+
+async def test_a_batch_may_be_larger_than_the_topic_s_messages(client: runnel.Client) -> None:
+    topic, entries = uuid.uuid4().hex, [{"type": "user", "uuid": "1", "text": "x" * 5_000}]
+    await client.admin.create_topic(topic, groups=[], idle=math.inf, history=math.inf, max_message_bytes=1000)
+    store = RunnelSessionStore(client, topic=topic)
+    await store.append(KEY, entries)
+    assert await store.load(KEY) == entries

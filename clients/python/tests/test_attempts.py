@@ -7,9 +7,10 @@ import sys
 import uuid
 
 import pytest
-from cluster import PATIENCE, Cluster
+from cluster import PATIENCE, Cluster, until
 
 import runnel
+from runnel import blocking
 
 # This worker borrows two channels and dies.
 VICTIM = """
@@ -70,3 +71,38 @@ async def test_channels_that_two_workers_died_with_are_lent_one_to_a_client(
             await first.commit(await first.next())
         async with await asyncio.wait_for(anext(pool), PATIENCE) as second:
             assert {first.channel, second.channel} == {"a", "b"}
+
+
+@pytest.mark.parametrize("style", ["async with", "finally", "blocking"])
+async def test_a_handler_that_lets_go_of_its_loan_while_it_raises_has_made_an_attempt(
+    style: str, client: runnel.Client, topic: str
+) -> None:
+    attempts: list[int] = []
+
+    def crash(attempt: int) -> None:
+        attempts.append(attempt)
+        raise ValueError
+
+    async def handle(loan: runnel.Loan) -> None:
+        if style == "async with":
+            async with loan:
+                crash(loan.attempt)
+        try:
+            crash(loan.attempt)
+        finally:
+            loan.release()
+
+    def handle_in_thread(loan: blocking.Loan) -> None:
+        with loan:
+            crash(loan.attempt)
+
+    await client.send("c", "hello", topic=topic)
+    async with client.join(topic=topic) as pool:
+        running = asyncio.create_task(
+            asyncio.to_thread(blocking.Pool(pool).run, handle_in_thread)
+            if style == "blocking"
+            else pool.run(handle)
+        )
+        await until(lambda: len(attempts) >= 3)
+    await running
+    assert attempts[:3] == [1, 2, 3]

@@ -568,6 +568,40 @@ async def test_ending_a_paused_turn_lets_the_next_one_run(
     await device.sees("first", status=way, text="begun", attempt=1)
 
 
+async def test_a_stop_that_comes_just_before_the_parking_lets_the_next_turn_run(
+    client: runnel.Client, topic: str, turns: Turns, spawn: Spawn, device: Device
+) -> None:
+    server = spawn(turns.serve(echo))
+    await device.sees(await turns.send("c", "hang", id="first"), text="hang")
+    server.cancel()
+    await asyncio.wait([server])
+    # This holder stands for a worker that has died, and whose last attempt the broker has yet to count.
+    async with client.attach("c", topic=topic) as hold:
+        await client.admin.set_topic(topic, max_attempts=2, backoff=0.01)
+        await hold.next()
+        await hold.fail()
+        await hold.next()
+        await turns.send("c", "hello", id="next", when_busy="interrupt")
+        with contextlib.suppress(runnel.Refused):
+            await hold.fail()
+    assert not (await client.inspect("c", topic=topic)).groups["default"].paused.parked
+    spawn(turns.serve(echo))
+    await device.sees("next", status="completed")
+    await device.sees("first", status="interrupted", text="hang", attempt=1)
+
+
+async def test_a_handler_may_be_silent_for_longer_than_the_output_topic_s_idle(
+    client: runnel.Client, topic: str, turns: Turns, spawn: Spawn, device: Device
+) -> None:
+    async def answer(turn: Turn) -> AsyncIterator[str]:
+        await asyncio.sleep(3 if turn.attempt == 1 else 0)
+        yield "at last"
+
+    await client.admin.set_topic(f"{topic}.output", idle=1)
+    spawn(turns.serve(answer))
+    assert (await device.sees(await turns.send("c", "?"), status="completed"))["attempt"] == 1
+
+
 async def test_a_stop_that_comes_just_before_the_suspension_ends_it_but_not_an_operator_s(
     client: runnel.Client,
     topic: str,

@@ -18,6 +18,9 @@ import type { Member } from "./member.js";
  * commit and then suspend, use `suspend(end, { commit })`, for a commit of its own may end the loan.
  */
 export class Loan extends Hold {
+  /** @internal Whether a handler of `Pool.run` has the loan. */
+  hasHandler = false;
+
   /** Which attempt at its first message this loan is: 1, plus each `fail` and worker's death so far. */
   get attempt(): number {
     return this.holding.held.paused.attempts + 1;
@@ -31,6 +34,15 @@ export class Loan extends Hold {
       this.holding.deadline = value;
       return answer;
     });
+  }
+
+  /**
+   * Like `detach`, but it neither waits nor fails. The end of an `await using` does this. In a handler of
+   * `Pool.run` it waits for the event loop's next turn, so that `run` can fail the loan if the handler is throwing.
+   */
+  override release(): void {
+    if (this.hasHandler && !this.lost) setImmediate(() => super.release());
+    else super.release();
   }
 }
 
@@ -85,6 +97,7 @@ export class Pool implements AsyncIterable<Loan>, AsyncDisposable {
     const escaped: unknown[] = [];
     const handle = async (loan: Loan) => {
       try {
+        loan.hasHandler = true;
         await handler(loan);
       } catch (error) {
         // A call that came after the loan's ordinary end is no failure.
@@ -94,6 +107,7 @@ export class Pool implements AsyncIterable<Loan>, AsyncDisposable {
         await loan.fail({ reason: describe(error) }).catch(ignore);
         await onError(error, loan);
       } finally {
+        loan.hasHandler = false;
         loan.release();
       }
     };

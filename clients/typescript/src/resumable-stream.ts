@@ -15,7 +15,7 @@ import { ConditionFailed, Refused, ignore } from "./errors.js";
 import * as limits from "./limits.js";
 import type { AppendOptions, Appended, Followed, Outgoing } from "./streams.js";
 import { type Message, Position, millisFrom } from "./values.js";
-import type { Cluster } from "./wire/cluster.js";
+import type { Cluster, Topic } from "./wire/cluster.js";
 
 /** A header of the first message, so that readers use the writer's setting and not their own. */
 const ABANDON_AFTER = "abandon-after";
@@ -25,6 +25,8 @@ const ERROR = "error";
 const HEARTBEATS = 4;
 /** The most UTF-16 code units in one message. Each takes at most three bytes, so this is below the 1 MiB limit. */
 const MAX_PIECE = 256 * 1024;
+/** More than the headers of one message take. */
+const HEADER_BYTES = 32;
 
 export interface CreateResumableStreamContextOptions {
   /** Keeps a serverless function alive until its stream has been written, as Next.js's `after` does. */
@@ -167,14 +169,17 @@ export class ResumableStreamContext {
   async #start(streamId: string, makeStream: MakeStream): Promise<ReadableStream<string> | undefined> {
     const { abandonAfter, expires, waitUntil } = this.#settings;
     const channel = this.#channel(streamId);
-    await checkTopic(channel, expires);
+    const { maxMessageBytes = Infinity } = (await checkTopic(channel, expires)) ?? {};
+    // A surrogate pair has two code units, and cannot be split.
+    const maxPiece = Math.max(Math.min(MAX_PIECE, Math.floor((maxMessageBytes - HEADER_BYTES) / 3)), 2);
     const opening = { body: "", headers: { [ABANDON_AFTER]: `${abandonAfter}` } };
     const options = { expires, expectedLast: Position.START };
     const created = await append(channel, [opening], options).catch(ignoreUnmetCondition);
     if (!created) return undefined;
 
     const ended = new AbortController();
-    const written = writePieces(channel, created.end, makeStream, abandonAfter / HEARTBEATS, ended.signal);
+    const pace = { heartbeatMs: abandonAfter / HEARTBEATS, maxPiece };
+    const written = writePieces(channel, created.end, makeStream, pace, ended.signal);
     // The writer reads its own channel. That tells it of a stop, and gives its caller only text that others see too.
     const pieces = readPieces(channel, { after: created.end, abandonAfter });
     const { stream, drained } = drain(pieces);
@@ -190,14 +195,15 @@ interface Channel {
   topic: string;
 }
 
-/** Refuses a topic that would delete a stream's text sooner than `expires` says. */
-async function checkTopic({ client, topic }: Channel, expires: number): Promise<void> {
-  const keepsText = ({ topics }: Cluster) => {
-    const found = topics.find(({ name }) => name === topic);
-    return found && millisFrom(found.history) === Infinity && millisFrom(found.idle) >= expires;
-  };
+/** Gives the topic if it exists, and refuses one that would delete a stream's text sooner than `expires` says. */
+async function checkTopic({ client, topic }: Channel, expires: number): Promise<Topic | undefined> {
+  const find = ({ topics }: Cluster) => topics.find(({ name }) => name === topic);
+  const keepsText = ({ history, idle }: Topic) =>
+    millisFrom(history) === Infinity && millisFrom(idle) >= expires;
+  let found = find(await client.ready());
   // The client's copy of the description may be behind, so only a fresh one can refuse the topic.
-  if (keepsText(await client.ready()) || keepsText(await client.admin.describe()) !== false) return;
+  if (!found || !keepsText(found)) found = find(await client.admin.describe());
+  if (!found || keepsText(found)) return found;
   const advice = "set its history to never, and its idle to at least `expires`";
   throw new Refused("BAD_REQUEST", `the topic ${topic} would expire a stream's text; ${advice}`);
 }
@@ -223,6 +229,8 @@ async function* readPieces(
   signal?: AbortSignal,
 ): AsyncGenerator<string, void> {
   const { client, name, topic } = channel;
+  // The topic's history has been shortened since the stream began.
+  if ("messages" in start && start.after.seq) throw new StreamEndedError("deleted");
   let after = start.after;
   let answer = "messages" in start ? start : undefined;
   const abandonAfter =
@@ -256,13 +264,13 @@ async function writePieces(
   channel: Channel,
   last: Position,
   makeStream: MakeStream,
-  heartbeatMs: number,
+  { heartbeatMs, maxPiece }: { heartbeatMs: number; maxPiece: number },
   ended: AbortSignal,
 ): Promise<void> {
   const stopped = new AbortController();
   const stop = () => stopped.abort();
   ended.addEventListener("abort", stop);
-  const source = new SourceBuffer(makeStream, stopped.signal);
+  const source = new SourceBuffer(makeStream, maxPiece, stopped.signal);
   try {
     for (;;) {
       await source.waitForText(heartbeatMs);
@@ -288,6 +296,7 @@ class SourceBuffer {
 
   constructor(
     makeStream: MakeStream,
+    private readonly maxPiece: number,
     private readonly signal: AbortSignal,
   ) {
     signal.addEventListener("abort", () => this.#changed.wake());
@@ -313,7 +322,7 @@ class SourceBuffer {
 
   /** How much text can go into the next message. UTF-8 can't encode half of a surrogate pair, so that waits for the rest. */
   #wholeLength(): number {
-    const length = Math.min(this.#text.length, MAX_PIECE);
+    const length = Math.min(this.#text.length, this.maxPiece);
     const isLast = this.#ending && length === this.#text.length;
     return !isLast && /[\ud800-\udbff]/.test(this.#text.charAt(length - 1)) ? length - 1 : length;
   }

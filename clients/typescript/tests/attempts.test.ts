@@ -54,6 +54,24 @@ test("a handler's error is the reason, and an operator skips only the message th
   await running;
 });
 
+test("a handler that lets go of its loan while it throws has made an attempt", async () => {
+  const topic = `attempts-${randomUUID()}`;
+  await client.admin.createTopic(topic, { backoff: 50 });
+  await client.send("c", "bad", { topic });
+  const attempts: number[] = [];
+  async function handle(lent: Loan) {
+    await using loan = lent;
+    attempts.push(loan.attempt);
+    throw new RangeError();
+  }
+  const pool = client.join({ topic });
+  const running = pool.run(handle, { onError: () => {} });
+  await until(() => attempts.length >= 3);
+  pool.close();
+  await running;
+  deepEqual(attempts.slice(0, 3), [1, 2, 3]);
+});
+
 test("channels that two workers died with are lent one to a client", async () => {
   const topic = `attempts-${randomUUID()}`;
   await client.admin.createTopic(topic, { backoff: 50 });

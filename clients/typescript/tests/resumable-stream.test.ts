@@ -166,3 +166,27 @@ test("a topic that would expire a stream early is refused", async () => {
   await start("short-idle", 60_000);
   await until(async () => (await client.inspect("resumable-stream/id", { topic: "short-idle" })).form.closed);
 });
+
+test("text arrives whole in a topic that takes only small messages", async () => {
+  const settings = { groups: [], idle: Infinity, history: Infinity, maxMessageBytes: 1_000 };
+  await client.admin.createTopic("small-messages", settings);
+  const [model, text] = [new Model(), "€😀".repeat(2_000)];
+  const context = createResumableStreamContext({ client, topic: "small-messages" });
+  const stream = await context.createNewResumableStream("id", model.make);
+  model.finish(text);
+  equal(await textOf(stream), text);
+});
+
+test("a stream that has lost its start is not resumed from the middle", async (t) => {
+  await client.admin.createTopic("shortened", { groups: [], idle: Infinity, history: Infinity });
+  const model = new Model();
+  const context = createResumableStreamContext({ client, topic: "shortened", abandonAfter: 30_000 });
+  const stream = await context.createNewResumableStream("id", model.make);
+  t.after(() => context.stopStream("id"));
+  await say(model, stream, "the start");
+  await client.admin.setTopic("shortened", { history: 1 });
+  await until(async () => (await client.follow("resumable-stream/id", { topic: "shortened" })).after.seq > 1);
+  await client.admin.setTopic("shortened", { history: Infinity });
+  await say(model, stream, "the rest");
+  await rejects((await context.resumeExistingStream("id"))!.getReader().read(), { reason: "deleted" });
+});

@@ -502,6 +502,21 @@ test("a page that is behind stops the oldest unfinished turn, and a late copy st
   deepEqual(await statuses(), ["stopped", "stopped", "queued"]);
 });
 
+test("a page does not take a receipt that was cut short for a refusal", async (t) => {
+  const bodies = ['{"id": "', '{"id": "a"}'];
+  const page = openPage(t, async () => new Response(bodies.shift(), { status: 202 }));
+  equal(await page.send("?", "a"), "a");
+});
+
+test("a page waits for a large message to cross a slow link", async (t) => {
+  const page = openPage(t, async (request) => {
+    // This is how long 750 kB take at 1 Mbit/s.
+    await sleep(6_000, undefined, { signal: request.signal });
+    return Response.json({ id: "a" }, { status: 202 });
+  });
+  equal(await page.send("x".repeat(750_000), "a"), "a");
+});
+
 test("a page does not take a login page for the conversation's answer", async () => {
   const [fetch, errors] = [async () => new Response("Please log in."), [] as unknown[]];
   const page = new Conversation("/c", () => {}, { fetch, onError: (error) => errors.push(error) });
@@ -571,6 +586,36 @@ for (const pause of ["postponed", "parked"]) {
     });
   }
 }
+
+test("a stop that comes just before the parking lets the next turn run", async (t) => {
+  const { topic, turns, serve, sees } = await setUp(t);
+  const stop = serve(echo);
+  await sees(await turns.send("c", "hang", { id: "first" }), { text: "hang" });
+  await stop();
+  // This holder stands for a worker that has died, and whose last attempt the broker has yet to count.
+  const hold = await client.attach("c", { topic });
+  await client.admin.setTopic(topic, { maxAttempts: 2, backoff: 10 });
+  await hold.next();
+  await hold.fail();
+  await hold.next();
+  await turns.send("c", "hello", { id: "next", whenBusy: "interrupt" });
+  await hold.fail().catch(() => {});
+  hold.release();
+  equal((await client.inspect("c", { topic })).groups.get("default")?.paused.parked, false);
+  serve(echo);
+  await sees("next", { status: "completed" });
+  await sees("first", { status: "interrupted", text: "hang", attempt: 1 });
+});
+
+test("a handler may be silent for longer than the output topic's idle", async (t) => {
+  const { topic, turns, serve, sees } = await setUp(t);
+  await client.admin.setTopic(`${topic}.output`, { idle: 1_000 });
+  serve(async function* (turn) {
+    await sleep(turn.attempt === 1 ? 3_000 : 0);
+    yield "at last";
+  });
+  equal((await sees(await turns.send("c", "?"), { status: "completed" })).attempt, 1);
+});
 
 test("an answer that outgrows the topic's messages fails, and blocks nothing", async (t) => {
   const { topic, turns, serve, sees } = await setUp(t);

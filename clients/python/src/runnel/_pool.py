@@ -5,11 +5,13 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import logging
+import sys
 from collections.abc import Awaitable, Callable
 
 from ._calls import DONE
 from ._errors import Error, Refused
 from ._hold import Hold
+from ._holding import Holding
 from ._limits import MAX_UINT32, Duration, millis
 from ._member import Member
 from ._refusals import refuses_through_future
@@ -32,7 +34,12 @@ class Loan(Hold):
     To commit and then suspend, use `suspend(..., commit=message)`, for a commit of its own may end the loan.
     """
 
-    __slots__ = ()
+    __slots__ = ("_has_handler",)
+
+    def __init__(self, holding: Holding) -> None:
+        super().__init__(holding)
+        # Whether `Pool.run` has given the loan to a handler, and will let go of it when that ends.
+        self._has_handler = False
 
     @property
     def attempt(self) -> int:
@@ -51,6 +58,17 @@ class Loan(Hold):
         if not future.done():
             holding.deadline = wire.extend
         return future
+
+    def release(self) -> None:
+        """Like `detach`, but it neither waits nor fails. Leaving an `async with` does this.
+
+        While a handler of `Pool.run` is raising, the loan is left to `run`, which has to fail it first.
+        """
+        if not self._is_left_to_run():
+            super().release()
+
+    def _is_left_to_run(self) -> bool:
+        return self._has_handler and sys.exc_info()[1] is not None
 
     def _is_ordinary_end(self, code: Code) -> bool:
         return code == Code.LOAN_ENDED
@@ -75,11 +93,12 @@ class Pool:
         stopping = asyncio.Event()
 
         def start(loan: Loan) -> None:
+            loan._has_handler = True
             task = asyncio.create_task(_handle(handler, loan, stopping), name=f"loan of {loan.channel}")
             tasks.add(task)
             task.add_done_callback(tasks.discard)
             # Not in the task, which may be cancelled before it starts.
-            task.add_done_callback(lambda _: loan.release())
+            task.add_done_callback(lambda _: loan._holding.release())
 
         try:
             async for loan in self:

@@ -294,6 +294,12 @@ class Loan(Hold):
 
     extend = _waits(runnel.Loan.extend)
 
+    def release(self) -> None:
+        """See `runnel.Loan.release`."""
+        # Only this thread can tell that it is raising.
+        if not (isinstance(self._inner, runnel.Loan) and self._inner._is_left_to_run()):
+            super().release()
+
 
 class Pool(_Wrapper[runnel.Pool]):
     """A membership of a pool. Iterate over it for loans, or `run` a handler. `with` closes it."""

@@ -42,6 +42,8 @@ const FIRST_PAUSE_MS = 100;
 const LONGEST_PAUSE_MS = 2_000;
 /** A message or a stop is repeated for this long before its failure is reported. */
 const REPEAT_FOR_MS = 30_000;
+/** A page cannot see an upload's progress, so each attempt has time for its body at this speed, 128 kbit/s. */
+const SLOWEST_BYTES_PER_MS = 16;
 const UNFINISHED: readonly Status[] = ["queued", "running", "postponed", "parked"];
 
 /** The server answered with an error. A message that was rejected because a turn is unfinished gets 409. */
@@ -217,13 +219,18 @@ export class Conversation<Content = unknown> {
       headers: { "Content-Type": "application/json" },
       body: JSON.stringify(value),
     };
+    const uploadMs = Math.floor(new TextEncoder().encode(init.body).length / SLOWEST_BYTES_PER_MS);
     const posted = this.#lastRequest.then(async () => {
-      const deadline = performance.now() + REPEAT_FOR_MS;
+      const deadline = performance.now() + REPEAT_FOR_MS + uploadMs;
       for (let failures = 0; ; await pause(failures++)) {
         try {
-          const response = await this.#request(route, { ...init, signal: AbortSignal.timeout(SILENCE_MS) });
-          if (!isReceipt(response.status, await response.text()))
+          const signal = AbortSignal.timeout(SILENCE_MS + uploadMs);
+          const response = await this.#request(route, { ...init, signal });
+          if (!isReceipt(response.status, await response.text())) {
+            // A 202 is the route's own, so its body was cut short or changed on the way.
+            if (response.status === 202) throw new Error("the server's receipt could not be read");
             throw new HttpError(response.status, notFromRoutes(response));
+          }
           this.#inDoubt.delete(request);
           return;
         } catch (error) {

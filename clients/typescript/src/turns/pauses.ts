@@ -37,13 +37,15 @@ export async function endNeedlessPause(client: Client, topic: string, conversati
   }
 }
 
+/** Attempts count too: the worker may have died again, and the parking would then come after the stop. */
 function hasFailed({ paused }: GroupInfo): boolean {
-  return paused.parked || paused.retryAtMs > 0;
+  return paused.parked || paused.retryAtMs > 0 || paused.attempts > 0;
 }
 
 function isNeeded(group: GroupInfo, current: Unfinished<unknown> | undefined): boolean {
   if (!current || current.stopStatus) return false;
-  // Failures count against the first unread message.
-  if (hasFailed(group)) return current.message.position.seq <= group.committed.seq + 1;
+  // Failures count against the first unread message, which a running turn's has become since.
+  if (hasFailed(group))
+    return current.state.status === "running" || current.message.position.seq <= group.committed.seq + 1;
   return current.state.status === "postponed";
 }

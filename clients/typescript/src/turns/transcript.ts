@@ -335,7 +335,7 @@ export class Transcript<Content> {
       page = await follow;
     } catch (error) {
       if (!hasCode(error, "NO_SUCH_CHANNEL", "NOT_HELD")) throw error;
-      // The output has expired, so it was empty, or a later record has its text.
+      // The output has expired, so a later record has its text.
       this.output = undefined;
       return [];
     }

@@ -27,7 +27,7 @@ const MAX_ANSWER_BYTES = 1_000_000;
 const END_RECORD_BYTES = 128;
 /** How long the next turn waits for a cancelled handler to clean up. */
 const CLEANUP_MS = 1_000;
-/** A silent handler's output channel gets an empty record this often, so that it does not expire. */
+/** A silent handler's output channel gets an empty record this often, so that sweeps pass over it. */
 const OUTPUT_RENEWAL_MS = 600_000;
 /**
  * These errors mean that the turn has passed to another worker, or that a shard was out of reach. They are not
@@ -176,7 +176,8 @@ export class Worker<Content> {
       // Workers never commit an unfinished turn's message, so an operator has skipped this one.
       const isSkipped = current.message.position.compare(loan.committed) <= 0;
       const status = current.stopStatus ?? (isSkipped ? "failed" : undefined);
-      if (!status) await transcript.client.append(this.#output, [], options);
+      // The empty record is unread, so the output cannot expire while the handler is silent.
+      if (!status) await transcript.client.append(this.#output, JSON.stringify(this.#unsent), options);
       try {
         // The earlier worker may have finished the turn meanwhile, or a user may have stopped it.
         await this.#record(

@@ -8,6 +8,7 @@ does, so a writer that dies half way leaves parts that readers skip. A record's 
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import hashlib
 import random
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
@@ -18,7 +19,7 @@ from .._client import Client
 from .._errors import Refused
 from .._limits import NEVER, Duration, millis
 from .._values import ChannelInfo, Message, Position
-from ..wire.cluster_pb2 import Cluster
+from ..wire.cluster_pb2 import Cluster, Topic
 from ..wire.codes import Code
 
 T = TypeVar("T")
@@ -26,6 +27,8 @@ Item = TypeVar("Item")
 
 # This leaves room for the headers below the limit of 1 MiB on a message.
 PART_BYTES = 1_000_000
+# More than a part's headers take. A topic may have a lower limit on a message.
+HEADER_BYTES = 64
 # How many channels a listing reads at once.
 CONCURRENT_READS = 32
 # A writer that has lost a race pauses for up to this many seconds, so that two cannot keep colliding.
@@ -55,12 +58,13 @@ class RecordLog:
 
         With "any", the channel need only exist.
         """
-        await self._check_topic()
+        topic = await self._checked_topic()
+        part_bytes = max(min(PART_BYTES, topic.max_message_bytes - HEADER_BYTES), 1)
         headers: dict[str, str] = {}
-        offsets = range(0, max(len(data), 1), PART_BYTES)
+        offsets = range(0, max(len(data), 1), part_bytes)
         for offset in offsets:
             is_last = offset == offsets[-1]
-            part = (data[offset : offset + PART_BYTES], headers if is_last else {**headers, "more": ""})
+            part = (data[offset : offset + part_bytes], headers if is_last else {**headers, "more": ""})
             end = await self._append_part(part, after, close and is_last)
             headers.setdefault("first", str(end.seq))
             after = "any" if after == "any" else end
@@ -73,7 +77,13 @@ class RecordLog:
             try:
                 replay = self.client.replay(self.channel, last=count, topic=self.topic)
                 messages = [message async for message in replay]
-                end = messages[-1].position if messages else Position()
+                if not messages:
+                    # The channel exists, so an append has to name its end, although it holds nothing.
+                    page = await self.client.read(self.channel, last=1, topic=self.topic)
+                    if page.messages:
+                        continue
+                    return None, page.end
+                end = messages[-1].position
                 for message in reversed(messages):
                     if record := await self._record_ending_with(message):
                         return record, end
@@ -87,14 +97,17 @@ class RecordLog:
             count *= 2
 
     async def replay(self, start: Position | None = None) -> list[Record]:
-        """The records from `start` to the end. There are none if the channel is gone."""
+        """The records from `start` to the end, or none if the channel is gone. It never gives only some."""
         try:
             messages = self.client.replay(self.channel, start, topic=self.topic)
-            return [record async for record in self._records(messages)]
+            records = [record async for record in self._records(messages)]
         except Refused as error:
             if error.code not in GONE:
                 raise
-            return []
+            records = []
+        if not records or (start is None and records[0].position.seq > 1):
+            await self._check_start()
+        return records
 
     async def tail(self, after: Position | None) -> AsyncIterator[Record]:
         """Yields the records after a position as they come, until the channel is closed or gone."""
@@ -113,24 +126,36 @@ class RecordLog:
             if error.code not in GONE:
                 raise
 
-    async def _check_topic(self) -> None:
-        """The client's copy of the description may be behind, so only a fresh one can refuse the topic."""
-        if self._flaw_of_topic(await self.client.ready()) and (
-            flaw := self._flaw_of_topic(await self.client.admin.describe())
-        ):
-            raise flaw
+    async def _check_start(self) -> None:
+        """Refuses a channel that has lost messages, because its topic's history was shorter at some time."""
+        try:
+            page = await self.client.read(self.channel, limit=1, topic=self.topic)
+        except Refused as error:
+            if error.code not in GONE:
+                raise
+            return
+        if page.messages[0].position.seq > 1 if page.messages else page.end.seq > 0:
+            why = f"{self.channel!r} has lost its start to the history of the topic {self.topic}; delete it"
+            raise Refused(Code.BAD_REQUEST, why)
 
-    def _flaw_of_topic(self, cluster: Cluster) -> Refused | None:
+    async def _checked_topic(self) -> Topic:
+        """The client's copy of the description may be behind, so only a fresh one can refuse the topic."""
+        known = await self.client.ready()
+        with contextlib.suppress(Refused):
+            return self._topic_in(known)
+        return self._topic_in(await self.client.admin.describe())
+
+    def _topic_in(self, cluster: Cluster) -> Topic:
         topic = next((each for each in cluster.topics if each.name == self.topic), None)
         if topic is None:
-            return Refused(Code.UNKNOWN_TOPIC, f"there is no topic {self.topic}")
+            raise Refused(Code.UNKNOWN_TOPIC, f"there is no topic {self.topic}")
         if topic.history < NEVER:
             advice = "set its history to never"
         elif topic.idle < (NEVER if self.expires is None else millis(self.expires)):
             advice = "set its idle to never, or give an `expires` that is no longer than its idle"
         else:
-            return None
-        return Refused(Code.BAD_REQUEST, f"the topic {self.topic} would expire what is stored; {advice}")
+            return topic
+        raise Refused(Code.BAD_REQUEST, f"the topic {self.topic} would expire what is stored; {advice}")
 
     async def _append_part(
         self, part: tuple[bytes, dict[str, str]], after: Position | Literal["any"], close: bool

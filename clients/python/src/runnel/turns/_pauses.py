@@ -45,7 +45,8 @@ async def end_needless_pause(transcript: Transcript) -> None:
 
 
 def _has_failed(group: GroupInfo) -> bool:
-    return group.paused.parked or group.paused.retry_at_ms > 0
+    """Attempts count too: the worker may have died again, and the parking would then come after the stop."""
+    return group.paused.parked or group.paused.retry_at_ms > 0 or group.paused.attempts > 0
 
 
 def _is_needed(group: GroupInfo, transcript: Transcript) -> bool:
@@ -53,6 +54,6 @@ def _is_needed(group: GroupInfo, transcript: Transcript) -> bool:
     if current is None or current.stop_status:
         return False
     if _has_failed(group):
-        # Failures count against the first unread message.
-        return current.message.position.seq <= group.committed.seq + 1
+        # Failures count against the first unread message, which a running turn's has become since.
+        return current.state["status"] == "running" or current.message.position.seq <= group.committed.seq + 1
     return current.state["status"] == "postponed"

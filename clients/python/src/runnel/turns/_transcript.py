@@ -326,7 +326,7 @@ class Transcript:
         except Refused as error:
             if error.code not in (Code.NO_SUCH_CHANNEL, Code.NOT_HELD):
                 raise
-            # The output has expired, so it was empty, or a later record has its text.
+            # The output has expired, so a later record has its text.
             self.output = None
             return []
         self._output_position = page.next_after

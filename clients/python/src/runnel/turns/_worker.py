@@ -38,7 +38,7 @@ MAX_ANSWER_BYTES = 1_000_000
 END_RECORD_BYTES = 128
 # How long the next turn waits for a cancelled handler to clean up.
 CLEANUP_SECONDS = 1.0
-# A silent handler's output channel gets an empty record this often, so that it does not expire.
+# A silent handler's output channel gets an empty record this often, so that sweeps pass over it.
 OUTPUT_RENEWAL_SECONDS = 600.0
 # These errors mean that the turn has passed to another worker, or that a shard was out of reach. They are
 # not the message's fault, so the loan is given back without being failed.
@@ -179,7 +179,8 @@ class Worker:
                 record |= {"type": "end", "status": status, "resumed": state["resumed"]}
             else:
                 record |= {"type": "start", "epoch": self._loan.token}
-                await self._client.append(self._output, topic=self._output_topic)
+                # The empty record is unread, so the output cannot expire while the handler is silent.
+                await self._client.append(self._output, encode(self._unsent), topic=self._output_topic)
             try:
                 # The earlier worker may have finished the turn meanwhile, or a user may have stopped it.
                 await self._record(record, expected_last=transcript.position)
