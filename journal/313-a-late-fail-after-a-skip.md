@@ -8,7 +8,7 @@ same happened to the next life's first message.
 
 **Fix.** A `fail` carries the round that the application is in, which is not yet the library's while the news of a hand-back waits to be taken. The cursor
 notes the round that the last skip or deletion began, and a `fail` from before that is refused with `WRONG_POSITION`, or [after a deletion](521-two-answers-to-a-fail-after-a-delete.md) with `NOTHING_UNREAD`. The libraries fill in the round for a hold, and
-HTTP takes it from the offset. No library tracks a lease, so there the caller passes it, as for a `follow`. Without a round, a `fail` counts as before.
+HTTP takes it from the offset. No library tracks a lease, so there the caller passes it, as for a `follow`. Without a round, a `fail` is [refused while it is ambiguous](570-a-late-fail-without-a-round.md).
 
 Refusing every old round would be simpler, but a `fail` that crosses a suspension is still about the right message. A position would need the libraries to track commits.
 

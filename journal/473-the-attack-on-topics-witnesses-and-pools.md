@@ -20,4 +20,4 @@ The case `late-fail-without-a-round` shows what journal 313 left open. A lease's
 
 The broker cannot tell which message such a call is about. It could refuse one until the lease has followed again, but a holder may read by other means, and would
 then be refused for good. An open follow also hears of the new round while the handler is still busy with the old message. Refusing the first `fail` after each skip
-would tell a holder that a message is gone when it is not, and the holder might commit past it. Counting one attempt too many loses nothing, so that stays.
+would tell a holder that a message is gone when it is not, and the holder might commit past it. Counting one attempt too many loses nothing, so that stayed, until [journal 570](570-a-late-fail-without-a-round.md) refused the call as ambiguous.

@@ -69,7 +69,7 @@ export class Lease {
     );
   }
 
-  /** See `Hold.fail`. Give the message's `round`, or a late call may count against the next message. */
+  /** See `Hold.fail`. Give the message's `round`: after a skip or a delete, it is refused without one. */
   fail(options: FailOptions & { round?: number | undefined } = {}): Promise<Paused> {
     return limits.attemptWith(options, [...limits.FAIL_OPTIONS, "round"], () =>
       this.#ask({ $case: "fail", value: limits.failure(options.reason, options.round) }, pausedFrom, options),

@@ -93,7 +93,7 @@ class Lease:
     def fail(
         self, reason: str = "", *, round: int | None = None, timeout: float | None = None
     ) -> asyncio.Future[Paused]:
-        """See `Hold.fail`. Give the message's `round`, or a late call may count against the next message."""
+        """See `Hold.fail`. Give the message's `round`: after a skip or delete, it is refused without one."""
         wire = self._wire(fail=failure(reason))
         if round is not None:
             wire.fail.round = integer("a round", round)

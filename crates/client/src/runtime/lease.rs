@@ -50,7 +50,8 @@ impl Lease {
         self.as_holder(HoldOperation::Resume, DONE)
     }
 
-    /// See [`Holder::fail`](crate::Holder::fail).
+    /// See [`Holder::fail`](crate::Holder::fail). Prefer [`fail_in`](Self::fail_in): once an operator has skipped or
+    /// deleted an unread message, this is refused with `BAD_REQUEST` until the lease's next commit.
     pub fn fail(&self) -> Pending<Paused> {
         self.as_holder(HoldOperation::Fail, PAUSED)
     }

@@ -20,9 +20,18 @@ const WORKER_DIED: &str = "the worker died, or its connection closed and it did 
 
 impl Record {
     /// Refuses a `fail` for a message that was taken in `round`, if the group's next message is another one by now.
-    pub fn check_failed_round(&mut self, hold: (GroupId, Token, SessionId), round: u64) -> Result<(), Code> {
+    /// Also refuses one that names no round while it could be about either of the two.
+    pub fn check_failed_round(
+        &mut self,
+        hold: (GroupId, Token, SessionId),
+        round: Option<u64>,
+    ) -> Result<(), Code> {
         let last = self.last;
         let cursor = self.held(hold.0, hold.1, hold.2)?;
+        let Some(round) = round else {
+            let is_ambiguous = cursor.may_fail_late && cursor.committed < last;
+            return if is_ambiguous { Err(Code::BadRequest) } else { Ok(()) };
+        };
         if round < cursor.round_after_skip && cursor.committed < last {
             // A skip commits, so with nothing committed the message was of an earlier life. The answer is then the
             // same whether or not the next life has begun.
@@ -48,6 +57,7 @@ impl Record {
         cursor.back_off(topic, now);
         cursor.attempts = cursor.attempts.saturating_add(1);
         cursor.parked |= topic.max_attempts != 0 && cursor.attempts >= topic.max_attempts;
+        cursor.may_fail_late = false;
         cursor.hand_back();
         let failed = *cursor;
         self.set_failure_reason(hold.0, reason);
@@ -108,7 +118,7 @@ impl Record {
             parked: false,
             ..*cursor
         };
-        cursor.hand_back_after_skip();
+        cursor.hand_back_after_skip(true);
         self.set_failure_reason(group, "");
         self.active_at = now;
         self.backlog.keep(self.last - self.read_by_all());

@@ -7,7 +7,7 @@
 //! stamp   last - seq | active_at - time
 //! cursor  group | last - committed | token | session | lease | skip? | failure? | rare
 //! lease   span | lapses_at, only if there is a token and the session is 0
-//! skip    7 | round_after_skip, only if that is not 0
+//! skip    7 | 2 * round_after_skip + may_fail_late, only if that is not 0
 //! failure 6 | worker_deaths | reason, only if there is either
 //! rare    0, or 1 + parked | round | suspended_until | retry_at | attempts,
 //!         or under an operator's suspension 4 + parked | the same | operator_suspended_until,
@@ -93,7 +93,7 @@ impl Record {
             }
             if cursor.round_after_skip != 0 {
                 out.push(SKIP);
-                out.number(cursor.round_after_skip);
+                out.number(2 * cursor.round_after_skip + u64::from(cursor.may_fail_late));
             }
             let reason = self.failure_reason(cursor);
             if cursor.worker_deaths != 0 || !reason.is_empty() {
@@ -180,7 +180,9 @@ impl Record {
             }
             let mut paused = reader.number::<u8>()?;
             if paused == SKIP {
-                (cursor.round_after_skip, paused) = (reader.number()?, reader.number()?);
+                let skip = reader.number::<u64>()?;
+                (cursor.round_after_skip, cursor.may_fail_late) = (skip / 2, skip % 2 == 1);
+                paused = reader.number()?;
             }
             if paused == FAILURE {
                 cursor.worker_deaths = reader.number()?;

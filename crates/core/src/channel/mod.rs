@@ -95,6 +95,9 @@ pub struct Cursor {
     /// The round that began when an operator last took a message from that hold, by a skip or a deletion, or 0.
     /// A `fail` from an earlier round is about that message, and must not count against the next.
     pub round_after_skip: u64,
+    /// Whether the holder may still be working on an unread message that an operator took from it. Until a commit
+    /// or a round shows that it has moved on, a `fail` without a round could be about either message.
+    pub may_fail_late: bool,
     /// The end of the latest suspension.
     pub suspended_until: LogTime,
     /// The end of an operator's suspension, or 0 if there is none. A holder cannot bring

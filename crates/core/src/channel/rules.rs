@@ -95,17 +95,21 @@ impl Record {
 
     /// Only the holds remain.
     fn end_life(&mut self) {
-        let hold =
-            |&Cursor { group, token, session, round, round_after_skip, lease_span, lapses_at, .. }| Cursor {
+        let hold = |cursor: &Cursor| {
+            let Cursor { group, token, session, round, lease_span, lapses_at, .. } = *cursor;
+            let Cursor { round_after_skip, may_fail_late, .. } = *cursor;
+            Cursor {
                 group,
                 token,
                 session,
                 round,
                 round_after_skip,
+                may_fail_late,
                 lease_span,
                 lapses_at,
                 ..Cursor::default()
-            };
+            }
+        };
         let cursors = self.cursors.iter().map(hold).collect();
         *self = Record { era: self.era, is_uncounted: self.is_uncounted, cursors, ..Record::default() };
     }
@@ -257,6 +261,7 @@ impl Record {
             return Err(Code::BeyondEnd);
         }
         if life != 0 && position.life == life {
+            cursor.may_fail_late &= position.seq < cursor.committed.max(1);
             if position.seq > cursor.committed {
                 (cursor.committed, cursor.attempts, cursor.worker_deaths) = (position.seq, 0, 0);
             }
@@ -278,7 +283,9 @@ impl Record {
         if !force && self.read_by_all() < self.last {
             return Err(Code::Unread);
         }
-        self.cursors.iter_mut().for_each(Cursor::hand_back_after_skip);
+        for cursor in &mut self.cursors {
+            cursor.hand_back_after_skip(cursor.committed < self.last);
+        }
         self.end_life();
         Ok(())
     }
@@ -315,9 +322,10 @@ impl Cursor {
     }
 
     /// Like [`Cursor::hand_back`], when the message that the holder was working on is gone.
-    pub(super) fn hand_back_after_skip(&mut self) {
+    pub(super) fn hand_back_after_skip(&mut self, was_unread: bool) {
         self.hand_back();
         self.round_after_skip = self.round;
+        self.may_fail_late |= was_unread && self.token != Token(0);
     }
 
     /// Ends a suspension, a back-off and parking. A holder is refused while an operator's suspension lasts.
@@ -340,6 +348,6 @@ impl Cursor {
     /// Ends the hold.
     pub fn release(&mut self) {
         *self = Cursor { token: Token(0), session: NO_SESSION, round: 0, lent_until: 0, ..*self };
-        (self.round_after_skip, self.lease_span, self.lapses_at) = (0, 0, 0);
+        (self.round_after_skip, self.may_fail_late, self.lease_span, self.lapses_at) = (0, false, 0, 0);
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use runnel_proto::wire::{Admin, ChannelInfo, Empty, GroupInfo, Held, Open, Paused, Route, answer, event};
-use runnel_proto::{Code, Error, Position, Token};
+use runnel_proto::{Code, Error, Position, ShardId, Token};
 
 use super::Leading;
 use super::asker::{Asker, FollowId};
@@ -303,6 +303,11 @@ impl Leading<'_> {
                 number,
                 answer::Kind::Held(Held { token: token.0, committed, ..Held::default() }),
             );
+        } else if outcome == Outcome::Refused(Code::BadRequest) && self.leader.shard != ShardId::CONTROL {
+            // An outcome keeps only its code, and a channel's record gives this one for nothing else.
+            let why = "a message has been skipped or deleted, so say which one failed: pass the `round` in which \
+                       you took it, or over HTTP the holder's `offset`";
+            self.refuse(connection, number, Error::new(Code::BadRequest, why));
         } else {
             self.answer(connection, number, to_answer(outcome));
         }

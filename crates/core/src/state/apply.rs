@@ -412,9 +412,7 @@ impl State {
                 }
             }
             Change::Fail { reason, round } => {
-                if let Some(round) = round {
-                    record.check_failed_round(hold, round)?;
-                }
+                record.check_failed_round(hold, round)?;
                 return Ok(record.fail(hold, reason, eras.topic(), now)?.paused().into());
             }
             Change::Skip(message) => record.skip(group, message, now)?,

@@ -116,7 +116,9 @@ impl<'a> Judge<'a> {
     fn answer(&mut self, connection: ConnectionId, exchange: &Exchange) {
         use call::Kind::{Attach, Describe, Extend, Follow, Inspect, Join, List, Read, Reattach};
         let Exchange { call, answer, asked_at, .. } = exchange;
-        if matches!(answer, answer::Kind::Refused(error) if !OF_THE_STATE.contains(&error.code())) {
+        let is_fail = matches!(call.kind, Some(call::Kind::Fail(_)));
+        let is_of_the_state = |code| OF_THE_STATE.contains(&code) || is_fail && code == Code::BadRequest;
+        if matches!(answer, answer::Kind::Refused(error) if !is_of_the_state(error.code())) {
             return;
         }
         let kind = call.kind.as_ref().expect("it was taken");

@@ -27,6 +27,8 @@ pub struct Hold {
     pub round: u64,
     /// The round that the last skip or deletion began.
     pub round_after_skip: u64,
+    /// Whether that took an unread message, and the holder has neither committed nor failed a later one.
+    pub may_fail_late: bool,
     pub owner: Owner,
 }
 
@@ -92,9 +94,18 @@ impl Cursor {
         self.hold.iter_mut().for_each(|hold| hold.round += 1);
     }
 
-    pub fn hand_back_after_skip(&mut self) {
+    pub fn hand_back_after_skip(&mut self, was_unread: bool) {
         self.hand_back();
-        self.hold.iter_mut().for_each(|hold| hold.round_after_skip = hold.round);
+        if let Some(hold) = &mut self.hold {
+            hold.round_after_skip = hold.round;
+            hold.may_fail_late |= was_unread;
+        }
+    }
+
+    pub fn move_on(&mut self) {
+        if let Some(hold) = &mut self.hold {
+            hold.may_fail_late = false;
+        }
     }
 
     /// The hold with this token, or why there is none.

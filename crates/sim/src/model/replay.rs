@@ -293,7 +293,9 @@ impl Replay {
             if !channel.exists() && !channel.is_suspended() || !force && channel.unread() > 0 {
                 return Err(if channel.exists() { Code::Unread } else { Code::NoSuchChannel });
             }
-            channel.cursors.values_mut().for_each(Cursor::hand_back_after_skip);
+            for cursor in channel.cursors.values_mut() {
+                cursor.hand_back_after_skip(cursor.committed < channel.life.last);
+            }
             channel.die();
             return Ok(done);
         }
@@ -318,7 +320,8 @@ impl Replay {
         };
         if let Some(owner) = owner {
             self.tokens += 1;
-            cursor.hold = Some(Hold { token: self.tokens, round: 0, round_after_skip: 0, owner });
+            cursor.hold =
+                Some(Hold { token: self.tokens, round: 0, round_after_skip: 0, may_fail_late: false, owner });
             cursor.renew(self.tokens, now, 0);
             life.active_at = if life.number == 0 { 0 } else { now };
             return Ok(answer::Kind::Held(Held { token: self.tokens, ..Held::default() }));
@@ -335,6 +338,9 @@ impl Replay {
                 return Err(Code::BeyondEnd);
             }
             if life.number != 0 && position.life == life.number {
+                if position.seq != 0 && position.seq >= cursor.committed {
+                    cursor.move_on();
+                }
                 if position.seq > cursor.committed {
                     (cursor.committed, cursor.paused.attempts, cursor.deaths) = (position.seq, 0, 0);
                 }
@@ -364,7 +370,7 @@ impl Replay {
                 cursor.paused =
                     Paused { suspended_until: cursor.paused.suspended_until, ..Paused::default() };
                 (cursor.committed, cursor.deaths, life.active_at) = (message.seq, 0, now);
-                cursor.hand_back_after_skip();
+                cursor.hand_back_after_skip(true);
                 done
             }
             Change::Fail { round: Some(round), .. }
@@ -372,7 +378,11 @@ impl Replay {
             {
                 return Err(if cursor.committed == 0 { Code::NothingUnread } else { Code::WrongPosition });
             }
+            Change::Fail { round: None, .. } if cursor.hold.is_some_and(|it| it.may_fail_late) => {
+                return Err(Code::BadRequest);
+            }
             Change::Fail { .. } => {
+                cursor.move_on();
                 let paused = &mut cursor.paused;
                 paused.retry_at = now + 1 + (topic.backoff << paused.attempts.min(20)).min(topic.max_backoff);
                 paused.attempts += 1;

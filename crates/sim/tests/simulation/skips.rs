@@ -1,7 +1,7 @@
 //! An operator skips or deletes a message while its holder is still working on it.
 
-use runnel_client::protocol::{HoldOperation, Operation};
-use runnel_client::{Code, Position, TopicChange};
+use runnel_client::protocol::{HoldOperation, LeaseOperation, Operation};
+use runnel_client::{Code, Position, Reply, Token, TopicChange};
 use runnel_sim::{ClientId, HoldId, Setup, Subject, World};
 
 use crate::cast::{GROUP, Script, play_so_often, seconds};
@@ -28,7 +28,7 @@ fn play(script: impl Fn(&mut World, ClientId, HoldId, [Position; 3])) {
 
 fn sent(world: &mut World, client: ClientId) -> Position {
     let send = world.send(client, &feed(), 10);
-    let Ok(runnel_client::Reply::Sent(position)) = world.outcome(send) else { panic!("a send has failed") };
+    let Ok(Reply::Sent(position)) = world.outcome(send) else { panic!("a send has failed") };
     position
 }
 
@@ -81,5 +81,72 @@ fn a_hold_passes_over_only_what_was_skipped_or_what_it_has_committed_from_an_ear
         world.go_on(hold);
         world.await_message(hold, fourth);
         assert_eq!(world.hold(hold).taken, [first, second, third, third, fourth]);
+    });
+}
+
+fn lease(world: &mut World, client: ClientId) -> Token {
+    let lease = world.call(client, &feed(), Some(&GROUP.into()), |feed| Operation::Lease(feed, seconds(60)));
+    let Ok(Reply::Leased(held)) = world.outcome(lease) else { panic!("a lease is refused") };
+    Token(held.token)
+}
+
+/// Returns how many attempts the group's next message has had.
+fn fail_lease(world: &mut World, client: ClientId, token: Token, round: Option<u64>) -> Result<u32, Code> {
+    let operation = |feed| Operation::FailLease(feed, token, String::new(), round);
+    let fail = world.call(client, &feed(), Some(&GROUP.into()), operation);
+    match world.outcome(fail) {
+        Ok(Reply::Paused(paused)) => Ok(paused.attempts),
+        Ok(other) => panic!("a fail was answered with {other:?}"),
+        Err(failure) => {
+            assert!(
+                failure.code() != Code::BadRequest || failure.to_string().contains("`round`"),
+                "{failure}"
+            );
+            Err(failure.code())
+        }
+    }
+}
+
+fn commit_lease(world: &mut World, client: ClientId, token: Token, position: Position) {
+    let operation =
+        |feed| Operation::Leased(feed, token, LeaseOperation::Hold(HoldOperation::Commit(position)));
+    let commit = world.call(client, &feed(), Some(&GROUP.into()), operation);
+    world.outcome(commit).unwrap();
+}
+
+fn delete(world: &mut World, client: ClientId) {
+    let delete = world.call(client, &feed(), None, |channel| Operation::Delete { channel, force: true });
+    world.outcome(delete).unwrap();
+}
+
+#[test]
+fn a_fail_without_a_round_is_refused_after_a_skip_until_the_lease_has_moved_on() {
+    play(|world, client, _, [first, second, _]| {
+        let token = lease(world, client);
+        skip(world, client, first);
+        skip(world, client, second);
+        assert_eq!(fail_lease(world, client, token, None), Err(Code::BadRequest));
+        commit_lease(world, client, token, first);
+        assert_eq!(fail_lease(world, client, token, None), Err(Code::BadRequest));
+        commit_lease(world, client, token, second);
+        assert_eq!(fail_lease(world, client, token, None), Ok(1));
+    });
+}
+
+#[test]
+fn a_fail_without_a_round_is_refused_after_a_delete_only_if_that_took_an_unread_message() {
+    play(|world, client, _, _| {
+        let token = lease(world, client);
+        delete(world, client);
+        assert_eq!(fail_lease(world, client, token, None), Err(Code::NothingUnread));
+        let next = sent(world, client);
+        assert_eq!(fail_lease(world, client, token, None), Err(Code::BadRequest));
+        assert_eq!(fail_lease(world, client, token, Some(1)), Ok(1));
+        assert_eq!(fail_lease(world, client, token, None), Ok(2));
+
+        commit_lease(world, client, token, next);
+        delete(world, client);
+        sent(world, client);
+        assert_eq!(fail_lease(world, client, token, None), Ok(1));
     });
 }
