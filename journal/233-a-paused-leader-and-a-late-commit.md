@@ -32,3 +32,5 @@ The leader also checks for such loans before it admits a holder's call, because 
 A loan now remembers the number of its latest commit, and is spared exactly while that call has not been applied. This replaces the guess from
 the time of the oldest proposal, which `e01659d` had repaired without a test. Three scripts in the simulator's `pools.rs` and four mutants cover both parts.
 The audit is unchanged.
+
+[Journal 571](571-a-timely-commit-and-a-paused-leader.md) later added the second option, and kept the third for clients that do not implement it.

@@ -286,6 +286,7 @@ async def test_a_reattach_says_how_long_ago_the_loan_was_certainly_last_renewed(
     await check_counts_from(granted)
 
     extended, extend = loan.extend(9), await stage.a.call("extend")
+    assert 50 <= extend.elapsed <= (time.monotonic() - granted) * 1000
     assert await elapsed() == 0
     answered = time.monotonic()
     stage.a.answer(extend)

@@ -81,7 +81,9 @@ export class Holding implements SessionHold {
     convert: (answer: AnswerTo<K>) => T,
     options: CallOptions,
   ): Promise<T> {
-    const answer = this.#ask(new HoldCall(this, kind), convert, options);
+    const call = new HoldCall(this, kind);
+    if (this.deadline) call.wire.elapsed = this.#elapsed();
+    const answer = this.#ask(call, convert, options);
     if (this.deadline && (kind.$case === "commit" || kind.$case === "extend")) {
       this.#renewals++;
       const end = () => {

@@ -215,6 +215,7 @@ test("a reattach says how long ago the loan was certainly last renewed", async (
 
   const extended = loan.extend(9000);
   const extend = await s.one.call("extend");
+  ok(50 <= extend.elapsed! && extend.elapsed! <= performance.now() - offered);
   equal(await elapsed(), 0);
   const answered = performance.now();
   s.one.send(answer(extend));

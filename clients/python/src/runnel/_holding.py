@@ -78,6 +78,8 @@ class Holding:
     def ask(self, wire: pb.Call, reply: Reply[T], timeout: float | None) -> asyncio.Future[T]:
         if self.lost is not None:
             return self.engine.refuse(self.lost)
+        if self.deadline:
+            wire.elapsed = self._elapsed()
         call = _HoldCall(wire, reply)
         call.session, call.hold = self.session, self
         future = self.engine.ask(call, timeout, tape=self.tape)
@@ -204,9 +206,7 @@ class Holding:
         wire = self.wire()
         reattach = wire.reattach
         reattach.window, reattach.round = self.engine.settings.window, self._round
-        reattach.deadline = self.deadline
-        if self.deadline and not self._renewals:
-            reattach.elapsed = min(int((self.engine.loop.time() - self._renewed) * 1000), MAX_UINT32)
+        reattach.deadline, reattach.elapsed = self.deadline, self._elapsed()
         reattach.taken.life, reattach.taken.seq = self._taken
         call = _Reattach(wire, DONE)
         call.hold = self
@@ -244,6 +244,12 @@ class Holding:
         """Gives up its reattach, whether that has been made or deferred."""
         self.session.withdraw(self._reattach)
         self.session.deferred.pop(self.held.token, None)
+
+    def _elapsed(self) -> int:
+        """The milliseconds of a loan's deadline that have certainly passed."""
+        if not self.deadline or self._renewals:
+            return 0
+        return min(int((self.engine.loop.time() - self._renewed) * 1000), MAX_UINT32)
 
     def _end_renewal(self, _: object) -> None:
         self._renewed, self._renewals = self.engine.loop.time(), self._renewals - 1

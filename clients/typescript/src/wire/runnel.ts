@@ -467,6 +467,7 @@ export interface Call {
   token: bigint;
   salt: number;
   previous: bigint;
+  elapsed?: number | undefined;
   kind:
     | { $case: "send"; value: Send }
     | { $case: "commit"; value: Position }
@@ -2354,6 +2355,7 @@ function createBaseCall(): Call {
     token: 0n,
     salt: 0,
     previous: 0n,
+    elapsed: undefined,
     kind: undefined,
   };
 }
@@ -2395,6 +2397,9 @@ export const Call: MessageFns<Call> = {
         throw new globalThis.Error("value provided for field message.previous of type uint64 too large");
       }
       writer.uint32(400).uint64(message.previous);
+    }
+    if (message.elapsed !== undefined) {
+      writer.uint32(480).uint32(message.elapsed);
     }
     switch (message.kind?.$case) {
       case "send":
@@ -2547,6 +2552,14 @@ export const Call: MessageFns<Call> = {
             }
 
             message.previous = reader.uint64() as bigint;
+            continue;
+          }
+          case 60: {
+            if (tag !== 480) {
+              break;
+            }
+
+            message.elapsed = reader.uint32();
             continue;
           }
           case 8: {

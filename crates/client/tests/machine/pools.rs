@@ -118,7 +118,9 @@ fn a_reattach_says_how_long_ago_the_loan_was_certainly_last_renewed() {
     assert_eq!(elapsed(&mut stage), Some(500));
 
     stage.call_hold(hold, HoldOperation::Extend(Duration::from_secs(7)));
-    let extend = stage.calls()[0].number;
+    let made = stage.calls().remove(0);
+    assert_eq!(made.elapsed, Some(500));
+    let extend = made.number;
     stage.wait(100);
     assert_eq!(elapsed(&mut stage), Some(0));
     stage.answer(2, extend, done());

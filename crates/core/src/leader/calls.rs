@@ -29,9 +29,9 @@ const DEFAULT_TURN: u64 = 64;
 
 /// What a call names, once it has been checked.
 #[derive(Clone, Copy)]
-struct Target<'a> {
-    key: Key<'a>,
-    group: GroupId,
+pub(super) struct Target<'a> {
+    pub key: Key<'a>,
+    pub group: GroupId,
 }
 
 impl Leading<'_> {
@@ -106,6 +106,7 @@ impl Leading<'_> {
             self.unbind(connection);
             return self.host.clients.dismiss(connection, why);
         }
+        self.spare_while_put_off(connection, call);
         self.leader.put_off.push((connection, generation, call.clone()));
     }
 
@@ -117,6 +118,9 @@ impl Leading<'_> {
                 if self.leader.bindings.of(connection).is_some_and(|(_, it)| it.generation == generation) {
                     self.call(connection, &call);
                 }
+            }
+            if self.leader.put_off.is_empty() {
+                self.leader.holds.loans.forget_put_off();
             }
         }
     }
@@ -147,7 +151,7 @@ impl Leading<'_> {
     fn admit(&mut self, asker: Asker, call: &Call, kind: &call::Kind) -> Result<(), Error> {
         let token = Token(call.token);
         if token != Token(0) {
-            self.recall_long_overruns();
+            self.recall_if_late(asker.connection, call);
         }
         let reason;
         let change = match kind {
@@ -517,7 +521,7 @@ impl Leading<'_> {
     }
 
     #[inline]
-    fn target<'c>(&self, call: &'c Call, kind: &call::Kind) -> Result<Target<'c>, Error> {
+    pub(super) fn target<'c>(&self, call: &'c Call, kind: &call::Kind) -> Result<Target<'c>, Error> {
         let topic = self.topic_of_channel(call)?;
         let group = match kind {
             call::Kind::Read(_) | call::Kind::Inspect(_) | call::Kind::Delete(_) => EVERY_GROUP,

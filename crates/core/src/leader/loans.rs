@@ -7,7 +7,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use runnel_proto::wire::{Empty, answer};
+use runnel_proto::wire::{Call, Empty, answer, call};
 use runnel_proto::{Code, Token};
 
 use super::asker::Asker;
@@ -17,17 +17,21 @@ use crate::channel::Key;
 use crate::command::Command;
 use crate::config::{Instant, TICK};
 use crate::ids::{ConnectionId, GroupId, Map, SessionId};
-use crate::state::HoldId;
+use crate::state::{HoldId, State};
 
 const DEFAULT_DEADLINE: Duration = Duration::from_secs(30);
-/// How long after its deadline a loan's call can still be accepted. A leader that was paused cannot tell when the calls
-/// in its sockets were made, so it gives them the benefit of the doubt for this long, and no longer.
+/// How long after its deadline a leader that was paused accepts a loan's call which does not say that it was made in time.
 const GRACE: Duration = Duration::from_secs(1);
 /// A leader remembers so many of the loans that it has recalled.
 const MAX_OVERRUNS: usize = 1_024;
 
 fn length_of(millis: u32) -> Duration {
     if millis == 0 { DEFAULT_DEADLINE } else { Duration::from_millis(millis.into()) }
+}
+
+/// Tells whether a session's call with a given number has been applied.
+fn is_applied(state: &State) -> impl Fn(SessionId, u64) -> bool {
+    |session, number| state.sessions.last(session).is_none_or(|last| last >= number)
 }
 
 #[derive(Default)]
@@ -41,6 +45,10 @@ pub struct Loans {
     last_commits: Map<HoldId, (SessionId, u64)>,
     /// The call number of each loan's latest `extend`, while that waits for the log.
     extensions: Map<HoldId, u64>,
+    /// The loans that have made a call in time which the leader has put off.
+    put_off: BTreeSet<HoldId>,
+    /// While the leader has only just woken from a pause, when it began to spare the overdue loans.
+    spared_since: Option<Instant>,
     /// The latest loans that were recalled. The news is lost if their connection is closing.
     overruns: VecDeque<(SessionId, Token)>,
 }
@@ -93,14 +101,59 @@ impl Loans {
         let Some((_, end)) = self.terms.remove(&id) else { return };
         self.last_commits.remove(&id);
         self.extensions.remove(&id);
+        self.put_off.remove(&id);
         if let Some(end) = end {
             self.due.remove(&(end, id));
         }
     }
 
-    /// Takes a loan whose deadline passed at least `grace` ago, and marks it as recalled.
+    /// Call when no call is put off any more.
+    pub fn forget_put_off(&mut self) {
+        self.put_off.clear();
+    }
+
+    /// Whether a call that is read now must be taken as too late. It was made when `elapsed` milliseconds had passed.
+    fn is_late(&self, id: HoldId, elapsed: Option<u32>, now: Instant) -> bool {
+        let Some(&(length, Some(end))) = self.terms.get(&id) else { return false };
+        let was_made_in_time = elapsed.is_some_and(|millis| Duration::from_millis(millis.into()) < length);
+        end + GRACE <= now && !was_made_in_time
+    }
+
+    /// How long a loan must have been overdue to be recalled in this tick, if any may be.
     ///
-    /// A commit or an `extend` that still waits for the log will renew its loan, so that loan is looked at again a tick later.
+    /// After a pause, the calls that would renew the loans may only be waiting to be read. A leader that keeps
+    /// being paused recalls a loan once it has known for [`GRACE`] that the loan is overdue.
+    fn grace(&mut self, was_paused: bool, now: Instant) -> Option<Duration> {
+        if !was_paused {
+            self.spared_since = None;
+            return Some(Duration::ZERO);
+        }
+        let spared_for = now - *self.spared_since.get_or_insert(now);
+        (spared_for >= GRACE).then(|| {
+            self.spared_since = Some(now);
+            spared_for
+        })
+    }
+
+    /// Marks an overdue loan as recalled, and says whether it did.
+    ///
+    /// A call that still waits for the log may renew its loan, so that loan is looked at again a tick later.
+    fn expire(&mut self, id: HoldId, now: Instant, is_applied: impl Fn(SessionId, u64) -> bool) -> bool {
+        let is_waiting =
+            self.last_commits.get(&id).is_some_and(|&(session, number)| !is_applied(session, number))
+                || self.extensions.contains_key(&id)
+                || self.put_off.contains(&id);
+        let Some((_, end)) = self.terms.get_mut(&id) else { return false };
+        let Some(passed) = end.take() else { return false };
+        self.due.remove(&(passed, id));
+        if is_waiting {
+            *end = Some(now + TICK);
+            self.due.insert((now + TICK, id));
+        }
+        !is_waiting
+    }
+
+    /// Takes a loan whose deadline passed at least `grace` ago, and marks it as recalled.
     fn next_overrun(
         &mut self,
         now: Instant,
@@ -108,54 +161,68 @@ impl Loans {
         is_applied: impl Fn(SessionId, u64) -> bool,
     ) -> Option<HoldId> {
         loop {
-            self.due.first().filter(|(end, _)| *end + grace <= now)?;
-            let (_, id) = self.due.pop_first()?;
-            let (_, end) = self.terms.get_mut(&id)?;
-            if self.last_commits.get(&id).is_none_or(|&(session, number)| is_applied(session, number))
-                && !self.extensions.contains_key(&id)
-            {
-                *end = None;
+            let &(_, id) = self.due.first().filter(|(end, _)| *end + grace <= now)?;
+            if self.expire(id, now, &is_applied) {
                 return Some(id);
             }
-            *end = Some(now + TICK);
-            self.due.insert((now + TICK, id));
         }
     }
 }
 
 impl Leading<'_> {
     pub(super) fn recall_overruns(&mut self) {
-        // After a pause, the commits that would renew the loans may only be waiting to be read.
-        let was_paused = self.host.now < self.host.dazed_until;
-        self.recall_overdue_by(if was_paused { GRACE } else { Duration::ZERO });
+        let now = self.host.now;
+        let Some(grace) = self.leader.holds.loans.grace(now < self.host.dazed_until, now) else { return };
+        while let Some(id) = self.leader.holds.loans.next_overrun(now, grace, is_applied(self.state)) {
+            self.recall(id);
+        }
     }
 
-    /// Call before admitting a holder's call, which a leader that was paused may read before its next tick.
-    /// The recall then goes into the log first, and the call is refused.
+    /// Call before admitting a holder's call, which a leader that was paused reads before it recalls anything.
+    /// If the call is too late, the recall goes into the log first, and the call is refused.
     #[inline]
-    pub(super) fn recall_long_overruns(&mut self) {
-        if !self.leader.holds.loans.is_empty() {
-            self.recall_overdue_by(GRACE);
+    pub(super) fn recall_if_late(&mut self, connection: ConnectionId, call: &Call) {
+        let now = self.host.now;
+        if self.leader.holds.loans.due.first().is_some_and(|&(end, _)| end + GRACE <= now)
+            && let Some(id) = self.loan_of(connection, call)
+            && self.leader.holds.loans.is_late(id, call.elapsed, now)
+            && self.leader.holds.loans.expire(id, now, is_applied(self.state))
+        {
+            self.recall(id);
         }
     }
 
-    fn recall_overdue_by(&mut self, grace: Duration) {
-        let sessions = &self.state.sessions;
-        let is_applied = |session, number| sessions.last(session).is_none_or(|last| last >= number);
-        while let Some(id) = self.leader.holds.loans.next_overrun(self.host.now, grace, is_applied) {
-            let hold = &self.leader.holds[id];
-            let recall = Command::Recall(self.state.table.get(hold.slot).0, hold.group, hold.token);
-            self.leader.batches.push(recall, self.host.now);
-            self.host.counters.overruns += 1;
-            let (session, _) =
-                self.leader.bindings.of(hold.connection).expect("a hold ends with its binding");
-            let overrun = (session, hold.token);
-            let overruns = &mut self.leader.holds.loans.overruns;
-            if overruns.len() == MAX_OVERRUNS {
-                overruns.pop_front();
-            }
-            overruns.push_back(overrun);
+    /// Keeps a loan from being recalled while a call that will renew or end it is put off.
+    pub(super) fn spare_while_put_off(&mut self, connection: ConnectionId, call: &Call) {
+        use call::Kind::{Commit, Extend, Fail, Suspend};
+        if matches!(call.kind, Some(Commit(_) | Extend(_) | Fail(_) | Suspend(_)))
+            && let Some(id) = self.loan_of(connection, call)
+            && !self.leader.holds.loans.is_late(id, call.elapsed, self.host.now)
+        {
+            self.leader.holds.loans.put_off.insert(id);
         }
+    }
+
+    /// The loan on whose behalf a call is made, if this connection has it.
+    fn loan_of(&self, connection: ConnectionId, call: &Call) -> Option<HoldId> {
+        let (target, holds) = (self.target(call, call.kind.as_ref()?).ok()?, &self.leader.holds);
+        let id = holds.find(&self.state.table, self.state.table.peek(target.key)?, target.group)?;
+        let is_its_own = (holds[id].token, holds[id].connection) == (Token(call.token), connection);
+        (is_its_own && holds.loans.contains(id)).then_some(id)
+    }
+
+    fn recall(&mut self, id: HoldId) {
+        let hold = &self.leader.holds[id];
+        let recall = Command::Recall(self.state.table.get(hold.slot).0, hold.group, hold.token);
+        self.leader.batches.push(recall, self.host.now);
+        self.host.counters.overruns += 1;
+        let (session, _) = self.leader.bindings.of(hold.connection).expect("a hold ends with its binding");
+        let overrun = (session, hold.token);
+        let overruns = &mut self.leader.holds.loans.overruns;
+        if overruns.len() == MAX_OVERRUNS {
+            overruns.pop_front();
+        }
+        overruns.push_back(overrun);
     }
 
     /// Tells a session that has just been bound of its loans that were recalled. It would otherwise learn only that
@@ -233,6 +300,17 @@ mod tests {
         assert_eq!(loans.next_overrun(at(6_500), Duration::ZERO, |_, _| false), Some(HoldId(2)));
         assert_eq!(loans.next_overrun(at(6_500), Duration::ZERO, |_, _| false), None);
         assert_eq!(loans.next_overrun(at(6_600), Duration::ZERO, |_, _| true), Some(HoldId(1)));
+    }
+
+    #[test]
+    fn a_leader_that_keeps_being_paused_recalls_what_it_has_long_known_to_be_overdue() {
+        let (mut loans, at) = (Loans::default(), Duration::from_millis);
+        assert_eq!(loans.grace(true, at(5_000)), None);
+        assert_eq!(loans.grace(true, at(5_500)), None);
+        assert_eq!(loans.grace(true, at(9_000)), Some(at(4_000)));
+        assert_eq!(loans.grace(true, at(9_100)), None);
+        assert_eq!(loans.grace(false, at(9_300)), Some(Duration::ZERO));
+        assert_eq!(loans.grace(true, at(20_000)), None);
     }
 
     #[test]

@@ -145,7 +145,8 @@ prop_compose! {
     ) -> wire::Call {
         let is_control = matches!(kind, Some(call::Kind::Admin(_) | call::Kind::Describe(_)));
         let (shard, number) = (shard.unwrap_or(if is_control { 0 } else { SHARD }), number.unwrap_or(0));
-        wire::Call { shard, number, awaited, topic: topic.into(), channel, group: group.into(), token, salt: 0, previous, kind }
+        let elapsed = (awaited % 2 == 0).then_some(awaited);
+        wire::Call { shard, number, awaited, topic: topic.into(), channel, group: group.into(), token, salt: 0, previous, elapsed, kind }
     }
 }
 

@@ -237,7 +237,7 @@ fn is_accepted_by_a_paused_leader(
     world: &mut World,
     client: ClientId,
     nodes: &[NodeId],
-    made_after: Duration,
+    (made_after, paused_for): (Duration, Duration),
     call: fn(Position) -> HoldOperation,
 ) -> bool {
     let (positions, (_, worker)) = ([(); 2].map(|()| world.sent(client)), join(world, seconds(1)));
@@ -251,7 +251,7 @@ fn is_accepted_by_a_paused_leader(
     }
     world.run_for(made_after);
     let call = world.call_hold(loan, call(positions[0]));
-    world.run_for(Duration::from_millis(100));
+    world.run_for(paused_for - made_after);
     for &node in nodes {
         world.unpause(node);
     }
@@ -267,8 +267,8 @@ fn a_leader_that_was_paused_refuses_a_call_made_long_after_the_loan_s_deadline()
         // A lone node need not ask another for the time when it wakes, so it reads the call before its first tick.
         for nodes in [&[A][..], &[A, B, C]] {
             play(nodes.len() as u32, |world, client| {
-                let made_after = Duration::from_millis(2_200);
-                assert!(!is_accepted_by_a_paused_leader(world, client, nodes, made_after, call));
+                let times = (Duration::from_millis(2_200), Duration::from_millis(2_300));
+                assert!(!is_accepted_by_a_paused_leader(world, client, nodes, times, call));
             });
         }
     }
@@ -278,10 +278,41 @@ fn a_leader_that_was_paused_refuses_a_call_made_long_after_the_loan_s_deadline()
 fn a_leader_that_was_paused_just_beyond_a_loan_s_deadline_accepts_a_call_made_in_time() {
     for call in [HoldOperation::Commit, |_| HoldOperation::Extend(seconds(5))] {
         play(3, |world, client| {
-            let made_after = Duration::from_millis(950);
-            assert!(is_accepted_by_a_paused_leader(world, client, &[A, B, C], made_after, call));
+            let times = (Duration::from_millis(950), Duration::from_millis(1_050));
+            assert!(is_accepted_by_a_paused_leader(world, client, &[A, B, C], times, call));
         });
     }
+}
+
+#[test]
+fn a_leader_that_was_paused_long_beyond_a_loan_s_deadline_accepts_a_call_made_in_time() {
+    for call in [HoldOperation::Commit, |_| HoldOperation::Extend(seconds(5)), |_| HoldOperation::Fail] {
+        for nodes in [&[A][..], &[A, B, C]] {
+            play(nodes.len() as u32, |world, client| {
+                let times = (Duration::from_millis(200), Duration::from_millis(2_300));
+                assert!(is_accepted_by_a_paused_leader(world, client, nodes, times, call));
+            });
+        }
+    }
+}
+
+#[test]
+fn a_loan_is_not_recalled_while_its_commit_waits_for_the_leader_to_check_its_clock() {
+    play(3, |world, client| {
+        let (positions, (_, worker)) = ([(); 2].map(|()| world.sent(client)), join(world, seconds(1)));
+        let loan = borrowed(world, worker, seconds(1));
+        world.await_message(loan, positions[1]);
+        for node in [A, B, C] {
+            world.pause(node);
+        }
+        let commit = world.call_hold(loan, HoldOperation::Commit(positions[0]));
+        world.run_for(Duration::from_millis(2_100));
+        world.unpause(A);
+        world.run_for(Duration::from_millis(350));
+        world.unpause(B);
+        world.unpause(C);
+        world.outcome(commit).unwrap();
+    });
 }
 
 #[test]

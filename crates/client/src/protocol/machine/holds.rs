@@ -247,9 +247,10 @@ impl Machine {
 
     /// Returns whether the call was made, rather than refused.
     fn enqueue_for_hold(&mut self, now: Instant, id: HoldId, kind: Kind, caller: Caller) -> bool {
+        let elapsed = self.loans.get(&id).map(|terms| terms.elapsed(now));
         let hold = self.hold(id);
         let shard = hold.shard;
-        let wire = hold.lost().cloned().map_or_else(|| Ok(hold.call(kind)), Err);
+        let wire = hold.lost().cloned().map_or_else(|| Ok(wire::Call { elapsed, ..hold.call(kind) }), Err);
         match wire.and_then(|wire| self.admit(Call::new(wire, Some(caller)))) {
             Ok(call) => {
                 if let Some(terms) = self.loans.get_mut(&id).filter(|_| call.is_renewal()) {

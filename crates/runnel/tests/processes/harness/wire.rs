@@ -169,6 +169,7 @@ impl Session {
             token,
             salt: self.salt,
             previous: 0,
+            elapsed: None,
             kind,
         }));
         self.last_number
