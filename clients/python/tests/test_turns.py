@@ -11,6 +11,7 @@ import signal
 import socket
 import sys
 import time
+import tracemalloc
 import uuid
 from collections.abc import AsyncIterator, Callable, Coroutine
 from pathlib import Path
@@ -26,7 +27,7 @@ import runnel
 from runnel.testing import LocalCluster
 from runnel.turns import Busy, Event, Postpone, Turn, Turns, _outputs, _worker
 from runnel.turns._transcript import Transcript
-from runnel.turns.fastapi import router
+from runnel.turns.fastapi import event_response, router
 
 Spawn = Callable[[Coroutine[Any, Any, None]], "asyncio.Task[None]"]
 
@@ -514,6 +515,56 @@ async def test_a_full_conversation_refuses_new_messages_even_if_they_race(
     assert len(accepted) == 2 and refusals == [runnel.Code.MESSAGE_TOO_LARGE] * 4
     await turns.send("c", content, id=accepted[0])
     assert {turn["id"] for turn in await turns.read("c")} == set(accepted)
+
+
+@pytest.mark.parametrize("is_early", [True, False])
+async def test_watchers_share_one_copy_of_a_conversation(turns: Turns, is_early: bool) -> None:
+    async def watch_until(events: AsyncIterator[Event], count: int) -> None:
+        seen: set[str] = set()
+        while len(seen) < count:
+            event = await anext(events)
+            states = [event["turn"]] if event["type"] == "turn" else event.get("turns", [])
+            seen |= {state["id"] for state in states if state["status"] == "completed"}
+
+    async def answer(turn: Turn) -> AsyncIterator[str]:
+        yield "x" * 50_000
+
+    # The conversation takes about 4 MB, of which the answers are a quarter.
+    content: list[Any] = [{}] * 2_000
+    watchers = [turns.watch("c") for _ in range(21)]
+    tracemalloc.start()
+    try:
+        if is_early:
+            await asyncio.gather(*map(anext, watchers))
+        async with background() as spawn:
+            spawn(turns.serve(answer, deadline=PATIENCE))
+            for _ in range(20):
+                await turns.send("c", content)
+            await watch_until(watchers[0], 20)
+        await asyncio.gather(*(watch_until(each, 20) for each in watchers[1:]))
+        # A watcher keeps its latest page until the next one.
+        await turns.send("c", "last")
+        for each in watchers:
+            while (await anext(each)).get("turn", {}).get("content") != "last":
+                pass
+        assert tracemalloc.get_traced_memory()[0] < 15_000_000
+    finally:
+        tracemalloc.stop()
+        for each in watchers:
+            await each.aclose()
+
+
+async def test_a_connection_is_given_a_large_snapshot_in_pieces(turns: Turns) -> None:
+    for _ in range(5):
+        await turns.send("c", "x" * 100_000)
+    body = cast(Any, (await event_response(turns, "c")).body_iterator)
+    pieces = [await anext(body)]
+    while not pieces[-1].endswith(b"\n\n"):
+        pieces.append(await anext(body))
+    await body.aclose()
+    assert max(map(len, pieces)) < 200_000
+    event = json.loads(b"".join(pieces).removeprefix(b"data: "))
+    assert event == {"type": "snapshot", "turns": await turns.read("c")}
 
 
 async def test_no_message_makes_its_conversation_unreadable(

@@ -11,7 +11,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import type { Loan } from "../dist/index.js";
 import { Conversation } from "../dist/turns/browser.js";
 import type { Handler, ServeOptions, Turn, TurnEvent, TurnState } from "../dist/turns/index.js";
-import { Busy, Postpone, Turns, applyEvent, fetchHandler } from "../dist/turns/index.js";
+import { Busy, Postpone, Turns, applyEvent, eventResponse, fetchHandler } from "../dist/turns/index.js";
 import { Cluster, PATIENCE_MS, ROOT, until } from "./cluster.js";
 import { sweep } from "../dist/turns/outputs.js";
 import { Transcript } from "../dist/turns/transcript.js";
@@ -540,6 +540,37 @@ test("a full conversation refuses new messages, even if they race", async (t) =>
   equal(accepted.length, 2);
   await servers[0]!.send("full", content, { id: accepted[0] });
   deepEqual((await servers[0]!.read("full")).map(({ id }) => id).sort(), accepted.sort());
+});
+
+test("watchers share one copy of a conversation, whenever they began", async (t) => {
+  const turns = await Turns.open(client, { topic: (await setUp(t)).topic });
+  const watch = () => turns.watch("shared", { signal: t.signal });
+  const [early, late] = [
+    [watch(), watch()],
+    [watch(), watch()],
+  ];
+  await Promise.all(early.map((events) => events.next()));
+  await turns.send("shared", [{}]);
+  const contentOf = async (events: ReturnType<typeof watch>) => {
+    for await (const event of { [Symbol.asyncIterator]: () => ({ next: () => events.next() }) }) {
+      if (event.type === "snapshot") return event.turns[0]!.content;
+      if (event.type === "turn") return event.turn.content;
+    }
+  };
+  const contents = await Promise.all([...early, ...late].map(contentOf));
+  deepEqual([...new Set(contents)], [[{}]]);
+});
+
+test("a connection is given a large snapshot in pieces", async (t) => {
+  const { turns } = await setUp(t);
+  for (let n = 0; n < 5; n++) await turns.send("large", "x".repeat(100_000));
+  let text = "";
+  for await (const piece of (await eventResponse(turns, "large")).body!) {
+    ok(piece.length < 200_000);
+    text += Buffer.from(piece).toString();
+    if (text.endsWith("\n\n")) break;
+  }
+  deepEqual(JSON.parse(text.slice("data: ".length)), { type: "snapshot", turns: await turns.read("large") });
 });
 
 test("no message makes its conversation unreadable", async (t) => {

@@ -9,6 +9,7 @@ import { HttpError } from "./browser.js";
 import { Busy, type Turns, type WhenBusy } from "./turns.js";
 
 const FORWARDED_HEADERS = ["traceparent", "tracestate"];
+const PIECE_LENGTH = 64 << 10;
 /** Any other error is a 503, after which the browser repeats the request with the same id. */
 const STATUSES: Partial<Record<Code, number>> = { BAD_REQUEST: 400, BAD_NAME: 400, MESSAGE_TOO_LARGE: 413 };
 
@@ -67,15 +68,16 @@ export async function eventResponse<Content>(turns: Turns<Content>, conversation
   const cancellation = new AbortController();
   const events = turns.watch(conversation, { signal: cancellation.signal });
   const encode = (event: unknown) => Buffer.from(`data: ${JSON.stringify(event)}\n\n`);
-  let snapshot: unknown;
+  let snapshot: Iterator<Uint8Array>;
   try {
-    snapshot = (await events.next()).value;
+    snapshot = encodeSnapshot(((await events.next()).value as { turns: unknown[] }).turns);
   } catch (error) {
     return errorResponse(error);
   }
   const body = new ReadableStream<Uint8Array>({
-    start: (stream) => stream.enqueue(encode(snapshot)),
     async pull(stream) {
+      const piece = snapshot.next();
+      if (!piece.done) return stream.enqueue(piece.value);
       try {
         const { value } = await events.next();
         if (!cancellation.signal.aborted) stream.enqueue(encode(value));
@@ -95,6 +97,18 @@ export async function eventResponse<Content>(turns: Turns<Content>, conversation
     "X-Accel-Buffering": "no",
   };
   return new Response(body, { headers });
+}
+
+/** Gives the event in pieces, so that a connection which takes nothing holds a few pieces and not all. */
+function* encodeSnapshot(states: unknown[]): Generator<Uint8Array> {
+  let piece = 'data: {"type":"snapshot","turns":[';
+  for (const [number, state] of states.entries()) {
+    piece += (number ? "," : "") + JSON.stringify(state);
+    if (piece.length < PIECE_LENGTH) continue;
+    yield Buffer.from(piece);
+    piece = "";
+  }
+  yield Buffer.from(`${piece}]}\n\n`);
 }
 
 function decodeName(name: string): string {

@@ -84,6 +84,50 @@ function decode<T>(message: Message): T | undefined {
   }
 }
 
+/** A message that began a turn, as it is parsed. */
+interface Parsed {
+  readonly message: Message;
+  readonly record: ConversationRecord;
+  readonly size: number;
+}
+
+/**
+ * The parts of one conversation that never change. Its watchers in one process keep one copy of them.
+ *
+ * Each watcher still reads the conversation itself, at its own pace. A part is shared only if it equals what
+ * that watcher has read, so nothing here can be stale.
+ */
+export class Shared<Content> {
+  watchers = 0;
+  #life = Position.START.life;
+  /** By `seq`. */
+  readonly #messages = new Map<Position["seq"], Parsed>();
+  readonly #finished = new Map<string, TurnState<Content>>();
+
+  findMessage(message: Message): Parsed | undefined {
+    const known = this.#messages.get(message.position.seq);
+    if (known?.message.position.compare(message.position) !== 0) return undefined;
+    return Buffer.compare(known.message.body, message.body) === 0 ? known : undefined;
+  }
+
+  addMessage(parsed: Parsed): void {
+    const { life, seq } = parsed.message.position;
+    if (life > this.#life) {
+      this.#life = life;
+      this.#messages.clear();
+      this.#finished.clear();
+    }
+    if (life === this.#life) this.#messages.set(seq, parsed);
+  }
+
+  shareFinished(state: TurnState<Content>): TurnState<Content> {
+    const known = this.#finished.get(state.id);
+    if (!known) this.#finished.set(state.id, state);
+    const fields = Object.keys(state) as (keyof TurnState)[];
+    return known && fields.every((field) => known[field] === state[field]) ? known : state;
+  }
+}
+
 /** The state of one conversation, as of `position`. */
 export class Transcript<Content> {
   readonly turns = new Map<string, TurnState<Content>>();
@@ -106,6 +150,7 @@ export class Transcript<Content> {
     readonly conversation: string,
     /** Ends every call, by throwing. */
     private readonly signal?: AbortSignal,
+    private readonly shared?: Shared<Content>,
   ) {}
 
   /** The oldest unfinished turn, which is the only one that may run. */
@@ -208,7 +253,8 @@ export class Transcript<Content> {
       if (records.isDone) {
         const page = await records.page;
         for (const message of page.messages) {
-          const type = decode<ConversationRecord>(message)?.type;
+          const type = (this.shared?.findMessage(message)?.record ?? decode<ConversationRecord>(message))
+            ?.type;
           if (type === "start" || type === "end") {
             // The previous output was closed before this record was written. Its last words may still be
             // on their way, and the watcher must get those first.
@@ -228,8 +274,9 @@ export class Transcript<Content> {
   apply(message: Message): TurnEvent<Content>[] {
     if (message.position.compare(this.position) <= 0) return [];
     this.position = message.position;
-    const record = decode<ConversationRecord>(message);
-    const changed = record ? this.#applyRecord(record, message) : [];
+    const known = this.shared?.findMessage(message);
+    const record = known?.record ?? decode<ConversationRecord>(message);
+    const changed = record ? this.#applyRecord(record, known?.message ?? message, known?.size) : [];
     if (changed.some((state) => state === this.#parked)) this.#parked = undefined;
     return changed.map((state) => ({ type: "turn", turn: { ...state } }));
   }
@@ -256,13 +303,14 @@ export class Transcript<Content> {
   }
 
   /** Returns the turns that the record has changed. */
-  #applyRecord(record: ConversationRecord, message: Message): TurnState<Content>[] {
+  #applyRecord(record: ConversationRecord, message: Message, knownSize?: number): TurnState<Content>[] {
     if (record.type === "message") {
       const { id, content = null, interrupt } = record;
       if (typeof id !== "string" || this.turns.has(id)) return [];
       const storedBytes = message.headers.reduce((sum, [, value]) => sum + value.length, message.body.length);
-      const size = sizeOfTurn(content, storedBytes);
+      const size = knownSize ?? sizeOfTurn(content, storedBytes);
       if (size === undefined) return [];
+      this.shared?.addMessage({ message, record, size });
       this.#sizeOfMessages += size;
       const earlier = interrupt === true ? [...this.#unfinished.values()] : [];
       const stopped = earlier.flatMap((turn) => this.#stop(turn, "interrupted"));
@@ -316,7 +364,7 @@ export class Transcript<Content> {
   #end(turn: Unfinished<Content>, { status, text, resumed, until }: EndRecord): void {
     this.output = undefined;
     Object.assign(turn.state, { status, text, resumed: resumed ?? null, until: until ?? null });
-    if (status !== "postponed") this.#unfinished.delete(turn.state.id);
+    if (status !== "postponed") this.#finish(turn.state);
     else if (turn.stopStatus) this.#stop(turn, turn.stopStatus);
   }
 
@@ -325,8 +373,13 @@ export class Transcript<Content> {
     turn.stopStatus ??= status;
     if (turn.state.status === "running") return [];
     Object.assign(turn.state, { status: turn.stopStatus, until: null });
-    this.#unfinished.delete(turn.state.id);
+    this.#finish(turn.state);
     return [turn.state];
+  }
+
+  #finish(state: TurnState<Content>): void {
+    this.#unfinished.delete(state.id);
+    if (this.shared) this.turns.set(state.id, this.shared.shareFinished(state));
   }
 
   async #applyOutput(follow: Promise<Followed>): Promise<TurnEvent<Content>[]> {

@@ -19,6 +19,7 @@ import { endNeedlessPause } from "./pauses.js";
 import {
   type ConversationRecord,
   MAX_DEPTH,
+  Shared,
   Transcript,
   hasCode,
   outputTopic,
@@ -78,6 +79,7 @@ export class Turns<Content = unknown> {
   readonly #maxBytes: number;
   /** The latest send or stop of each conversation that has one under way. */
   readonly #lastWrites = new Map<string, Promise<void>>();
+  readonly #watched = new Map<string, Shared<Content>>();
 
   private constructor(client: Client, topic: string, maxBytes: number) {
     this.#maxBytes = maxBytes;
@@ -206,13 +208,19 @@ export class Turns<Content = unknown> {
   /**
    * Gives a `snapshot` event, and then `turn`, `text` and `heartbeat` events until the signal is aborted. It
    * needs only `read`, and works before the first message. If the conversation is deleted, an empty snapshot follows.
+   * Do not change a turn's `content`, which the conversation's other watchers share.
    */
   async *watch(conversation: string, options: WaitOptions = {}): AsyncGenerator<TurnEvent<Content>, void> {
     limits.checkOptions(options, ["signal"]);
     const { signal } = options;
     while (!signal?.aborted) {
       const reads = new AbortController();
-      const transcript = this.#transcript(conversation, reads.signal);
+      const shared = this.#watched.get(conversation) ?? new Shared<Content>();
+      const transcript = this.#transcript(conversation, reads.signal, shared);
+      this.#watched.set(conversation, shared);
+      shared.watchers++;
+      // A watcher that is aborted while it waits at a `yield` may never reach the `finally`.
+      onAbort(reads.signal, () => --shared.watchers || this.#watched.delete(conversation));
       const unwatch = signal && onAbort(signal, () => reads.abort());
       try {
         await transcript.catchUp();
@@ -263,10 +271,10 @@ export class Turns<Content = unknown> {
     }
   }
 
-  #transcript(conversation: string, signal?: AbortSignal): Transcript<Content> {
+  #transcript(conversation: string, signal?: AbortSignal, shared?: Shared<Content>): Transcript<Content> {
     if (limits.name("a conversation's name", conversation, 1).length > MAX_NAME_BYTES)
       throw new Refused("BAD_NAME", `a conversation's name may have ${MAX_NAME_BYTES} bytes at most`);
-    return new Transcript(this.#client, this.#topic, conversation, signal);
+    return new Transcript(this.#client, this.#topic, conversation, signal, shared);
   }
 }
 

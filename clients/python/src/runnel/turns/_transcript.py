@@ -114,11 +114,40 @@ def output_topic(topic: str) -> str:
     return f"{topic}.output"
 
 
+class Shared:
+    """The parts of one conversation that never change. Its watchers in one process keep one copy of them.
+
+    Each watcher still reads the conversation itself, at its own pace. A part is shared only if it equals what
+    that watcher has read, so nothing here can be stale.
+    """
+
+    def __init__(self) -> None:
+        self._life = 0
+        # The messages that began turns, by `seq`, each with its record and its size.
+        self._messages: dict[int, tuple[Message, Record, int]] = {}
+        self._finished: dict[str, TurnState] = {}
+
+    def find_message(self, message: Message) -> tuple[Message, Record, int] | None:
+        known = self._messages.get(message.position.seq)
+        return known if known and known[0] == message else None
+
+    def add_message(self, message: Message, record: Record, size: int) -> None:
+        if message.position.life > self._life:
+            self._life, self._messages, self._finished = message.position.life, {}, {}
+        if message.position.life == self._life:
+            self._messages[message.position.seq] = (message, record, size)
+
+    def share_finished(self, state: TurnState) -> TurnState:
+        known = self._finished.setdefault(state["id"], state)
+        return known if known["content"] is state["content"] and known == state else state
+
+
 class Transcript:
     """The state of one conversation, as of `position`."""
 
-    def __init__(self, client: Client, topic: str, conversation: str) -> None:
+    def __init__(self, client: Client, topic: str, conversation: str, shared: Shared | None = None) -> None:
         self.client, self.topic, self.conversation = client, topic, conversation
+        self._shared = shared
         self.turns: dict[str, TurnState] = {}
         # The last position that has been applied. It stays 0-0 while the conversation does not exist.
         self.position = Position()
@@ -222,7 +251,10 @@ class Transcript:
                     output = None
                 if records.done():
                     for message in records.result().messages:
-                        if _decode(message).get("type") in ("start", "end"):
+                        if not self._find_shared(message) and _decode(message).get("type") in (
+                            "start",
+                            "end",
+                        ):
                             # The previous output was closed before this record was written. Its last
                             # words may still be on their way, and the watcher must get those first.
                             _abandon(output)
@@ -243,14 +275,16 @@ class Transcript:
         if message.position <= self.position:
             return []
         self.position = message.position
-        record = _decode(message)
+        message, record, size = self._find_shared(message) or (message, _decode(message), None)
         kind, id = record.get("type"), record.get("id")
         turn = self._unfinished.get(id) if isinstance(id, str) else None
         changed: list[TurnState] = []
         if kind == "message" and isinstance(id, str) and id not in self.turns:
             stored_bytes = len(message.body) + sum(len(value) for _, value in message.headers)
-            if (size := size_of_turn(record.get("content"), stored_bytes)) is None:
+            if (size := size or size_of_turn(record.get("content"), stored_bytes)) is None:
                 return []
+            if self._shared:
+                self._shared.add_message(message, record, size)
             self._size_of_messages += size
             if record.get("interrupt") is True:
                 for earlier in list(self._unfinished.values()):
@@ -281,6 +315,9 @@ class Transcript:
             self._parked = None
         return [{"type": "turn", "turn": state.copy()} for state in changed]
 
+    def _find_shared(self, message: Message) -> tuple[Message, Record, int] | None:
+        return self._shared.find_message(message) if self._shared else None
+
     def _inspect(self) -> asyncio.Future[ChannelInfo] | None:
         """Asks whether the conversation is parked, unless no turn is waiting for a worker or running."""
         if self.current is None or self.current.state["status"] == "postponed":
@@ -307,7 +344,7 @@ class Transcript:
         state.update({"status": record["status"], "text": record["text"]})
         state.update({"resumed": record.get("resumed"), "until": record.get("until")})
         if state["status"] != "postponed":
-            del self._unfinished[state["id"]]
+            self._finish(state)
         elif turn.stop_status:
             self._stop(turn, turn.stop_status)
 
@@ -317,8 +354,13 @@ class Transcript:
         if turn.state["status"] == "running":
             return []
         turn.state.update({"status": turn.stop_status, "until": None})
-        del self._unfinished[turn.state["id"]]
+        self._finish(turn.state)
         return [turn.state]
+
+    def _finish(self, state: TurnState) -> None:
+        del self._unfinished[state["id"]]
+        if self._shared:
+            self.turns[state["id"]] = self._shared.share_finished(state)
 
     async def _apply_output(self, follow: asyncio.Future[Followed]) -> list[Event]:
         try:

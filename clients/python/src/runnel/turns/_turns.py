@@ -19,7 +19,7 @@ from .._streams import Outgoing
 from ..wire.codes import Code
 from ._outputs import keep_sweeping
 from ._pauses import end_needless_pause
-from ._transcript import MAX_DEPTH, Event, Transcript, TurnState, encode, output_topic, size_of_turn
+from ._transcript import MAX_DEPTH, Event, Shared, Transcript, TurnState, encode, output_topic, size_of_turn
 from ._worker import Handler, Worker
 
 WhenBusy = Literal["queue", "interrupt", "reject"]
@@ -46,6 +46,7 @@ class Turns:
         self._client, self._topic, self._max_bytes = client, topic, max_bytes
         # A conversation's sends and stops run one at a time. They keep their order, and load one transcript.
         self._locks: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
+        self._watched: weakref.WeakValueDictionary[str, Shared] = weakref.WeakValueDictionary()
 
     @classmethod
     async def open(
@@ -186,10 +187,12 @@ class Turns:
         """Gives a `snapshot` event, and then `turn`, `text` and `heartbeat` events without end.
 
         It needs only `read`, and works before the first message. If the conversation is deleted, an empty
-        snapshot follows.
+        snapshot follows. Do not change a turn's `content`, which the conversation's other watchers share.
         """
+        _check_name(conversation)
+        shared = self._watched.setdefault(conversation, Shared())
         while True:
-            transcript = self._transcript(conversation)
+            transcript = Transcript(self._client, self._topic, conversation, shared)
             try:
                 await transcript.catch_up()
                 async with contextlib.aclosing(transcript.watch()) as events:
@@ -229,6 +232,10 @@ class Turns:
             sweeping.cancel()
 
     def _transcript(self, conversation: str) -> Transcript:
-        if len(limits.text("a conversation's name", conversation, 1)) > MAX_NAME_BYTES:
-            raise Refused(Code.BAD_NAME, f"a conversation's name may have {MAX_NAME_BYTES} bytes at most")
+        _check_name(conversation)
         return Transcript(self._client, self._topic, conversation)
+
+
+def _check_name(conversation: str) -> None:
+    if len(limits.text("a conversation's name", conversation, 1)) > MAX_NAME_BYTES:
+        raise Refused(Code.BAD_NAME, f"a conversation's name may have {MAX_NAME_BYTES} bytes at most")

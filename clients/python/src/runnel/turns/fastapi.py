@@ -17,7 +17,7 @@ from .._client import Client
 from .._errors import Error
 from .._limits import MAX_MESSAGE_BYTES, Duration
 from ..wire.codes import Code
-from ._transcript import encode
+from ._transcript import TurnState, encode
 from ._turns import (
     DEFAULT_CONCURRENCY,
     DEFAULT_DEADLINE,
@@ -34,6 +34,7 @@ log = logging.getLogger("runnel")
 # The module that a page imports. `router` serves it, and a static file server can do so too.
 BROWSER_JS = Path(__file__).with_name("browser.js")
 _FORWARDED_HEADERS = ("traceparent", "tracestate")
+_PIECE_BYTES = 64 << 10
 # Any other error is a 503, after which the browser repeats the request with the same id.
 _STATUSES = {Code.BAD_REQUEST: 400, Code.BAD_NAME: 400, Code.MESSAGE_TOO_LARGE: 413}
 
@@ -116,11 +117,13 @@ async def event_response(turns: Turns, conversation: str) -> StreamingResponse:
     """A conversation's events as server-sent events, for a route of your own."""
     events = turns.watch(conversation)
     with _http_errors():
-        snapshot = await anext(events)
+        snapshot = _encode_snapshot((await anext(events))["turns"])
 
     async def body() -> AsyncIterator[bytes]:
         async with contextlib.aclosing(events):
-            yield b"data: %b\n\n" % encode(snapshot)
+            for piece in snapshot:
+                yield piece
+                await asyncio.sleep(0)
             try:
                 async for event in events:
                     yield b"data: %b\n\n" % encode(event)
@@ -131,6 +134,17 @@ async def event_response(turns: Turns, conversation: str) -> StreamingResponse:
     # The second header stops nginx from holding the events back.
     headers = {"Cache-Control": "no-store, no-transform", "X-Accel-Buffering": "no"}
     return StreamingResponse(body(), media_type="text/event-stream", headers=headers)
+
+
+def _encode_snapshot(states: list[TurnState]) -> Iterator[bytes]:
+    """Gives the event in pieces, so that a connection which takes nothing holds one piece and not all."""
+    piece = bytearray(b'data: {"type":"snapshot","turns":[')
+    for number, state in enumerate(states):
+        piece += (b"," if number else b"") + encode(state)
+        if len(piece) >= _PIECE_BYTES:
+            yield bytes(piece)
+            piece.clear()
+    yield bytes(piece + b"]}\n\n")
 
 
 async def _json_of(request: Request) -> dict[str, Any]:
