@@ -171,12 +171,12 @@ async def test_calls_that_a_stalled_socket_never_took_are_refused(stage: Stage) 
     sent = outcomes.count(Unknown)
     assert 0 < sent < 50 and outcomes == [Unknown] * sent + [Refused] * (100 - sent)
     stage.a.reads.set()
-    for _ in range(sent):
-        await stage.a.call("send")
+    calls = [await stage.a.call("send") for _ in range(sent)]
     done = client.resume("chat")
     stage.a.answer(await stage.a.call("resume"))
     await done
-    if sent > RESERVED_OUTCOMES:
+    # The first sends may have timed out before the socket took the last, so that fewer were awaited at once.
+    if any(call.awaited >= RESERVED_OUTCOMES for call in calls):
         stage.a.answer(await stage.a.call("release"))
     await stage.a.settle(client)
 
