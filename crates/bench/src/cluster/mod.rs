@@ -18,7 +18,7 @@ use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::fs::{self, File};
 use std::net::SocketAddr;
-use std::os::unix::process::CommandExt;
+use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::thread;
@@ -39,6 +39,8 @@ use probe::Survey;
 const POLL: Duration = Duration::from_millis(25);
 /// How much of a node's log an error quotes.
 const QUOTED_LOG_LINES: usize = 15;
+/// The exit status of a node that has been removed.
+pub(crate) const REMOVED: i32 = 5;
 
 /// What to start.
 #[derive(Clone, Debug)]
@@ -323,12 +325,13 @@ impl LocalCluster {
     }
 
     /// Ends a node with SIGKILL, paused or not, and waits until it is gone. One that is down stays so.
+    /// Fails if the node turns out to have crashed first.
     pub fn kill(&mut self, node: NodeId) -> Result<()> {
-        if let Some(mut child) = self.processes[index(node)].take() {
-            child.kill()?;
-            child.wait()?;
-        }
-        self.tell_keeper()
+        let Some(mut child) = self.processes[index(node)].take() else { return self.tell_keeper() };
+        child.kill()?;
+        let status = child.wait()?;
+        self.tell_keeper()?;
+        self.ensure_no_crash(node, status, Signal::KILL)
     }
 
     /// Sends a node SIGTERM. Its end is reported by [`Self::exited`].
@@ -337,12 +340,13 @@ impl LocalCluster {
         self.signal(node, Signal::CONT)
     }
 
-    /// Asks a node to stop with SIGTERM, and waits for it.
+    /// Asks a node to stop with SIGTERM, and waits for it. Fails if the node crashes.
     pub fn stop(&mut self, node: NodeId, patience: Duration) -> Result<ExitStatus> {
         self.ask_to_stop(node)?;
         let deadline = Instant::now() + patience;
         loop {
             if let Some(status) = self.reap(node)? {
+                self.ensure_no_crash(node, status, Signal::TERM)?;
                 return Ok(status);
             }
             ensure!(Instant::now() < deadline, "node {node} still runs {patience:?} after SIGTERM");
@@ -395,6 +399,17 @@ impl LocalCluster {
 
     fn list(&self, nodes: impl Iterator<Item = NodeId>) -> String {
         nodes.map(|node| self.address(node).to_string()).collect::<Vec<_>>().join(",")
+    }
+
+    /// A node that was `sent` a signal may have died of it, or have ended in order just before.
+    fn ensure_no_crash(&self, node: NodeId, status: ExitStatus, sent: Signal) -> Result<()> {
+        let is_orderly = status.success() || status.code() == Some(REMOVED);
+        ensure!(
+            is_orderly || status.signal() == Some(sent.as_raw()),
+            "node {node} ended with {status}:\n{}",
+            self.log_tail(node)
+        );
+        Ok(())
     }
 
     fn reap(&mut self, node: NodeId) -> Result<Option<ExitStatus>> {

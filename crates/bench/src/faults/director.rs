@@ -23,8 +23,8 @@ use super::errand::Errand;
 use super::network::{Cut, Network};
 use super::placement::{CpuReading, Moves, Placement};
 use super::plan::Record;
-use crate::cluster::LocalCluster;
 use crate::cluster::probe::{Survey, probe};
+use crate::cluster::{LocalCluster, REMOVED};
 use crate::scenario::{Fault, FaultKind, Target};
 use crate::stage::Stage;
 use crate::time::{Moment, Schedule};
@@ -37,8 +37,6 @@ const SURVEY_GAP: Duration = Duration::from_millis(250);
 const LAST_STRETCH: Duration = Duration::from_secs(10);
 /// Soon over, so that it says what it waits for, and does not long outlive this process.
 const WAIT: &str = "cluster wait --timeout 15s";
-/// The exit status of a node that has been removed.
-const REMOVED: i32 = 5;
 
 /// What ends a fault.
 #[derive(Debug)]

@@ -3,6 +3,7 @@
 use std::fs;
 
 use runnel_client::{NodeId, ShardId};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 
 use crate::harness::program::{Ended, run, runnel};
 use crate::harness::*;
@@ -51,4 +52,14 @@ async fn a_node_that_shards_cannot_do_without_warns_and_stops_and_nothing_is_los
     [first, second].into_iter().for_each(|node| cluster.start_node(node).unwrap());
     wait(&cluster, "50s").await.ok();
     ledger.verify(&client).await;
+}
+
+#[test]
+fn the_harness_reports_a_crash_that_comes_just_before_its_own_kill() {
+    let (mut cluster, node) = (Cluster::start(1), NodeId(1));
+    let pid = Pid::from_raw(cluster.pid(node).unwrap().try_into().unwrap()).unwrap();
+    // A node has no handler for this signal, and unlike an abort it leaves no core file.
+    kill_process(pid, Signal::ALARM).unwrap();
+    waitid(WaitId::Pid(pid), WaitIdOptions::EXITED | WaitIdOptions::NOWAIT).unwrap();
+    assert!(cluster.kill(node).unwrap_err().to_string().contains("SIGALRM"));
 }
