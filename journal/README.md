@@ -321,7 +321,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [610](610-two-runs-without-a-verdict.md) Two faults of the check gave no verdict, and fault tests could miss a node's crash.
 - [611](611-round-trips-of-two-seconds.md) Open: round trips of two seconds stop shards.
 - [612](612-a-reboot-with-a-wrong-clock.md) Open: two nodes that reboot while the third is down wait for their clocks to agree.
-- [613](613-inspect-hides-the-holder.md) Open: after a handover, `inspect` says that nobody holds a channel.
+- [613](613-inspect-hides-the-holder.md) After a handover, `inspect` said that nobody held a channel.
 - [620](620-a-stop-just-before-the-parking.md) A stop that came just before the parking left the conversation parked.
 - [621](621-a-handler-let-go-of-its-loan.md) A pool handler that let go of its loan while it raised got its message again without end, and no attempt was counted.
 - [622](622-a-page-s-large-message-and-cut-receipt.md) A page could not send a large message over a slow link, and took a receipt that was cut short for a refusal.

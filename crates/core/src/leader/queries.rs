@@ -6,10 +6,10 @@ use bytes::Bytes;
 use runnel_proto::wire::{Admin, ChannelInfo, Empty, GroupInfo, Held, Open, Paused, Route, answer, event};
 use runnel_proto::{Code, Error, Position, ShardId, Token};
 
-use super::Leading;
 use super::asker::{Asker, FollowId};
 use super::pages::PageCall;
 use super::pools::Scope;
+use super::{Leader, Leading};
 use crate::channel::{Key, Record};
 use crate::config::SLOW_BEAT;
 use crate::control;
@@ -228,6 +228,9 @@ impl Leading<'_> {
                 self.resume_follow(id);
                 return slot.into_iter().for_each(|slot| self.state.table.unpin(slot));
             }
+            Query::Inspect(_, slot) if self.awaits_holder(slot) => {
+                return self.leader.held_back.push((since, query));
+            }
             Query::Inspect(asker, slot) => self.inspect(asker, slot),
             Query::Describe(asker) => {
                 let cluster = self.confirmed_description();
@@ -316,6 +319,14 @@ impl Leading<'_> {
         }
     }
 
+    /// Whether a new leader cannot tell yet who holds a channel. It learns a holder's name, and that the holder is
+    /// still there, only when that client opens the shard.
+    fn awaits_holder(&self, slot: SlotId) -> bool {
+        let is_awaited =
+            |session| self.leader.bindings.is_awaited(session, self.host.config.absence, self.host.now);
+        self.state.record(slot).cursors.iter().any(|it| it.is_held_by_session() && is_awaited(it.session))
+    }
+
     fn inspect(&mut self, asker: Asker, slot: SlotId) {
         let (key, record) = (self.state.table.get(slot).0, self.state.record(slot));
         match self.describe_channel(asker.connection, key, &record, Some(slot)) {
@@ -338,9 +349,14 @@ impl Leading<'_> {
                 let hold =
                     slot.and_then(|slot| self.leader.holds.find(&self.state.table, slot, cursor.group));
                 let deferred = || {
-                    self.leader
-                        .invitations
+                    // The client's last reattaches may still be waiting for their records.
+                    let Leader { invitations, bindings, .. } = &*self.leader;
+                    let binding = bindings.by_session.get(&cursor.session);
+                    let returning =
+                        binding.filter(|it| self.host.now < it.expected_until).and_then(|it| it.connection);
+                    invitations
                         .connection_of(cursor.session)
+                        .or(returning)
                         .filter(|_| cursor.is_held_by_session())
                 };
                 let connection = hold.map(|hold| self.leader.holds[hold].connection).or_else(deferred);

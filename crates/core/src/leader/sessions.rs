@@ -102,6 +102,12 @@ impl Bindings {
         }
     }
 
+    /// Whether a session has yet to open the shard at this leader, which began less than `patience` ago.
+    pub fn is_awaited(&self, session: SessionId, patience: Duration, now: Instant) -> bool {
+        let has_come = |binding: &Binding| binding.connection.is_some() || binding.generation != 0;
+        now < self.since + patience && !self.by_session.get(&session).is_some_and(has_come)
+    }
+
     pub fn is_bound(&self, session: SessionId) -> bool {
         self.by_session.get(&session).is_some_and(|binding| binding.connection.is_some())
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use runnel_client::protocol::{Operation, Suspension};
-use runnel_client::{Code, NodeId, ShardId};
+use runnel_client::{Code, NodeId, Reply, ShardId};
 use runnel_core::config::Config;
 use runnel_sim::{ClientId, HoldId, Setup, Subject, Terms, World};
 
@@ -54,6 +54,27 @@ fn idle_holds_come_back_at_the_leader_s_pace() {
         world.run_for(seconds(IDLE_HOLDS));
         assert_eq!(world.counter(A, "holds"), IDLE_HOLDS + 1);
     });
+}
+
+#[test]
+fn a_new_leader_s_inspect_waits_for_the_holder_and_gives_up_on_one_that_is_gone() {
+    for comes_back in [true, false] {
+        play(3, |world, client| {
+            let operator = world.add_client();
+            world.attached(client);
+            world.sent(operator);
+            world.freeze(client);
+            fail_over(world);
+            let inspect = world.call(operator, &chat(), None, Operation::Inspect);
+            world.run_for(seconds(1));
+            if comes_back {
+                world.thaw(client);
+            }
+            let Ok(Reply::Channel(info)) = world.outcome(inspect) else { panic!("an inspect has failed") };
+            assert_eq!(info.groups[0].holder.is_some(), comes_back);
+            world.thaw(client);
+        });
+    }
 }
 
 #[test]
