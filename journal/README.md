@@ -279,6 +279,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [570](570-a-late-fail-without-a-round.md) It still did if it named no round.
 - [571](571-a-timely-commit-and-a-paused-leader.md) A leader that was paused refused a loan's commit that had been made in time.
 - [572](572-each-watcher-held-its-own-copy.md) Each watcher of a conversation held its own copy of it, so one user could exhaust a turns server's memory.
+- [573](573-turns-and-their-headroom-again.md) Open: why turns still wait once their headroom above a limit is used up.
 - [574](574-a-test-awaited-a-release-that-was-not-due.md) A test of the Python client timed out on a busy machine, because it awaited a `release` that was not due.
 - [314](314-two-lost-nodes-could-not-be-removed.md) Without healing, two lost nodes that were witnesses for each other could not be removed.
 - [315](315-a-replaced-machine-woke.md) A machine that woke after it was replaced made its replacement discard its data again and again.
