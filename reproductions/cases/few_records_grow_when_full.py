@@ -59,7 +59,7 @@ size = 1000
 for creator in crowd(3, for_own_names, create):
     creator.join(200)
 say(f"{done.value} channels have one empty message each. MiB used of 600:", cluster.used_mib())
-filler, end = Http(1, access), time.time() + 120
+filler, end = Http(1, admin()), time.time() + 120
 while b"DISK_FULL" not in filler("POST", "/v1/topics/chat/m/big", b"x" * (1 << 20), TEXT)[1]:
     require(time.time() < end, "DISK_FULL never came.")
 time.sleep(3)

@@ -18,12 +18,13 @@ pub struct Channel {
     pub(crate) topic: Bytes,
     pub(crate) name: Bytes,
     pub(crate) group: Bytes,
+    pub(crate) on_behalf_of: Bytes,
 }
 
 impl Channel {
     /// A channel in the default topic. A `&'static str`, `String` or `Bytes` is not copied.
     pub fn new(name: impl Into<Bytes>) -> Channel {
-        Channel { topic: Bytes::new(), name: name.into(), group: Bytes::new() }
+        Channel { topic: Bytes::new(), name: name.into(), group: Bytes::new(), on_behalf_of: Bytes::new() }
     }
 
     /// The channel of the same name in another topic.
@@ -38,6 +39,12 @@ impl Channel {
         Channel { group: keep_invalid(group.into()), ..self }
     }
 
+    /// The same channel, as a node's HTTP server names it for a token's subject.
+    #[doc(hidden)]
+    pub fn on_behalf_of(self, subject: &str) -> Channel {
+        Channel { on_behalf_of: Bytes::copy_from_slice(subject.as_bytes()), ..self }
+    }
+
     /// Its name in its topic. One that is not UTF-8, which no call accepts, is given as empty.
     pub fn name(&self) -> &str {
         str::from_utf8(&self.name).unwrap_or_default()
@@ -50,8 +57,8 @@ impl Channel {
     }
 
     pub(crate) fn into_call(self, kind: wire::call::Kind) -> wire::Call {
-        let Channel { topic, name, group } = self;
-        wire::Call { topic, channel: name, group, kind: Some(kind), ..wire::Call::default() }
+        let Channel { topic, name, group, on_behalf_of } = self;
+        wire::Call { topic, channel: name, group, on_behalf_of, kind: Some(kind), ..wire::Call::default() }
     }
 }
 
@@ -108,7 +115,7 @@ impl PackedChannel {
         let mut name = Bytes::copy_from_slice(&self.0[2..]);
         let topic = name.split_to(self.0[0].into());
         let group = name.split_to(self.0[1].into());
-        Channel { topic, name, group }
+        Channel { topic, name, group, on_behalf_of: Bytes::new() }
     }
 }
 

@@ -260,6 +260,9 @@ pub struct Health {
     /// How many bytes of other shards may still move to it.
     #[prost(uint64, tag = "70")]
     pub room_for_moves: u64,
+    /// While its disk is getting short, how many bytes one token's subject may have stored lately.
+    #[prost(uint64, optional, tag = "600")]
+    pub subject_share: Option<u64>,
     /// It is still catching up, or still bringing back the holds of a shard that it has begun to lead.
     /// One more shard to lead would make its users wait.
     #[prost(bool, tag = "6")]

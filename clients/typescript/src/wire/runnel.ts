@@ -468,6 +468,7 @@ export interface Call {
   salt: number;
   previous: bigint;
   elapsed?: number | undefined;
+  onBehalfOf: Uint8Array;
   kind:
     | { $case: "send"; value: Send }
     | { $case: "commit"; value: Position }
@@ -2356,6 +2357,7 @@ function createBaseCall(): Call {
     salt: 0,
     previous: 0n,
     elapsed: undefined,
+    onBehalfOf: new Uint8Array(0),
     kind: undefined,
   };
 }
@@ -2400,6 +2402,9 @@ export const Call: MessageFns<Call> = {
     }
     if (message.elapsed !== undefined) {
       writer.uint32(480).uint32(message.elapsed);
+    }
+    if (message.onBehalfOf.length !== 0) {
+      writer.uint32(4802).bytes(message.onBehalfOf);
     }
     switch (message.kind?.$case) {
       case "send":
@@ -2560,6 +2565,14 @@ export const Call: MessageFns<Call> = {
             }
 
             message.elapsed = reader.uint32();
+            continue;
+          }
+          case 600: {
+            if (tag !== 4802) {
+              break;
+            }
+
+            message.onBehalfOf = reader.bytes();
             continue;
           }
           case 8: {

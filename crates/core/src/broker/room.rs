@@ -64,6 +64,8 @@ impl Broker {
         let host = &mut self.host;
         host.health.nearly_full = self.room_keeper.is_nearly_full || host.room.is_bound_to_fill();
         host.health.room_for_moves = host.room.for_moves();
+        host.health.subject_share = host.room.subject_share();
+        host.writers.forget(host.room.above_threshold() > 0, host.now);
         host.health.shard_allowance = match host.health.nearly_full || has_log_only {
             true => shard_allowance(host.room.headroom().min(for_logs), self.replicas.iter().count()),
             false => 0,

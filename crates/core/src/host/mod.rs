@@ -7,6 +7,7 @@ mod lane;
 mod peers;
 mod room;
 mod timing;
+mod writers;
 
 use std::time::Duration;
 
@@ -20,6 +21,7 @@ pub use lane::Lane;
 pub use peers::{Peer, Peers};
 pub use room::DiskRoom;
 pub use timing::{Extremes, Lateness};
+pub use writers::{Bulk, Stock, Writers};
 
 use crate::config::{Config, Instant, TICK};
 use crate::counters::Counters;
@@ -65,6 +67,7 @@ pub struct Host {
     pub clock: Clock,
     pub health: Health,
     pub room: DiskRoom,
+    pub writers: Writers,
     pub load: Load,
     /// The part of that which passes without any other node's help. Only this may hold up a follower:
     /// two nodes that each waited for the other to take its entries would wait for ever.
@@ -117,6 +120,7 @@ impl Host {
             clock: Clock::default(),
             health: Health { room_for_moves: u64::MAX, ..Health::default() },
             room: DiskRoom::default(),
+            writers: Writers::default(),
             load: Load::Normal,
             disk_load: Load::Normal,
             is_behind: false,

@@ -137,6 +137,17 @@ impl DiskRoom {
         self.above(self.room.threshold_bytes.saturating_add(for_growth))
     }
 
+    /// How much one token's subject may have stored lately, or `None` while the disk holds less than that in all.
+    ///
+    /// It is eight times the room that is left, so whoever has stored most is refused first. The last half of a
+    /// threshold does not count, and is kept for subjects that have stored less than an eighth of it.
+    pub fn subject_share(&self) -> Option<u64> {
+        let left = self.above(self.room.threshold_bytes);
+        let share = left.saturating_sub(self.room.threshold_bytes / 2).saturating_mul(8).max(left / 8);
+        let stored = self.room.segment_bytes.max(self.room.spaces.iter().map(|(_, bytes)| bytes).sum());
+        (share < stored).then_some(share)
+    }
+
     /// The room that can be used without coming close to a nearly full disk.
     pub fn above_threshold(&self) -> u64 {
         self.above(self.transfer_floor())

@@ -26,6 +26,7 @@ impl Leading<'_> {
         if !(append.messages.is_empty() && append.form.as_ref().is_some_and(|form| form.closed)) {
             self.check_intake()?;
         }
+        self.pace_append(asker.connection, call, append)?;
         let mut bytes = Vec::new();
         Append::encode(&mut bytes, key, self.time(), append);
         if bytes.len() > MAX_COMMAND_BYTES {

@@ -333,6 +333,7 @@ impl Leading<'_> {
         if previous != 0 && previous > self.leader.bindings.by_session[&asker.session].proposed {
             return Err(Code::EarlierSendRefused.into());
         }
+        self.take_share(asker.connection, call, action)?;
         self.reserve_outcome(asker.session, call)?;
         let now = self.host.now;
         let due = match action {

@@ -18,6 +18,7 @@ mod delivery;
 mod departures;
 mod follows;
 mod holds;
+mod intake;
 mod invitations;
 mod loans;
 mod pages;
@@ -92,6 +93,8 @@ pub struct Leader {
     logged_disk_full: Option<bool>,
     /// A voter may be keeping every entry in memory, so the shard should log as few as it can.
     pub has_log_only_voter: bool,
+    /// How many bytes one token's subject may have stored lately, going by the voters' disks.
+    pub subject_share: u64,
     batches: Batches,
     /// Entries that are not committed, each with the end of the lease that its commit will prove.
     in_flight: VecDeque<(u64, Instant)>,
@@ -149,6 +152,7 @@ impl Leader {
             ration: Ration::default(),
             logged_disk_full: None,
             has_log_only_voter: false,
+            subject_share: u64::MAX,
             batches: Batches::new(first_index),
             in_flight: VecDeque::new(),
             promised: Default::default(),

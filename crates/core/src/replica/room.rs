@@ -104,9 +104,19 @@ impl Replica {
         let can_lead = !host.health.nearly_full || host.room.above_reserve() > 0;
         self.followers.needs_all_voters = !(has_majority && can_lead);
 
+        let mut shares: SmallVec<[u64; 4]> = self
+            .voters()
+            .filter_map(|id| health(id.node()))
+            .map(|it| it.subject_share.unwrap_or(u64::MAX))
+            .collect();
+        // A shard needs room on two disks, so the second largest share counts.
+        shares.sort_unstable();
+        let subject_share = shares.get(shares.len().saturating_sub(2)).copied().unwrap_or(u64::MAX);
+
         let has_log_only_voter = self.voters().any(|id| self.followers.is_log_only(id));
         if let Some(leader) = &mut self.leader {
             leader.has_log_only_voter = has_log_only_voter;
+            leader.subject_share = subject_share;
             leader.set_allowance(allowance.filter(|_| self.followers.needs_all_voters), may_pass, host.now);
         }
     }

@@ -72,7 +72,12 @@ impl Asked {
             }
             _ => self.caller.check(action, scope)?,
         }
-        Ok(Channel::new(self.name.clone()).in_topic(self.topic.clone()))
+        let channel = Channel::new(self.name.clone()).in_topic(self.topic.clone());
+        // A read stores nothing, and live readers share a follow only if their channels are equal.
+        Ok(match self.caller.writer().filter(|_| action != Action::Read) {
+            Some(subject) => channel.on_behalf_of(subject),
+            None => channel,
+        })
     }
 
     /// A parameter of the query, which may be given once.

@@ -31,6 +31,12 @@ impl Caller {
         self.0.as_ref().map(|(_, grants)| grants.subject.as_str())
     }
 
+    /// The subject whose share of the disks its writes count towards. The cluster's operators have no share.
+    pub fn writer(&self) -> Option<&str> {
+        let (_, grants) = self.0.as_ref()?;
+        (!grants.allows(Action::Admin, Scope::Cluster)).then_some(&grants.subject)
+    }
+
     /// By which what the caller takes of the node is counted.
     pub fn subject_id(&self) -> SubjectId {
         self.subject().map_or(SubjectId::NO_TOKEN, |subject| SubjectId(runnel_auth::subject_hash(subject)))

@@ -280,3 +280,23 @@ async fn a_subject_that_opens_all_the_connections_that_it_can_leaves_room_for_an
     drop(greedy);
     until("the subject has room again", async || connect("mallory").is_some()).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_is_posted_counts_for_its_tokens_subject_and_the_log_names_the_one_that_is_refused() {
+    let guarded =
+        Guarded::start_with(1, |options| options.http = http_addresses(&options.addresses).unwrap());
+    guarded.cluster.client().await.send("chat", "hello").await.unwrap();
+    let (name, array) = ("x".repeat(200), format!("[{}]", ["1"; 10_000].join(",")));
+    let post = |subject| {
+        let token = guarded.token(subject, &talk(""));
+        let route = format!("POST /v1/topics/default/{name}?access_token={token}");
+        let headers = [("Content-Type", "application/json")];
+        web::request(guarded.cluster.http(NODE).unwrap(), &route, &headers, &array).unwrap()
+    };
+    let refusal =
+        (0..30).map(|_| post("mallory")).find(|answer| answer.status != 204).expect("none is refused");
+    assert_eq!((refusal.status, refusal.header("retry-after")), (429, Some("1")));
+    assert_eq!(post("alice").status, 204);
+    let log = || fs::read_to_string(guarded.cluster.log(NODE)).unwrap();
+    until("the log names the subject", async || log().contains("mallory")).await;
+}

@@ -3,6 +3,7 @@
 use runnel_core::Verified;
 use runnel_core::config::{Config, PerConnection};
 use runnel_core::ids::{ConnectionId, SubjectId};
+use runnel_core::storage::{Done, Room};
 use runnel_proto::grants::{Action, Grant, Grants, Names};
 use runnel_proto::wire::call::Kind;
 use runnel_proto::wire::{self, Answer, Call, Follow, answer, event, follow, request};
@@ -52,17 +53,18 @@ fn a_slow_reader_is_not_sent_all_that_was_read_for_it_while_buffers_are_short_an
 
 /// Connects a client whose token has this subject, and opens the shard.
 fn connect_as(node: &mut Node, id: u8, subject: u8) {
+    connect_with(node, id, subject, &[Action::Consume]);
+}
+
+fn connect_with(node: &mut Node, id: u8, subject: u8, actions: &[Action]) {
     let (connection, client) = (ConnectionId(id.into()), [id; 16]);
     node.broker.handle_connected(connection);
     let hello =
         wire::Hello { client: client.to_vec().into(), access_token: "any".into(), ..Default::default() };
     node.request(connection, request::Kind::Hello(hello));
-    let all = vec![Grant {
-        action: Action::Consume,
-        topic: "*".into(),
-        names: Names::Prefix("".into()),
-        group: None,
-    }];
+    let grant =
+        |&action| Grant { action, topic: "*".into(), names: Names::Prefix(String::new()), group: None };
+    let all = actions.iter().map(grant).collect();
     let grants = Grants { subject: subject.to_string(), expires_at: u64::MAX, key: String::new(), all };
     let verified = Verified { grants, client: Some(client), subject: SubjectId(subject.into()) };
     node.broker.handle_verified(connection, Ok(verified));
@@ -124,4 +126,86 @@ fn one_subjects_connections_get_seven_eighths_of_a_nodes_holds_and_follows_and_g
         [1, 9].into_iter().for_each(|id| node.broker.handle_disconnected(ConnectionId(id)));
         assert_eq!(join(&mut node, 10, MALLORY), 0);
     }
+}
+
+const MALLORY: ConnectionId = ConnectionId(1);
+const ALICE: ConnectionId = ConnectionId(2);
+const OPERATOR: ConnectionId = ConnectionId(3);
+
+fn node_with_writers() -> Node {
+    let mut node = Node::with(Config { needs_tokens: true, ..Config::default() });
+    for id in [1, 2] {
+        connect_with(&mut node, id, id, &[Action::Send, Action::Consume]);
+    }
+    connect_with(&mut node, 3, 3, &[Action::Admin]);
+    node
+}
+
+fn message(bytes: usize) -> wire::Send {
+    wire::Send { body: vec![0; bytes].into(), headers: Vec::new() }
+}
+
+fn refusal(answer: answer::Kind) -> Option<Code> {
+    if let answer::Kind::Refused(error) = answer { Some(error.code()) } else { None }
+}
+
+/// Tells the node that `used` bytes of its disk's 12 MiB are taken. It is nearly full with 4 MiB left.
+fn report_room(node: &mut Node, used: u64) {
+    let (free_bytes, threshold_bytes) = ((12 << 20) - used, 4 << 20);
+    let room = Room { free_bytes, threshold_bytes, segment_bytes: used, ..Room::default() };
+    node.broker.handle_done(Done::Room(room));
+    node.run(5);
+}
+
+#[test]
+fn the_subject_that_fills_the_disk_is_refused_while_others_still_have_room() {
+    const BYTES: usize = 128 << 10;
+    let (mut node, mut used) = (node_with_writers(), 0);
+    let send =
+        |node: &mut Node, from, name: &str| refusal(node.call(from, "", name, Kind::Send(message(BYTES))));
+    while send(&mut node, MALLORY, &used.to_string()).is_none() {
+        used += BYTES as u64;
+        report_room(&mut node, used);
+    }
+    assert!((5 << 20..6 << 20).contains(&used), "it was refused after {used} bytes");
+    assert_eq!(send(&mut node, MALLORY, "0"), Some(Code::DiskFull));
+    assert_eq!([ALICE, OPERATOR].map(|from| send(&mut node, from, "other")), [None; 2]);
+
+    let close =
+        wire::Append { form: Some(wire::Form { closed: true, ..Default::default() }), ..Default::default() };
+    for kind in [Kind::Lease(0), Kind::Append(close.into())] {
+        assert_eq!(refusal(node.call(MALLORY, "", "0", kind)), None);
+    }
+    report_room(&mut node, used / 2);
+    assert_eq!(send(&mut node, MALLORY, "later"), None);
+}
+
+#[test]
+fn records_without_messages_have_a_share_too() {
+    let form = Some(wire::Form { closed: true, ..Default::default() });
+    for kind in [Kind::Lease(0), Kind::Append(wire::Append { form, ..Default::default() }.into())] {
+        let mut node = node_with_writers();
+        let mut make = |from, number: u32| {
+            report_room(&mut node, (8 << 20) - (64 << 10));
+            refusal(node.call(from, "", &format!("{number:255}"), kind.clone()))
+        };
+        let first_refused = (0..40).find(|&number| make(MALLORY, number) == Some(Code::DiskFull));
+        assert!(first_refused.is_some_and(|number| number > 10), "{first_refused:?}");
+        assert_eq!(make(ALICE, 100), None);
+    }
+}
+
+#[test]
+fn appends_of_tiny_messages_are_paced_for_each_subject_and_ordinary_ones_are_not() {
+    let mut node = node_with_writers();
+    let name = "x".repeat(200);
+    let append = |node: &mut Node, from, count, bytes| {
+        let append = wire::Append { messages: vec![message(bytes); count], ..Default::default() };
+        refusal(node.call(from, "", &name, Kind::Append(append.into())))
+    };
+    let refusals: Vec<_> = (0..3).map(|_| append(&mut node, MALLORY, 10_000, 1)).collect();
+    assert_eq!(refusals, [None, Some(Code::LimitReached), Some(Code::LimitReached)]);
+    assert_eq!(append(&mut node, ALICE, 10_000, 1), None);
+    assert!((0..20).all(|_| append(&mut node, MALLORY, 50, 100).is_none()));
+    assert_eq!(append(&mut node, MALLORY, 10_000, 1), None);
 }

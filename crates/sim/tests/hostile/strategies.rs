@@ -146,7 +146,7 @@ prop_compose! {
         let is_control = matches!(kind, Some(call::Kind::Admin(_) | call::Kind::Describe(_)));
         let (shard, number) = (shard.unwrap_or(if is_control { 0 } else { SHARD }), number.unwrap_or(0));
         let elapsed = (awaited % 2 == 0).then_some(awaited);
-        wire::Call { shard, number, awaited, topic: topic.into(), channel, group: group.into(), token, salt: 0, previous, elapsed, kind }
+        wire::Call { shard, number, awaited, topic: topic.into(), channel, group: group.into(), token, salt: 0, previous, elapsed, kind, ..Default::default() }
     }
 }
 

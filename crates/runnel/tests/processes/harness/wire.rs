@@ -160,6 +160,7 @@ impl Session {
     pub fn start(&mut self, channel: impl AsRef<[u8]>, token: u64, kind: Option<call::Kind>) -> u64 {
         self.last_number += 1;
         self.socket.request(request::Kind::Call(Call {
+            on_behalf_of: Default::default(),
             shard: self.shard.0,
             number: self.last_number,
             awaited: self.last_number as u32 - 1,

@@ -1,0 +1,215 @@
+//! What each token's subject has lately stored through this node, so that the one that fills the disks is refused first.
+//!
+//! The disk does not say who wrote what, so each node counts what its own leaders accept, and forgets it over about an
+//! hour. None of this is replicated, or outlasts the process. A subject that meets a new leader starts again, but with
+//! a share that has shrunk with the room.
+
+use std::time::Duration;
+
+use runnel_proto::{Code, Error};
+
+use crate::config::Instant;
+use crate::ids::Map;
+
+/// The counts lose a 64th in this time.
+const FORGETTING_STEP: Duration = Duration::from_secs(60);
+const FORGETTING_DIVISOR: u64 = 64;
+/// After so many steps no count has anything left.
+const MAX_STEPS: u32 = 4_096;
+/// Beyond this many subjects, the half that has stored least is forgotten.
+const MAX_SUBJECTS: usize = 1 << 14;
+/// The log names each refused subject at most this often.
+const WARNING_GAP: Duration = Duration::from_secs(60);
+/// An append may take this many times its size on disk. The rest is its excess, which is paced.
+const FREE_GROWTH: u64 = 8;
+const EXCESS_BYTES_PER_SECOND: u32 = 1 << 20;
+/// An append's messages beyond so many are paced too, since each is work for every replica's engine.
+const FREE_MESSAGES: u64 = 100;
+const EXCESS_MESSAGES_PER_SECOND: u32 = 100_000;
+/// A subject may be this far ahead of those paces, which is enough for the largest append.
+const EXCESS_BURST: Duration = Duration::from_secs(4);
+
+/// The two are counted apart, so that a subject whose sends are refused can still close channels and consume them.
+#[derive(Clone, Copy)]
+pub enum Stock {
+    Messages,
+    /// Records that are made or enlarged without a message.
+    Records,
+}
+
+/// The size of an append's messages.
+pub struct Bulk {
+    pub messages: u64,
+    /// The least that they take to upload.
+    pub uploaded_bytes: u64,
+    /// About what they take in the log and the index.
+    pub stored_bytes: u64,
+}
+
+#[derive(Default)]
+struct Account {
+    /// For each [`Stock`].
+    bytes: [u64; 2],
+    /// Nothing of a stock is forgotten while it is refused, or a pause would earn a new share.
+    is_refused: [bool; 2],
+    /// When its excess so far would have been stored at the permitted pace.
+    excess_paid_at: Instant,
+    next_warning_at: Instant,
+}
+
+impl Account {
+    fn is_warning_due(&mut self, now: Instant) -> bool {
+        let is_due = now >= self.next_warning_at;
+        if is_due {
+            self.next_warning_at = now + WARNING_GAP;
+        }
+        is_due
+    }
+}
+
+/// See the module.
+#[derive(Default)]
+pub struct Writers {
+    by_subject: Map<String, Account>,
+    forgotten_at: Instant,
+}
+
+impl Writers {
+    /// Refuses `bytes` more if the subject would then have more than `share`. Otherwise it counts them.
+    #[inline]
+    pub fn admit(
+        &mut self,
+        subject: &str,
+        (stock, bytes): (Stock, u64),
+        share: u64,
+        now: Instant,
+    ) -> Result<(), Error> {
+        let (account, at) = (self.account(subject), stock as usize);
+        account.is_refused[at] = account.bytes[at] + bytes > share;
+        if !account.is_refused[at] {
+            account.bytes[at] += bytes;
+            return Ok(());
+        }
+        if account.is_warning_due(now) {
+            let stored_bytes = account.bytes[at];
+            tracing::warn!(
+                subject,
+                stored_bytes,
+                share_bytes = share,
+                "the disks are getting short, and a subject that has stored its share is refused; make room"
+            );
+        }
+        let why = "the disks are getting short, and this token's subject has stored its share of the room that is \
+                   left; its writes resume once there is more";
+        Err(Error::new(Code::DiskFull, why))
+    }
+
+    /// Paces appends of so many tiny messages that they take far more room or work than they took to upload.
+    pub fn pace(&mut self, subject: &str, bulk: Bulk, now: Instant) -> Result<(), Error> {
+        let bytes = bulk.stored_bytes.saturating_sub(FREE_GROWTH * bulk.uploaded_bytes);
+        let messages = bulk.messages.saturating_sub(FREE_MESSAGES);
+        if bytes == 0 && messages == 0 {
+            return Ok(());
+        }
+        let cost = (Duration::from_secs(bytes) / EXCESS_BYTES_PER_SECOND)
+            .max(Duration::from_secs(messages) / EXCESS_MESSAGES_PER_SECOND);
+        let account = self.account(subject);
+        let paid_at = account.excess_paid_at.max(now) + cost;
+        if paid_at <= now + EXCESS_BURST {
+            account.excess_paid_at = paid_at;
+            return Ok(());
+        }
+        if account.is_warning_due(now) {
+            tracing::warn!(subject, "a subject appends tiny messages faster than it may, and is refused");
+        }
+        let why = format!(
+            "each second, a token's subject may append {EXCESS_MESSAGES_PER_SECOND} messages beyond the first \
+             {FREE_MESSAGES} of each append, or store {EXCESS_BYTES_PER_SECOND} bytes beyond {FREE_GROWTH} times what \
+             it uploads; slow down, or make fewer and larger messages"
+        );
+        Err(Error::new(Code::LimitReached, why))
+    }
+
+    /// Call at each tick. On a disk that is all but full nothing is forgotten, or a slow writer would fill it.
+    pub fn forget(&mut self, has_room: bool, now: Instant) {
+        let steps = (now.saturating_sub(self.forgotten_at).as_secs() / FORGETTING_STEP.as_secs()) as u32;
+        self.forgotten_at += FORGETTING_STEP * steps;
+        for _ in 0..if has_room { steps.min(MAX_STEPS) } else { 0 } {
+            self.by_subject.retain(|_, account| {
+                for (bytes, is_refused) in account.bytes.iter_mut().zip(account.is_refused) {
+                    *bytes -= if is_refused { 0 } else { bytes.div_ceil(FORGETTING_DIVISOR) };
+                }
+                account.bytes != [0; 2] || account.excess_paid_at > now
+            });
+        }
+    }
+
+    #[inline]
+    fn account(&mut self, subject: &str) -> &mut Account {
+        if self.by_subject.len() > MAX_SUBJECTS {
+            self.forget_the_smaller_half();
+        }
+        self.by_subject.entry_ref(subject).or_default()
+    }
+
+    #[cold]
+    fn forget_the_smaller_half(&mut self) {
+        let total = |account: &Account| account.bytes.iter().sum::<u64>();
+        let mut totals: Vec<u64> = self.by_subject.values().map(total).collect();
+        let median = *totals.select_nth_unstable(MAX_SUBJECTS / 2).1;
+        self.by_subject.retain(|_, account| total(account) > median);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HOUR: Duration = Duration::from_secs(3_600);
+
+    fn admits(writers: &mut Writers, subject: &str, bytes: u64, share: u64) -> bool {
+        writers.admit(subject, (Stock::Messages, bytes), share, Instant::ZERO).is_ok()
+    }
+
+    #[test]
+    fn a_steady_writer_goes_on_and_one_that_was_refused_gains_nothing_by_waiting() {
+        const SHARE: u64 = 100 << 20;
+        let mut writers = Writers::default();
+        assert!(admits(&mut writers, "mallory", SHARE, SHARE));
+        assert!(!admits(&mut writers, "mallory", 1, SHARE));
+        for minute in 1..24 * 60 {
+            writers.forget(true, FORGETTING_STEP * minute);
+            assert!(admits(&mut writers, "agents", 1 << 20, SHARE));
+        }
+        assert!(!admits(&mut writers, "mallory", 1, SHARE));
+        assert!(writers.admit("mallory", (Stock::Records, 1), SHARE, Instant::ZERO).is_ok());
+
+        writers.forget(false, 48 * HOUR);
+        assert!(!admits(&mut writers, "agents", SHARE / 2, SHARE));
+        assert!(["agents", "mallory"].iter().all(|subject| admits(&mut writers, subject, 1, u64::MAX)));
+        writers.forget(true, 96 * HOUR);
+        assert!(writers.by_subject.is_empty());
+    }
+
+    #[test]
+    fn appends_of_very_many_messages_are_paced_whatever_their_size() {
+        let mut writers = Writers::default();
+        let mut taken = |messages, now| {
+            let bulk = || Bulk { messages, uploaded_bytes: 1 << 19, stored_bytes: 1 << 20 };
+            (0..1_000).filter(|_| writers.pace("mallory", bulk(), now).is_ok()).count()
+        };
+        assert_eq!([taken(10_000, HOUR), taken(10_000, HOUR + Duration::from_secs(1))], [40, 10]);
+        assert_eq!(taken(FREE_MESSAGES, HOUR), 1_000);
+    }
+
+    #[test]
+    fn a_crowd_takes_bounded_memory_and_does_not_hide_a_heavy_writer() {
+        let mut writers = Writers::default();
+        assert!(admits(&mut writers, "mallory", 1_000, 1_000));
+        for number in 0..4 * MAX_SUBJECTS {
+            assert!(admits(&mut writers, &number.to_string(), 100, 1_000));
+            assert!(writers.by_subject.len() <= MAX_SUBJECTS + 1);
+        }
+        assert!(!admits(&mut writers, "mallory", 1, 1_000));
+    }
+}

@@ -1,0 +1,110 @@
+//! Which calls count against their subject's share of the disks, and for how much. [`crate::host::Writers`] counts.
+
+use runnel_proto::grants::{Action as Right, Scope};
+use runnel_proto::wire::{self, Call, call};
+use runnel_proto::{Error, limits};
+
+use super::Leading;
+use crate::channel::Key;
+use crate::command::{Action, Change};
+use crate::host::{Bulk, Clients, Stock};
+use crate::ids::{ConnectionId, TopicId};
+use crate::storage::{INDEX_ENTRY_BYTES, unread_key_bytes};
+
+/// About what a message takes in the log and the index, beside its content and its channel's name.
+const MESSAGE_BYTES: u64 = 40;
+/// About what a record remembers of one producer.
+const PRODUCER_BYTES: u64 = 32;
+/// About what a call takes to upload, beside its messages and its channel's name.
+const UPLOAD_BYTES: u64 = 128;
+
+/// The subject that a call counts for. Callers without a token have none, and nor have the cluster's operators.
+#[inline]
+fn subject<'a>(clients: &'a Clients, from: ConnectionId, call: &'a Call) -> Option<&'a str> {
+    match clients.all.get(&from)?.grants.as_deref() {
+        Some(grants) => (!grants.allows(Right::Admin, Scope::Cluster)).then_some(&grants.subject),
+        None => {
+            let is_valid = |name: &&str| (1..=limits::MAX_NAME_BYTES).contains(&name.len());
+            str::from_utf8(&call.on_behalf_of).ok().filter(is_valid)
+        }
+    }
+}
+
+fn bulk_of(name: &[u8], append: &wire::Append) -> Bulk {
+    let content = append.messages.iter().map(|send| limits::message_bytes(&send.body, &send.headers) as u64);
+    let (content, count) = (content.sum::<u64>(), append.messages.len() as u64);
+    let headers: u64 = append.messages.iter().map(|send| send.headers.len() as u64).sum();
+    let (content, name) = (content + count + 2 * headers, name.len() as u64);
+    Bulk {
+        messages: count,
+        uploaded_bytes: content + name + UPLOAD_BYTES,
+        stored_bytes: content + count * (name + MESSAGE_BYTES),
+    }
+}
+
+impl Leading<'_> {
+    /// Call before an append is encoded, so that a refusal costs little.
+    pub(super) fn pace_append(
+        &mut self,
+        from: ConnectionId,
+        call: &Call,
+        append: &wire::Append,
+    ) -> Result<(), Error> {
+        let Some(subject) = subject(&self.host.clients, from, call) else { return Ok(()) };
+        self.host.writers.pace(subject, bulk_of(&call.channel, append), self.host.now)
+    }
+
+    /// Counts a call that is about to be logged against its subject's share of the disks, or refuses it.
+    #[inline]
+    pub(super) fn take_share(
+        &mut self,
+        from: ConnectionId,
+        call: &Call,
+        action: Action,
+    ) -> Result<(), Error> {
+        // On full disks, the log itself refuses all that would store something new.
+        if !self.host.config.needs_tokens || self.leader.ration.is_disk_full() {
+            return Ok(());
+        }
+        let Some(growth) = self.growth(call, action) else { return Ok(()) };
+        let Some(subject) = subject(&self.host.clients, from, call) else { return Ok(()) };
+        let result = self.host.writers.admit(subject, growth, self.leader.subject_share, self.host.now);
+        self.host.counters.shed += u64::from(result.is_err());
+        result
+    }
+
+    /// What a call may add to the disks for longer than its session lasts.
+    #[inline]
+    fn growth(&self, call: &Call, action: Action) -> Option<(Stock, u64)> {
+        let for_record = || {
+            let topic = self.topic_named(&call.topic)?;
+            let table = &self.state.table;
+            let slot = table.peek(Key { topic: TopicId(topic.id), name: &call.channel });
+            let is_stored = slot.is_some_and(|slot| table.is_loaded(slot) && !table.get(slot).1.is_empty());
+            // A send is spared the decoding. If its record had only a hold, the message is still counted.
+            let exists = match action {
+                Action::Send(_) => is_stored,
+                _ => is_stored && self.state.record(slot?).exists(),
+            };
+            (!exists).then(|| INDEX_ENTRY_BYTES + unread_key_bytes(&call.channel, 1 + topic.groups.len()))
+        };
+        match (action, call.kind.as_ref()?) {
+            (Action::Send(message), _) => {
+                Some((Stock::Messages, message.len() as u64 + INDEX_ENTRY_BYTES + for_record().unwrap_or(0)))
+            }
+            (Action::Append(_), call::Kind::Append(append)) => {
+                let content_type = append.form.as_ref().map_or(0, |form| form.content_type.len());
+                let for_producer = if append.producer.is_some() { PRODUCER_BYTES } else { 0 };
+                let for_record = for_record().map_or(0, |bytes| bytes + content_type as u64) + for_producer;
+                let bytes =
+                    for_record + append.order.len() as u64 + bulk_of(&call.channel, append).stored_bytes;
+                let stock = if append.messages.is_empty() { Stock::Records } else { Stock::Messages };
+                (bytes != 0).then_some((stock, bytes))
+            }
+            (Action::Change(.., Change::Lease { .. }), _) | (_, call::Kind::Suspend(_)) => {
+                Some((Stock::Records, for_record()?))
+            }
+            _ => None,
+        }
+    }
+}
