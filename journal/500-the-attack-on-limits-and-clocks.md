@@ -36,7 +36,7 @@ so a late or repeated delete took away a hold, which must outlast its channel.
 
 **Test.** `max_channels_bounds_the_holds_on_names_that_have_no_channel`, with the mutant `channel-lease-excuses-an-attach`.
 
-**Cost of all three.** No format has changed. A leased name cannot be deleted, and at the limit on holds an attach to a leased or suspended name is refused too.
+**Cost of all three.** No format has changed. A leased name could not be deleted until [603](603-a-leased-name-could-not-be-deleted.md), and at the limit on holds an attach to a leased or suspended name is refused too.
 
 ## What held, and what did not
 

@@ -8,6 +8,8 @@ pub const DEFAULT: &str = "default";
 
 /// The other topic that exists from the start. It has no groups, and keeps what it is sent.
 pub const STREAMS: &str = "streams";
+/// What `inspect` and `list` call the holder of a lease.
+pub const LEASE_HOLDER: &str = "lease";
 
 /// On the wire an empty topic or group stands for [`DEFAULT`].
 pub fn or_default(name: &[u8]) -> &[u8] {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use runnel_proto::name::LEASE_HOLDER;
 use runnel_proto::wire::{Admin, ChannelInfo, Empty, GroupInfo, Held, Open, Paused, Route, answer, event};
 use runnel_proto::{Code, Error, Position, ShardId, Token};
 
@@ -19,9 +20,6 @@ use crate::state::{Outcome, Recollection, SlotId, Usage};
 
 /// A change of the description is not answered until every node that is there has heard of it, or this long has passed.
 const SPREAD_PATIENCE: Duration = Duration::from_secs(1);
-
-/// What `inspect` calls the holder of a lease, which has no connection to give it a name.
-const LEASE_HOLDER: &str = "lease";
 
 /// A hold that is asked for.
 #[derive(Clone, Copy, Debug)]

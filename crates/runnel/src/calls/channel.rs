@@ -1,12 +1,12 @@
-//! `runnel channel`: an operator's view of channels. None of it takes a channel from its holder.
+//! `runnel channel`: an operator's view of channels. Only `delete --end-leases` takes a channel from its holder.
 
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use runnel_client::{
-    Append, AppendMode, ChannelInfo, Client, Expiry, Form, GroupInfo, NEVER, Paused, Position,
+    Append, AppendMode, ChannelInfo, Client, Code, Expiry, Form, GroupInfo, NEVER, Paused, Position, Token,
 };
-use runnel_proto::name::DEFAULT;
+use runnel_proto::name::{DEFAULT, LEASE_HOLDER};
 use serde_json::json;
 
 use super::connection::{Connection, Named};
@@ -50,6 +50,9 @@ pub enum Command {
         /// Even if it has unread messages
         #[arg(long)]
         force: bool,
+        /// Also end its leases, which otherwise outlast it and keep its name in use
+        #[arg(long)]
+        end_leases: bool,
     },
 }
 
@@ -100,12 +103,37 @@ pub async fn run(command: Command, connection: &Connection) -> Result<()> {
             connection.answer(text, json::done())
         }
         Command::Close(named) => close(client, named, connection).await,
-        Command::Delete { named, force } => {
-            client.delete(named.channel(), force).await?;
+        Command::Delete { named, force, end_leases } => {
+            delete(client, &named, force, end_leases).await?;
             connection.answer(format!("{} is deleted.", named.channel), json::done())
         }
     };
     connection.with_client(calls).await
+}
+
+/// The call `delete` ends no hold, because one that came late or twice would take a lease that awaits the next life.
+/// An operator who asks for it displaces each lease with another, and detaches that.
+async fn delete(client: &Client, named: &Named, force: bool, end_leases: bool) -> Result<()> {
+    let deleted = client.delete(named.channel(), force).await;
+    let was_absent = deleted.as_ref().is_err_and(|failure| failure.code() == Code::NoSuchChannel);
+    if !(was_absent || deleted.is_ok() && end_leases) {
+        return Ok(deleted?);
+    }
+    let mut leased = client.inspect(named.channel()).await?.groups;
+    leased.retain(|group| group.holder.as_deref() == Some(LEASE_HOLDER));
+    if leased.is_empty() {
+        return Ok(deleted?);
+    }
+    if !end_leases {
+        note!("{} has no channel, but a lease keeps its name in use; --end-leases ends that", named.channel);
+        return Ok(deleted?);
+    }
+    for group in leased {
+        let channel = named.channel().for_group(group.name);
+        let lease = client.lease(&channel, Duration::from_secs(60)).await?;
+        client.leased(channel, Token(lease.token)).detach().await?;
+    }
+    Ok(())
 }
 
 async fn inspect(client: &Client, named: Named, connection: &Connection) -> Result<()> {

@@ -219,6 +219,32 @@ async fn an_operator_inspects_lists_suspends_resumes_and_deletes_channels() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_leased_name_is_deleted_only_when_the_operator_asks_to_end_its_leases() {
+    let shell = Shell::start();
+    shell.run("topic set default --add-group audit").await.ok();
+    shell.run("send born hello").await.ok();
+    let (client, mut leases) = (shell.0.client().await, Vec::new());
+    for (name, group) in [("unborn", "default"), ("unborn", "audit"), ("born", "audit")] {
+        let channel = runnel_client::Channel::new(name).for_group(group);
+        let held = client.lease(&channel, std::time::Duration::from_secs(3_600)).await.unwrap();
+        leases.push(client.leased(channel, runnel_client::Token(held.token)));
+    }
+    shell.run("channel delete unborn --force").await.failed(REFUSED, "--end-leases");
+    shell.run("channel delete born --end-leases").await.failed(REFUSED, "unread");
+    for lease in &leases {
+        lease.resume().await.unwrap();
+    }
+
+    shell.run("channel delete unborn --end-leases").await.ok();
+    shell.run("channel delete born --force --end-leases").await.ok();
+    assert_eq!(shell.run("channel list --json").await.ok(), "");
+    for lease in &leases {
+        assert_eq!(lease.resume().await.unwrap_err().code(), runnel_client::Code::HoldLost);
+    }
+    shell.run("channel delete unborn --end-leases").await.failed(REFUSED, "NO_SUCH_CHANNEL");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn closing_a_channel_ends_its_consumer_and_shows_in_inspect() {
     let shell = Shell::start();
     shell.run("channel close chat").await.failed(REFUSED, "NO_SUCH_CHANNEL");
