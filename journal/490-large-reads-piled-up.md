@@ -11,4 +11,4 @@ mass resume, whose reads are tiny. With this and [491](491-slow-readers-were-clo
 
 **Test.** `untaken::tests::a_reader_waits_while_the_engine_has_too_much_to_take_and_no_other_work_does`. Only the case shows that the engine uses it.
 
-**Cost.** Two locks for each read. Reads still share one queue, so such a flood delays other users' reads from disk.
+**Cost.** Two locks for each read. Reads still shared one queue, until [604](604-large-reads-delayed-others.md).

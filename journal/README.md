@@ -301,6 +301,9 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [601](601-arrays-of-tiny-elements.md) Arrays of tiny elements took 33 times their size, and stalled nodes.
 - [602](602-eras-piled-up.md) A topic's earlier settings piled up without bound.
 - [603](603-a-leased-name-could-not-be-deleted.md) A name that had only a lease could not be deleted.
+- [604](604-large-reads-delayed-others.md) One subject's large reads delayed everybody's reads from disk.
+- [605](605-socket-buffers-were-not-counted.md) The system kept megabytes for each client that did not read.
+- [606](606-the-store-ran-out-of-files.md) Under a low limit on open files, reads could stop a node.
 - [330](330-a-drifting-clock.md) One drifting clock ended suspensions early.
 - [331](331-tokens-and-a-wrong-clock.md) One wrong clock refused good tokens.
 - [332](332-no-clock-over-slow-links.md) Over slow links, nodes could not connect or learn the time.

@@ -13,6 +13,7 @@ use std::thread::{Builder, Scope};
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, bounded, unbounded};
+use runnel_core::ids::SubjectId;
 use runnel_core::storage::{Done, Job};
 use runnel_store::{Error, LogBuffer, LogWriter, Store};
 
@@ -122,14 +123,15 @@ impl Disk {
         &self.log
     }
 
-    pub fn run(&self, job: Job) {
+    /// Subjects take turns at reading, so that one with thousands of large reads delays nobody else's.
+    pub fn run(&self, job: Job, subject: SubjectId) {
         match job {
             // A whole shard waits for these, so they never queue behind somebody's backlog.
             Job::Load(..) => self.loads.push(job),
             Job::Checkpoint(_) | Job::Import(..) => {
                 self.writes.send(job).expect("the disk's threads outlive this")
             }
-            _ => self.reads.push(job),
+            _ => self.reads.push_for(subject.0, job),
         }
     }
 

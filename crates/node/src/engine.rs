@@ -185,7 +185,10 @@ impl Engine<'_> {
             self.network.write_to_nodes(&mut self.broker, &report_dial);
             self.network.write_to_clients(&mut self.broker, pace.has_spare_cores());
             self.broker.do_chores(|chores| crew.run(chores, pace.has_spare_cores()));
-            std::iter::from_fn(|| self.broker.poll_job()).for_each(|job| self.disk.run(job));
+            while let Some(job) = self.broker.poll_job() {
+                let subject = self.broker.subject_awaiting(&job);
+                self.disk.run(job, subject);
+            }
             self.disk.wake(self.broker.is_busy());
 
             if stop.load(Ordering::Relaxed) {

@@ -24,6 +24,13 @@ const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(2);
 /// The most that is encrypted ahead of the socket.
 const SEALED_BYTES: usize = 256 << 10;
 
+/// The system takes no more for a client while it has this much that it has not been able to send.
+#[cfg(target_os = "linux")]
+const SYSTEM_UNSENT_BYTES: u32 = 32 << 10;
+/// How long the system tries to send what is left for a client whose connection has been closed.
+#[cfg(target_os = "linux")]
+const LAST_WORDS_PATIENCE: Duration = Duration::from_secs(10);
+
 /// What a queued piece costs beside its bytes.
 const PIECE_BYTES: usize = 96;
 
@@ -179,6 +186,19 @@ impl Link {
             Err(error) if error.kind() == ErrorKind::Interrupted => Ok((0, true)),
             Err(error) => Err(error),
         }
+    }
+
+    /// Keeps what a client leaves unread in the node's own memory, where it is counted. Linux would take megabytes for
+    /// each connection, and once those have used up its memory for TCP, the links between nodes stall too.
+    pub fn limit_system_buffer(&self) {
+        #[cfg(target_os = "linux")]
+        let _ = socket2::SockRef::from(&self.outlet.stream).set_tcp_notsent_lowat(SYSTEM_UNSENT_BYTES);
+    }
+
+    /// Call before a client's connection is closed, after which the system would keep its buffer for minutes.
+    pub fn limit_last_words(&self) {
+        #[cfg(target_os = "linux")]
+        let _ = socket2::SockRef::from(&self.outlet.stream).set_tcp_user_timeout(Some(LAST_WORDS_PATIENCE));
     }
 
     pub fn release_buffer(&mut self) {

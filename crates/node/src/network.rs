@@ -493,6 +493,9 @@ impl Network {
         self.welcomed -= usize::from(connection.is_welcomed);
         self.half_sent -= connection.half_sent;
         self.buffered -= connection.buffered;
+        if connection.is_welcomed {
+            connection.link.limit_last_words();
+        }
         connection.dialled.into_iter().for_each(|node| self.dial_ended(node));
         match connection.party {
             Party::Client(id) => broker.handle_hung_up(id),

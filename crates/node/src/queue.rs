@@ -3,8 +3,10 @@
 //! Most lookups and reads find the page cache, and then cost less than it does to wake a thread. So a
 //! busy engine wakes one for several. If any are left at its next turn, the thread is waiting for a
 //! device or a core, and each of them gets a thread of its own.
+//!
+//! Jobs have owners, who take turns. So a job waits for one of each other owner's, however many those have queued.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 
 use parking_lot::{Condvar, Mutex};
 
@@ -17,7 +19,11 @@ pub struct Queue<T> {
 }
 
 struct State<T> {
-    jobs: VecDeque<T>,
+    /// Each owner's jobs, the oldest first. None of the lists is empty.
+    jobs: HashMap<u64, VecDeque<T>>,
+    /// The owners in the order of their turns.
+    owners: VecDeque<u64>,
+    waiting: usize,
     /// How many have come since the last [`Queue::wake`].
     new: usize,
     is_closed: bool,
@@ -26,28 +32,44 @@ struct State<T> {
 impl<T> Queue<T> {
     pub fn new() -> Queue<T> {
         Queue {
-            state: Mutex::new(State { jobs: VecDeque::new(), new: 0, is_closed: false }),
+            state: Mutex::new(State {
+                jobs: HashMap::new(),
+                owners: VecDeque::new(),
+                waiting: 0,
+                new: 0,
+                is_closed: false,
+            }),
             wanted: Condvar::new(),
         }
     }
 
-    /// Adds a job, which may wait for [`Queue::wake`].
+    /// Adds a job of the node's own, which may wait for [`Queue::wake`].
     pub fn push(&self, job: T) {
-        let mut state = self.state.lock();
-        state.jobs.push_back(job);
+        self.push_for(0, job);
+    }
+
+    /// The same for any owner.
+    pub fn push_for(&self, owner: u64, job: T) {
+        let state = &mut *self.state.lock();
+        let jobs = state.jobs.entry(owner).or_default();
+        if jobs.is_empty() {
+            state.owners.push_back(owner);
+        }
+        jobs.push_back(job);
+        state.waiting += 1;
         state.new += 1;
     }
 
     /// How many jobs no thread has taken yet.
     pub fn waiting(&self) -> usize {
-        self.state.lock().jobs.len()
+        self.state.lock().waiting
     }
 
     /// Ends a turn. Jobs share a thread only if another turn will come `soon`.
     pub fn wake(&self, soon: bool) {
         let (waiting, new) = {
             let mut state = self.state.lock();
-            (state.jobs.len(), std::mem::take(&mut state.new))
+            (state.waiting, std::mem::take(&mut state.new))
         };
         let threads = if soon && waiting <= new { waiting.div_ceil(SHARE) } else { waiting };
         (0..threads).take_while(|_| self.wanted.notify_one()).for_each(drop);
@@ -56,8 +78,17 @@ impl<T> Queue<T> {
     /// Waits for a job. Gives none once the queue is closed and empty.
     pub fn take(&self) -> Option<T> {
         let mut state = self.state.lock();
-        self.wanted.wait_while(&mut state, |state| state.jobs.is_empty() && !state.is_closed);
-        state.jobs.pop_front()
+        self.wanted.wait_while(&mut state, |state| state.waiting == 0 && !state.is_closed);
+        let owner = state.owners.pop_front()?;
+        let jobs = state.jobs.get_mut(&owner).expect("only an owner with jobs has a turn");
+        let job = jobs.pop_front();
+        if jobs.is_empty() {
+            state.jobs.remove(&owner);
+        } else {
+            state.owners.push_back(owner);
+        }
+        state.waiting -= 1;
+        job
     }
 
     pub fn close(&self) {
@@ -72,6 +103,17 @@ mod tests {
     use std::time::Duration;
 
     use super::*;
+
+    #[test]
+    fn owners_take_turns_and_each_keeps_its_order() {
+        let queue = Queue::new();
+        (0..4).for_each(|job| queue.push_for(7, job));
+        [10, 11].into_iter().for_each(|job| queue.push_for(8, job));
+        queue.push(20);
+        queue.close();
+        assert_eq!(queue.waiting(), 7);
+        assert_eq!(Vec::from_iter(std::iter::from_fn(|| queue.take())), [0, 10, 20, 1, 11, 2, 3]);
+    }
 
     #[test]
     fn a_job_behind_one_that_hangs_gets_another_thread_at_the_next_turn() {

@@ -280,7 +280,9 @@ impl Dialler {
                 (stream, Some(Session::new(session.into())))
             }
         };
-        Link::new(mio::net::TcpStream::from_std(stream.into_std()?), session, self.tls.is_some())
+        let link = Link::new(mio::net::TcpStream::from_std(stream.into_std()?), session, self.tls.is_some())?;
+        link.limit_system_buffer();
+        Ok(link)
     }
 }
 

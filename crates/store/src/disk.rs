@@ -9,6 +9,8 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use rustix::process::{Resource, getrlimit};
+
 use crate::reserve::Reserve;
 
 /// The unit that a crash does not tear.
@@ -76,6 +78,14 @@ pub fn private_file() -> fs::OpenOptions {
     let mut options = fs::File::options();
     options.read(true).write(true).mode(0o600);
     options
+}
+
+/// How many files a cache may keep open, if it would like `most`. Under a low limit on open files, sockets may take more
+/// than half of them, and the store fails if it can't open one.
+pub(crate) fn files_to_keep_open(most: usize) -> usize {
+    const AMPLE: u64 = 2_048;
+    let limit = getrlimit(Resource::Nofile).current.map_or(AMPLE, |limit| limit.min(AMPLE));
+    (most * limit as usize / AMPLE as usize).max(1)
 }
 
 /// How much more may be written in a real folder.

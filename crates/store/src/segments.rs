@@ -14,7 +14,7 @@ use runnel_core::ids::SpaceId;
 use runnel_core::message::{Address, Location};
 use runnel_proto::id;
 
-use crate::disk::{Disk, File};
+use crate::disk::{Disk, File, files_to_keep_open};
 use crate::error::{Error, Fault, is_bad_sector};
 
 /// The most segments that are open for reading at once.
@@ -147,7 +147,7 @@ impl Segments {
         let file = self.disk.open(&segment.file_name())?;
         let mut state = self.state.lock();
         if state.lengths.contains_key(&segment) {
-            state.open.truncate(MAX_OPEN_FILES - 1);
+            state.open.truncate(files_to_keep_open(MAX_OPEN_FILES) - 1);
             state.open.push_front((segment, file.clone()));
         }
         Ok(file)
@@ -158,6 +158,28 @@ impl Segments {
 mod tests {
     use super::*;
     use proptest::prelude::*;
+
+    /// It runs itself in another process, since the limit on open files would harm the other tests.
+    #[test]
+    fn reading_many_segments_stays_within_a_low_limit_on_open_files() {
+        const NAME: &str = "segments::tests::reading_many_segments_stays_within_a_low_limit_on_open_files";
+        if std::env::var_os("HAS_FEW_FILES").is_none() {
+            let mut shell = std::process::Command::new("sh");
+            shell.args(["-c", &format!("ulimit -n 100 && exec \"$0\" --exact {NAME}")]);
+            let output =
+                shell.arg(std::env::current_exe().unwrap()).env("HAS_FEW_FILES", "1").output().unwrap();
+            return assert!(String::from_utf8_lossy(&output.stdout).contains("ok. 1 passed"), "{output:?}");
+        }
+        let folder = tempfile::tempdir().unwrap();
+        let ids = || (1..=MAX_OPEN_FILES as u32).map(SegmentId);
+        ids().for_each(|id| std::fs::write(folder.path().join(id.file_name()), "x").unwrap());
+        let reserve = Arc::new(crate::reserve::Reserve::in_folder(folder.path()));
+        let disk = Arc::new(crate::disk::Directory(folder.path().into(), reserve));
+        let segments = Segments::new(disk, ids().map(|id| (id, 1)).collect());
+        for id in ids() {
+            segments.read(SpaceId(1), Location { address: id.at(0), length: 1 }).unwrap().unwrap();
+        }
+    }
 
     proptest! {
         #[test]

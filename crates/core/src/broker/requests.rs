@@ -15,6 +15,7 @@ use crate::host::Connection;
 use crate::ids::{ConnectionId, SubjectId};
 use crate::leader::Leading;
 use crate::replica::Replica;
+use crate::storage::Job;
 
 /// Of a status or a renewal, in a connection's questions.
 const HEAVY_QUESTION: u32 = 10;
@@ -35,6 +36,12 @@ impl Broker {
     /// The subject of a connection's access token.
     pub fn subject_of(&self, id: ConnectionId) -> SubjectId {
         self.host.clients.all.get(&id).map_or(SubjectId::NO_TOKEN, |connection| connection.subject)
+    }
+
+    /// The subject for which a job reads. The node's own work has none.
+    pub fn subject_awaiting(&self, job: &Job) -> SubjectId {
+        let (Job::Read(id, _) | Job::List(id, _)) = job else { return SubjectId::NO_TOKEN };
+        self.host.jobs.client_of(*id).map_or(SubjectId::NO_TOKEN, |connection| self.subject_of(connection))
     }
 
     /// A client's connection has ended, and with it its holds.

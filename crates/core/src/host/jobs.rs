@@ -75,6 +75,14 @@ impl Jobs {
         JobId(self.last_id)
     }
 
+    /// The connection that awaits a job's result, if any does.
+    pub fn client_of(&self, id: JobId) -> Option<ConnectionId> {
+        match self.purposes.get(&id)? {
+            (_, Purpose::Client(connection)) => Some(*connection),
+            _ => None,
+        }
+    }
+
     pub fn finish(&mut self, id: JobId) -> (ShardId, Purpose) {
         let (shard, purpose) = self.purposes.remove(&id).expect("a job has one result");
         self.for_followers -= usize::from(matches!(purpose, Purpose::Follower(_)));

@@ -154,6 +154,7 @@ impl Network {
     }
 
     fn note_welcome(&mut self, key: usize, id: ConnectionId, broker: &mut Broker) {
+        self.connections[key].link.limit_system_buffer();
         if let Some(relay) = broker.take_relay(id) {
             self.hand_to_relay(key, relay, broker);
         } else if broker.is_welcomed(id) {

@@ -300,3 +300,29 @@ async fn what_is_posted_counts_for_its_tokens_subject_and_the_log_names_the_one_
     let log = || fs::read_to_string(guarded.cluster.log(NODE)).unwrap();
     until("the log names the subject", async || log().contains("mallory")).await;
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread")]
+async fn what_a_client_leaves_unread_does_not_pile_up_in_the_systems_buffers() {
+    let guarded = Guarded::start(1, &[]);
+    guarded.cluster.client().await.send("chat", random_body(1_000_000)).await.unwrap();
+    let mut session = guarded.session(&hello_with(&guarded.token("mallory", &talk(""))), SHARD, "");
+    for number in 1..=8 {
+        let kind = Some(call::Kind::Read(wire::Read::default()));
+        let call = Call { shard: SHARD.0, number, channel: "chat".into(), kind, ..Call::default() };
+        session.socket.request(request::Kind::Call(call));
+    }
+    let address = guarded.cluster.address(NODE);
+    let std::net::IpAddr::V4(ip) = address.ip() else { panic!("nodes listen on 127.x.y.z") };
+    let local = format!("{:08X}:{:04X}", u32::from_ne_bytes(ip.octets()), address.port());
+    let unsent = || {
+        let table = fs::read_to_string("/proc/net/tcp").unwrap();
+        let rows = table.lines().map(|line| line.split_whitespace().collect::<Vec<_>>());
+        rows.filter(|row| row[1] == local).map(|row| u32::from_str_radix(&row[4][..8], 16).unwrap()).max()
+    };
+    until("the node has written", async || unsent() > Some(0)).await;
+    for _ in 0..10 {
+        tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+        assert!(unsent() < Some(256 << 10), "the system has {:?} bytes", unsent());
+    }
+}

@@ -15,13 +15,14 @@ use lsm_tree::compaction::{Leveled, PullDown};
 use lsm_tree::config::PinningPolicy;
 use lsm_tree::table::filter::standard_bloom;
 use lsm_tree::{AbstractTree, AnyTree, BoxedIterator, Cache, Config, SeqNo, SequenceNumberCounter, Table};
-use lsm_tree::{merge::Merger, mvcc_stream::MvccStream};
+use lsm_tree::{DescriptorTable, merge::Merger, mvcc_stream::MvccStream};
 use parking_lot::Mutex;
 
 use super::lsm_files::{self, Scrubber};
 use super::lsm_room::{self, Gauge};
 use super::lsm_writeback::Writeback;
 use super::{Entries, Filter, Index, Reach, Snapshot, Value, Verdict, Write};
+use crate::disk::files_to_keep_open;
 use crate::error::{Error, is_bad_sector};
 use crate::reserve::is_out_of_room;
 
@@ -41,6 +42,8 @@ const CROWDED_AT_RUNS: usize = 128;
 /// A merge that did not fit is tried again after so many ingestions, even with no more room. They may have turned
 /// much of its input into garbage.
 const RETRY_AFTER_VERSIONS: u64 = 16;
+/// The most tables that are open for reading at once.
+const MAX_OPEN_TABLES: usize = 256;
 
 /// See the module.
 pub struct Lsm {
@@ -79,6 +82,7 @@ impl Lsm {
         // Partitioned, so that memory is the cache's size however many keys there are.
         let config = Config::new(path, seqno.clone(), SequenceNumberCounter::default())
             .use_cache(Arc::new(Cache::with_capacity_bytes(cache_bytes)))
+            .use_descriptor_table(Some(Arc::new(DescriptorTable::new(files_to_keep_open(MAX_OPEN_TABLES)))))
             .filter_block_partitioning_policy(PinningPolicy::all(true))
             .index_block_partitioning_policy(PinningPolicy::all(true))
             .with_compaction_filter_factory(Some(next_filter.clone()));
