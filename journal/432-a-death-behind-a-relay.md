@@ -16,10 +16,10 @@ leader treats that as it does the close of a direct connection. A relay that fai
 
 Telling a reset from an orderly close would have needed no new request, but a proxy between two nodes may turn one into the other.
 
-A worker that dies in the middle of a frame is still not counted, since nothing can follow half a frame. Its loans move after 3 s, as before.
+A worker that dies in the middle of a frame is still not counted, since nothing can follow half a frame. Its loans move after 3 s, as before. [564](564-a-death-in-the-middle-of-a-frame.md) has since fixed that.
 
 `turn-behind-balancer` then passed in one run of two. In the other, takeovers were quick and no innocent conversation was parked, but the poison killed three servers and was not lent a
-fourth time within 50 s. Probably every server had an isolated loan already, which is the open bug of `isolated-turn-waits`.
+fourth time within 50 s. Probably every server had an isolated loan already, which is the bug of `isolated-turn-waits`, fixed in [561](561-isolated-turns-stood-still.md).
 
 ## The tests
 

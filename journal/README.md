@@ -249,6 +249,11 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [432](432-a-death-behind-a-relay.md) A pool worker's death behind a relay was never counted.
 - [433](433-a-slow-worker-s-attempts.md) A living worker's slow reconnects parked its channel.
 - [434](434-isolated-channels-in-the-way.md) Isolated channels kept a pool from lending any other.
+- [560](560-a-message-that-froze-the-fleet.md) A message that blocked its handler froze server after server, and was never parked.
+- [561](561-isolated-turns-stood-still.md) After two crashes and no poison, half of the answers stood still.
+- [562](562-poison-parked-a-bystander.md) Several poison messages parked a harmless job.
+- [563](563-a-verdict-lost-in-a-failover.md) A slow worker's attempt stayed counted if its shard changed leader.
+- [564](564-a-death-in-the-middle-of-a-frame.md) Behind a relay, a worker that died in the middle of a frame cost no attempt.
 - [435](435-a-timely-extend.md) A loan was recalled although its `extend` had come in time.
 - [385](385-turns-deadlocked-at-an-unread-limit.md) At a limit on what is unread, no turn could start, so none could make room.
 - [460](460-a-borrower-passed-every-limit.md) That fix let any client with a loan pass the limits on what is unread without bound.

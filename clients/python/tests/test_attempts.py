@@ -3,14 +3,20 @@
 from __future__ import annotations
 
 import asyncio
+import math
 import sys
+import time
 import uuid
+from collections.abc import AsyncIterator
 
 import pytest
 from cluster import PATIENCE, Cluster, until
 
 import runnel
 from runnel import blocking
+from runnel._isolation import Isolation
+from runnel.turns import Turn, Turns
+from runnel.wire import runnel_pb2 as pb
 
 # This worker borrows two channels and dies.
 VICTIM = """
@@ -106,3 +112,58 @@ async def test_a_handler_that_lets_go_of_its_loan_while_it_raises_has_made_an_at
         await until(lambda: len(attempts) >= 3)
     await running
     assert attempts[:3] == [1, 2, 3]
+
+
+async def lose_two_workers(cluster: Cluster, client: runnel.Client, topic: str) -> None:
+    """Workers die until two deaths have counted against `a` and `b`. A leader that stalls counts none."""
+    for name in ("a", "b"):
+        await client.send(name, "hello", topic=topic)
+    while True:
+        looks = [(await client.inspect(name, topic=topic)).groups["default"] for name in ("a", "b")]
+        if any(look.paused.attempts >= 2 for look in looks):
+            return
+        victim = await asyncio.create_subprocess_exec(
+            sys.executable, "-c", VICTIM, topic, env=cluster.environment()
+        )
+        await asyncio.wait_for(victim.wait(), PATIENCE)
+        await asyncio.sleep(1)
+
+
+async def test_an_overdue_isolated_channel_is_lent_beside_another(
+    cluster: Cluster, client: runnel.Client, topic: str
+) -> None:
+    await lose_two_workers(cluster, client, topic)
+    async with client.join(topic=topic, deadline=600) as pool:
+        loans = [await asyncio.wait_for(anext(pool), PATIENCE) for _ in range(2)]
+        assert {loan.channel for loan in loans} == {"a", "b"}
+
+
+def test_a_last_attempt_waits_for_earlier_borrows_and_puts_off_later_ones() -> None:
+    isolation, last = Isolation(), pb.Offer(isolated=True, last_attempt=True)
+    offers = [pb.Offer(), pb.Offer(overdue=True), pb.Offer(isolated=True, overdue=True)]
+    assert (isolation.begin("earlier", offers[0], 10), isolation.begin("last", last, 10.25)) == (0, 0.75)
+    assert [isolation.declines(offer) for offer in offers] == [True, False, True]
+    isolation.begin("overdue", offers[1], 16)
+    assert [isolation.declines(offer) for offer in offers] == [False, False, True]
+    isolation.remove("last")
+    assert not isolation.declines(last)
+
+
+async def test_a_message_that_blocks_its_server_for_a_while_is_parked(
+    client: runnel.Client, topic: str
+) -> None:
+    async def answer(_: Turn) -> AsyncIterator[str]:
+        time.sleep(2)
+        await asyncio.Event().wait()
+        yield ""
+
+    await client.admin.set_topic(topic, max_attempts=1, history=math.inf)
+    turns = await Turns.open(client, topic=topic)
+    await turns.send("c", "poison")
+    serving = asyncio.create_task(turns.serve(answer, deadline=1))
+    end = time.monotonic() + 2 * PATIENCE
+    while (await turns.read("c"))[0]["status"] != "parked":
+        assert time.monotonic() < end
+        await asyncio.sleep(0.1)
+    serving.cancel()
+    await asyncio.wait([serving])

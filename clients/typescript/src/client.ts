@@ -243,6 +243,7 @@ export class Client implements AsyncDisposable {
       room: limits.integer("concurrency", concurrency, 1, limits.MAX_UINT32),
       deadline: limits.loanDeadline(deadline),
       turn: limits.integer("turn", turn, 1, limits.MAX_UINT32),
+      keepsAlive: limits.KEEPS_ALIVE in options,
     };
     return new Pool(new Member(this.#engine, terms));
   }

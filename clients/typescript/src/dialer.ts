@@ -56,6 +56,8 @@ export class Dialer {
       accessToken,
       relayTo,
       relayHops: 0,
+      relayId: 0n,
+      hungUpOf: 0n,
     };
   }
 }

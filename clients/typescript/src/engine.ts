@@ -14,6 +14,7 @@ import { type Connection, type EventKind, type Owner, SWEEP_MS, untilSweep } fro
 import type { Description } from "./description.js";
 import { type Dialer, newClientId } from "./dialer.js";
 import { HoldLost, Refused, RunnelError, Unknown, handled } from "./errors.js";
+import { Isolation } from "./isolation.js";
 import * as limits from "./limits.js";
 import { Nodes } from "./nodes.js";
 import { Pipelines, SendPromise, keyOf } from "./pipelines.js";
@@ -47,8 +48,7 @@ export class Engine implements Owner {
   readonly pools = new Set<{ learn(description: Description): void; leave(failure?: Refused): void }>();
   isRunning = true;
   lastMember = 0n;
-  /** The borrow that has the client's one place for an isolated loan. All members share it. */
-  isolatedBorrow: object | undefined;
+  readonly isolation = new Isolation();
   readonly #sessions = new Map<number, Session>();
   /** Calls that wait for the description. */
   readonly #unrouted = new Set<Call>();

@@ -22,8 +22,9 @@ export const ENDINGS = new Set<wire.Code>(["DISPLACED", "HOLD_LOST", "LOAN_ENDED
 export class Holding implements SessionHold {
   readonly subject: limits.Subject;
   readonly held: Held;
-  /** Whether this is a loan that must be the client's only isolated one. */
+  /** How far this loan has to be kept apart from the client's others. */
   readonly isIsolated: boolean;
+  readonly isLastAttempt: boolean;
   readonly changed = new Waiters();
   lost: HoldLost | undefined;
   isLetGo = false;
@@ -61,6 +62,7 @@ export class Holding implements SessionHold {
     this.subject = { topic, channel, group, token: held.token };
     this.held = heldFrom(held);
     this.isIsolated = held.isolated;
+    this.isLastAttempt = held.lastAttempt;
     this.deadline = attach.kind.value.loan?.deadline ?? 0;
     if (this.deadline) this.#renewed = performance.now();
     this.#engine = engine;

@@ -56,7 +56,11 @@ export interface Terms extends wire.Loan {
   readonly subject: Subject;
   readonly prefix: Uint8Array;
   readonly room: number;
+  readonly keepsAlive: boolean;
 }
+
+/** An option of `join` for turns alone. The caller promises to extend its loans, so an overrun shows a frozen process. */
+export const KEEPS_ALIVE = Symbol("keepsAlive");
 
 export const NO_SUBJECT: Subject = { topic: NOTHING, channel: NOTHING, group: NOTHING, token: 0n };
 

@@ -5,6 +5,8 @@
  * taken. A shard that was turned down for want of room waits in a queue, so each has its turn.
  */
 
+import { setTimeout as sleep } from "node:timers/promises";
+
 import { Waiters } from "./aborts.js";
 import { Call, type Ending, afterOverload } from "./calls.js";
 import type { Description } from "./description.js";
@@ -65,9 +67,12 @@ export class Member implements SessionMember {
     if (this.hasLeft || !session.isOpen) return;
     this.#forgetJoin(session);
     this.#passed.delete(session);
-    const { subject, member, prefix } = this.#terms;
+    const { subject, member, prefix, keepsAlive } = this.#terms;
     // Even without room, for only an offer can put the shard in the queue.
-    const call = new Call(subject, { $case: "join", value: { member, prefix, room: this.#free || 1 } });
+    const call = new Call(subject, {
+      $case: "join",
+      value: { member, prefix, room: this.#free || 1, keepsAlive },
+    });
     call.onEnd = (ending) => this.#handleJoined(session, ending);
     call.enqueue(session);
     this.#joins.set(session, call.number);
@@ -79,7 +84,7 @@ export class Member implements SessionMember {
   }
 
   handleOffer(session: Session, offer: wire.Offer): void {
-    if (offer.isolated && this.#engine.isolatedBorrow)
+    if (this.#engine.isolation.declines(offer))
       return session.tell({ $case: "pass", value: { ...offer, leave: false, hasIsolated: true } });
     if (this.#takeRoom()) return void this.#borrow(session, offer);
     session.tell({ $case: "pass", value: { ...offer, leave: false, hasIsolated: false } });
@@ -141,14 +146,18 @@ export class Member implements SessionMember {
     call.session = session;
     const since = now();
     let hasRoom = true;
-    const engine = this.#engine;
-    if (offer.isolated) engine.isolatedBorrow = call;
+    const { isolation } = this.#engine;
     const giveUpRoom = () => {
-      if (engine.isolatedBorrow === call) engine.isolatedBorrow = undefined;
+      isolation.remove(call);
       if (!hasRoom) return;
       hasRoom = false;
       this.#freeRoom();
     };
+    const delay = isolation.begin(call, offer);
+    if (delay) {
+      await sleep(delay, undefined, { ref: false });
+      if (this.hasLeft || !this.#engine.isRunning) return giveUpRoom();
+    }
     const timer = setTimeout(giveUpRoom, PATIENCE_MS);
     let loan;
     try {
@@ -160,12 +169,12 @@ export class Member implements SessionMember {
       clearTimeout(timer);
     }
     // The answer may be late, or the channel may have become isolated since the offer.
-    const hasRival = loan.isIsolated && (engine.isolatedBorrow ?? call) !== call;
+    const hasRival = loan.isIsolated && isolation.hasRival(call);
     if (this.hasLeft || hasRival || !(hasRoom ||= this.#takeRoom())) {
       loan.release();
       return giveUpRoom();
     }
-    if (loan.isIsolated) engine.isolatedBorrow = call;
+    isolation.add(call, loan.isIsolated, loan.isLastAttempt);
     loan.onLetGo = giveUpRoom;
     this.#loans.set(loan, since);
     this.changed.wake();

@@ -8,7 +8,9 @@ import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import type { Loan } from "../dist/index.js";
+import { Isolation } from "../dist/isolation.js";
 import { type TurnState, Turns, applyEvent } from "../dist/turns/index.js";
+import { Offer } from "../dist/wire/runnel.js";
 import { Cluster, until } from "./cluster.js";
 
 const cluster = await Cluster.start();
@@ -121,4 +123,53 @@ test("a watcher sees that a conversation is parked, and that its turn fails when
   equal(shown[1]!.text, "0 failures");
   end.abort();
   await Promise.all(running);
+});
+
+test("an overdue isolated channel is lent beside another", async () => {
+  const topic = `attempts-${randomUUID()}`;
+  await client.admin.createTopic(topic, { backoff: 50 });
+  for (const name of ["a", "b"]) await client.send(name, "hello", { topic });
+  await loseWorker(topic);
+  await loseWorker(topic);
+  await using pool = client.join({ topic, deadline: 600_000 });
+  const loans = pool.loans();
+  await using first = (await loans.next()).value as Loan;
+  await using second = (await loans.next()).value as Loan;
+  deepEqual([first.channel, second.channel].sort(), ["a", "b"]);
+});
+
+test("a last attempt waits for earlier borrows, and puts off later ones", () => {
+  const [isolation, borrow] = [new Isolation(), {}];
+  const ordinary = Offer.decode(new Uint8Array());
+  const overdue = { ...ordinary, overdue: true };
+  const last = { ...ordinary, isolated: true, lastAttempt: true };
+  const declined = () =>
+    [ordinary, overdue, { ...overdue, isolated: true }].map((it) => isolation.declines(it));
+  equal(isolation.begin({}, ordinary), 0);
+  equal(isolation.begin(borrow, last) > 0, true);
+  deepEqual(declined(), [true, false, true]);
+  isolation.begin({}, overdue);
+  deepEqual(declined(), [false, false, true]);
+  isolation.remove(borrow);
+  equal(isolation.declines(last), false);
+});
+
+test("a message that blocks its server for a while is parked", async () => {
+  const topic = `attempts-${randomUUID()}`;
+  const turns = await Turns.open<string>(client, { topic, maxAttempts: 1 });
+  await client.admin.setTopic(topic, { backoff: 50 });
+  async function* answer(turn: { signal: AbortSignal }) {
+    Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 2_000);
+    await sleep(600_000, undefined, { signal: turn.signal });
+    yield "";
+  }
+  await turns.send("c", "poison");
+  const end = new AbortController();
+  const serving = turns.serve(answer, { deadline: 1_000, signal: end.signal });
+  try {
+    await until(async () => (await turns.read("c"))[0]!.status === "parked");
+  } finally {
+    end.abort();
+    await serving;
+  }
 });

@@ -131,7 +131,16 @@ test("a handler that never waits lets the event loop turn during a backlog", asy
 function offer(name: string): EventKind {
   return {
     $case: "offer",
-    value: { shard: 1, member: 1n, channel: Buffer.from(name), token: 3n, offer: 5n, isolated: false },
+    value: {
+      shard: 1,
+      member: 1n,
+      channel: Buffer.from(name),
+      token: 3n,
+      offer: 5n,
+      isolated: false,
+      lastAttempt: false,
+      overdue: false,
+    },
   };
 }
 

@@ -27,11 +27,12 @@ pub struct Pool {
     pub(crate) room: u32,
     pub(crate) deadline: u32,
     turn: u32,
+    keeps_alive: bool,
 }
 
 impl Default for Pool {
     fn default() -> Pool {
-        Pool { scope: Channel::new(""), room: 16, deadline: 30_000, turn: 64 }
+        Pool { scope: Channel::new(""), room: 16, deadline: 30_000, turn: 64, keeps_alive: false }
     }
 }
 
@@ -72,6 +73,13 @@ impl Pool {
         Pool { turn: messages, ..self }
     }
 
+    /// Promises to extend each loan at least twice in a deadline, as a server of turns does. If the client falls silent
+    /// and a loan overruns, that counts as the worker's death.
+    #[doc(hidden)]
+    pub fn keeping_alive(self) -> Pool {
+        Pool { keeps_alive: true, ..self }
+    }
+
     pub(crate) fn check(&self) -> Result<(), Error> {
         name::check_label("topic", name::or_default(&self.scope.topic))?;
         name::check_label("group", name::or_default(&self.scope.group))?;
@@ -92,7 +100,8 @@ impl Pool {
     }
 
     pub(crate) fn join(&self, member: u64, room: u32) -> wire::Call {
-        let join = wire::Join { member, prefix: self.scope.name.clone(), room };
+        let join =
+            wire::Join { member, prefix: self.scope.name.clone(), room, keeps_alive: self.keeps_alive };
         self.channel(Bytes::new()).into_call(Kind::Join(join))
     }
 

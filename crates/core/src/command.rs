@@ -41,8 +41,9 @@ pub enum Command<'a> {
     Recall(Key<'a>, GroupId, Token),
     /// Ends a loan whose worker has died, if the group still has it, and counts that as an attempt.
     Abandon(Key<'a>, GroupId, Token),
-    /// Takes back the attempt that a worker's death cost this message, because the worker has come back.
-    Acquit(Key<'a>, GroupId, Position),
+    /// Takes back the attempt that a worker's death cost this message, because the worker has come back. The fencing
+    /// token is the lost loan's, and keeps one death from being taken back twice.
+    Acquit(Key<'a>, GroupId, Position, Token),
     /// Counts a follow as activity, if the channel has a `ttl`. Nothing else is written.
     Touch(Key<'a>),
     /// Makes a lease last at least until then, if the group still has it.
@@ -174,11 +175,11 @@ impl<'a> Command<'a> {
                 out.number(group.0);
                 out.number(token.0);
             }
-            Command::Acquit(key, group, message) => {
+            Command::Acquit(key, group, message, token) => {
                 out.number(tag::ACQUIT);
                 out.number(key.topic.0);
                 out.string(key.name);
-                [group.0.into(), message.life, message.seq].into_iter().for_each(|n| out.number(n));
+                [group.0.into(), message.life, message.seq, token.0].into_iter().for_each(|n| out.number(n));
             }
             Command::Touch(key) => {
                 out.push(tag::TOUCH);
@@ -248,7 +249,8 @@ impl<'a> Command<'a> {
             tag::ACQUIT => {
                 let key = Key { topic: TopicId(reader.number()?), name: reader.string()? };
                 let group = GroupId(reader.number()?);
-                return Ok(Command::Acquit(key, group, Position::new(reader.number()?, reader.number()?)));
+                let message = Position::new(reader.number()?, reader.number()?);
+                return Ok(Command::Acquit(key, group, message, Token(reader.number()?)));
             }
             tag::TOUCH => {
                 return Ok(Command::Touch(Key { topic: TopicId(reader.number()?), name: reader.string()? }));
@@ -477,7 +479,7 @@ mod tests {
                 Command::Describe(&bytes),
                 Command::Recall(key, GroupId(small), Token(a)),
                 Command::Abandon(key, GroupId(small), Token(a)),
-                Command::Acquit(key, GroupId(small), Position::new(a, b)),
+                Command::Acquit(key, GroupId(small), Position::new(a, b), Token(a)),
                 Command::Call(origin, Action::Change(key, GroupId(small), Token(0), Change::Skip(Position::new(b, c)))),
                 Command::Touch(key),
                 Command::Renew(key, GroupId(small), Token(a), b),

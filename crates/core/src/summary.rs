@@ -3,11 +3,18 @@
 //! Each checkpoint stores it whole. It is all that the store needs in order to judge what may be
 //! dropped, and since nothing that has gone comes back, a judgement by an old summary is still safe.
 
+use prost::Message;
 use runnel_proto::wire::Cluster;
+use runnel_proto::{Position, Token};
 
 use crate::channel::{Cursor, Eras, Record};
 use crate::codec::Malformed;
 use crate::ids::{GroupId, LogTime, SessionId, TopicId};
+
+/// When the verdicts take up more than this, the older half is dropped.
+const MAX_VERDICT_BYTES: usize = 256 << 10;
+/// Their size is added up each time their number reaches a multiple of this.
+const VERDICTS_PER_CHECK: usize = 64;
 
 /// A shard's state as of one entry of its log, less its channels and its sessions' outcomes.
 #[derive(Clone, PartialEq, prost::Message)]
@@ -66,6 +73,32 @@ pub struct Summary {
     /// A replica's disk is nearly full, so calls that would create a record are refused.
     #[prost(bool, tag = "30")]
     pub disk_full: bool,
+    /// The latest deaths that were counted, oldest first, in case their workers come back under another leader.
+    #[prost(message, repeated, tag = "180")]
+    pub verdicts: Vec<Verdict>,
+}
+
+/// An attempt that was counted against a message because a session's worker was taken for dead.
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct Verdict {
+    /// The worker's session.
+    #[prost(uint64, tag = "1")]
+    pub session: u64,
+    /// The fencing token of the loan that it lost.
+    #[prost(uint64, tag = "2")]
+    pub token: u64,
+    /// The channel's topic.
+    #[prost(uint32, tag = "3")]
+    pub topic: u32,
+    /// The channel's name.
+    #[prost(bytes = "vec", tag = "4")]
+    pub channel: Vec<u8>,
+    /// The loan's group.
+    #[prost(uint32, tag = "5")]
+    pub group: u32,
+    /// The group's first unread message at the time.
+    #[prost(message, required, tag = "6")]
+    pub message: Position,
 }
 
 /// What has become of some messages, as far as can be told without their channels' records.
@@ -80,6 +113,21 @@ pub enum Fate {
 }
 
 impl Summary {
+    pub(crate) fn add_verdict(&mut self, verdict: Verdict) {
+        self.verdicts.push(verdict);
+        if self.verdicts.len().is_multiple_of(VERDICTS_PER_CHECK)
+            && self.verdicts.iter().map(Verdict::encoded_len).sum::<usize>() > MAX_VERDICT_BYTES
+        {
+            self.verdicts.drain(..self.verdicts.len() / 2);
+        }
+    }
+
+    /// Drops the verdict on a loan, and says whether there was one.
+    pub(crate) fn remove_verdict(&mut self, loan: Token) -> bool {
+        let at = self.verdicts.iter().position(|verdict| verdict.token == loan.0);
+        at.map(|at| self.verdicts.remove(at)).is_some()
+    }
+
     /// Whether an exchange of voters has begun and not ended.
     pub fn is_exchanging(&self) -> bool {
         !self.coming.is_empty() || !self.going.is_empty()

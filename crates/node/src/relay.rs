@@ -22,7 +22,7 @@ use std::time::Duration;
 
 use runnel_core::Relay;
 use runnel_proto::frame::{self, Boundaries, Caller};
-use runnel_proto::wire::{Empty, Event, Request, event, request};
+use runnel_proto::wire::{Empty, Event, Hello, Request, event, request};
 use runnel_proto::{Code, Error, NodeId};
 use runnel_tls::Credentials;
 use rustls::ClientConfig;
@@ -113,13 +113,14 @@ impl Relays {
             none => none.insert(start_threads()?),
         };
         let is_first_relay = relay.hello.relay_hops == 1;
-        let hello = framed([Request { kind: Some(request::Kind::Hello(relay.hello)) }]);
-        let dialler = Arc::new(Dialler {
-            target: relay.target,
-            own_ip: self.own_ip,
-            tls: self.tls.as_ref().map(|tls| (tls.relay_config(client.is_node), tls.node_name())),
-            opening: [&Caller::Client.preamble()[..], &hello].concat(),
-        });
+        let tls = self.tls.as_ref().map(|tls| (tls.relay_config(client.is_node), tls.node_name()));
+        let (target, own_ip) = (relay.target, self.own_ip);
+        let dialler = move |hello| {
+            let hello = framed([Request { kind: Some(request::Kind::Hello(hello)) }]);
+            let opening = [&Caller::Client.preamble()[..], &hello].concat();
+            Arc::new(Dialler { target, own_ip, tls: tls.clone(), opening })
+        };
+        let hello = relay.hello;
         client.received = [&framed(relay.early)[..], &client.received].concat()[..].into();
         let new_permits = || Arc::new(Semaphore::new(MAX_DIALS_PER_TARGET));
         let permits = self.dial_permits.entry(relay.target).or_insert_with(new_permits).clone();
@@ -127,18 +128,29 @@ impl Relays {
         runtime.spawn(async move {
             let _counted = (place, share);
             let Ok(mut client) = End::new(client) else { return };
-            let target = dialler.target;
-            match dialler.reach(addresses, &permits).await {
+            let relay_id = if is_first_relay { rand::random() } else { hello.relay_id };
+            match dialler(Hello { relay_id, ..hello.clone() }).reach(addresses.clone(), &permits).await {
                 Ok(mut target) => {
                     counters.established.fetch_add(1, Relaxed);
-                    if copy_both_ways(&mut client, &mut target, &counters).await {
-                        if is_first_relay {
-                            let hung_up = Request { kind: Some(request::Kind::HungUp(Empty {})) };
-                            target.link.outlet.push(framed([hung_up]));
+                    match copy_both_ways(&mut client, &mut target, &counters).await {
+                        Ending::HungUp => {
+                            if is_first_relay {
+                                let hung_up = Request { kind: Some(request::Kind::HungUp(Empty {})) };
+                                target.link.outlet.push(framed([hung_up]));
+                            }
+                            drop(client);
+                            let _ = timeout(LINGER, target.close()).await;
+                            return;
                         }
-                        drop(client);
-                        let _ = timeout(LINGER, target.close()).await;
-                        return;
+                        // Nothing can follow half a frame, so the news takes a connection of its own. The target forgets
+                        // the client's loans when the first one closes, so that stays open until the answer has come.
+                        Ending::HungUpInFrame if is_first_relay => {
+                            drop(client);
+                            let report = dialler(Hello { hung_up_of: relay_id, relay_id: 0, ..hello });
+                            let _ = timeout(LINGER, report.reach(addresses, &permits)).await;
+                            return;
+                        }
+                        Ending::HungUpInFrame | Ending::Other => {}
                     }
                 }
                 Err(error) => {
@@ -313,20 +325,33 @@ impl End {
     }
 }
 
-/// Copies until either side has closed or failed. Returns true if that was the client, after a whole frame.
-async fn copy_both_ways(client: &mut End, target: &mut End, counters: &Counters) -> bool {
+/// Why a relayed connection has ended.
+enum Ending {
+    /// The client has closed it after a whole frame.
+    HungUp,
+    /// The client has closed it in the middle of a frame.
+    HungUpInFrame,
+    Other,
+}
+
+/// Copies until either side has closed or failed.
+async fn copy_both_ways(client: &mut End, target: &mut End, counters: &Counters) -> Ending {
     let to_target = async {
         let mut frames = Boundaries::default();
         loop {
             let pass_on = async {
                 let Ok(bytes) = receive(&mut client.link, &client.socket, counters).await else {
-                    return Break(frames.is_between_frames());
+                    return Break(if frames.is_between_frames() {
+                        Ending::HungUp
+                    } else {
+                        Ending::HungUpInFrame
+                    });
                 };
                 frames.pass(&bytes);
-                write(&target.socket, bytes).await.map_or(Break(false), Continue)
+                write(&target.socket, bytes).await.map_or(Break(Ending::Other), Continue)
             };
-            if let Break(has_hung_up) = timeout(IDLE_TIMEOUT, pass_on).await.unwrap_or(Break(false)) {
-                return has_hung_up;
+            if let Break(ending) = timeout(IDLE_TIMEOUT, pass_on).await.unwrap_or(Break(Ending::Other)) {
+                return ending;
             }
         }
     };
@@ -339,8 +364,8 @@ async fn copy_both_ways(client: &mut End, target: &mut End, counters: &Counters)
         }
     };
     tokio::select! {
-        has_hung_up = to_target => has_hung_up,
-        () = to_client => false,
+        ending = to_target => ending,
+        () = to_client => Ending::Other,
     }
 }
 

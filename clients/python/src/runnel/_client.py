@@ -243,10 +243,25 @@ class Client:
             deadline: A loan is recalled after this many seconds without a commit or an `extend`.
             turn: A loan ends after this many messages, so that other channels get their turn.
         """
+        return self._join(topic, group, prefix, concurrency, deadline, turn, keeps_alive=False)
+
+    def _join(
+        self,
+        topic: str,
+        group: str | None,
+        prefix: str,
+        concurrency: int,
+        deadline: Duration,
+        turn: int,
+        *,
+        keeps_alive: bool,
+    ) -> Pool:
+        """With `keeps_alive` the caller promises to extend its loans, so an overrun shows a freeze."""
         limits.integer("concurrency", concurrency, 1, limits.MAX_UINT32)
         limits.integer("turn", turn, 1, limits.MAX_UINT32)
         wire = limits.call_in(topic, group)
         wire.join.prefix = limits.text("a prefix", prefix, 0)
+        wire.join.keeps_alive = keeps_alive
         loan = pb.Loan(deadline=loan_deadline(deadline), turn=turn)
         return Pool(Member(self._engine, wire, loan, concurrency))
 

@@ -19,6 +19,7 @@ from ._bearer import Bearer, Provider
 from ._calls import AnyCall, Budget, Call, Detach
 from ._connection import SWEEP, Connection, Dialer, new_client_id, until_sweep
 from ._errors import Error, Refused, refusal
+from ._isolation import Isolation
 from ._limits import seconds
 from ._nodes import Description, Nodes, log
 from ._pipelines import Pipelines, SendFuture
@@ -65,8 +66,7 @@ class Engine:
         # Each pool that has been joined, as two callbacks: for a new description, and for the client's end.
         self.pools: dict[int, tuple[Callable[[Description], None], Callable[[Error | None], None]]] = {}
         self.last_member = 0
-        # The borrow that has the client's one place for an isolated loan. All members share it.
-        self.isolated_borrow: object | None = None
+        self.isolation = Isolation()
         # Why no node would have the client, when that last happened.
         self.shut_out: Error | None = None
         # What undoes each blocking call whose thread was interrupted. Any thread may append to it.

@@ -34,7 +34,7 @@ class Holding:
     __slots__ = (
         *("engine", "session", "topic", "channel", "group", "held", "tape", "lost", "is_let_go", "deadline"),
         *("on_let_go", "_renewed", "_renewals", "finished", "_coming_end", "is_isolated", "_given_back"),
-        "known_round",
+        *("known_round", "is_last_attempt"),
         *("_round", "_taken", "_uncredited", "_messages", "_handed_back", "_reattach", "_waiters"),
     )
 
@@ -46,8 +46,8 @@ class Holding:
         # For a loan: its latest deadline, and what frees its room.
         self.deadline = attach.attach.loan.deadline
         self.on_let_go: Callable[[], None] | None = None
-        # Whether this is a loan that must be the client's only isolated one.
-        self.is_isolated = False
+        # How far this loan has to be kept apart from the client's others.
+        self.is_isolated = self.is_last_attempt = False
         # For a loan: when it was granted or its last commit or extend ended, and how many are awaited.
         self._renewed, self._renewals = engine.loop.time() if self.deadline else 0.0, 0
         self._round = held.round
@@ -340,5 +340,5 @@ class Attach(Call[Holding]):
     def _hold(self, answer: pb.Answer) -> Holding:
         assert self.session is not None
         holding = Holding(self._engine, self.session, self.wire, held_from(answer.held), self.tape)
-        holding.is_isolated = answer.held.isolated
+        holding.is_isolated, holding.is_last_attempt = answer.held.isolated, answer.held.last_attempt
         return holding

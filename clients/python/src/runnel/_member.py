@@ -87,7 +87,7 @@ class Member:
         return wanted in ((it.name.encode(), group.name.encode()) for it in topics for group in it.groups)
 
     def handle_offer(self, session: Session, offer: pb.Offer) -> None:
-        if offer.isolated and self.engine.isolated_borrow is not None:
+        if self.engine.isolation.declines(offer):
             session.tell(decline(session.shard, self._number, offer, leave=False, has_isolated=True))
             return
         if not self.take_room():
@@ -98,10 +98,11 @@ class Member:
             topic=self._join.topic, group=self._join.group, channel=offer.channel, token=offer.token
         )
         wire.attach.loan.CopyFrom(self._loan)
-        call = Attach(self.engine, wire)
-        call.session = session
-        # The shard bounds its offers, and none may go unanswered.
-        self.engine.ask(call, None, is_bounded=False).add_done_callback(_Borrow(self, offer).handle_ending)
+        borrow = _Borrow(self, session, wire)
+        if delay := self.engine.isolation.begin(borrow, offer, self.engine.loop.time()):
+            self.engine.loop.call_later(delay, borrow.ask)
+        else:
+            borrow.ask()
 
     def take_room(self) -> bool:
         if not self._free:
@@ -160,11 +161,19 @@ class Member:
 class _Borrow:
     """An offer that has been taken, and the room that is kept for it."""
 
-    def __init__(self, member: Member, offer: pb.Offer) -> None:
-        self._member, self._since, self._has_room = member, now(), True
-        self._timer = member.engine.loop.call_later(PATIENCE, self._give_up_room)
-        if offer.isolated:
-            member.engine.isolated_borrow = self
+    def __init__(self, member: Member, session: Session, wire: pb.Call) -> None:
+        self._member, self._session, self._wire = member, session, wire
+        self._since, self._has_room = now(), True
+
+    def ask(self) -> None:
+        engine = self._member.engine
+        if self._member.has_left or not engine.is_running:
+            return self._give_up_room()
+        call = Attach(engine, self._wire)
+        call.session = self._session
+        self._timer = engine.loop.call_later(PATIENCE, self._give_up_room)
+        # The shard bounds its offers, and none may go unanswered.
+        engine.ask(call, None, is_bounded=False).add_done_callback(self.handle_ending)
 
     def handle_ending(self, future: asyncio.Future[Holding]) -> None:
         self._timer.cancel()
@@ -172,19 +181,17 @@ class _Borrow:
             return self._give_up_room()
         member, loan = self._member, future.result()
         # The answer may be late, or the channel may have become isolated since the offer.
-        has_rival = loan.is_isolated and member.engine.isolated_borrow not in (None, self)
+        has_rival = loan.is_isolated and member.engine.isolation.has_rival(self)
         if member.has_left or has_rival or not (self._has_room or member.take_room()):
             loan.release()
             return self._give_up_room()
-        if loan.is_isolated:
-            member.engine.isolated_borrow = self
+        member.engine.isolation.add(self, loan.is_isolated, loan.is_last_attempt)
         self._has_room, loan.on_let_go = True, self._give_up_room
         member.loans.append((loan, self._since))
         member.changed.set()
 
     def _give_up_room(self) -> None:
-        if self._member.engine.isolated_borrow is self:
-            self._member.engine.isolated_borrow = None
+        self._member.engine.isolation.remove(self)
         if self._has_room:
             self._has_room = False
             self._member.free_room()

@@ -242,7 +242,9 @@ export class Turns<Content = unknown> {
     limits.checkOptions(options, ["concurrency", "deadline", "signal", "onError"]);
     const { concurrency = 256, deadline = 4_000, signal, onError = report } = options;
     // A loan must deliver a stop, however many records come before it.
-    const pool = this.#client.join({ topic: this.#topic, concurrency, deadline, turn: limits.MAX_UINT32 });
+    const turn = limits.MAX_UINT32;
+    const terms = { topic: this.#topic, concurrency, deadline, turn, [limits.KEEPS_ALIVE]: true };
+    const pool = this.#client.join(terms);
     const work = async (loan: Loan) => {
       const unwatch = signal && onAbort(signal, () => loan.release());
       try {

@@ -126,10 +126,12 @@ export class Worker<Content> {
 
   async run(): Promise<void> {
     const { loan, transcript } = this;
-    const keepAlive = setInterval(
-      () => loan.extend().catch(() => loan.release()),
-      this.settings.deadline / 4,
-    );
+    let ranAt = performance.now();
+    const keepAlive = setInterval(() => {
+      // After a freeze the loan is lost, and the broker would take a late call for proof that there was none.
+      if (performance.now() - ranAt < this.settings.deadline) loan.extend().catch(() => loan.release());
+      ranAt = performance.now();
+    }, this.settings.deadline / 4);
     const renewal = setInterval(() => this.#wakeWriter(), OUTPUT_RENEWAL_MS);
     try {
       const turn = await this.#start();

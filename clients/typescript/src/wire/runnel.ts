@@ -416,6 +416,8 @@ export interface Hello {
   accessToken: string;
   relayTo: number;
   relayHops: number;
+  relayId: bigint;
+  hungUpOf: bigint;
 }
 
 export interface Welcome {
@@ -565,6 +567,7 @@ export interface Held {
   round: bigint;
   paused: Paused | undefined;
   isolated: boolean;
+  lastAttempt: boolean;
 }
 
 export interface Delivery {
@@ -799,6 +802,7 @@ export interface Join {
   member: bigint;
   prefix: Uint8Array;
   room: number;
+  keepsAlive: boolean;
 }
 
 export interface Offer {
@@ -808,6 +812,8 @@ export interface Offer {
   token: bigint;
   offer: bigint;
   isolated: boolean;
+  lastAttempt: boolean;
+  overdue: boolean;
 }
 
 export interface Loan {
@@ -1746,6 +1752,8 @@ function createBaseHello(): Hello {
     accessToken: "",
     relayTo: 0,
     relayHops: 0,
+    relayId: 0n,
+    hungUpOf: 0n,
   };
 }
 
@@ -1777,6 +1785,18 @@ export const Hello: MessageFns<Hello> = {
     }
     if (message.relayHops !== 0) {
       writer.uint32(888).uint32(message.relayHops);
+    }
+    if (message.relayId !== 0n) {
+      if (BigInt.asUintN(64, message.relayId) !== message.relayId) {
+        throw new globalThis.Error("value provided for field message.relayId of type fixed64 too large");
+      }
+      writer.uint32(1441).fixed64(message.relayId);
+    }
+    if (message.hungUpOf !== 0n) {
+      if (BigInt.asUintN(64, message.hungUpOf) !== message.hungUpOf) {
+        throw new globalThis.Error("value provided for field message.hungUpOf of type fixed64 too large");
+      }
+      writer.uint32(1449).fixed64(message.hungUpOf);
     }
     return writer;
   },
@@ -1848,6 +1868,22 @@ export const Hello: MessageFns<Hello> = {
             }
 
             message.relayHops = reader.uint32();
+            continue;
+          }
+          case 180: {
+            if (tag !== 1441) {
+              break;
+            }
+
+            message.relayId = reader.fixed64() as bigint;
+            continue;
+          }
+          case 181: {
+            if (tag !== 1449) {
+              break;
+            }
+
+            message.hungUpOf = reader.fixed64() as bigint;
             continue;
           }
         }
@@ -3502,7 +3538,7 @@ export const Deferred: MessageFns<Deferred> = {
 };
 
 function createBaseHeld(): Held {
-  return { token: 0n, committed: undefined, round: 0n, paused: undefined, isolated: false };
+  return { token: 0n, committed: undefined, round: 0n, paused: undefined, isolated: false, lastAttempt: false };
 }
 
 export const Held: MessageFns<Held> = {
@@ -3527,6 +3563,9 @@ export const Held: MessageFns<Held> = {
     }
     if (message.isolated !== false) {
       writer.uint32(1440).bool(message.isolated);
+    }
+    if (message.lastAttempt !== false) {
+      writer.uint32(1448).bool(message.lastAttempt);
     }
     return writer;
   },
@@ -3582,6 +3621,14 @@ export const Held: MessageFns<Held> = {
             }
 
             message.isolated = reader.bool();
+            continue;
+          }
+          case 181: {
+            if (tag !== 1448) {
+              break;
+            }
+
+            message.lastAttempt = reader.bool();
             continue;
           }
         }
@@ -4708,7 +4755,7 @@ export const Followed: MessageFns<Followed> = {
 };
 
 function createBaseJoin(): Join {
-  return { member: 0n, prefix: new Uint8Array(0), room: 0 };
+  return { member: 0n, prefix: new Uint8Array(0), room: 0, keepsAlive: false };
 }
 
 export const Join: MessageFns<Join> = {
@@ -4724,6 +4771,9 @@ export const Join: MessageFns<Join> = {
     }
     if (message.room !== 0) {
       writer.uint32(24).uint32(message.room);
+    }
+    if (message.keepsAlive !== false) {
+      writer.uint32(1440).bool(message.keepsAlive);
     }
     return writer;
   },
@@ -4765,6 +4815,14 @@ export const Join: MessageFns<Join> = {
             message.room = reader.uint32();
             continue;
           }
+          case 180: {
+            if (tag !== 1440) {
+              break;
+            }
+
+            message.keepsAlive = reader.bool();
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -4779,7 +4837,16 @@ export const Join: MessageFns<Join> = {
 };
 
 function createBaseOffer(): Offer {
-  return { shard: 0, member: 0n, channel: new Uint8Array(0), token: 0n, offer: 0n, isolated: false };
+  return {
+    shard: 0,
+    member: 0n,
+    channel: new Uint8Array(0),
+    token: 0n,
+    offer: 0n,
+    isolated: false,
+    lastAttempt: false,
+    overdue: false,
+  };
 }
 
 export const Offer: MessageFns<Offer> = {
@@ -4810,6 +4877,12 @@ export const Offer: MessageFns<Offer> = {
     }
     if (message.isolated !== false) {
       writer.uint32(1440).bool(message.isolated);
+    }
+    if (message.lastAttempt !== false) {
+      writer.uint32(1448).bool(message.lastAttempt);
+    }
+    if (message.overdue !== false) {
+      writer.uint32(1456).bool(message.overdue);
     }
     return writer;
   },
@@ -4873,6 +4946,22 @@ export const Offer: MessageFns<Offer> = {
             }
 
             message.isolated = reader.bool();
+            continue;
+          }
+          case 181: {
+            if (tag !== 1448) {
+              break;
+            }
+
+            message.lastAttempt = reader.bool();
+            continue;
+          }
+          case 182: {
+            if (tag !== 1456) {
+              break;
+            }
+
+            message.overdue = reader.bool();
             continue;
           }
         }

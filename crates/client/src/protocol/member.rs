@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
-use runnel_proto::{Error, ShardId};
+use runnel_proto::{Error, ShardId, wire};
 
 use super::agenda::{CallNumber, HoldId, MemberId};
 use crate::pool::{Lent, Pool};
@@ -36,8 +36,38 @@ pub(super) struct Member {
     pub postponed: Vec<ShardId>,
     borrows: Asked,
     late_borrows: Asked,
-    /// The latest borrow of an offer that was marked as isolated.
-    isolated_borrow: Option<(ShardId, CallNumber)>,
+    /// The latest borrow of an isolated channel.
+    isolated_borrow: Option<((ShardId, CallNumber), Isolation)>,
+}
+
+/// How far a loan is kept apart from its client's others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Isolation {
+    Ordinary,
+    Isolated,
+    /// The client's death would park the channel.
+    LastAttempt,
+}
+
+impl Isolation {
+    pub fn new(is_isolated: bool, is_last_attempt: bool) -> Isolation {
+        match (is_isolated, is_last_attempt) {
+            (_, true) => Isolation::LastAttempt,
+            (true, false) => Isolation::Isolated,
+            (false, false) => Isolation::Ordinary,
+        }
+    }
+}
+
+/// What keeps other messages from killing a client that has a last attempt. All of its members share it.
+#[derive(Debug, Default)]
+pub(super) struct Quarantine {
+    /// By then a message that kills at once has had time to, if it came with the latest borrow.
+    pub settles_at: Option<Instant>,
+    /// The offer of a last attempt, which is answered at `settles_at`.
+    pub waiting: Option<wire::Offer>,
+    /// Another channel has been taken since the latest last attempt, so there is no use in putting off more.
+    pub is_broken: bool,
 }
 
 /// What a hold has if it is a loan.
@@ -46,8 +76,7 @@ pub(super) struct Terms {
     pub member: MemberId,
     /// In milliseconds, as last asked for.
     pub deadline: u32,
-    /// Whether the broker has marked the loan as isolated. A client has one such loan at a time.
-    pub is_isolated: bool,
+    pub isolation: Isolation,
     /// When it was granted, or its last commit or extend ended, in whatever way.
     renewed: Instant,
     /// The commits and extends that are awaited.
@@ -55,8 +84,8 @@ pub(super) struct Terms {
 }
 
 impl Terms {
-    pub fn new(now: Instant, member: MemberId, deadline: u32, is_isolated: bool) -> Terms {
-        Terms { member, deadline, is_isolated, renewed: now, renewals: 0 }
+    pub fn new(now: Instant, member: MemberId, deadline: u32, isolation: Isolation) -> Terms {
+        Terms { member, deadline, isolation, renewed: now, renewals: 0 }
     }
 
     pub fn begin_renewal(&mut self) {
@@ -102,16 +131,18 @@ impl Member {
         self.joins.insert(shard, (number, now + PATIENCE));
     }
 
-    pub fn borrowing(&mut self, now: Instant, call: (ShardId, CallNumber), is_isolated: bool) {
+    pub fn borrowing(&mut self, now: Instant, call: (ShardId, CallNumber), isolation: Isolation) {
         self.borrows.insert(call, now);
-        if is_isolated {
-            self.isolated_borrow = Some(call);
+        if isolation != Isolation::Ordinary {
+            self.isolated_borrow = Some((call, isolation));
         }
     }
 
-    /// Whether it has asked for an isolated loan, and the answer is not late yet.
-    pub fn expects_isolated_loan(&self) -> bool {
-        self.isolated_borrow.is_some_and(|call| self.borrows.contains_key(&call))
+    /// The kind of isolated loan that it has asked for, if the answer is not late yet.
+    pub fn expected_isolation(&self) -> Option<Isolation> {
+        self.isolated_borrow
+            .filter(|(call, _)| self.borrows.contains_key(call))
+            .map(|(_, isolation)| isolation)
     }
 
     /// A borrow has been answered. Gives when it was made, if there is still room for the loan.

@@ -90,7 +90,7 @@ pub fn refused(code: Code) -> answer::Kind {
 }
 
 pub fn held(token: u64, round: u64) -> answer::Kind {
-    answer::Kind::Held(wire::Held { token, round, committed: Some(at(0)), paused: None, isolated: false })
+    answer::Kind::Held(wire::Held { token, round, committed: Some(at(0)), ..wire::Held::default() })
 }
 
 pub fn cluster() -> wire::Cluster {

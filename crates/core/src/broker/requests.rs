@@ -66,6 +66,12 @@ impl Broker {
         self.handle_disconnected(id);
     }
 
+    /// Takes a relay's word that the client of this connection has hung up.
+    fn end_relayed(&mut self, id: ConnectionId) {
+        self.note_departure(id);
+        self.dismiss(id, Error::new(Code::Unavailable, "the client has closed its connection to the relay"));
+    }
+
     fn note_departure(&mut self, id: ConnectionId) {
         for replica in self.replicas.all.iter_mut().flatten() {
             if let Some(mut leading) = replica.leading(&mut self.host) {
@@ -117,6 +123,16 @@ impl Broker {
             return relay.early.push(request);
         }
         let is_greeted = connection.client.is_some();
+        // The client's access token may have expired since its `Hello`, so the secret id has to do instead.
+        if let Some(request::Kind::Hello(hello)) = &request.kind
+            && hello.hung_up_of != 0
+            && hello.relay_to == self.host.node.0
+        {
+            if let Some(relayed) = self.host.clients.by_relay_id.remove(&hello.hung_up_of) {
+                self.end_relayed(relayed);
+            }
+            return self.dismiss(id, Error::new(Code::Unavailable, "the relay's report has been taken"));
+        }
         if self.host.config.needs_tokens && !is_greeted {
             return self.challenge(id, request).unwrap_or_else(|error| self.dismiss(id, error));
         }
@@ -159,13 +175,7 @@ impl Broker {
                 self.lead(call.shard, |mut leading| leading.call(id, &call))
             }
             Some(request::Kind::Renew(token)) if is_greeted => self.renew(id, token),
-            Some(request::Kind::HungUp(_)) if is_greeted => {
-                self.note_departure(id);
-                self.dismiss(
-                    id,
-                    Error::new(Code::Unavailable, "the client has closed its connection to the relay"),
-                );
-            }
+            Some(request::Kind::HungUp(_)) if is_greeted => self.end_relayed(id),
             Some(request::Kind::Cluster(_)) if is_greeted => self.describe_to(id),
             Some(request::Kind::Credit(credit)) if is_greeted => {
                 self.lead(credit.shard, |mut leading| leading.credit(id, &credit))
@@ -236,6 +246,10 @@ impl Broker {
             connection.grants = grants.map(Box::new);
             connection.is_relayed = hello.relay_hops > 0;
             connection.cluster_version = hello.cluster_version.max(cluster.version);
+            if hello.relay_id != 0 {
+                connection.relay_id = hello.relay_id;
+                self.host.clients.by_relay_id.insert(hello.relay_id, id);
+            }
         }
         self.host.clients.send(id, event::Kind::Welcome(welcome));
         Ok(())

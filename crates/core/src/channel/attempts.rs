@@ -4,9 +4,12 @@
 //! does not say which of them killed it. So deaths count against a channel more slowly than calls of `fail` do:
 //!
 //! 1. After the first death the channel is lent again at once.
-//! 2. After the second it backs off, and its loans are **isolated**: a worker takes only one such loan at a time.
+//! 2. After the second it backs off, and its loans are **isolated**: a worker prefers to have one such loan at a time.
 //!    That separates the message that kills workers from those that have merely shared two workers with it.
 //! 3. Only the death of an isolated loan's worker can park the channel, and the first death is not held against it.
+//!    That loan is the **last attempt**. Its worker takes no other isolated loan, and puts off new ordinary ones.
+
+use std::time::Duration;
 
 use runnel_proto::wire::Topic;
 use runnel_proto::{Code, Position, Token};
@@ -16,7 +19,8 @@ use crate::ids::{GroupId, LogTime, SessionId};
 
 /// A channel's loans are isolated once this many workers have died with its first unread message.
 const DEATHS_BEFORE_ISOLATION: u8 = 2;
-const WORKER_DIED: &str = "the worker died, or its connection closed and it did not reconnect";
+const PATIENCE: Duration = Duration::from_secs(5);
+const WORKER_DIED: &str = "the worker died or froze, or it lost its connection and did not reconnect";
 
 impl Record {
     /// Refuses a `fail` for a message that was taken in `round`, if the group's next message is another one by now.
@@ -72,9 +76,8 @@ impl Record {
         if cursor.worker_deaths > 0 {
             cursor.back_off(topic, now);
         }
+        cursor.parked |= cursor.is_last_attempt(topic);
         cursor.attempts = cursor.attempts.saturating_add(1);
-        let is_over_limit = topic.max_attempts != 0 && cursor.attempts > topic.max_attempts;
-        cursor.parked |= is_over_limit && cursor.needs_isolation();
         cursor.worker_deaths = cursor.worker_deaths.saturating_add(1);
         cursor.release();
         self.set_failure_reason(group, WORKER_DIED);
@@ -141,9 +144,21 @@ impl Record {
 }
 
 impl Cursor {
-    /// Whether a loan of this cursor must be its worker's only isolated one.
+    /// Whether a loan of this cursor should be its worker's only isolated one.
     pub fn needs_isolation(&self) -> bool {
         self.worker_deaths >= DEATHS_BEFORE_ISOLATION
+    }
+
+    /// Whether the death of the next worker to have this cursor would park it.
+    pub fn is_last_attempt(&self, topic: &Topic) -> bool {
+        topic.max_attempts != 0 && self.attempts >= topic.max_attempts && self.needs_isolation()
+    }
+
+    /// How long the channel waits for a worker that can keep it apart, before it is offered as overdue.
+    ///
+    /// The wait doubles with each death, so a job that keeps dying beside a poison message in the end outlasts that one's wait.
+    pub fn patience(&self) -> Duration {
+        PATIENCE * (1 << self.worker_deaths.saturating_sub(DEATHS_BEFORE_ISOLATION).min(16))
     }
 
     /// Starts the back-off for an attempt that has not been counted yet.

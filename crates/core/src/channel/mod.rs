@@ -234,7 +234,7 @@ impl Record {
         self.cursors.iter().find(|cursor| cursor.group == group)
     }
 
-    /// What a holder is told of its hold.
+    /// What a holder is told of its hold. Only the topic can say whether a loan is the last attempt.
     pub fn to_held(&self, cursor: &Cursor) -> wire::Held {
         let committed = self.exists().then(|| self.position(cursor.committed));
         let isolated = cursor.lent_until != 0 && cursor.needs_isolation();
@@ -244,6 +244,7 @@ impl Record {
             round: cursor.round,
             paused: Some(cursor.paused()),
             isolated,
+            last_attempt: false,
         }
     }
 

@@ -77,6 +77,8 @@ pub struct Connection {
     pub relay: Option<Box<Relay>>,
     /// It has come through a relay, whose failure looks the same as the client's.
     pub is_relayed: bool,
+    /// What its first relay calls it, or 0.
+    pub relay_id: u64,
     /// It has shown a node's certificate.
     pub is_node: bool,
     /// In all shards: its holds, its queries that wait, and how many of those may become holds.
@@ -118,6 +120,7 @@ impl Connection {
 
 pub struct Clients {
     pub all: Map<ConnectionId, Connection>,
+    pub by_relay_id: Map<u64, ConnectionId>,
     /// Connections and renewals that were refused for a missing, bad or expired access token.
     pub refused_tokens: u64,
     /// Calls and requests that an access token did not grant.
@@ -150,6 +153,7 @@ impl Clients {
             shared_floor,
             holds: Shares::default(),
             waiting_reads: Shares::default(),
+            by_relay_id: Map::default(),
             gathered: 0,
             with_output: Vec::new(),
             to_serve: VecDeque::new(),
@@ -227,6 +231,7 @@ impl Clients {
 
     pub fn remove(&mut self, id: ConnectionId) {
         if let Some(gone) = self.all.remove(&id) {
+            self.by_relay_id.remove(&gone.relay_id);
             count_share(&mut self.holds, &gone, -(gone.holds as isize));
             count_share(&mut self.waiting_reads, &gone, -((gone.follows + gone.waiting_pages) as isize));
         }

@@ -414,7 +414,7 @@ impl Leading<'_> {
         &mut self,
         asker: Asker,
         call: &Call,
-        &Join { member, ref prefix, room }: &Join,
+        &Join { member, ref prefix, room, keeps_alive }: &Join,
     ) -> Result<(), Error> {
         if prefix.len() > limits::MAX_NAME_BYTES {
             return Err(Code::BadName.into());
@@ -427,10 +427,10 @@ impl Leading<'_> {
         let scope = Scope { topic: TopicId(topic.id), group, prefix: Bytes::copy_from_slice(prefix) };
         // A new pool waits for the log, which may not have brought its group yet.
         if self.leader.pools.has(&scope) {
-            self.join(asker, scope, member, room);
+            self.join(asker, scope, member, room, keeps_alive);
         } else {
             self.host.charge(asker.connection, 1)?;
-            self.wait(Query::Join { asker, scope, member, room });
+            self.wait(Query::Join { asker, scope, member, room, keeps_alive });
         }
         Ok(())
     }

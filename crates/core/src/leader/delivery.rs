@@ -62,9 +62,12 @@ impl Leading<'_> {
         if cursor.lent_until != 0 {
             holds.loans.take_up(id, deadline, elapsed, self.host.now);
         }
-        self.leader.pools.forget(self.state.table.get(slot).0, group);
+        let key = self.state.table.get(slot).0;
+        self.leader.pools.forget(key, group);
 
-        self.answer(asker.connection, asker.number, answer::Kind::Held(record.to_held(cursor)));
+        let mut held = record.to_held(cursor);
+        held.last_attempt = held.isolated && self.is_last_attempt(key.topic, cursor);
+        self.answer(asker.connection, asker.number, answer::Kind::Held(held));
         self.watch_for_abandonment(id, record);
         self.wake(id, record);
     }

@@ -2,39 +2,32 @@
 //!
 //! The leader takes a worker for dead when the worker's end of a connection closes, and the worker does not open
 //! the shard again within `reconnect_grace`. It then logs the end of each loan, which counts as an attempt.
-//! If the worker opens the shard after all, it was only slow, and those attempts are taken back.
+//! If the worker opens the shard after all, it was only slow, and those attempts are taken back. The verdicts
+//! are in the shard's summary, so a later leader can do that too.
+//!
+//! A worker that freezes closes nothing. If it has promised to keep its loans alive, an overrun in silence counts as its death.
+//! A cut looks the same, but shows itself later: the worker opens the shard again, or its delayed `extend` arrives.
 //!
 //! The broker's own failures must never count. So there is no verdict on a connection that this node or a relay has
 //! closed, or that ended while this node was paused or refusing calls. Nor does a new leader give one, since it has
 //! seen no connection close. In those cases the loans are lent again after the longer `absence`, with no attempt counted.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
+use std::time::Duration;
 
-use runnel_proto::{Position, Token};
+use runnel_proto::Token;
 
 use super::Leading;
 use crate::channel::Key;
 use crate::command::Command;
 use crate::config::Instant;
 use crate::ids::{ConnectionId, GroupId, SessionId, TopicId};
-
-/// A leader remembers so many of the latest attempts that it has counted, in case their workers come back.
-const MAX_VERDICTS: usize = 4_096;
+use crate::state::HoldId;
 
 #[derive(Default)]
 pub struct Departures {
     /// The sessions whose connections have closed, and whose grace has not run out.
     awaited: BTreeMap<SessionId, Departure>,
-    verdicts: VecDeque<Verdict>,
-}
-
-/// An attempt that was counted against a message because a session was taken for dead.
-struct Verdict {
-    session: SessionId,
-    topic: TopicId,
-    channel: Box<[u8]>,
-    group: GroupId,
-    message: Position,
 }
 
 struct Departure {
@@ -62,20 +55,6 @@ impl Departures {
         self.awaited.is_empty()
     }
 
-    /// Call when the end of a dead worker's loan is applied.
-    pub fn add_verdict(&mut self, session: SessionId, key: Key, group: GroupId, message: Position) {
-        if self.verdicts.len() == MAX_VERDICTS {
-            self.verdicts.pop_front();
-        }
-        self.verdicts.push_back(Verdict {
-            session,
-            topic: key.topic,
-            channel: key.name.into(),
-            group,
-            message,
-        });
-    }
-
     /// Call when a borrow is applied. If its worker has left meanwhile, the loan will end with that worker's others.
     pub fn add_unseen_loan(&mut self, session: SessionId, key: Key, group: GroupId, token: Token) {
         if let Some(departure) = self.awaited.get_mut(&session) {
@@ -87,10 +66,7 @@ impl Departures {
 impl Leading<'_> {
     /// Starts the grace of a client that has closed its connection. Call this before the connection is unbound.
     pub fn note_departure(&mut self, connection: ConnectionId) {
-        // The client may have given up on this node, or its detaches may not have been accepted.
-        let is_node_at_fault = self.host.now < self.host.dazed_until
-            || self.is_log_overloaded()
-            || !self.leader.put_off.is_empty();
+        let is_node_at_fault = self.may_be_at_fault();
         let Some((session, binding)) = self.leader.bindings.of(connection).filter(|_| !is_node_at_fault)
         else {
             return;
@@ -121,15 +97,33 @@ impl Leading<'_> {
         }
     }
 
-    /// Takes back the attempts that were counted for a session's death, since it has opened the shard again.
-    pub(super) fn acquit(&mut self, returned: SessionId) {
-        self.leader.departures.verdicts.retain(|&Verdict { session, topic, ref channel, group, message }| {
-            if session == returned {
-                let command = Command::Acquit(Key { topic, name: channel }, group, message);
+    /// Takes back the attempts that were counted for a session's death: that of one `loan`, or else all.
+    pub(super) fn acquit(&mut self, returned: SessionId, loan: Option<Token>) {
+        for verdict in &self.state.summary.verdicts {
+            if verdict.session == returned.0 && loan.is_none_or(|loan| loan.0 == verdict.token) {
+                let key = Key { topic: TopicId(verdict.topic), name: &verdict.channel };
+                let command =
+                    Command::Acquit(key, GroupId(verdict.group), verdict.message, Token(verdict.token));
                 self.leader.batches.push(command, self.host.now);
             }
-            session != returned
-        });
+        }
+    }
+
+    /// Whether a loan of this `length` has overrun because its worker has frozen.
+    pub(super) fn has_frozen(&self, id: HoldId, session: SessionId, length: Duration) -> bool {
+        let (hold, members) = (&self.leader.holds[id], &self.leader.bindings.by_session[&session].members);
+        let (key, client) = (self.state.table.get(hold.slot).0, self.host.clients.all.get(&hold.connection));
+        // Silence during this node's own pause proves nothing.
+        let is_silent = |heard_at: Instant| heard_at.max(self.host.dazed_until) + length / 2 <= self.host.now;
+        client.is_some_and(|client| is_silent(client.heard_at) && !client.closing)
+            && !self.may_be_at_fault()
+            && !self.host.is_behind
+            && self.leader.pools.keeps_alive(hold.connection, members, key, hold.group)
+    }
+
+    /// Whether a client may have given up on this node, or may have made calls that were not accepted.
+    fn may_be_at_fault(&self) -> bool {
+        self.host.now < self.host.dazed_until || self.is_log_overloaded() || !self.leader.put_off.is_empty()
     }
 
     pub(super) fn abandon_loans_of_dead_workers(&mut self) {

@@ -213,10 +213,13 @@ impl Leading<'_> {
 
     fn recall(&mut self, id: HoldId) {
         let hold = &self.leader.holds[id];
-        let recall = Command::Recall(self.state.table.get(hold.slot).0, hold.group, hold.token);
-        self.leader.batches.push(recall, self.host.now);
-        self.host.counters.overruns += 1;
         let (session, _) = self.leader.bindings.of(hold.connection).expect("a hold ends with its binding");
+        let has_frozen = self.has_frozen(id, session, self.leader.holds.loans.terms[&id].0);
+        let end = if has_frozen { Command::Abandon } else { Command::Recall };
+        self.leader
+            .batches
+            .push(end(self.state.table.get(hold.slot).0, hold.group, hold.token), self.host.now);
+        self.host.counters.overruns += 1;
         let overrun = (session, hold.token);
         let overruns = &mut self.leader.holds.loans.overruns;
         if overruns.len() == MAX_OVERRUNS {
@@ -282,7 +285,11 @@ impl Leading<'_> {
         match is_loan {
             Ok(_) if is_in_time => self.answer(asker.connection, asker.number, answer::Kind::Done(Empty {})),
             Ok(_) => self.refuse(asker.connection, asker.number, Code::LoanOverrun),
-            Err(code) => self.refuse(asker.connection, asker.number, code),
+            Err(code) => {
+                // A worker that has been frozen does not extend, so this call was held up on its way.
+                self.acquit(asker.session, Some(token));
+                self.refuse(asker.connection, asker.number, code)
+            }
         }
     }
 }

@@ -84,6 +84,7 @@ pub enum Query {
         scope: Scope,
         member: u64,
         room: u32,
+        keeps_alive: bool,
     },
     Follow {
         asker: Asker,
@@ -219,7 +220,9 @@ impl Leading<'_> {
                 }
             }
             Query::Extend { asker, wanted, token } => self.extend(asker, wanted, token),
-            Query::Join { asker, scope, member, room } => self.join(asker, scope, member, room),
+            Query::Join { asker, scope, member, room, keeps_alive } => {
+                self.join(asker, scope, member, room, keeps_alive)
+            }
             Query::Follow { id, .. } => {
                 // It may go behind the log again, and must not count twice.
                 self.waited(connection, is_attach);

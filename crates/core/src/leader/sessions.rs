@@ -176,7 +176,7 @@ impl Leading<'_> {
         let opened = Opened { shard, term, session: session.0, attempt, last_call, invites: open.holds > 0 };
         self.host.clients.send(connection, event::Kind::Opened(opened));
         self.tell_placement(connection);
-        self.acquit(session);
+        self.acquit(session, None);
         self.repeat_overruns(session, connection);
         self.begin_deferral(session, connection, open.holds);
     }

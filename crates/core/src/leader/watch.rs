@@ -6,7 +6,6 @@ use runnel_proto::{Code, Token};
 use super::holds::Holds;
 use super::queries::to_answer;
 use super::{Leader, Leading};
-use crate::channel::Cursor;
 use crate::command::{Action, Change};
 use crate::counters::Counters;
 use crate::host::Host;
@@ -48,13 +47,12 @@ impl Observer for Watch<'_> {
         }
     }
 
-    fn abandoned(&mut self, state: &mut State, subject: Subject, loan: &Cursor) {
+    fn abandoned(&mut self, state: &mut State, subject: Subject) {
         if let Some(leader) = self.leader.as_deref_mut() {
             self.host.counters.abandoned_loans += 1;
-            let message = subject.record.position(loan.committed + 1);
-            leader.departures.add_verdict(loan.session, state.table.get(subject.slot).0, loan.group, message);
             let mut leading = Leading { leader, state, host: self.host };
-            leading.changed(subject, Some(Code::LoanEnded));
+            // Only a frozen worker still has a hold, and so can be told.
+            leading.changed(subject, Some(Code::LoanOverrun));
             leading.reconsider(subject.slot, subject.record);
         }
     }

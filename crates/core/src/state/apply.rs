@@ -14,6 +14,7 @@ use crate::control;
 use crate::counters::Counters;
 use crate::ids::{GroupId, LogTime, Map, ReplicaId, SessionId, TopicId};
 use crate::storage::EntryHeader;
+use crate::summary::Verdict;
 
 /// A call that has just been applied.
 pub struct Applied<'a> {
@@ -44,8 +45,7 @@ pub trait Observer {
     fn expect(&mut self, _: &State, _: &[SlotId]) {}
     fn call_applied(&mut self, state: &mut State, applied: Applied);
     fn recalled(&mut self, _: &mut State, _: Subject) {}
-    /// The cursor is the one that the loan had.
-    fn abandoned(&mut self, _: &mut State, _: Subject, _: &Cursor) {}
+    fn abandoned(&mut self, _: &mut State, _: Subject) {}
     fn renewed(&mut self, _: &mut State, _: Subject) {}
     fn groups_removed(&mut self, state: &mut State, groups: &[GroupId]);
 }
@@ -133,6 +133,7 @@ impl State {
         for last in [&mut summary.lives, &mut summary.tokens, &mut summary.last_session] {
             *last = term.max(*last);
         }
+        summary.verdicts.clear();
         summary.tokens_at_salvage = summary.tokens;
     }
 
@@ -156,6 +157,7 @@ impl State {
                         self.summary.sessions.remove(at);
                     }
                     self.summary.topics.iter_mut().for_each(|eras| eras.census.forget_holds_of(session));
+                    self.summary.verdicts.retain(|verdict| verdict.session != session.0);
                     self.sessions.forget(session);
                 }
                 Command::Topics(bytes) => {
@@ -186,12 +188,21 @@ impl State {
                         && eras.is_some_and(|eras| record.abandon(group, token, eras.topic(), now))
                     {
                         self.put(slot, &mut record, before);
-                        observer.abandoned(self, Subject { slot, record: &record }, &loan);
+                        self.summary.add_verdict(Verdict {
+                            session: loan.session.0,
+                            token: token.0,
+                            topic: key.topic.0,
+                            channel: key.name.into(),
+                            group: group.0,
+                            message: record.position(loan.committed + 1),
+                        });
+                        observer.abandoned(self, Subject { slot, record: &record });
                     }
                 }
-                Command::Acquit(_, group, message) => {
+                Command::Acquit(_, group, message, token) => {
                     let (_, slot) = slots.next().expect(CHECKED);
-                    let record = self.amend(slot, |record, _| record.acquit(group, message));
+                    let stands = self.summary.remove_verdict(token);
+                    let record = self.amend(slot, |record, _| stands && record.acquit(group, message));
                     observer.renewed(self, Subject { slot, record: &record });
                 }
                 Command::Touch(_) => {

@@ -144,8 +144,14 @@ async fn a_node_whose_log_nobody_reads_serves_and_stops() {
 async fn a_subject_that_has_begun_all_pools_leaves_another_its_own() {
     let guarded = Guarded::start(1, &[]);
     let session = |subject| guarded.session(&hello_with(&guarded.token(subject, &talk(""))), SHARD, "");
-    let join =
-        |member: u64| call::Kind::Join(wire::Join { member, prefix: member.to_string().into(), room: 1 });
+    let join = |member: u64| {
+        call::Kind::Join(wire::Join {
+            member,
+            prefix: member.to_string().into(),
+            room: 1,
+            keeps_alive: false,
+        })
+    };
     let mut greedy = session("mallory");
     (0..256).for_each(|member| drop(greedy.call("", 0, join(member)).unwrap()));
     assert_eq!(session("mallory").call("", 0, join(256)), Err(Code::LimitReached));

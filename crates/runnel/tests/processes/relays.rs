@@ -235,9 +235,18 @@ async fn relayed_connections_count_against_the_limit_on_connections() {
     until("the places are free again", async || relayed().is_some()).await;
 }
 
-/// A leader that stalls for a moment counts no death, so workers die until one has counted.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_relay_tells_the_leader_that_a_worker_has_hung_up() {
+    count_a_death_behind_a_relay(&[]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_relay_tells_the_leader_that_a_worker_has_hung_up_in_the_middle_of_a_frame() {
+    count_a_death_behind_a_relay(&[0, 0, 1, 0, 10]).await;
+}
+
+/// A leader that stalls for a moment counts no death, so workers die until one has counted.
+async fn count_a_death_behind_a_relay(last_bytes: &[u8]) {
     let cluster = Cluster::start(3);
     let client = cluster.client().await;
     let mut names = (0..).map(|number| format!("job-{number}"));
@@ -249,7 +258,10 @@ async fn a_relay_tells_the_leader_that_a_worker_has_hung_up() {
         let hello = Hello { relay_to: leader.0, ..hello() };
         let socket = Socket::greet(cluster.address(cluster.others(leader)[0]), hello.clone());
         let borrow = call::Kind::Attach(Attach { loan: Some(Loan::default()), ..Attach::default() });
-        wire::Session::over(socket, hello, shard, "default").call(&name, 0, borrow).unwrap();
+        let mut session = wire::Session::over(socket, hello, shard, "default");
+        session.call(&name, 0, borrow).unwrap();
+        session.socket.write(last_bytes);
+        drop(session);
         tokio::time::sleep(2 * QUIET).await;
         group(&client, name.as_str()).await.paused.unwrap().attempts == 1
     };

@@ -327,7 +327,13 @@ async fn lists_and_offers_stay_within_the_prefix() {
         let Ok(answer::Kind::Listing(listing)) = alice.call("", 0, call::Kind::List(list)) else { panic!() };
         assert!(listing.channels.iter().map(|channel| &channel.name).eq([CHANNEL]), "{listing:?}");
     }
-    alice.call("", 0, call::Kind::Join(wire::Join { member: 1, prefix: PREFIX.into(), room: 8 })).unwrap();
+    alice
+        .call(
+            "",
+            0,
+            call::Kind::Join(wire::Join { member: 1, prefix: PREFIX.into(), room: 8, keeps_alive: false }),
+        )
+        .unwrap();
     let offered =
         |event: &_| if let event::Kind::Offer(offer) = event { Some(offer.channel.clone()) } else { None };
     assert_eq!(alice.socket.expect(offered), CHANNEL);

@@ -47,6 +47,8 @@ pub struct Replay {
     /// For each place: when it was all on a disk, and the log's time.
     pub times: Vec<(Moment, u64)>,
     pub terms: Vec<u64>,
+    /// The fencing tokens of the loans whose deaths have been taken back.
+    acquitted: std::collections::BTreeSet<u64>,
     pub outcomes: HashMap<(SessionId, u64), (usize, Outcome)>,
     pub messages: BTreeMap<Position, Message>,
     pub steps: BTreeMap<Name, Vec<Step>>,
@@ -119,7 +121,8 @@ impl Replay {
                     .entry(group.0)
                     .and_modify(|cursor| cursor.abandon(token.0, &channel.topic, now));
             }),
-            Command::Acquit(key, group, message) => self.amend(key, coverage, |channel| {
+            Command::Acquit(.., token) if !self.acquitted.insert(token.0) => {}
+            Command::Acquit(key, group, message, _) => self.amend(key, coverage, |channel| {
                 if let Some(cursor) = channel.cursors.get_mut(&group.0)
                     && (channel.life.number, cursor.committed + 1) == (message.life, message.seq)
                     && cursor.deaths > 0

@@ -32,6 +32,8 @@ pub struct Terms {
     pub deadline: Duration,
     /// The most messages in a loan.
     pub turn: u32,
+    /// Whether it says that it keeps its loans alive. The script has to make the calls.
+    pub keeps_alive: bool,
 }
 
 /// A member, as its application knows it.
@@ -51,7 +53,15 @@ impl Terms {
     /// One loan at a time from all of a topic's channels, with the library's deadline and turn.
     pub fn new(topic: &str, group: &str) -> Terms {
         let (topic, group, prefix) = (topic.into(), group.into(), "".into());
-        Terms { topic, group, prefix, room: 1, deadline: Duration::from_secs(30), turn: 64 }
+        Terms {
+            topic,
+            group,
+            prefix,
+            room: 1,
+            deadline: Duration::from_secs(30),
+            turn: 64,
+            keeps_alive: false,
+        }
     }
 
     pub(crate) fn covers(&self, subject: &Subject, group: &str) -> bool {
@@ -63,9 +73,10 @@ impl World {
     /// Makes a member of a pool.
     pub fn join_pool(&mut self, client: ClientId, terms: Terms) -> WorkerId {
         let (id, now) = (WorkerId(self.workers.len() as u32), self.instant());
-        let Terms { topic, group, prefix, room, deadline, turn } = terms.clone();
+        let Terms { topic, group, prefix, room, deadline, turn, keeps_alive } = terms.clone();
         let pool = Pool::new().in_topic(topic.to_string()).for_group(group.to_string());
         let pool = pool.with_prefix(prefix.to_string()).room(room).deadline(deadline).turn(turn);
+        let pool = if keeps_alive { pool.keeping_alive() } else { pool };
         let live = self.client(client).machine.join(now, pool).expect("the terms are valid");
         self.workers.push(Worker { client, terms, live: Some(live), loans: Vec::new(), ended: None });
         let (name, member, at) = (self.client_name(client).clone(), id.0.into(), record::time(self.now));

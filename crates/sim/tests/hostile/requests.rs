@@ -105,7 +105,12 @@ proptest! {
 }
 
 fn join(member: u64, prefix: &str) -> call::Kind {
-    call::Kind::Join(wire::Join { member, prefix: prefix.to_owned().into(), room: u32::MAX })
+    call::Kind::Join(wire::Join {
+        member,
+        prefix: prefix.to_owned().into(),
+        room: u32::MAX,
+        keeps_alive: false,
+    })
 }
 
 #[test]

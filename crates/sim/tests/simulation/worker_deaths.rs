@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use runnel_client::protocol::{HoldOperation, Operation};
 use runnel_client::{Paused, TopicChange};
+use runnel_proto::Code;
 use runnel_sim::{ClientId, HoldId, Subject, Terms, WorkerId, World};
 
 use crate::cast::*;
@@ -44,6 +45,12 @@ fn commit_all(world: &mut World, loan: HoldId) {
     world.outcome(commit).unwrap();
 }
 
+fn limit_attempts(world: &mut World, client: ClientId, max_attempts: u32) {
+    let change =
+        TopicChange { name: "default".into(), max_attempts: Some(max_attempts), ..Default::default() };
+    assert_eq!(world.ask(client, Operation::SetTopic(change)), Ok(()));
+}
+
 /// Has a new worker borrow so many channels, and die.
 fn lose_a_worker(world: &mut World, loans: usize) {
     let (client, worker) = hire(world);
@@ -68,12 +75,7 @@ fn a_message_that_kills_workers_is_parked_and_those_that_shared_its_workers_are_
     for (max_attempts, expected_deaths) in [(1, 3), (2, 3), (3, 4)] {
         let setup = |seed| runnel_sim::Setup::plain(3, seed);
         play_so_often(5, setup, |world, client| {
-            let change = TopicChange {
-                name: "default".into(),
-                max_attempts: Some(max_attempts),
-                ..Default::default()
-            };
-            assert_eq!(world.ask(client, Operation::SetTopic(change)), Ok(()));
+            limit_attempts(world, client, max_attempts);
             let others = ["a", "b", "c"].map(|name| Subject::new("default", name));
             others.iter().chain([&chat()]).for_each(|subject| send_to(world, client, subject));
             // The other channels take a second each, and `chat` kills its worker in half of that.
@@ -101,8 +103,9 @@ fn a_message_that_kills_workers_is_parked_and_those_that_shared_its_workers_are_
 }
 
 #[test]
-fn a_client_has_one_isolated_loan_at_a_time_and_ordinary_ones_beside_it() {
+fn a_client_has_one_last_attempt_at_a_time_and_overdue_ordinary_loans_beside_it() {
     play(3, |world, client| {
+        limit_attempts(world, client, 2);
         let [second, fresh] = ["second", "fresh"].map(|name| Subject::new("default", name));
         [&chat(), &second].into_iter().for_each(|subject| send_to(world, client, subject));
         lose_a_worker(world, 2);
@@ -117,12 +120,229 @@ fn a_client_has_one_isolated_loan_at_a_time_and_ordinary_ones_beside_it() {
         world.run_for(seconds(20));
         assert_eq!(loans(world).len(), 1);
         send_to(world, client, &fresh);
-        world.run_until("an ordinary channel is lent", millis(150), |world| loans(world).len() == 2);
+        world.run_for(millis(4_500));
+        assert_eq!(loans(world).len(), 1);
+        world.run_until("an ordinary channel is lent", seconds(1), |world| loans(world).len() == 2);
+        send_to(world, client, &Subject::new("default", "next"));
+        world.run_until("the next is not put off", millis(400), |world| loans(world).len() == 3);
         let isolated = loans(world)[0];
         commit_all(world, isolated);
-        world.run_until("the other isolated one is lent", seconds(1), |world| loans(world).len() == 3);
+        world.run_until("the other isolated one is lent", seconds(2), |world| loans(world).len() == 4);
         loans(world)[1..].iter().for_each(|&loan| commit_all(world, loan));
     });
+}
+
+#[test]
+fn a_client_has_one_isolated_loan_and_ordinary_ones_beside_it_until_another_is_overdue() {
+    play(3, |world, client| {
+        let [second, fresh] = ["second", "fresh"].map(|name| Subject::new("default", name));
+        [&chat(), &second].into_iter().for_each(|subject| send_to(world, client, subject));
+        lose_a_worker(world, 2);
+        lose_a_worker(world, 2);
+        let (member, worker) = hire(world);
+        let twin = world.join_pool(member, Terms::new("default", GROUP));
+        let loans = |world: &World| {
+            let mut loans = [&world.worker(worker).loans[..], &world.worker(twin).loans].concat();
+            loans.sort();
+            loans
+        };
+        world.run_until("an isolated channel is lent", seconds(10), |world| !loans(world).is_empty());
+        world.run_for(seconds(4));
+        assert_eq!(loans(world).len(), 1);
+        send_to(world, client, &fresh);
+        world.run_until("an ordinary channel is lent", millis(150), |world| loans(world).len() == 2);
+        world.run_until("the other isolated one is lent", millis(1_500), |world| loans(world).len() == 3);
+        loans(world).into_iter().for_each(|loan| commit_all(world, loan));
+    });
+}
+
+/// `chat` takes 4 s and has lost two workers. Each of two workers dies 100 ms after it gets one of the new poison messages.
+#[test]
+fn a_stream_of_poison_messages_parks_no_bystander() {
+    play(3, |world, client| {
+        limit_attempts(world, client, 2);
+        world.sent(client);
+        lose_a_worker(world, 1);
+        lose_a_worker(world, 1);
+        let (mut workers, mut worked) = ([hire(world), hire(world)], 0);
+        for step in 0..600 {
+            if step % 3 == 0 && step < 100 {
+                send_to(world, client, &Subject::new("default", &format!("bad{step}")));
+            }
+            world.run_for(millis(100));
+            for hired in &mut workers {
+                let loans = world.worker(hired.1).loans.clone();
+                if loans.iter().any(|&loan| *world.hold(loan).subject() != chat()) {
+                    world.kill_client(hired.0);
+                    *hired = hire(world);
+                } else if let Some(&loan) = loans.first() {
+                    worked += 1;
+                    if worked == 40 {
+                        commit_all(world, loan);
+                    }
+                }
+            }
+        }
+        assert_eq!(world.inspect(client, &chat()).unwrap().groups[0].unread, 0);
+        workers.into_iter().for_each(|(_, worker)| world.leave_pool(worker));
+    });
+}
+
+#[test]
+fn a_last_attempt_waits_until_the_latest_loan_has_had_a_second_to_kill_its_worker() {
+    play(3, |world, client| {
+        limit_attempts(world, client, 2);
+        world.sent(client);
+        lose_a_worker(world, 1);
+        lose_a_worker(world, 1);
+        world.run_for(seconds(1));
+        let (member, worker) = hire(world);
+        let retry_at = paused(world, client, &chat()).retry_at;
+        assert_ne!(retry_at, 0);
+        // The back-off ends 1.5 s from now.
+        world.run_for(seconds(1));
+        send_to(world, client, &Subject::new("default", "poison"));
+        await_loans(world, worker, 1, millis(150));
+        world.run_for(millis(900));
+        world.kill_client(member);
+        world.run_for(seconds(1));
+        assert_eq!(paused(world, client, &chat()), Paused { attempts: 2, ..Paused::default() });
+    });
+}
+
+/// This bug is open, and is among the README's known issues.
+#[test]
+#[should_panic(expected = "a worker has its loans")]
+fn last_attempts_do_not_wait_for_each_other() {
+    play(3, |world, client| {
+        limit_attempts(world, client, 2);
+        [chat(), Subject::new("default", "second")]
+            .iter()
+            .for_each(|subject| send_to(world, client, subject));
+        (0..3).for_each(|_| lose_a_worker(world, 2));
+    });
+}
+
+/// This bug is open, and is among the README's known issues.
+#[test]
+#[should_panic(expected = "a bystander was parked")]
+fn a_poison_message_that_no_other_worker_takes_parks_no_bystander() {
+    play(3, |world, client| {
+        limit_attempts(world, client, 2);
+        world.sent(client);
+        lose_a_worker(world, 1);
+        lose_a_worker(world, 1);
+        let (member, worker) = hire(world);
+        await_loans(world, worker, 1, seconds(10));
+        send_to(world, client, &Subject::new("default", "poison"));
+        await_loans(world, worker, 2, seconds(10));
+        world.kill_client(member);
+        world.run_for(seconds(1));
+        assert!(!paused(world, client, &chat()).parked, "a bystander was parked");
+    });
+}
+
+/// Hires a worker as the turns layer does, and waits for its loan.
+fn busy_server(world: &mut World) -> (ClientId, HoldId) {
+    let client = world.add_client();
+    let terms = Terms { deadline: seconds(4), keeps_alive: true, ..Terms::new("default", GROUP) };
+    let worker = world.join_pool(client, terms);
+    let loan = await_loans(world, worker, 1, seconds(10));
+    (client, loan)
+}
+
+#[test]
+fn a_message_that_freezes_workers_is_parked() {
+    play(3, |world, client| {
+        limit_attempts(world, client, 3);
+        world.sent(client);
+        let mut frozen = Vec::new();
+        for attempts in 1..=4 {
+            frozen.push(busy_server(world));
+            world.freeze(frozen[attempts - 1].0);
+            world.run_for(millis(4_200));
+            let paused = paused(world, client, &chat());
+            assert_eq!((paused.attempts as usize, paused.parked), (attempts, attempts == 4));
+        }
+        frozen.iter().for_each(|&(server, _)| world.thaw(server));
+        world.run_for(seconds(1));
+        assert!(frozen.iter().all(|&(_, loan)| world.hold(loan).lost == Some(Code::LoanOverrun)));
+    });
+}
+
+#[test]
+fn an_overrun_counts_only_if_a_worker_that_keeps_its_loans_alive_is_silent() {
+    for keeps_alive in [false, true] {
+        play(3, |world, client| {
+            world.sent(client);
+            let member = world.add_client();
+            let terms = Terms { deadline: seconds(4), keeps_alive, ..Terms::new("default", GROUP) };
+            let worker = world.join_pool(member, terms);
+            await_loans(world, worker, 1, seconds(1));
+            if !keeps_alive {
+                world.freeze(member);
+            }
+            world.run_for(seconds(3));
+            world.sent(if keeps_alive { member } else { client });
+            world.run_for(seconds(2));
+            assert_eq!(paused(world, client, &chat()).attempts, 0);
+            world.thaw(member);
+        });
+    }
+}
+
+#[test]
+fn a_worker_that_was_only_cut_off_has_its_overrun_taken_back() {
+    // After the short cut it still has its connection, and after the long one it opens the shard again.
+    for cut in [millis(1_500), seconds(10)] {
+        play(1, |world, client| {
+            world.sent(client);
+            let (server, loan) = busy_server(world);
+            world.stall_requests(server, A);
+            world.run_for(seconds(3));
+            world.call_hold(loan, HoldOperation::Extend(seconds(4)));
+            world.run_for(cut);
+            world.heal();
+            world.run_for(seconds(2));
+            assert_eq!(paused(world, client, &chat()).attempts, 0);
+        });
+    }
+}
+
+#[test]
+fn a_leader_that_was_paused_takes_no_worker_for_frozen() {
+    play(1, |world, client| {
+        world.sent(client);
+        let (server, _) = busy_server(world);
+        world.freeze(server);
+        world.pause(A);
+        world.run_for(seconds(6));
+        world.unpause(A);
+        world.run_for(seconds(1));
+        assert_eq!(paused(world, client, &chat()).attempts, 0);
+        world.thaw(server);
+    });
+}
+
+#[test]
+fn a_slow_worker_s_attempt_is_taken_back_after_a_failover_or_a_restart_of_all_nodes() {
+    for victims in [&[A][..], &[A, B, C]] {
+        play(3, |world, client| {
+            let (member, _) = busy_worker(world, client);
+            world.freeze(member);
+            world.kill_connections(member);
+            // A checkpoint is made meanwhile.
+            world.run_for(seconds(15));
+            victims.iter().for_each(|&node| world.kill(node));
+            world.run_for(seconds(2));
+            victims.iter().for_each(|&node| world.start(node));
+            world.run_for(seconds(5));
+            assert_eq!(paused(world, client, &chat()).attempts, 1);
+            world.thaw(member);
+            world.run_for(seconds(5));
+            assert_eq!(paused(world, client, &chat()), Paused::default());
+        });
+    }
 }
 
 #[test]

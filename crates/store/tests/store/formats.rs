@@ -106,7 +106,7 @@ fn the_commands_of_an_entry() {
         change(Change::Fail { reason: "r", round: None }),
         change(Change::Skip(Position::new(5, 6))),
         Command::Abandon(key, GroupId(2), Token(4)),
-        Command::Acquit(key, GroupId(2), Position::new(3, 4)),
+        Command::Acquit(key, GroupId(2), Position::new(3, 4), Token(5)),
     ];
     let encoded = commands.map(|command| {
         let mut bytes = Vec::new();
@@ -140,7 +140,7 @@ fn the_commands_of_an_entry() {
         "05020301f1f2f3f401046368617402040701000172",
         "05020301f1f2f3f40104636861740204b4010506",
         "b4010104636861740204",
-        "b501010463686174020304",
+        "b50101046368617402030405",
     ];
     assert_eq!(encoded, expected);
 }

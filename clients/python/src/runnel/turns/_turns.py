@@ -224,7 +224,7 @@ class Turns:
 
         # A loan must deliver a stop, however many records come before it.
         unlimited = limits.MAX_UINT32
-        pool = self._client.join(topic=self._topic, concurrency=concurrency, deadline=seconds, turn=unlimited)
+        pool = self._client._join(self._topic, None, "", concurrency, seconds, unlimited, keeps_alive=True)
         sweeping = asyncio.create_task(keep_sweeping(self._client, self._topic))
         try:
             await pool.run(work)

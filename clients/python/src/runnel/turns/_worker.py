@@ -74,7 +74,7 @@ class Turn:
     attempt: int
     # What earlier attempts wrote. It is discarded at the first `yield`, unless `resume` has been called.
     text_so_far: str
-    # How many earlier attempts the broker has counted as failed, nearly always because their servers died.
+    # How many earlier attempts the broker has counted as failed, mostly because their servers died or froze.
     failures: int = 0
     _is_resumed: bool = field(default=False, init=False, repr=False)
 
@@ -152,8 +152,11 @@ class Worker:
     async def _keep_alive(self) -> None:
         renewed = time.monotonic()
         while True:
+            slept_at = time.monotonic()
             await asyncio.sleep(self._deadline / 4)
-            await self._loan.extend()
+            # A freeze has lost the loan, and the broker would take a late call to show that there was none.
+            if time.monotonic() - slept_at < self._deadline:
+                await self._loan.extend()
             if time.monotonic() - renewed > OUTPUT_RENEWAL_SECONDS:
                 renewed = time.monotonic()
                 self._has_news.set()

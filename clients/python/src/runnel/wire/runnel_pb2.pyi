@@ -190,7 +190,7 @@ class Empty(_message.Message):
     def __init__(self) -> None: ...
 
 class Hello(_message.Message):
-    __slots__ = ("client", "name", "cluster_id", "cluster_version", "access_token", "relay_to", "relay_hops")
+    __slots__ = ("client", "name", "cluster_id", "cluster_version", "access_token", "relay_to", "relay_hops", "relay_id", "hung_up_of")
     CLIENT_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
@@ -198,6 +198,8 @@ class Hello(_message.Message):
     ACCESS_TOKEN_FIELD_NUMBER: _ClassVar[int]
     RELAY_TO_FIELD_NUMBER: _ClassVar[int]
     RELAY_HOPS_FIELD_NUMBER: _ClassVar[int]
+    RELAY_ID_FIELD_NUMBER: _ClassVar[int]
+    HUNG_UP_OF_FIELD_NUMBER: _ClassVar[int]
     client: bytes
     name: str
     cluster_id: int
@@ -205,7 +207,9 @@ class Hello(_message.Message):
     access_token: str
     relay_to: int
     relay_hops: int
-    def __init__(self, client: _Optional[bytes] = ..., name: _Optional[str] = ..., cluster_id: _Optional[int] = ..., cluster_version: _Optional[int] = ..., access_token: _Optional[str] = ..., relay_to: _Optional[int] = ..., relay_hops: _Optional[int] = ...) -> None: ...
+    relay_id: int
+    hung_up_of: int
+    def __init__(self, client: _Optional[bytes] = ..., name: _Optional[str] = ..., cluster_id: _Optional[int] = ..., cluster_version: _Optional[int] = ..., access_token: _Optional[str] = ..., relay_to: _Optional[int] = ..., relay_hops: _Optional[int] = ..., relay_id: _Optional[int] = ..., hung_up_of: _Optional[int] = ...) -> None: ...
 
 class Welcome(_message.Message):
     __slots__ = ("node", "cluster", "routes", "expires_in")
@@ -450,18 +454,20 @@ class Deferred(_message.Message):
     def __init__(self, shard: _Optional[int] = ..., holds: _Optional[int] = ...) -> None: ...
 
 class Held(_message.Message):
-    __slots__ = ("token", "committed", "round", "paused", "isolated")
+    __slots__ = ("token", "committed", "round", "paused", "isolated", "last_attempt")
     TOKEN_FIELD_NUMBER: _ClassVar[int]
     COMMITTED_FIELD_NUMBER: _ClassVar[int]
     ROUND_FIELD_NUMBER: _ClassVar[int]
     PAUSED_FIELD_NUMBER: _ClassVar[int]
     ISOLATED_FIELD_NUMBER: _ClassVar[int]
+    LAST_ATTEMPT_FIELD_NUMBER: _ClassVar[int]
     token: int
     committed: Position
     round: int
     paused: Paused
     isolated: bool
-    def __init__(self, token: _Optional[int] = ..., committed: _Optional[_Union[Position, _Mapping]] = ..., round: _Optional[int] = ..., paused: _Optional[_Union[Paused, _Mapping]] = ..., isolated: bool = ...) -> None: ...
+    last_attempt: bool
+    def __init__(self, token: _Optional[int] = ..., committed: _Optional[_Union[Position, _Mapping]] = ..., round: _Optional[int] = ..., paused: _Optional[_Union[Paused, _Mapping]] = ..., isolated: bool = ..., last_attempt: bool = ...) -> None: ...
 
 class Delivery(_message.Message):
     __slots__ = ("shard", "token", "message")
@@ -656,30 +662,36 @@ class Followed(_message.Message):
     def __init__(self, messages: _Optional[_Iterable[_Union[Message, _Mapping]]] = ..., after: _Optional[_Union[Position, _Mapping]] = ..., end: _Optional[_Union[Position, _Mapping]] = ..., form: _Optional[_Union[Form, _Mapping]] = ..., held: _Optional[_Union[Held, _Mapping]] = ...) -> None: ...
 
 class Join(_message.Message):
-    __slots__ = ("member", "prefix", "room")
+    __slots__ = ("member", "prefix", "room", "keeps_alive")
     MEMBER_FIELD_NUMBER: _ClassVar[int]
     PREFIX_FIELD_NUMBER: _ClassVar[int]
     ROOM_FIELD_NUMBER: _ClassVar[int]
+    KEEPS_ALIVE_FIELD_NUMBER: _ClassVar[int]
     member: int
     prefix: bytes
     room: int
-    def __init__(self, member: _Optional[int] = ..., prefix: _Optional[bytes] = ..., room: _Optional[int] = ...) -> None: ...
+    keeps_alive: bool
+    def __init__(self, member: _Optional[int] = ..., prefix: _Optional[bytes] = ..., room: _Optional[int] = ..., keeps_alive: bool = ...) -> None: ...
 
 class Offer(_message.Message):
-    __slots__ = ("shard", "member", "channel", "token", "offer", "isolated")
+    __slots__ = ("shard", "member", "channel", "token", "offer", "isolated", "last_attempt", "overdue")
     SHARD_FIELD_NUMBER: _ClassVar[int]
     MEMBER_FIELD_NUMBER: _ClassVar[int]
     CHANNEL_FIELD_NUMBER: _ClassVar[int]
     TOKEN_FIELD_NUMBER: _ClassVar[int]
     OFFER_FIELD_NUMBER: _ClassVar[int]
     ISOLATED_FIELD_NUMBER: _ClassVar[int]
+    LAST_ATTEMPT_FIELD_NUMBER: _ClassVar[int]
+    OVERDUE_FIELD_NUMBER: _ClassVar[int]
     shard: int
     member: int
     channel: bytes
     token: int
     offer: int
     isolated: bool
-    def __init__(self, shard: _Optional[int] = ..., member: _Optional[int] = ..., channel: _Optional[bytes] = ..., token: _Optional[int] = ..., offer: _Optional[int] = ..., isolated: bool = ...) -> None: ...
+    last_attempt: bool
+    overdue: bool
+    def __init__(self, shard: _Optional[int] = ..., member: _Optional[int] = ..., channel: _Optional[bytes] = ..., token: _Optional[int] = ..., offer: _Optional[int] = ..., isolated: bool = ..., last_attempt: bool = ..., overdue: bool = ...) -> None: ...
 
 class Loan(_message.Message):
     __slots__ = ("member", "deadline", "turn")

@@ -29,7 +29,7 @@ use super::config::Config;
 use super::connection::{Haste, SWEEP, Sweeps};
 use super::connections::Connections;
 use super::hold::Hold;
-use super::member::{Member, Terms};
+use super::member::{Member, Quarantine, Terms};
 use super::pipelines::Pipelines;
 use super::salt::Salt;
 use super::session::{Session, State};
@@ -122,6 +122,7 @@ pub struct Machine {
     last_member: u64,
     /// The holds that are loans.
     loans: BTreeMap<HoldId, Terms>,
+    quarantine: Quarantine,
 }
 
 impl Machine {
@@ -156,6 +157,7 @@ impl Machine {
             retries_before_closing: 0,
             holds: Slab::new(),
             members: BTreeMap::new(),
+            quarantine: Quarantine::default(),
             last_member: 0,
             loans: BTreeMap::new(),
         };

@@ -3,7 +3,7 @@
 //! Every offer is answered at once. A shard that was told that the member is full is told again when it
 //! has room, in its turn, so no shard is left out for good. The application hears only of loans that it got.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use runnel_proto::wire::{self, answer, request};
 use runnel_proto::{Code, Error, ShardId};
@@ -14,8 +14,11 @@ use crate::outcome::{Failure, Reply};
 use crate::pool::{Lent, Pool};
 use crate::protocol::agenda::{CallNumber, HoldId, MemberId, Output};
 use crate::protocol::call::Call;
-use crate::protocol::member::{Member, Terms};
+use crate::protocol::member::{Isolation, Member, Terms};
 use crate::protocol::session::{Session, State};
+
+/// A last attempt begins no sooner than this after the client's latest other borrow.
+const SETTLING: Duration = Duration::from_secs(1);
 
 /// These methods panic if given a member that has left.
 impl Machine {
@@ -92,13 +95,23 @@ impl Machine {
     pub(super) fn handle_offer(&mut self, now: Instant, offer: wire::Offer) {
         let (id, shard, window) = (MemberId(offer.member), ShardId(offer.shard), self.config.window);
         let number = self.session(shard).next_number();
-        let has_isolated = offer.isolated
-            && (self.has_isolated_loan() || self.members.values().any(Member::expects_isolated_loan));
+        let isolation = Isolation::new(offer.isolated, offer.last_attempt);
+        let has_isolated = self.must_keep_apart(isolation, offer.overdue);
+        let is_unsettled = self.quarantine.settles_at.is_some_and(|at| now < at);
         let leave = match self.live_member(id) {
             Some(_) if has_isolated => false,
+            Some(member) if member.free() > 0 && offer.last_attempt && is_unsettled => {
+                self.quarantine.is_broken = false;
+                return self.quarantine.waiting = Some(offer);
+            }
             Some(member) if member.free() > 0 => {
-                member.borrowing(now, (shard, number), offer.isolated);
+                member.borrowing(now, (shard, number), isolation);
                 let borrow = member.pool.borrow(&offer, window);
+                self.quarantine.is_broken = !offer.last_attempt;
+                // A last attempt that is waiting already must not be put off for ever.
+                if !offer.last_attempt && self.quarantine.waiting.is_none() {
+                    self.quarantine.settles_at = Some(now + SETTLING);
+                }
                 return self.enqueue(now, shard, Call::new(borrow, None));
             }
             Some(member) => {
@@ -113,9 +126,19 @@ impl Machine {
         self.pass(wire::Pass { shard, member, channel, offer, leave, has_isolated });
     }
 
-    /// The limit is the client's and not a member's, because all of a client's members die together.
-    fn has_isolated_loan(&self) -> bool {
-        self.loans.values().any(|terms| terms.is_isolated)
+    /// Whether an offer has to be declined for the sake of an isolated loan that the client has or expects.
+    /// The rules are the client's and not a member's, because all of a client's members die together.
+    fn must_keep_apart(&self, offered: Isolation, is_overdue: bool) -> bool {
+        if offered == Isolation::Ordinary && (is_overdue || self.quarantine.is_broken) {
+            return false;
+        }
+        let expected = self.members.values().filter_map(Member::expected_isolation);
+        let waiting = self.quarantine.waiting.iter().map(|_| Isolation::LastAttempt);
+        match self.loans.values().map(|terms| terms.isolation).chain(expected).chain(waiting).max() {
+            Some(Isolation::LastAttempt) => true,
+            Some(Isolation::Isolated) => offered != Isolation::Ordinary && !is_overdue,
+            Some(Isolation::Ordinary) | None => false,
+        }
     }
 
     /// Only a member's latest join in a shard is awaited, so this is the answer to that one.
@@ -153,8 +176,9 @@ impl Machine {
         let asked = self.live_member(id).and_then(|member| member.borrowed(call));
         if let Some(answer::Kind::Held(held)) = answer {
             // The answer may be late, or the channel may have become isolated since the offer.
-            let is_isolated = held.isolated;
-            let asked = asked.filter(|_| !(is_isolated && self.has_isolated_loan()));
+            let isolation = Isolation::new(held.isolated, held.last_attempt);
+            let is_last_attempt = |terms: &Terms| terms.isolation == Isolation::LastAttempt;
+            let asked = asked.filter(|_| !(held.isolated && self.loans.values().any(is_last_attempt)));
             let held = Held::from_wire(call.0, held);
             let hold = self.add_hold(&borrow.wire, &held);
             let Some(asked) = asked else {
@@ -166,7 +190,7 @@ impl Machine {
                 (member.pool.channel(borrow.wire.channel.clone()), member.pool.deadline);
             member.loans += 1;
             member.waiting.push_back((hold, Lent { channel, held, asked }));
-            self.loans.insert(hold, Terms::new(now, id, deadline, is_isolated));
+            self.loans.insert(hold, Terms::new(now, id, deadline, isolation));
             self.announce_member(id);
         }
         self.tell_of_room(now, id);
@@ -200,6 +224,12 @@ impl Machine {
     }
 
     pub(super) fn sweep_members(&mut self, now: Instant) {
+        if self.quarantine.settles_at.is_some_and(|at| at <= now)
+            && let Some(offer) = self.quarantine.waiting.take()
+            && self.session(ShardId(offer.shard)).is_open()
+        {
+            self.handle_offer(now, offer);
+        }
         for id in self.live_members() {
             let member = self.members.get_mut(&id).expect("it is live");
             member.lose_patience(now, |shard, number| self.sessions[&shard].awaits(number));

@@ -38,7 +38,7 @@ impl Machine {
                 Target::Node(node) if connection.is_relayed => node.0,
                 _ => 0,
             },
-            relay_hops: 0,
+            ..wire::Hello::default()
         };
         connection.send(request::Kind::Hello(hello), &mut self.agenda);
     }

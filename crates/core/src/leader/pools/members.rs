@@ -6,6 +6,7 @@
 
 use std::collections::BTreeSet;
 
+use super::waiting::Isolation;
 use crate::config::Instant;
 use crate::ids::{ConnectionId, Map};
 
@@ -19,8 +20,9 @@ pub type MemberId = (ConnectionId, u64);
 struct Member {
     room: u32,
     unanswered: u32,
-    /// It has said that it has an isolated loan, and is offered no other until then.
-    has_isolated_until: Instant,
+    /// For each kind of [`Isolation`]: it has declined such a channel to keep loans apart, and is offered no other until then.
+    declines_until: [Instant; Isolation::ALL.len()],
+    keeps_alive: bool,
     /// Its place in the rotation: a random 32-bit number at first, and then a count above all of those.
     turn: u64,
 }
@@ -45,26 +47,33 @@ impl Members {
         self.all.keys().copied()
     }
 
-    /// The members that have room for an offer, each with the moment from which that may be of an isolated channel.
-    /// The first is the one whose turn it is.
-    pub fn in_turn(&self) -> impl Iterator<Item = (MemberId, Instant)> + '_ {
-        self.with_room.iter().map(|&(_, _, id)| (id, self.all[&id].has_isolated_until))
+    /// The members that have room for an offer. The first is the one whose turn it is.
+    pub fn in_turn(&self) -> impl Iterator<Item = MemberId> + '_ {
+        self.with_room.iter().map(|&(_, _, id)| id)
     }
 
-    pub fn has_isolated(&mut self, id: MemberId, until: Instant) {
-        self.change(id, |member| member.has_isolated_until = until);
+    pub fn takes(&self, id: MemberId, kind: Isolation, now: Instant) -> bool {
+        self.all[&id].declines_until[kind as usize] <= now
+    }
+
+    pub fn declines(&mut self, id: MemberId, kind: Isolation, until: Instant) {
+        self.change(id, |member| member.declines_until[kind as usize] = until);
+    }
+
+    pub fn keeps_alive(&self, id: MemberId) -> bool {
+        self.all.get(&id).is_some_and(|member| member.keeps_alive)
     }
 
     /// Adds a member, or takes its word that it has room again.
     ///
     /// A new member gets a `random` place among those that have had no offer yet. Members join all shards in the
     /// same order, so in that order a light load would go to the first few of them.
-    pub fn join(&mut self, id: MemberId, room: u32, random: u32) {
+    pub fn join(&mut self, id: MemberId, room: u32, keeps_alive: bool, random: u32) {
         let room = room.clamp(1, MAX_OFFERS);
         if self.contains(id) {
             return self.change(id, |member| member.room = room);
         }
-        let member = Member { room, turn: random.into(), ..Member::default() };
+        let member = Member { room, keeps_alive, turn: random.into(), ..Member::default() };
         self.all.insert(id, member);
         self.with_room.insert((0, member.turn, id));
     }
@@ -106,10 +115,10 @@ mod tests {
     fn new_members_are_served_in_their_random_order_and_then_in_rotation() {
         let mut members = Members::default();
         for (number, random) in [(1, 30), (2, 10), (3, 20), (4, 20)] {
-            members.join((ConnectionId(number), 0), 8, random);
+            members.join((ConnectionId(number), 0), 8, false, random);
         }
         let mut lend = || {
-            let (id, _) = members.in_turn().next().unwrap();
+            let id = members.in_turn().next().unwrap();
             members.offered(id);
             members.answered(id, false);
             id.0.0

@@ -18,13 +18,13 @@ use runnel_proto::{Code, Error, Token};
 use super::asker::Asker;
 use super::sweep::Sweep;
 use super::{Leader, Leading};
-use crate::channel::{Key, Record};
+use crate::channel::{Cursor, Key, Record};
 use crate::config::Instant;
 use crate::ids::{ConnectionId, GroupId, SubjectId, TopicId};
 use crate::state::SlotId;
 use crate::storage::{JobId, Records};
 use members::{MemberId, Members};
-use waiting::{Candidate, Now, Waiting};
+use waiting::{Candidate, Isolation, Now, Waiting};
 
 /// Each change of a channel is held against every pool of its shard.
 const MAX_POOLS: usize = 256;
@@ -103,6 +103,12 @@ impl Pools {
         self.all.iter_mut().find(|pool| pool.members.contains(member))
     }
 
+    /// Whether one of a connection's `members` is for this channel, and has said that it keeps its loans alive.
+    pub fn keeps_alive(&self, connection: ConnectionId, members: &[u64], key: Key, group: GroupId) -> bool {
+        let mut pools = self.all.iter().filter(|pool| pool.scope.group == group && pool.scope.covers(key));
+        pools.any(|pool| members.iter().any(|&member| pool.members.keeps_alive((connection, member))))
+    }
+
     /// A member has answered an offer with an attach, which may yet be refused.
     pub fn answered(&mut self, member: MemberId) {
         self.of(member).into_iter().for_each(|pool| pool.members.answered(member, false));
@@ -141,8 +147,8 @@ impl Pools {
 
 impl Leading<'_> {
     /// Makes a member, or says that one has room again. Offers go ahead of the answer.
-    pub(super) fn join(&mut self, asker: Asker, scope: Scope, member: u64, room: u32) {
-        match self.admit_member((asker.connection, member), scope, room) {
+    pub(super) fn join(&mut self, asker: Asker, scope: Scope, member: u64, room: u32, keeps_alive: bool) {
+        match self.admit_member((asker.connection, member), scope, room, keeps_alive) {
             Ok(()) => {
                 self.lend();
                 self.answer(asker.connection, asker.number, answer::Kind::Done(Empty {}));
@@ -151,7 +157,13 @@ impl Leading<'_> {
         }
     }
 
-    fn admit_member(&mut self, id: MemberId, scope: Scope, room: u32) -> Result<(), Error> {
+    fn admit_member(
+        &mut self,
+        id: MemberId,
+        scope: Scope,
+        room: u32,
+        keeps_alive: bool,
+    ) -> Result<(), Error> {
         let topic = self.state.summary.eras(scope.topic).ok_or(Code::UnknownTopic)?.topic();
         if !topic.groups.iter().any(|group| group.id == scope.group.0) {
             return Err(Code::UnknownGroup.into());
@@ -175,7 +187,7 @@ impl Leading<'_> {
             pools.all.push(Pool { scope: scope.clone(), founder, members, waiting, offers, sweep: None });
         }
         if let Some(pool) = pools.all.iter_mut().find(|pool| pool.scope == scope) {
-            pool.members.join(id, room, self.host.random() as u32);
+            pool.members.join(id, room, keeps_alive, self.host.random() as u32);
         }
         Ok(())
     }
@@ -185,8 +197,8 @@ impl Leading<'_> {
         let id = (connection, pass.member);
         let Some(pool) = self.leader.pools.of(id) else { return };
         // A member with an isolated loan keeps its room, so it would be offered the same channel again at once.
-        if pass.has_isolated {
-            pool.members.has_isolated(id, self.host.now + OFFER_PATIENCE);
+        if let Some(declined) = pool.waiting.candidate(&pass.channel).filter(|_| pass.has_isolated) {
+            pool.members.declines(id, declined.isolation, self.host.now + OFFER_PATIENCE);
         }
         self.host.counters.offers_withdrawn += u64::from(pool.waiting.withdraw(&pass.channel, pass.offer));
         pool.members.answered(id, !pass.has_isolated);
@@ -222,7 +234,7 @@ impl Leading<'_> {
         for at in 0..self.leader.pools.all.len() {
             let scope = &self.leader.pools.all[at].scope;
             if scope.covers(key) {
-                let candidate = self.candidate(record, Some(slot), scope.group);
+                let candidate = self.candidate(key.topic, record, Some(slot), scope.group);
                 self.leader.pools.all[at].waiting.set(key.name, candidate, now, false);
             }
         }
@@ -232,13 +244,28 @@ impl Leading<'_> {
         Now { time: self.time(), instant: self.host.now }
     }
 
-    fn candidate(&self, record: &Record, slot: Option<SlotId>, group: GroupId) -> Option<Candidate> {
+    pub(super) fn is_last_attempt(&self, topic: TopicId, cursor: &Cursor) -> bool {
+        self.state.summary.eras(topic).is_some_and(|eras| cursor.is_last_attempt(eras.topic()))
+    }
+
+    fn candidate(
+        &self,
+        topic: TopicId,
+        record: &Record,
+        slot: Option<SlotId>,
+        group: GroupId,
+    ) -> Option<Candidate> {
         let cursor =
             record.cursor(group).filter(|cursor| cursor.committed < record.last && !cursor.parked)?;
         if slot.is_some_and(|slot| self.leader.holds.find(&self.state.table, slot, group).is_some()) {
             return None;
         }
-        let is_isolated = cursor.needs_isolation();
+        let isolation = match cursor.needs_isolation() {
+            false => Isolation::Ordinary,
+            true if self.is_last_attempt(topic, cursor) => Isolation::LastAttempt,
+            true => Isolation::Isolated,
+        };
+        let patience = cursor.patience();
         if cursor.is_leased() {
             let open_at = cursor.open_at().max(cursor.lapses_at);
             return Some(Candidate {
@@ -246,7 +273,8 @@ impl Leading<'_> {
                 session: None,
                 absent_until: Instant::ZERO,
                 open_at,
-                is_isolated,
+                isolation,
+                patience,
             });
         }
         // A token without a hold is one whose attach has yet to be answered, or whose holder may be back.
@@ -257,7 +285,14 @@ impl Leading<'_> {
             .saturating_sub(self.leader.bindings.away_for(cursor.session, self.host.now));
         let absent_until = if cursor.token == Token(0) { Instant::ZERO } else { self.host.now + left };
         let session = cursor.is_held_by_session().then_some(cursor.session);
-        Some(Candidate { token: cursor.token, session, absent_until, open_at: cursor.open_at(), is_isolated })
+        Some(Candidate {
+            token: cursor.token,
+            session,
+            absent_until,
+            open_at: cursor.open_at(),
+            isolation,
+            patience,
+        })
     }
 
     /// Whether the holder whose fencing token was offered may have opened the shard since, and deferred that hold.
@@ -279,13 +314,15 @@ impl Leading<'_> {
             let now = self.now();
             let Leader { shard, pools: Pools { all, offers }, invitations, bindings, .. } = &mut *self.leader;
             let pool = &mut all[at];
-            while pool.members.in_turn().next().is_some() {
+            while pool.members.in_turn().next().is_some() && pool.waiting.has_any(|_| true) {
                 pool.waiting
                     .skip_expected(now, |session| invitations.expected_until(session, bindings, self.host));
-                let members = || pool.members.in_turn().map(|(id, from)| (id, from <= now.instant));
-                let may_take = |&(_, takes_isolated): &_| takes_isolated || !pool.waiting.has_only_isolated();
-                let Some((id, takes_isolated)) = members().find(may_take) else { break };
-                let Some((channel, candidate)) = pool.waiting.offer(*offers + 1, takes_isolated) else {
+                let takes = |id, kind| pool.members.takes(id, kind, now.instant);
+                let has_work = |&id: &MemberId| pool.waiting.has_any(|kind| takes(id, kind));
+                let Some(id) = pool.members.in_turn().find(has_work) else { break };
+                let Some((channel, candidate, overdue_at)) =
+                    pool.waiting.offer(*offers + 1, |kind| takes(id, kind))
+                else {
                     break;
                 };
                 *offers += 1;
@@ -297,8 +334,16 @@ impl Leading<'_> {
                     channel: channel.clone(),
                     at: self.host.now,
                 });
-                let (token, isolated) = (candidate.token.0, candidate.is_isolated);
-                let offer = Offer { shard: shard.0, member: id.1, channel, token, offer: *offers, isolated };
+                let offer = Offer {
+                    shard: shard.0,
+                    member: id.1,
+                    channel,
+                    token: candidate.token.0,
+                    offer: *offers,
+                    isolated: candidate.isolation != Isolation::Ordinary,
+                    last_attempt: candidate.isolation == Isolation::LastAttempt,
+                    overdue: now.instant >= overdue_at,
+                };
                 self.host.clients.send(id.0, event::Kind::Offer(offer));
             }
         }
@@ -357,7 +402,7 @@ impl Leading<'_> {
             let slot = self.state.table.peek(key);
             let bytes = slot.map_or(stored, |slot| self.state.table.get(slot).1);
             let record = self.state.summary.record(key.topic, bytes).ok();
-            let candidate = record.and_then(|record| self.candidate(&record, slot, group));
+            let candidate = record.and_then(|record| self.candidate(key.topic, &record, slot, group));
             self.leader.pools.all[at].waiting.set(key.name, candidate, now, true);
         }
     }

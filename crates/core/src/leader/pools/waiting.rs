@@ -4,6 +4,7 @@
 //! It is bounded. What does not fit is left to the next sweep of the index, and this says when that is due.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use bytes::Bytes;
 use runnel_proto::Token;
@@ -11,10 +12,21 @@ use runnel_proto::Token;
 use crate::config::Instant;
 use crate::ids::{LogTime, Map, SessionId};
 
-const ORDINARY: usize = 0;
-const ISOLATED: usize = 1;
 /// Isolated channels that do not fit wait this long for a sweep, or sweeps would follow each other without a pause.
 const ISOLATED_SWEEP_MILLIS: LogTime = 1_000;
+
+/// How far a worker keeps a channel's loan apart from its others. Each kind has its own queue, since a member may
+/// have to decline one kind and not another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Isolation {
+    Ordinary,
+    Isolated,
+    LastAttempt,
+}
+
+impl Isolation {
+    pub const ALL: [Isolation; 3] = [Isolation::Ordinary, Isolation::Isolated, Isolation::LastAttempt];
+}
 
 /// A channel that has unread messages and no holder.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,8 +39,9 @@ pub struct Candidate {
     pub absent_until: Instant,
     /// The end of its suspension, back-off or lease.
     pub open_at: LogTime,
-    /// Its loan must be its worker's only isolated one.
-    pub is_isolated: bool,
+    pub isolation: Isolation,
+    /// It is overdue once it has been ready for this long.
+    pub patience: Duration,
 }
 
 /// The present on both clocks.
@@ -40,7 +53,7 @@ pub struct Now {
 
 impl Candidate {
     fn queue(&self) -> usize {
-        if self.is_isolated { ISOLATED } else { ORDINARY }
+        self.isolation as usize
     }
 
     /// When to look at it again, unless it can be lent now.
@@ -48,6 +61,13 @@ impl Candidate {
         let absent = self.absent_until.saturating_sub(now.instant).as_nanos().div_ceil(1_000_000) as u64;
         Some(self.open_at.max(now.time + absent)).filter(|&due| due > now.time)
     }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Place {
+    /// It counts across all queues.
+    number: u64,
+    since: Instant,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -58,9 +78,9 @@ enum Stage {
         room: usize,
     },
     /// With its place in the queue, which it keeps if the offer comes to nothing.
-    Ready(u64),
+    Ready(Place),
     Offered {
-        place: u64,
+        place: Place,
         offer: u64,
     },
     /// A member's attach is in the log.
@@ -69,8 +89,8 @@ enum Stage {
 
 pub struct Waiting {
     all: Map<Bytes, (Candidate, Stage)>,
-    /// The ordinary channels, and the isolated ones, which most members may have to decline. Places count across both.
-    ready: [BTreeMap<u64, Bytes>; 2],
+    /// One queue for each kind of [`Isolation`].
+    ready: [BTreeMap<Place, Bytes>; Isolation::ALL.len()],
     later: BTreeSet<(LogTime, Bytes)>,
     places: u64,
     limit: usize,
@@ -89,7 +109,8 @@ impl Waiting {
     /// A sweep keeps the queue fuller than news may, so under a lasting backlog every channel has to
     /// wait for the sweep to come round, and busy ones can't crowd out the rest.
     pub fn room_for_sweep(&self, anew: bool) -> Option<usize> {
-        (self.ready[ORDINARY].len() < self.limit * if anew { 2 } else { 3 } / 4).then_some(self.limit / 4)
+        (self.ready[Isolation::Ordinary as usize].len() < self.limit * if anew { 2 } else { 3 } / 4)
+            .then_some(self.limit / 4)
     }
 
     /// Takes the latest on a channel. One that a sweep has found is kept however long the queue is.
@@ -104,7 +125,7 @@ impl Waiting {
                 {
                     self.ready[candidate.queue()].insert(place, name);
                 }
-                known.is_isolated = candidate.is_isolated;
+                (known.isolation, known.patience) = (candidate.isolation, candidate.patience);
                 if !matches!(stage, Stage::Later { .. }) && candidate.due(now).is_none()
                     || *known == candidate
                 {
@@ -126,12 +147,15 @@ impl Waiting {
                 self.all.remove(&name);
                 self.leave_to_sweep(due);
             }
-        } else if candidate.is_isolated && self.ready[ISOLATED].len() >= room.min(self.limit) {
+        } else if candidate.isolation != Isolation::Ordinary
+            && self.ready[candidate.queue()].len() >= room.min(self.limit)
+        {
             self.leave_to_sweep(now.time + ISOLATED_SWEEP_MILLIS);
         } else if self.ready[candidate.queue()].len() < room {
             self.places += 1;
-            self.ready[candidate.queue()].insert(self.places, name.clone());
-            self.all.insert(name, (candidate, Stage::Ready(self.places)));
+            let place = Place { number: self.places, since: now.instant };
+            self.ready[candidate.queue()].insert(place, name.clone());
+            self.all.insert(name, (candidate, Stage::Ready(place)));
         } else {
             self.leave_to_sweep(now.time);
         }
@@ -163,7 +187,7 @@ impl Waiting {
 
     /// Takes channels off the heads of the queues while their holders are expected back, and keeps them for later.
     pub fn skip_expected(&mut self, now: Now, expected_until: impl Fn(SessionId) -> Instant) {
-        for queue in [ORDINARY, ISOLATED] {
+        for queue in 0..self.ready.len() {
             while let Some((_, name)) = self.ready[queue].first_key_value()
                 && let candidate = self.all[name].0
                 && let Some(absent_until) = candidate.session.map(&expected_until)
@@ -180,19 +204,25 @@ impl Waiting {
         self.all.get(name).map(|&(candidate, _)| candidate)
     }
 
-    /// Whether there are channels to offer, and all of them are isolated.
-    pub fn has_only_isolated(&self) -> bool {
-        self.ready[ORDINARY].is_empty() && !self.ready[ISOLATED].is_empty()
+    /// Whether a channel of a kind that `takes` accepts is ready.
+    pub fn has_any(&self, takes: impl Fn(Isolation) -> bool) -> bool {
+        Isolation::ALL.into_iter().any(|kind| !self.ready[kind as usize].is_empty() && takes(kind))
     }
 
-    /// The channel that has waited longest of those that a member may take, and what is known of it.
-    pub fn offer(&mut self, offer: u64, may_be_isolated: bool) -> Option<(Bytes, Candidate)> {
-        let queues = self.ready.iter_mut().take(if may_be_isolated { 2 } else { 1 });
-        let (place, name) =
-            queues.filter_map(BTreeMap::first_entry).min_by_key(|head| *head.key())?.remove_entry();
+    /// The channel that has waited longest of the kinds that `takes` accepts, what is known of it, and when it is overdue.
+    pub fn offer(
+        &mut self,
+        offer: u64,
+        takes: impl Fn(Isolation) -> bool,
+    ) -> Option<(Bytes, Candidate, Instant)> {
+        let queues = self.ready.iter_mut().zip(Isolation::ALL).filter(|&(_, kind)| takes(kind));
+        let (place, name) = queues
+            .filter_map(|(queue, _)| queue.first_entry())
+            .min_by_key(|head| *head.key())?
+            .remove_entry();
         let (candidate, stage) = self.all.get_mut(&name).expect("it is listed");
         *stage = Stage::Offered { place, offer };
-        Some((name, *candidate))
+        Some((name, *candidate, place.since + candidate.patience))
     }
 
     /// Puts a channel back where it was, unless something has happened to it since that offer. Says whether it did.
@@ -226,7 +256,8 @@ mod tests {
         session: None,
         absent_until: Instant::ZERO,
         open_at: 0,
-        is_isolated: false,
+        isolation: Isolation::Ordinary,
+        patience: Duration::ZERO,
     };
 
     fn at(time: LogTime) -> Now {
@@ -234,26 +265,27 @@ mod tests {
     }
 
     fn drain(waiting: &mut Waiting) -> Vec<u8> {
-        std::iter::from_fn(|| waiting.offer(0, true)).map(|(name, _)| name[0]).collect()
+        std::iter::from_fn(|| waiting.offer(0, |_| true)).map(|(name, ..)| name[0]).collect()
     }
 
     #[test]
     fn a_channel_keeps_its_place_through_further_sends_and_a_declined_offer() {
         let mut waiting = Waiting::new(8);
         [1, 2, 3, 1].into_iter().for_each(|name| waiting.set(&[name], Some(FREE), at(0), false));
-        waiting.offer(7, true);
+        waiting.offer(7, |_| true);
         waiting.withdraw(&[1], 7);
         assert_eq!(drain(&mut waiting), [1, 2, 3]);
     }
 
     #[test]
     fn isolated_channels_keep_no_other_from_an_offer_or_from_a_sweep() {
-        let (mut waiting, isolated) = (Waiting::new(4), Candidate { is_isolated: true, ..FREE });
+        let (mut waiting, isolated) = (Waiting::new(4), Candidate { isolation: Isolation::Isolated, ..FREE });
         (1..=9).for_each(|name| waiting.set(&[name], Some(isolated), at(0), true));
         assert!(waiting.room_for_sweep(true).is_some());
         waiting.set(&[10], Some(FREE), at(0), false);
-        assert_eq!(waiting.offer(1, false).map(|(name, _)| name[0]), Some(10));
-        assert_eq!((waiting.offer(2, false), drain(&mut waiting)), (None, vec![1, 2, 3, 4]));
+        let is_ordinary = |isolation| isolation == Isolation::Ordinary;
+        assert_eq!(waiting.offer(1, is_ordinary).map(|(name, ..)| name[0]), Some(10));
+        assert_eq!((waiting.offer(2, is_ordinary), drain(&mut waiting)), (None, vec![1, 2, 3, 4]));
     }
 
     #[test]
@@ -287,7 +319,7 @@ mod tests {
         let mut waiting = Waiting::new(8);
         (1..=8).for_each(|name| waiting.set(&[name], Some(Candidate { open_at: 5, ..FREE }), at(0), false));
         waiting.wake(at(5));
-        waiting.offer(1, true);
+        waiting.offer(1, |_| true);
         assert!(waiting.room_for_sweep(true).is_some());
     }
 
