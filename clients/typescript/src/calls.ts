@@ -7,7 +7,7 @@
  */
 
 import { Refused, type RunnelError, Unknown } from "./errors.js";
-import type { CallKind, Subject } from "./limits.js";
+import { type CallKind, NOTHING, type Subject } from "./limits.js";
 import type { Pipelines } from "./pipelines.js";
 import type { Queued, Session } from "./session.js";
 import type * as wire from "./wire/runnel.js";
@@ -101,6 +101,7 @@ export class Call<K extends CallKind = CallKind> implements Queued {
       token,
       salt: 0,
       previous: 0n,
+      onBehalfOf: NOTHING,
       kind,
     };
   }

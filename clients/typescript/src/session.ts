@@ -76,6 +76,7 @@ class Release implements Queued {
     token: 0n,
     salt: 0,
     previous: 0n,
+    onBehalfOf: new Uint8Array(),
     kind: { $case: "release", value: {} },
   };
   readonly size = 0;
