@@ -340,3 +340,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [622](622-a-page-s-large-message-and-cut-receipt.md) A page could not send a large message over a slow link, and took a receipt that was cut short for a refusal.
 - [623](623-adapters-in-a-topic-with-other-settings.md) The adapters gave partial data after a topic's history had been shortened, and failed in a topic with small messages.
 - [624](624-a-silent-handler-s-output-expired.md) A turn whose handler was silent for longer than the output topic's `idle` was started again for ever.
+- [614](614-sends-fill-a-log-only-replica.md) Open: sends that were under way when a node died use up the room of log-only replicas.
