@@ -157,7 +157,11 @@ pub fn run(config: Config, stop: Arc<AtomicBool>) -> Result<(), Error> {
             ended => return ended,
         }
         process.proven_mark = None;
-        process.date_set_aside(&process.folder.set_aside()?);
+        let is_own = process.known.as_ref().is_some_and(|known| process.folder.belongs_to(known));
+        let place = process.folder.set_aside()?;
+        if is_own {
+            process.date_set_aside(&place);
+        }
     }
 }
 

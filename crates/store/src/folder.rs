@@ -37,6 +37,8 @@ const MOVING: &str = "moving";
 const SET_ASIDE_AT: &str = "cluster-version";
 /// A start that finds less free than this releases the reserve, since it may write before the store is open.
 const START_BYTES: u64 = 1 << 20;
+/// So many segments reach back beyond the last checkpoint.
+const SEGMENTS_SEARCHED: usize = 16;
 
 /// Whose a folder is.
 #[derive(Clone, PartialEq, Message)]
@@ -104,6 +106,9 @@ impl Folder {
         }
         refuse_foreign(&path)?;
         refuse_other_format(&path)?;
+        for name in [IDENTITY, NEW_IDENTITY, SET_ASIDE] {
+            if_present(close_to_others(&path.join(name)))?;
+        }
 
         let mut lock = fs::File::options().create(true).append(true).open(path.join(LOCK))?;
         match lock.try_lock() {
@@ -217,6 +222,8 @@ impl Folder {
         create_private_directory(&aside)?;
         let place = next_place(&aside)?;
         fs::create_dir_all(place.join(LOG))?;
+        // This shows whose the data is, if a crash comes before the note. A link takes no room.
+        let _ = fs::hard_link(self.path.join(IDENTITY), place.join(IDENTITY));
         for directory in [&place, &aside, &self.path] {
             sync_directory(directory)?;
         }
@@ -231,14 +238,32 @@ impl Folder {
         rescue.finish(&open_index()?).map(|()| place)
     }
 
+    /// Whether the folder's data is known to be this cluster's. A node whose identity is damaged has only been told by
+    /// other nodes which cluster they belong to, so it looks for that cluster's random id in the newest segments.
+    /// Every checkpoint writes the id to the log.
+    pub fn belongs_to(&self, cluster: &Cluster) -> bool {
+        if let Ok(Some(identity)) = self.read_identity() {
+            return identity.cluster.is_none_or(|own| own.id == cluster.id);
+        }
+        let (log, id) = (self.path.join(LOG), cluster.id.to_le_bytes());
+        let mut segments = names(&log).unwrap_or_default();
+        segments.retain(|name| name.ends_with(".log"));
+        segments.sort_unstable();
+        let has_id = |name| fs::read(log.join(name)).is_ok_and(|it| it.windows(id.len()).any(|it| it == id));
+        segments.iter().rev().take(SEGMENTS_SEARCHED).any(has_id)
+    }
+
     /// Notes in a `place` that has just been set aside which description of the cluster was the latest then.
     pub fn date_set_aside(&self, place: &Path, cluster: &Cluster) {
-        // Without the note, the place is taken to be older than any salvage. So a full disk or a crash does no harm.
-        let _ = fs::write(place.join(SET_ASIDE_AT), format!("{} {}", cluster.id, cluster.version));
+        // Without the note, the place is taken to be older than any salvage, and is ours only if its identity says so.
+        // So a full disk or a crash loses nothing.
+        let note = format!("{} {}", cluster.id, cluster.version);
+        let _ = self.reserve.retry(|| fs::write(place.join(SET_ASIDE_AT), &note));
     }
 
     /// Deletes what has been set aside, once other replicas are known to have all that their shards have committed.
     /// That says nothing of another cluster's data, or of what a shard had before a salvage. Those stay, and are returned.
+    /// So does whatever can't be proved to be this cluster's.
     pub fn discard_set_aside(&self, cluster: &Cluster) -> Result<Vec<PathBuf>, Error> {
         let salvaged_at = cluster.shards.iter().map(|shard| shard.salvaged_version).max().unwrap_or(0);
         let (aside, mut kept) = (self.path.join(SET_ASIDE), Vec::new());
@@ -246,10 +271,14 @@ impl Folder {
             let note = fs::read_to_string(place.join(SET_ASIDE_AT)).unwrap_or_default();
             let (id, version) = note.split_once(' ').unwrap_or_default();
             let is_foreign =
-                id.parse().map_or_else(|_| has_foreign_identity(&place, cluster), |id: u64| id != cluster.id);
+                id.parse().map_or_else(|_| !has_identity_of(&place, cluster), |id: u64| id != cluster.id);
             if is_foreign || version.parse().unwrap_or(0) < salvaged_at {
                 kept.push(place);
-            } else if place.is_dir() {
+            } else {
+                // The proof goes last, or a crash would leave data that is never deleted.
+                for name in [LOG, INDEX] {
+                    if_present(fs::remove_dir_all(place.join(name)))?;
+                }
                 fs::remove_dir_all(place)?;
             }
         }
@@ -260,21 +289,24 @@ impl Folder {
     }
 }
 
-/// Whether a place that has been set aside has an intact identity of another cluster, or of another format.
-fn has_foreign_identity(place: &Path, cluster: &Cluster) -> bool {
-    match Identity::from_file(&fs::read(place.join(IDENTITY)).unwrap_or_default()) {
-        Ok(identity) => identity.cluster.is_some_and(|own| own.id != cluster.id),
-        Err(error) => !matches!(error, Error::Damaged(_)),
-    }
+/// Whether a place that has been set aside has an intact identity of this cluster, or of a node that never had one.
+fn has_identity_of(place: &Path, cluster: &Cluster) -> bool {
+    let identity = Identity::from_file(&fs::read(place.join(IDENTITY)).unwrap_or_default());
+    identity.is_ok_and(|identity| identity.cluster.is_none_or(|own| own.id == cluster.id))
 }
 
-/// Makes a directory if need be, and closes it to other users, whatever the umask is and whatever a restore has left.
 fn create_private_directory(path: &Path) -> io::Result<()> {
     fs::create_dir_all(path)?;
-    if path.metadata()?.mode() & 0o077 != 0
-        && let Err(error) = fs::set_permissions(path, fs::Permissions::from_mode(0o700))
+    close_to_others(path)
+}
+
+/// Closes a file or a directory to other users, whatever the umask is and whatever a restore has left.
+fn close_to_others(path: &Path) -> io::Result<()> {
+    let mode = path.metadata()?.mode();
+    if mode & 0o077 != 0
+        && let Err(error) = fs::set_permissions(path, fs::Permissions::from_mode(mode & 0o700))
     {
-        // The directory may be another user's, as on a volume that is shared through a group.
+        // It may be another user's, as on a volume that is shared through a group.
         tracing::warn!(%error, "other users of this machine may be able to read {}", path.display());
     }
     Ok(())

@@ -128,6 +128,31 @@ async fn what_was_set_aside_makes_way_for_a_rebuild_that_has_no_room() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn another_clusters_folder_with_a_damaged_identity_is_set_aside_and_kept() {
+    let (mut cluster, mut other) = (Cluster::start(3), Cluster::start(1));
+    other.kill(NodeId(1)).unwrap();
+    let folder = cluster.folder(DAMAGED);
+    for is_foreign in [false, true] {
+        cluster.kill(DAMAGED).unwrap();
+        if is_foreign {
+            for name in ["log", "index"] {
+                std::fs::remove_dir_all(folder.join(name)).unwrap();
+                std::fs::rename(other.folder(NodeId(1)).join(name), folder.join(name)).unwrap();
+            }
+        }
+        std::fs::write(folder.join("identity"), "damaged").unwrap();
+        cluster.start_node(DAMAGED).unwrap();
+        cluster.until_whole();
+        if !is_foreign {
+            until("its own data has gone", async || !folder.join("set-aside").exists()).await;
+        }
+    }
+    // A node that is whole looks at what it has set aside once a second.
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    assert!(folder.join("set-aside/1/log").exists());
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn what_was_set_aside_stays_while_only_one_other_node_has_the_data() {
     isolated(async |namespaces| {
         let (mut cluster, client) = without_room_for_a_repair(&namespaces, "repair-from-one-node").await;

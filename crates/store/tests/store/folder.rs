@@ -1,7 +1,9 @@
 //! The store on a real file system, and the folder that it lives in.
 
 use std::fs;
+use std::io;
 use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use runnel_proto::wire::{Cluster, Shard};
@@ -58,6 +60,7 @@ fn setting_aside_leaves_a_blank_folder_even_if_it_was_cut_short() {
     assert!(["identity", "log", "index"].iter().all(|name| aside.join("1").join(name).exists()));
     assert!(folder.open(TINY).unwrap().recovered.spaces.is_empty());
     assert_eq!(folder.set_aside().unwrap(), aside.join("2"));
+    folder.date_set_aside(&aside.join("2"), &Cluster::default());
     folder.discard_set_aside(&Cluster::default()).unwrap();
     assert!(!aside.exists());
 }
@@ -86,6 +89,40 @@ fn what_was_set_aside_in_another_cluster_is_never_discarded() {
     });
     assert_eq!(folder.discard_set_aside(&present).unwrap().len(), 2);
     assert!(dated.join("log").exists() && undated.exists() && !own.exists());
+}
+
+#[test]
+fn what_was_set_aside_without_a_note_or_an_intact_identity_is_never_discarded() {
+    let harms: [fn(&Path) -> io::Result<()>; 2] = [|it| fs::write(it, "damaged"), |it| fs::remove_file(it)];
+    for harm in harms {
+        let (directory, folder) = used_folder();
+        harm(&directory.path().join("identity")).unwrap();
+        let place = folder.set_aside().unwrap();
+        let archive = place.with_extension("tar");
+        fs::write(&archive, "an operator's copy").unwrap();
+        assert_eq!(folder.discard_set_aside(&Cluster { id: 2, ..Cluster::default() }).unwrap().len(), 2);
+        assert!(place.join("log").exists() && archive.exists());
+    }
+}
+
+#[test]
+fn checkpoints_that_were_set_aside_just_before_a_crash_are_known_to_be_the_clusters_own() {
+    let (_directory, folder) = used_folder();
+    let [former, present] = [1, 2].map(|id| Cluster { id, ..Cluster::default() });
+    folder.save_identity(&Identity { cluster: Some(former.clone()), ..Identity::default() }).unwrap();
+    let place = folder.set_checkpoints_aside(TINY).unwrap();
+    assert_eq!(folder.discard_set_aside(&present).unwrap(), [place]);
+    assert!(folder.discard_set_aside(&former).unwrap().is_empty());
+}
+
+#[test]
+fn a_start_closes_an_identity_that_was_restored_as_public() {
+    let (directory, folder) = used_folder();
+    drop(folder);
+    let identity = directory.path().join("identity");
+    fs::set_permissions(&identity, fs::Permissions::from_mode(0o644)).unwrap();
+    Folder::lock(directory.path()).unwrap();
+    assert_eq!(identity.metadata().unwrap().permissions().mode() & 0o777, 0o600);
 }
 
 #[test]
