@@ -34,4 +34,4 @@ On a busier machine the same test then failed in about a third of its runs, afte
 - A thrifty leader had kept the last entry from one follower, and its log began after that entry when it restarted. The transfer did not fit. A leader is no longer thrifty while it refuses sends.
 
 With both changes it failed in 1 of 59 runs, six at a time, at a load average of about 90 on 32 cores. That run ended as the second kind did: a replica had no room to catch up after the restart.
-Presumably it was behind when all nodes were killed. That is not fixed.
+Presumably it was behind when all nodes were killed. [241](241-a-restart-keeps-what-a-follower-lacks.md) and [585](585-a-replica-without-room-on-full-disks.md) fix that.

@@ -43,4 +43,5 @@ No deleted channel came back, all 700 others were there, and every shard took se
 
 - The shard waits 5 s first, where 04d0cee did not wait. Without that, each quick restart of another node would cost the full one all of its outdated copies.
 - The entries stay in memory, and every second checkpoint writes them again. So they are limited to 64 MiB on a node, which is about 350,000 small entries. A flood of calls can use that up, and the shards then wait as before.
-- What the others have is remembered only in memory. If the full node starts after the other has failed and before it has become log-only, and the leader's term is new too, nobody knows it, and the shard waits.
+- What the others have is remembered only in memory. If the full node starts after the other has failed and before it has become log-only, and the leader's term is new too, nobody knew it, and the shard waited.
+  Since [586](586-a-full-node-restarted.md) that takes a restart of both running nodes.

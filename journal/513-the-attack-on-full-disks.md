@@ -1,4 +1,6 @@
-# Open: new sessions take the last room
+# New sessions took the last room
+
+[582](582-sessions-took-the-last-room.md) has the fix.
 
 This is what an attack on [345](345-room-is-counted-when-it-is-promised.md) found. Its rule is that a node can always apply a delete and get the room back.
 

@@ -324,7 +324,15 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [473](473-the-attack-on-topics-witnesses-and-pools.md) The attack on the fixes to topics, salvage, witnesses and pools, and a late `fail` that still counts.
 - [500](500-the-attack-on-limits-and-clocks.md) A delete ended a lease, connections outlived their tokens under a stopped wall clock, and a lease let an attach past a limit.
 - [510](510-a-busy-host-kept-disks-full.md) A busy host starved the threads that give a full disk its room back.
-- [513](513-the-attack-on-full-disks.md) Open: a flood of new sessions takes the room that deletes need.
+- [513](513-the-attack-on-full-disks.md) The attack that found that a flood of new sessions took the room that deletes need.
+- [580](580-set-aside-data-of-unknown-origin.md) Set-aside data was deleted although nothing showed that it was this cluster's.
+- [581](581-a-restored-identity-stayed-public.md) An identity that was restored with a wide mode stayed readable by everybody.
+- [582](582-sessions-took-the-last-room.md) A flood of new sessions took the room that deletes need.
+- [583](583-the-leaders-own-commands.md) Recalls of loans and other entries of the leader's own were not counted against a full disk.
+- [584](584-the-ration-had-no-queue.md) On full disks, the same consumers could be refused again and again.
+- [585](585-a-replica-without-room-on-full-disks.md) While all disks were full, a replica that needed a transfer never got one.
+- [586](586-a-full-node-restarted.md) Commits stopped if a full node restarted just as another failed. With both survivors restarted, that is still open.
+- [587](587-two-waits-for-room.md) Open: a log-only replica's limit stops commits, and a move repeats if its sender cannot keep the log.
 - [511](511-readers-kept-a-delete-out.md) On full disks, readers kept a delete out.
 - [512](512-reads-over-http-without-headroom.md) Reads over HTTP were refused when the disks had room only for deletes.
 - [439](439-a-late-suspension-between-two-clocks.md) Open: a gaining clock lengthens suspensions while the third node is down.

@@ -257,6 +257,9 @@ pub struct Health {
     /// While its disk is nearly full or it has log-only replicas, how many bytes each of its shards may log in one heartbeat.
     #[prost(uint32, tag = "5")]
     pub shard_allowance: u32,
+    /// How many more bytes of deletes each of them may log then. New sessions and reads get less.
+    #[prost(uint32, tag = "80")]
+    pub last_allowance: u32,
     /// How many bytes of other shards may still move to it.
     #[prost(uint64, tag = "70")]
     pub room_for_moves: u64,

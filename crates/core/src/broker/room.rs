@@ -13,7 +13,7 @@ use super::tally::Tally;
 use crate::config::Instant;
 use crate::control::Disks;
 use crate::ids::SpaceId;
-use crate::leader::{Leader, shard_allowance};
+use crate::leader::{Leader, last_allowance, shard_allowance};
 use crate::peer::ShardRoom;
 use crate::replica::Replica;
 use crate::storage::{Room, RoomWanted};
@@ -55,20 +55,26 @@ impl Broker {
         let unsaved = |it: &Replica| it.state.unsaved_bytes() + it.leader().map_or(0, Leader::promised_bytes);
         self.host.room.set_unsaved(self.replicas.iter().map(unsaved).sum());
         self.host.room.stuck_bytes = self.replicas.iter().map(Replica::stuck_bytes).sum();
+        self.host.room.sessions = self.replicas.iter().map(|it| it.state.summary.sessions.len() as u64).sum();
         let has_log_only = self.replicas.iter().any(Replica::is_log_only);
         let for_logs = match has_log_only {
             // The last eighth of their room is for deletes.
             true => self.room_for_log_only().saturating_sub(self.log_only_limit() / 8),
             false => u64::MAX,
         };
+        let last_room =
+            self.host.room.last_room().min(if has_log_only { self.room_for_log_only() } else { u64::MAX });
         let host = &mut self.host;
         host.health.nearly_full = self.room_keeper.is_nearly_full || host.room.is_bound_to_fill();
         host.health.room_for_moves = host.room.for_moves();
         host.health.subject_share = host.room.subject_share();
         host.writers.forget(host.room.above_threshold() > 0, host.now);
-        host.health.shard_allowance = match host.health.nearly_full || has_log_only {
-            true => shard_allowance(host.room.headroom().min(for_logs), self.replicas.iter().count()),
-            false => 0,
+        (host.health.shard_allowance, host.health.last_allowance) = if host.health.nearly_full || has_log_only
+        {
+            let shards = self.replicas.iter().count();
+            (shard_allowance(host.room.headroom().min(for_logs), shards), last_allowance(last_room, shards))
+        } else {
+            (0, 0)
         };
     }
 
@@ -153,7 +159,10 @@ impl Broker {
         // A replica that is only moving here can wait, so it does not count.
         let resident = self.replicas.iter().filter(|replica| !replica.is_empty());
         let needed = resident.map(|replica| replica.current_bytes(host)).sum();
-        if host.now >= keeper.next_discard_at && host.room.could_hold(needed) {
+        // While all of the shard's disks are full, none will have room to spare, and this one stops no sends by filling.
+        let may_fill = largest.demand.catch_up.is_needed && !host.room.is_relied_on;
+        let fits = host.room.could_hold(needed) || may_fill && host.room.could_barely_hold(needed);
+        if host.now >= keeper.next_discard_at && fits {
             keeper.next_discard_at = host.now + DISCARD_GAP;
             let shard = largest.shard;
             self.replicas.touch(shard).expect("it was just found").discard(host);

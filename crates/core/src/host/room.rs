@@ -16,6 +16,9 @@
 use crate::ids::SpaceId;
 use crate::storage::Room;
 
+/// Every checkpoint lists all of a shard's sessions, at up to three bytes each, and a merge comes after two dozen.
+const LISTED_SESSION_BYTES: u64 = 3 * 24;
+
 /// The store's last report of its room, less what has been written since.
 pub struct DiskRoom {
     room: Room,
@@ -27,6 +30,8 @@ pub struct DiskRoom {
     checkpoints: Vec<(u64, u64)>,
     /// The entries that stuck replicas have not applied. Checkpoints write them again, or no later log could go.
     pub stuck_bytes: u64,
+    /// How many sessions the node's replicas have.
+    pub sessions: u64,
     /// What the transfers under way have yet to receive.
     pub expected_bytes: u64,
     /// Some shard would stop accepting sends if this disk became nearly full, so no transfer may make it so.
@@ -42,6 +47,7 @@ impl Default for DiskRoom {
             unsaved_bytes: 0,
             checkpoints: Vec::new(),
             stuck_bytes: 0,
+            sessions: 0,
             expected_bytes: 0,
             is_relied_on: false,
         }
@@ -161,7 +167,12 @@ impl DiskRoom {
     /// The room from which calls are rationed. It spares enough for a merge, and for deletes and their checkpoints.
     #[inline]
     pub fn headroom(&self) -> u64 {
-        self.above(self.room.reserve_bytes / 4 + self.merge_bytes())
+        self.above(self.room.reserve_bytes / 4 + self.merge_bytes() + self.sessions * LISTED_SESSION_BYTES)
+    }
+
+    /// The room for deletes, new sessions and reads, even without headroom. It spares enough to end a segment of the log.
+    pub fn last_room(&self) -> u64 {
+        self.above(self.room.reserve_bytes / 16)
     }
 
     /// The room for writing stuck replicas' entries again. It comes back as soon as their old places are reclaimed.
@@ -180,6 +191,11 @@ impl DiskRoom {
         // A stuck replica's entries do not count here, because it may take one more entry to have them applied.
         let least = self.room.free_bytes.saturating_sub(self.debt()) / 16;
         self.above(self.room.reserve_bytes / 2).max(least)
+    }
+
+    /// Whether a nearly full disk would still have its reserve, and room for a merge, if its segments held only `bytes`.
+    pub fn could_barely_hold(&self, bytes: u64) -> bool {
+        bytes.saturating_add(self.room.reserve_bytes + self.merge_bytes()) < self.capacity()
     }
 
     /// Whether the disk would have room to spare if its segments held only `bytes`.

@@ -12,7 +12,7 @@ use super::budget::too_many_outcomes;
 use super::pages::{PageCall, PageKind};
 use super::pools::Scope;
 use super::queries::{Condition, Query, Wanted};
-use super::ration::Need;
+use super::ration::{Caller, Need};
 use super::sessions::Bindings;
 use crate::channel::Key;
 use crate::command::{Action, Change, Command, EVERY_GROUP, Origin};
@@ -21,11 +21,13 @@ use crate::fingerprint::Fingerprint;
 use crate::host::Load;
 use crate::ids::{ConnectionId, GroupId, SessionId, TopicId};
 use crate::message::Stored;
-use crate::state::{Recollection, Usage};
+use crate::state::{OUTCOME_BYTES, Recollection, Usage};
 use crate::storage::unread_key_bytes;
 
 /// How many messages a loan is for, unless its member says otherwise.
 const DEFAULT_TURN: u64 = 64;
+/// Without headroom, a call may leave its session with at most this many outcomes. A checkpoint writes them all.
+const OUTCOMES_WITHOUT_HEADROOM: usize = 64;
 
 /// What a call names, once it has been checked.
 #[derive(Clone, Copy)]
@@ -151,7 +153,7 @@ impl Leading<'_> {
     fn admit(&mut self, asker: Asker, call: &Call, kind: &call::Kind) -> Result<(), Error> {
         let token = Token(call.token);
         if token != Token(0) {
-            self.recall_if_late(asker.connection, call);
+            self.recall_if_late(asker.connection, call)?;
         }
         let reason;
         let change = match kind {
@@ -278,17 +280,73 @@ impl Leading<'_> {
             }
             _ => (Need::TakesRoom, true),
         };
-        if need == Need::TakesRoom && self.lacks_headroom() {
-            return Err(self.refuse_without_headroom());
+        if need == Need::TakesRoom {
+            if self.lacks_headroom() {
+                return Err(self.refuse_without_headroom());
+            }
+            // The call may give its session a hold, which must not end early.
+            self.leader.bindings.latecomers.clear();
         }
         let topic = if writes_record { self.topic_named(&call.topic) } else { None };
         let for_index = topic.map_or(0, |topic| unread_key_bytes(&call.channel, topic.groups.len()));
-        let bytes = || call.encoded_len() as u64 + for_index;
-        if self.is_log_overloaded() || !self.leader.ration.admit(asker.connection, need, bytes) {
+        if self.is_log_overloaded() {
             return self.shed(Code::Overloaded);
+        }
+        if self.leader.ration.is_in_force() {
+            self.draw_ration(asker, call, need, topic.map(|it| TopicId(it.id)), for_index)?;
         }
         self.promise(for_index);
         Ok(())
+    }
+
+    /// Charges a call for the log, and for all that the next checkpoint must write because of it: its session, and the
+    /// record and the unread keys of its channel in `topic`.
+    #[cold]
+    fn draw_ration(
+        &mut self,
+        asker: Asker,
+        call: &Call,
+        need: Need,
+        topic: Option<TopicId>,
+        for_unread_keys: u64,
+    ) -> Result<(), Error> {
+        let (binding, sessions) = (&self.leader.bindings.by_session[&asker.session], &self.state.sessions);
+        let caller = Caller { connection: asker.connection, subject: binding.subject };
+        let oldest_awaited = call.number.saturating_sub(call.awaited.into());
+        let outcomes = match call.kind.as_ref().is_some_and(changes_something) {
+            true => sessions.outcomes_from(asker.session, oldest_awaited) + binding.unapplied,
+            false => 0,
+        };
+        if outcomes >= OUTCOMES_WITHOUT_HEADROOM && self.lacks_headroom() {
+            return Err(self.refuse_without_headroom());
+        }
+        let is_saved = binding.unapplied == 0 && !sessions.is_dirty(asker.session);
+        let for_session = if is_saved { outcomes as u64 * OUTCOME_BYTES } else { 0 };
+        let for_record = topic.map_or(0, |topic| self.record_bytes(Key { topic, name: &call.channel }));
+        let bytes = call.encoded_len() as u64 + for_session + for_record + for_unread_keys;
+        if self.leader.ration.admit(caller, need, bytes) { Ok(()) } else { self.shed(Code::Overloaded) }
+    }
+
+    /// The size of a channel's record, if that is in memory. Any other becomes a debt when it is written.
+    fn record_bytes(&self, key: Key) -> u64 {
+        let slot = self.state.table.peek(key).filter(|&slot| self.state.table.is_loaded(slot));
+        slot.map_or(0, |slot| self.state.table.get(slot).1.len() as u64)
+    }
+
+    /// Whether the leader may log one more command of its own that writes a record. If not, that must wait.
+    pub(super) fn has_room_for_upkeep(&self) -> bool {
+        !self.lacks_headroom() && self.leader.ration.allows_upkeep()
+    }
+
+    /// Counts a command of the leader's own against the room. Take `bytes` from [`Leading::upkeep_bytes`].
+    pub(super) fn charge_upkeep(&mut self, bytes: u64) {
+        self.leader.ration.charge_upkeep(bytes);
+        self.promise(bytes);
+    }
+
+    /// What a checkpoint must write if a channel's record changes.
+    pub(super) fn upkeep_bytes(&self, key: Key) -> u64 {
+        self.record_bytes(key) + unread_key_bytes(key.name, self.state.summary.group_count(key.topic))
     }
 
     /// Whether the disks have room only for deletes.
@@ -321,7 +379,7 @@ impl Leading<'_> {
             && (self.leader.shard != ShardId::CONTROL || self.leader.has_large_backlog(self.state, self.host))
     }
 
-    fn shed(&mut self, code: Code) -> Result<(), Error> {
+    pub(super) fn shed(&mut self, code: Code) -> Result<(), Error> {
         self.host.counters.shed += 1;
         Err(code.into())
     }

@@ -136,12 +136,19 @@ impl Leading<'_> {
             // A worker's `Open` may be waiting to be read.
             return;
         }
-        for (_, departure) in
-            self.leader.departures.awaited.extract_if(.., |_, departure| departure.dead_at <= now)
-        {
-            for LostLoan { topic, channel, group, token, was_granted } in departure.loans {
+        let dead = self.leader.departures.awaited.extract_if(.., |_, departure| departure.dead_at <= now);
+        for (session, Departure { dead_at, loans }) in dead.collect::<Vec<_>>() {
+            let mut loans = loans.into_iter();
+            while self.has_room_for_upkeep()
+                && let Some(LostLoan { topic, channel, group, token, was_granted }) = loans.next()
+            {
+                let key = Key { topic, name: &channel };
                 let end = if was_granted { Command::Abandon } else { Command::Recall };
-                self.leader.batches.push(end(Key { topic, name: &channel }, group, token), now);
+                self.charge_upkeep(self.upkeep_bytes(key));
+                self.leader.batches.push(end(key, group, token), now);
+            }
+            if loans.len() > 0 {
+                self.leader.departures.awaited.insert(session, Departure { dead_at, loans: loans.collect() });
             }
         }
     }

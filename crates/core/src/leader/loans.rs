@@ -8,7 +8,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use runnel_proto::wire::{Call, Empty, answer, call};
-use runnel_proto::{Code, Token};
+use runnel_proto::{Code, Error, Token};
 
 use super::asker::Asker;
 use super::queries::Wanted;
@@ -173,23 +173,32 @@ impl Leading<'_> {
     pub(super) fn recall_overruns(&mut self) {
         let now = self.host.now;
         let Some(grace) = self.leader.holds.loans.grace(now < self.host.dazed_until, now) else { return };
-        while let Some(id) = self.leader.holds.loans.next_overrun(now, grace, is_applied(self.state)) {
+        // Full disks refuse commits, so all loans can run out together.
+        while self.has_room_for_upkeep()
+            && let Some(id) = self.leader.holds.loans.next_overrun(now, grace, is_applied(self.state))
+        {
             self.recall(id);
         }
     }
 
     /// Call before admitting a holder's call, which a leader that was paused reads before it recalls anything.
-    /// If the call is too late, the recall goes into the log first, and the call is refused.
+    /// If the call is too late, the recall goes into the log first, and the call is refused. If the recall has
+    /// no room, the call is refused here.
     #[inline]
-    pub(super) fn recall_if_late(&mut self, connection: ConnectionId, call: &Call) {
+    pub(super) fn recall_if_late(&mut self, connection: ConnectionId, call: &Call) -> Result<(), Error> {
         let now = self.host.now;
         if self.leader.holds.loans.due.first().is_some_and(|&(end, _)| end + GRACE <= now)
             && let Some(id) = self.loan_of(connection, call)
             && self.leader.holds.loans.is_late(id, call.elapsed, now)
-            && self.leader.holds.loans.expire(id, now, is_applied(self.state))
         {
-            self.recall(id);
+            if !self.has_room_for_upkeep() {
+                return self.shed(Code::Overloaded);
+            }
+            if self.leader.holds.loans.expire(id, now, is_applied(self.state)) {
+                self.recall(id);
+            }
         }
+        Ok(())
     }
 
     /// Keeps a loan from being recalled while a call that will renew or end it is put off.
@@ -212,6 +221,7 @@ impl Leading<'_> {
     }
 
     fn recall(&mut self, id: HoldId) {
+        self.charge_upkeep(self.upkeep_bytes(self.state.table.get(self.leader.holds[id].slot).0));
         let hold = &self.leader.holds[id];
         let (session, _) = self.leader.bindings.of(hold.connection).expect("a hold ends with its binding");
         let has_frozen = self.has_frozen(id, session, self.leader.holds.loans.terms[&id].0);

@@ -20,6 +20,7 @@ mod follows;
 mod holds;
 mod intake;
 mod invitations;
+mod latecomers;
 mod loans;
 mod pages;
 mod pools;
@@ -42,7 +43,7 @@ use prost::Message;
 use runnel_proto::wire::{Answer, Call, Cluster, Route, answer, event};
 use runnel_proto::{Error, ShardId};
 
-pub use ration::shard_allowance;
+pub use ration::{Allowance, last_allowance, shard_allowance};
 pub use service::Progress;
 pub use stopwatch::Lap;
 pub use watch::Watch;
@@ -246,8 +247,8 @@ impl Leader {
 
     /// Sets how many bytes the shard may log in each heartbeat, or `None` unless a replica's disk is nearly full.
     /// If the shortage `may_pass` by itself, calls wait for that briefly.
-    pub fn set_allowance(&mut self, allowance: Option<u32>, may_pass: bool, now: Instant) {
-        self.ration.update(allowance, now);
+    pub fn set_allowance(&mut self, allowance: Option<Allowance>, may_pass: bool, host: &Host) {
+        self.ration.update(allowance, host.now, |connection| host.clients.all.contains_key(&connection));
         if !may_pass {
             self.ration.stop_waiting();
         }
@@ -327,7 +328,11 @@ impl Leading<'_> {
 
     /// Turns the batches that are due into entries. Their appends will ask for a lease until `lease_until` or later.
     pub fn propose(&mut self, consensus: &mut Consensus, lease_until: Instant) {
-        let now = self.host.now;
+        let (now, is_rationed) = (self.host.now, self.leader.ration.is_in_force());
+        if is_rationed && self.leader.batches.bytes() == 0 {
+            // Nobody is charged for an entry that holds only the time, so on full disks there is at most one in a tick.
+            self.leader.batches.postpone(self.leader.proposed_at + TICK);
+        }
         while self.leader.batches.due().is_some_and(|due| due <= now) {
             let time = self.time();
             // On a busy node every packet and sync is shared anyway, and the faster of two answers is worth more.
@@ -335,9 +340,15 @@ impl Leading<'_> {
             let is_thrifty = !self.host.is_busy
                 && self.leader.shard != ShardId::CONTROL
                 && !self.leader.ration.is_disk_full();
+            let mut for_index = 0;
             let index = self.leader.batches.seal(time, |data| {
+                if is_rationed {
+                    for_index = self.state.unread_key_bytes_of(&data);
+                }
                 if is_thrifty { consensus.propose_thriftily(data) } else { consensus.propose(data, false) }
             });
+            // Whatever has put a command into the entry, its room is promised by now.
+            self.promise(for_index.saturating_sub(self.leader.promised.0));
             self.leader.in_flight.push_back((index, lease_until));
             let (in_batches, in_entries) = &mut self.leader.promised;
             in_entries.push_back((index, std::mem::take(in_batches)));
@@ -402,6 +413,9 @@ impl Leading<'_> {
             self.count_deaths();
         }
         self.forget_absent_sessions();
+        if !self.lacks_headroom() {
+            self.leader.bindings.latecomers.clear();
+        }
         let Leader { active_at, proposed_at, .. } = *self.leader;
         let quiet = if self.leader.ration.is_disk_full() && !self.leader.has_log_only_voter {
             Duration::ZERO

@@ -5,14 +5,16 @@
 //! tells its shards' leaders how much they may log per heartbeat, and the amount falls with its free room.
 //! A call is charged for both the log and the index. With no headroom the amount is zero. Deletes, new sessions and reads
 //! each have a small share of their own beside it, so that no other kind of call can keep an operator from making room.
+//! Those shares fall too as the last room goes, so that no flood can use it up before its log is reclaimed.
 //!
 //! A shard may also be short of room only for a moment, as while a full leader hands over to a follower that has
 //! room. Its calls then wait, so that no client sees a refusal which the next leader would not have made.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::config::{BEAT, CALL_BYTES, Instant};
-use crate::ids::{ConnectionId, Map};
+use crate::ids::{ConnectionId, Map, SubjectId};
 
 /// In one heartbeat, a node's shards may together use its headroom divided by this, which is 4% of it a second.
 /// The room that a call takes comes back only seconds later, after a checkpoint and the end of its log segment.
@@ -21,8 +23,18 @@ const HEADROOM_DIVISOR: u64 = 256;
 const TRICKLE_BYTES: u64 = 32 << 10;
 /// The trickle is at most the headroom divided by this.
 const TRICKLE_DIVISOR: u64 = 4;
-/// What a shard may log in each heartbeat beyond its allowance, for each [`Need`] but [`Need::TakesRoom`].
-const OWN_SHARE_BYTES: u64 = 1 << 10;
+/// The most that a shard may log in a heartbeat beyond its allowance, for each [`Need`] but [`Need::TakesRoom`].
+pub const OWN_SHARE_BYTES: u64 = 1 << 10;
+/// In one heartbeat, a node's shards may together use its last room divided by this for deletes.
+const LAST_ROOM_DIVISOR: u64 = 32;
+/// Each of the other own shares gets this many times less.
+const DELETES_PRECEDENCE: u64 = 8;
+/// An own share gets at least this much in each heartbeat, which is about one call a second.
+const LEAST_REFILL_BYTES: u64 = 16;
+/// A large call keeps its share closed for at most so many heartbeats.
+const MAX_OVERDRAFT_BEATS: u64 = 20;
+/// Room that has been set aside for a connection waits this long for its next call.
+const PASS_LIFETIME: Duration = Duration::from_secs(5);
 /// The longest that calls wait for a passing shortage of room to end. It covers two attempts at a handover.
 const LONGEST_WAIT: Duration = Duration::from_secs(3);
 
@@ -32,12 +44,28 @@ pub fn shard_allowance(headroom: u64, shards: usize) -> u32 {
     bytes.div_ceil(shards.max(1) as u64).try_into().unwrap_or(u32::MAX)
 }
 
+/// How many bytes of deletes each of a node's shards may log in one heartbeat, beyond its allowance.
+pub fn last_allowance(last_room: u64, shards: usize) -> u32 {
+    (last_room / LAST_ROOM_DIVISOR / shards.max(1) as u64).try_into().unwrap_or(u32::MAX)
+}
+
+/// What a shard may log in one heartbeat.
+#[derive(Clone, Copy)]
+pub struct Allowance {
+    /// The lowest [`shard_allowance`] among its nearly full replicas.
+    pub common: u32,
+    /// Their lowest [`last_allowance`].
+    pub last: u32,
+}
+
 /// What a call is for, which decides what it may use once the shard's allowance is spent.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Need {
     /// It is a delete, or an operator's change.
     MakesRoom,
-    /// It begins a session, without which a client can make no call.
+    /// It begins the session of a client that may delete.
+    AdminConnects,
+    /// It begins any other session, without which a client can make no call.
     Connects,
     /// It writes no channel's record.
     Reads,
@@ -45,26 +73,88 @@ pub enum Need {
     TakesRoom,
 }
 
-/// What is left of some bytes in the present heartbeat, and who has used the rest.
+/// Who asks to log a call.
+#[derive(Clone, Copy)]
+pub struct Caller {
+    pub connection: ConnectionId,
+    pub subject: SubjectId,
+}
+
+/// What is left of some bytes in the present heartbeat, who has used the rest, and who is next.
+///
+/// A refused call cannot wait here, since its client decides whether to make it again. So its connection waits instead.
+/// When its turn comes, the room is set aside as a *pass* for the connection's next call. Subjects take turns, and so
+/// do a subject's connections. This is start-time fair queuing (Goyal et al., 1996).
 #[derive(Default)]
 struct Share {
     left: u64,
+    /// By how much the last call was larger than what was left.
+    overdraft: u64,
     used_by: Map<ConnectionId, u64>,
+    /// The connections that were refused, by round, each with the size of its call.
+    queue: BTreeMap<(u64, ConnectionId), u64>,
+    queued: Map<ConnectionId, ()>,
+    /// The round that is being served, and each waiting subject's last.
+    round: u64,
+    last_rounds: Map<SubjectId, u64>,
+    /// The bytes that have been set aside for a connection, and until when.
+    passes: Map<ConnectionId, (u64, Instant)>,
 }
 
 impl Share {
-    fn new(left: u64) -> Share {
-        Share { left, used_by: Map::default() }
+    /// Begins a heartbeat of an own share. That saves up, so that calls can be rarer than heartbeats.
+    fn refill(&mut self, bytes: u64, now: Instant, is_connected: &impl Fn(ConnectionId) -> bool) {
+        let bytes = bytes.clamp(LEAST_REFILL_BYTES, OWN_SHARE_BYTES);
+        let owed = self.overdraft.min(MAX_OVERDRAFT_BEATS * bytes);
+        self.overdraft = owed.saturating_sub(bytes);
+        self.renew((self.left + bytes.saturating_sub(owed)).min(OWN_SHARE_BYTES), now, is_connected);
+    }
+
+    /// Begins a heartbeat, and gives the first of its bytes to those whose turn has come.
+    fn renew(&mut self, bytes: u64, now: Instant, is_connected: &impl Fn(ConnectionId) -> bool) {
+        (self.left, self.used_by) = (bytes, Map::default());
+        self.passes.retain(|_, &mut (_, until)| now < until);
+        self.queue.retain(|&(_, connection), _| is_connected(connection));
+        self.queued.retain(|&connection, _| is_connected(connection));
+        while self.left > 0
+            && let Some(((round, connection), bytes)) = self.queue.pop_first()
+        {
+            self.round = round;
+            self.queued.remove(&connection);
+            self.passes.insert(connection, (bytes, now + PASS_LIFETIME));
+            self.charge(connection, bytes);
+        }
+        self.last_rounds.retain(|_, last| *last > self.round && !self.queue.is_empty());
+    }
+
+    /// Uses up the connection's pass, if it has one.
+    fn redeem(&mut self, connection: ConnectionId, bytes: u64) -> bool {
+        let Some((paid, _)) = self.passes.remove(&connection) else { return false };
+        self.charge(connection, bytes.saturating_sub(paid));
+        true
     }
 
     /// A connection that has used as much as is left must wait, so that a flood leaves something for the others.
-    fn is_open_to(&self, connection: ConnectionId) -> bool {
-        self.used_by.get(&connection).copied().unwrap_or(0) < self.left
+    fn take(&mut self, connection: ConnectionId, bytes: u64) -> bool {
+        let is_open = self.used_by.get(&connection).copied().unwrap_or(0) < self.left;
+        if is_open {
+            self.charge(connection, bytes);
+        }
+        is_open
     }
 
     fn charge(&mut self, connection: ConnectionId, bytes: u64) {
         *self.used_by.entry(connection).or_default() += bytes;
+        self.overdraft += bytes.saturating_sub(self.left);
         self.left = self.left.saturating_sub(bytes);
+    }
+
+    fn enqueue(&mut self, Caller { connection, subject }: Caller, bytes: u64) {
+        if self.queued.insert(connection, ()).is_none() {
+            let last = self.last_rounds.entry(subject).or_default();
+            *last = self.round.max(*last) + 1;
+            self.queue.insert((*last, connection), bytes);
+        }
     }
 }
 
@@ -76,8 +166,11 @@ pub struct Ration {
     /// The allowance was zero to begin with.
     is_for_deletes: bool,
     for_deletes: Share,
+    for_admins: Share,
     for_sessions: Share,
     for_reads: Share,
+    /// For the leader's own commands, such as recalls. It begins as large as the allowance, and no call can use it up.
+    for_upkeep: u64,
     renews_at: Instant,
     /// Until when calls wait for the shortage to end, before any is refused for it.
     calls_wait_until: Option<Instant>,
@@ -85,22 +178,35 @@ pub struct Ration {
 
 impl Ration {
     /// Takes the lowest allowance among the shard's nearly full replicas, or `None` if there are none.
-    pub fn update(&mut self, allowance: Option<u32>, now: Instant) {
-        if now >= self.renews_at || allowance.is_some() != self.allowance.is_some() {
-            let calls_wait_until = match (&self.allowance, allowance) {
-                (_, None) => None,
-                (None, Some(_)) => Some(now + LONGEST_WAIT),
-                (Some(_), Some(_)) => self.calls_wait_until.filter(|&until| now < until),
-            };
-            *self = Ration {
-                allowance: allowance.map(|it| Share::new(it.into())),
-                is_for_deletes: allowance == Some(0),
-                for_deletes: Share::new(OWN_SHARE_BYTES),
-                for_sessions: Share::new(OWN_SHARE_BYTES),
-                for_reads: Share::new(OWN_SHARE_BYTES),
-                renews_at: now + BEAT,
-                calls_wait_until,
-            };
+    pub fn update(
+        &mut self,
+        allowance: Option<Allowance>,
+        now: Instant,
+        is_connected: impl Fn(ConnectionId) -> bool,
+    ) {
+        let Some((bytes, last)) = allowance.map(|it| (u64::from(it.common), u64::from(it.last))) else {
+            if self.is_in_force() {
+                *self = Ration::default();
+            }
+            return;
+        };
+        let is_new = !self.is_in_force();
+        if is_new {
+            self.calls_wait_until = Some(now + LONGEST_WAIT);
+        } else if now < self.renews_at {
+            return;
+        }
+        self.calls_wait_until.take_if(|until| now >= *until);
+        (self.is_for_deletes, self.for_upkeep, self.renews_at) = (bytes == 0, bytes, now + BEAT);
+        self.allowance.get_or_insert_default().renew(bytes, now, &is_connected);
+        let less = last / DELETES_PRECEDENCE;
+        for (share, bytes) in [
+            (&mut self.for_deletes, last),
+            (&mut self.for_admins, less),
+            (&mut self.for_sessions, less),
+            (&mut self.for_reads, less),
+        ] {
+            share.refill(if is_new { OWN_SHARE_BYTES } else { bytes }, now, &is_connected);
         }
     }
 
@@ -132,22 +238,37 @@ impl Ration {
         self.is_for_deletes
     }
 
-    /// Says whether a connection may log a call, and counts it if so.
-    #[inline]
-    pub fn admit(&mut self, connection: ConnectionId, need: Need, bytes: impl FnOnce() -> u64) -> bool {
+    /// Whether the leader may log one more command of its own that writes a record.
+    pub fn allows_upkeep(&self) -> bool {
+        !self.is_in_force() || self.for_upkeep > 0
+    }
+
+    pub fn charge_upkeep(&mut self, bytes: u64) {
+        self.for_upkeep = self.for_upkeep.saturating_sub(CALL_BYTES + bytes);
+    }
+
+    /// Says whether a call of so many `bytes` may be logged, and counts it if so. If not, its connection gets a turn.
+    pub fn admit(&mut self, caller: Caller, need: Need, bytes: u64) -> bool {
         let Some(allowance) = &mut self.allowance else { return true };
         let own_share = match need {
             Need::MakesRoom => Some(&mut self.for_deletes),
+            Need::AdminConnects => Some(&mut self.for_admins),
             Need::Connects => Some(&mut self.for_sessions),
             Need::Reads => Some(&mut self.for_reads),
             Need::TakesRoom => None,
         };
-        let Some(share) = std::iter::once(allowance).chain(own_share).find(|it| it.is_open_to(connection))
-        else {
-            return false;
+        let (connection, bytes) = (caller.connection, CALL_BYTES + bytes);
+        let (last_resort, common) = match own_share {
+            Some(own_share) => (own_share, Some(allowance)),
+            None => (allowance, None),
         };
-        share.charge(connection, CALL_BYTES + bytes());
-        true
+        let is_admitted = last_resort.redeem(connection, bytes)
+            || common.is_some_and(|common| common.take(connection, bytes))
+            || last_resort.take(connection, bytes);
+        if !is_admitted {
+            last_resort.enqueue(caller, bytes);
+        }
+        is_admitted
     }
 }
 
@@ -155,43 +276,99 @@ impl Ration {
 mod tests {
     use super::*;
 
+    fn allowing(common: u32) -> Option<Allowance> {
+        Some(Allowance { common, last: u32::MAX })
+    }
+
+    fn caller(connection: u64) -> Caller {
+        Caller { connection: ConnectionId(connection), subject: SubjectId::NO_TOKEN }
+    }
+
+    /// The heartbeat in which `victim` is admitted. It always asks last, after 300 connections of another subject or of its own.
+    fn heartbeats_until_admitted(victim: Caller, need: Need) -> Option<u32> {
+        let mut ration = Ration::default();
+        (0..100).find(|&beat| {
+            ration.update(allowing(10 * (CALL_BYTES as u32 + 72)), BEAT * beat, |_| true);
+            let admitted = (0..300).filter(|&id| ration.admit(caller(id), need, 72)).count();
+            assert!(admitted <= 16, "{admitted} calls were admitted");
+            ration.admit(victim, need, 72)
+        })
+    }
+
+    #[test]
+    fn connections_that_are_refused_take_turns_and_so_do_subjects() {
+        for need in [Need::TakesRoom, Need::Reads, Need::Connects, Need::MakesRoom] {
+            assert!(heartbeats_until_admitted(caller(300), need).is_some_and(|beat| beat <= 60));
+            assert_eq!(
+                heartbeats_until_admitted(Caller { subject: SubjectId(7), ..caller(300) }, need),
+                Some(1)
+            );
+        }
+    }
+
+    #[test]
+    fn floods_of_every_kind_leave_some_of_the_last_room_even_if_nothing_is_reclaimed_for_five_seconds() {
+        const LAST_ROOM: u64 = 1 << 20;
+        let (mut ration, mut left) = (Ration::default(), LAST_ROOM);
+        for beat in 0..50 {
+            ration
+                .update(Some(Allowance { common: 0, last: last_allowance(left, 10) }), BEAT * beat, |_| true);
+            for need in [Need::Reads, Need::Connects, Need::AdminConnects, Need::MakesRoom] {
+                let admitted = (0..100).filter(|&id| ration.admit(caller(id), need, 72)).count() as u64;
+                left = left.saturating_sub(10 * admitted * (CALL_BYTES + 72));
+            }
+        }
+        assert!(left > LAST_ROOM / 20, "only {left} bytes were left");
+    }
+
+    #[test]
+    fn a_connection_that_has_closed_gets_no_turn() {
+        let mut ration = Ration::default();
+        ration.update(allowing(1), Instant::ZERO, |_| true);
+        assert_eq!((0..100).filter(|&id| ration.admit(caller(id), Need::TakesRoom, 72)).count(), 1);
+        ration.update(allowing(1), BEAT, |connection| connection == ConnectionId(99));
+        assert!(
+            !ration.admit(caller(1), Need::TakesRoom, 72) && ration.admit(caller(99), Need::TakesRoom, 72)
+        );
+    }
+
     #[test]
     fn a_flood_stays_within_the_allowance_and_leaves_some_for_others() {
         const ALLOWANCE: u32 = 100 * (CALL_BYTES as u32 + 72);
         let admitted = |ration: &mut Ration, connection| {
-            (0..1_000).filter(|_| ration.admit(ConnectionId(connection), Need::TakesRoom, || 72)).count()
+            (0..1_000).filter(|_| ration.admit(caller(connection), Need::TakesRoom, 72)).count()
         };
         let mut ration = Ration::default();
         assert_eq!(admitted(&mut ration, 1), 1_000);
 
-        ration.update(Some(ALLOWANCE), Instant::ZERO);
+        ration.update(allowing(ALLOWANCE), Instant::ZERO, |_| true);
         assert_eq!([1, 2, 1].map(|connection| admitted(&mut ration, connection)), [50, 25, 0]);
         assert_eq!((3..100).map(|connection| admitted(&mut ration, connection)).sum::<usize>(), 25);
-        ration.update(Some(ALLOWANCE), BEAT / 2);
+        ration.update(allowing(ALLOWANCE), BEAT / 2, |_| true);
         assert_eq!(admitted(&mut ration, 100), 0);
 
         // Even a node with little headroom, and with very many shards, lets one call through.
-        ration.update(Some(shard_allowance(1 << 10, usize::MAX)), BEAT);
+        ration.update(allowing(shard_allowance(1 << 10, usize::MAX)), BEAT, |_| true);
         assert_eq!(admitted(&mut ration, 1), 1);
-        ration.update(None, BEAT);
+        ration.update(None, BEAT, |_| true);
         assert_eq!(admitted(&mut ration, 1), 1_000);
     }
 
     #[test]
     fn without_headroom_only_calls_that_make_room_go_on() {
         let mut ration = Ration::default();
-        ration.update(Some(shard_allowance(0, 3)), Instant::ZERO);
-        assert!(!ration.admit(ConnectionId(1), Need::TakesRoom, || 1));
-        assert!(ration.admit(ConnectionId(1), Need::MakesRoom, || 1));
+        ration.update(allowing(shard_allowance(0, 3)), Instant::ZERO, |_| true);
+        assert!(!ration.admit(caller(1), Need::TakesRoom, 1));
+        assert!(ration.admit(caller(1), Need::MakesRoom, 1));
     }
 
     #[test]
     fn no_flood_of_other_calls_uses_up_what_a_delete_and_its_session_need() {
         for allowance in [0, 1, 10_000] {
             let mut ration = Ration::default();
-            ration.update(Some(allowance), Instant::ZERO);
+            ration.update(allowing(allowance), Instant::ZERO, |_| true);
             for need in [Need::TakesRoom, Need::Reads, Need::Connects, Need::MakesRoom] {
-                let admitted = (0..1_000).filter(|&id| ration.admit(ConnectionId(id), need, || 72)).count();
+                let admitted = (0..1_000).filter(|&id| ration.admit(caller(id), need, 72)).count();
                 assert!(admitted < 100, "{admitted} calls were admitted");
                 assert!(admitted > 0 || need == Need::TakesRoom && allowance == 0);
             }

@@ -14,9 +14,9 @@ use runnel_proto::wire::{Open, Opened, Placed, Route, event};
 use super::Leading;
 use super::budget::Budget;
 use super::holds::Hold;
+use super::latecomers::Latecomers;
 use super::pages::PageCall;
 use super::queries::Query;
-use super::ration::Need;
 use crate::command::Command;
 use crate::config::Instant;
 use crate::host::Connection;
@@ -62,6 +62,7 @@ pub struct Bindings {
     since: Instant,
     swept_at: Instant,
     pub budget: Budget,
+    pub latecomers: Latecomers,
     /// Whether the refusal of a session has been logged since the last sweep.
     has_warned: bool,
 }
@@ -74,6 +75,7 @@ impl Bindings {
             since: now,
             swept_at: now,
             budget: Budget::default(),
+            latecomers: Latecomers::default(),
             has_warned: false,
         }
     }
@@ -147,13 +149,14 @@ impl Leading<'_> {
         let bindings = &self.leader.bindings.by_session;
         let kept = |session: &SessionId| !bindings.get(session).is_some_and(|binding| binding.forgetting);
         let Some(session) = self.state.sessions.of_client(&client).filter(kept) else {
-            if self.is_log_overloaded()
-                || !self.leader.ration.admit(connection, Need::Connects, || client.len() as u64)
-            {
+            if self.is_log_overloaded() {
                 return self.close(connection);
             }
             if !self.leader.bindings.budget.admits_session(self.state.sessions.ledger(), subject) {
                 return self.refuse_session(connection);
+            }
+            if !self.find_room_for_session(connection, client, subject) {
+                return self.close(connection);
             }
             self.leader.bindings.budget.proposed.add(subject, Usage::SESSION);
             self.leader.batches.push(Command::Open(client, subject), self.host.now);
@@ -254,6 +257,18 @@ impl Leading<'_> {
             }
         }
         self.leader.holds.clear(&mut self.state.table);
+    }
+
+    /// Ends a session now, even if its client is connected.
+    pub(super) fn evict_session(&mut self, session: SessionId) {
+        let binding = self.leader.bindings.by_session.entry(session).or_default();
+        if !std::mem::replace(&mut binding.forgetting, true) {
+            if let Some(connection) = binding.connection {
+                self.close(connection);
+            }
+            self.leader.batches.push(Command::Forget(session), self.host.now);
+            self.host.counters.sessions_forgotten += 1;
+        }
     }
 
     pub(super) fn forget_absent_sessions(&mut self) {

@@ -214,6 +214,7 @@ impl Replica {
         match report.lead {
             Some(lead) if report.term >= term && replica.node() == from => {
                 self.apply_lag.observe(&report, self.state.summary.index, host.now);
+                self.see_copy(replica, if report.damaged_at.is_none() { lead.commit } else { 0 });
                 self.led(replica, report.term, lead, host)
             }
             // A member in a later term ignores this leader, and only an election brings it back.

@@ -374,6 +374,9 @@ impl Replica {
         let followers: SmallVec<[Follower; 4]> = self.consensus.followers().collect();
         self.everywhere = followers.iter().map(|follower| follower.matched).min().unwrap_or(u64::MAX);
         for follower in &followers {
+            if let Some(index) = self.followers.copy_reaches(follower) {
+                self.see_copy(follower.id, index.min(self.consensus.committed()));
+            }
             if self.followers.heard.get(&follower.id.node()).is_some_and(|heard| now >= heard.at + SILENCE) {
                 self.consensus.unreachable(follower.id);
             }

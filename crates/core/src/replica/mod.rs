@@ -15,6 +15,7 @@ mod repair;
 mod room;
 mod transfer;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -80,6 +81,8 @@ pub struct Replica {
     /// Where the log ended when the replica discarded its copy of the shard, until a transfer has replaced that.
     /// If the replica is log-only, this is the entry after which its new log begins.
     discarded: Option<LogEnd>,
+    /// For other voters, the newest committed entry that this replica has seen in their copies, in any term.
+    seen_in_copies: BTreeMap<ReplicaId, u64>,
     /// Every member has the entries up to here.
     everywhere: u64,
     /// How many entries' places it may keep in memory, for members that lag.
@@ -140,6 +143,7 @@ impl Replica {
             transfer: Transfer::default(),
             demand: Demand::default(),
             discarded: None,
+            seen_in_copies: BTreeMap::new(),
             everywhere: 0,
             retained: u64::MAX,
             members_changed_at: 0,

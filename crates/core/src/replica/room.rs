@@ -20,6 +20,7 @@ use crate::consensus::{Consensus, EntryLog};
 use crate::control::REPLICAS;
 use crate::host::Host;
 use crate::ids::ReplicaId;
+use crate::leader::Allowance;
 use crate::message::Address;
 use crate::notes::LogEnd;
 use crate::peer::{CatchUp, Health};
@@ -94,10 +95,14 @@ impl Replica {
             self.voters().filter_map(|id| Some((id, health(id.node()).filter(|&it| is_full(id, it))?)));
         // A voter that takes no entries must not stop the others by having no room for any.
         let allowance = |(id, health): (ReplicaId, Health)| match health.shard_allowance {
-            0 if !is_stopped && !confirming.contains(&id) => u32::MAX,
-            allowance => allowance,
+            0 if !is_stopped && !confirming.contains(&id) => Allowance { common: u32::MAX, last: u32::MAX },
+            common => Allowance { common, last: health.last_allowance },
         };
-        let allowance = full.map(allowance).min();
+        let lower = |a: Allowance, b: Allowance| Allowance {
+            common: a.common.min(b.common),
+            last: a.last.min(b.last),
+        };
+        let allowance = full.map(allowance).reduce(lower);
         let has_majority = self.is_majority(&voters, None);
         (self.followers.with_room, self.followers.is_stopped) = (voters, is_stopped);
         // A nearly full leader writes every entry too, so it accepts sends only while it hands over and they fit.
@@ -117,7 +122,7 @@ impl Replica {
         if let Some(leader) = &mut self.leader {
             leader.has_log_only_voter = has_log_only_voter;
             leader.subject_share = subject_share;
-            leader.set_allowance(allowance.filter(|_| self.followers.needs_all_voters), may_pass, host.now);
+            leader.set_allowance(allowance.filter(|_| self.followers.needs_all_voters), may_pass, host);
         }
     }
 
@@ -178,10 +183,24 @@ impl Replica {
         let others =
             self.consensus.followers().filter(|it| it.id != follower && summary.voters.contains(&it.id.0));
         for other in others.filter(|_| !is_learner) {
-            index = index.min(self.followers.copy_reaches(&other)?);
+            index = index.min(self.followers.copy_reaches(&other).or_else(|| self.seen_in_copy(other.id))?);
         }
         let term = raft::Storage::term(self.consensus.log(), index);
         Some(term.map_or(LogEnd::default(), |term| LogEnd { term, index }))
+    }
+
+    /// Remembers how far a voter's copy reaches. If that voter fails and the full one restarts, nobody else knows.
+    pub(super) fn see_copy(&mut self, voter: ReplicaId, committed: u64) {
+        let voters = &self.state.summary.voters;
+        self.seen_in_copies.insert(voter, committed);
+        self.seen_in_copies.retain(|id, _| voters.contains(&id.0));
+    }
+
+    /// How far a voter's copy reached before this term. A leader may not have synced what it calls committed, but then
+    /// the other two have it, and neither is behind. That holds only for what the present voters have committed.
+    fn seen_in_copy(&self, voter: ReplicaId) -> Option<u64> {
+        let seen = self.seen_in_copies.get(&voter).copied();
+        seen.filter(|&index| index > self.state.summary.members_changed_at)
     }
 
     /// Whether a transfer would take less room than the entries from `last_index` up to its checkpoint.

@@ -16,7 +16,7 @@ use runnel_proto::Position;
 use smallvec::SmallVec;
 
 pub use apply::{Applied, Observer, Subject};
-pub use sessions::{Ledger, Outcome, Recollection, Sessions, Usage};
+pub use sessions::{Ledger, OUTCOME_BYTES, Outcome, Recollection, Sessions, Usage};
 pub use table::{Eviction, HoldId, SlotId, Table};
 
 use crate::channel::{Key, Record, Run};
@@ -205,7 +205,7 @@ impl State {
 
     /// About the most that the changes since [`State::take_changes`] will add to the index.
     pub fn unsaved_bytes(&self) -> u64 {
-        self.dirty_bytes + self.placed.len() as u64 * INDEX_ENTRY_BYTES
+        self.dirty_bytes + self.sessions.unsaved_bytes() + self.placed.len() as u64 * INDEX_ENTRY_BYTES
     }
 
     /// The most that applying an entry's commands can make a checkpoint write for unread keys.

@@ -16,6 +16,11 @@ use crate::codec::{Malformed, Put, Reader};
 use crate::command::{ClientId, Origin};
 use crate::fingerprint::Fingerprint;
 use crate::ids::{Map, SessionId, SubjectId};
+use crate::storage::INDEX_ENTRY_BYTES;
+
+/// About what a checkpoint writes for a session, and for each of its outcomes.
+const SESSION_BYTES: u64 = INDEX_ENTRY_BYTES + 32;
+pub const OUTCOME_BYTES: u64 = 16;
 
 /// What came of a call. Every replica comes to the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -180,6 +185,8 @@ pub struct Sessions {
     by_client: Map<ClientId, SessionId>,
     ledger: Ledger,
     dirty: Vec<SessionId>,
+    /// What the next checkpoint must write for those.
+    dirty_bytes: u64,
     recent: Vec<(Origin, Outcome)>,
 }
 
@@ -244,7 +251,24 @@ impl Sessions {
         dropped + (RESERVED_OUTCOMES as usize).saturating_sub(outcomes.len())
     }
 
+    /// How many outcomes a session would keep if it dropped those of the calls below `oldest_awaited`.
+    pub fn outcomes_from(&self, id: SessionId, oldest_awaited: u64) -> usize {
+        let Some(Session { outcomes, last, .. }) = self.by_id.get(&id) else { return 0 };
+        outcomes.len() - outcomes.partition_point(|call| last - call.distance_below(*last) < oldest_awaited)
+    }
+
+    /// Whether the next checkpoint will write a session.
+    pub fn is_dirty(&self, id: SessionId) -> bool {
+        self.by_id.get(&id).is_some_and(|session| session.dirty)
+    }
+
+    /// About the most that [`Sessions::take_changed`] will add to the index.
+    pub fn unsaved_bytes(&self) -> u64 {
+        self.dirty_bytes
+    }
+
     pub fn open(&mut self, id: SessionId, client: ClientId, subject: SubjectId) {
+        self.dirty_bytes += SESSION_BYTES;
         self.ledger.add(subject, Usage::SESSION);
         self.by_client.insert(client, id);
         self.by_id.insert(id, Session { client, subject, dirty: true, ..Session::default() });
@@ -256,6 +280,7 @@ impl Sessions {
         if let Some(session) = self.by_id.remove(&id) {
             self.by_client.remove(&session.client);
             self.ledger.remove(session.subject, session.usage());
+            self.dirty_bytes = self.dirty_bytes - session.unsaved_bytes() + INDEX_ENTRY_BYTES;
             if !session.dirty {
                 self.dirty.push(id);
             }
@@ -286,6 +311,7 @@ impl Sessions {
         let session = self.by_id.get_mut(&origin.session).expect("a leader proposes only for open sessions");
         assert!(origin.number > session.last, "a leader proposes no call twice");
         let usage_before = session.usage();
+        self.dirty_bytes -= session.unsaved_bytes();
         let before = std::mem::replace(&mut session.last, origin.number);
         let oldest_awaited = origin.number.saturating_sub(origin.awaited.into());
         session.oldest_awaited = session.oldest_awaited.max(oldest_awaited);
@@ -304,10 +330,12 @@ impl Sessions {
         if !std::mem::replace(&mut session.dirty, true) {
             self.dirty.push(origin.session);
         }
+        self.dirty_bytes += session.unsaved_bytes();
     }
 
     /// The sessions that have changed, for a checkpoint. One that was forgotten has no bytes.
     pub fn take_changed(&mut self) -> Vec<(SessionId, Bytes)> {
+        self.dirty_bytes = 0;
         let encode = |session: &mut Session| {
             session.dirty = false;
             session.outcomes.shrink_to(session.outcomes.len() * 5 / 4 + 4);
@@ -318,6 +346,11 @@ impl Sessions {
 }
 
 impl Session {
+    #[inline]
+    fn unsaved_bytes(&self) -> u64 {
+        if self.dirty { SESSION_BYTES + self.outcomes.len() as u64 * OUTCOME_BYTES } else { 0 }
+    }
+
     #[inline]
     fn usage(&self) -> Usage {
         Usage { sessions: 1, outcomes: (self.outcomes.len() as u64).saturating_sub(RESERVED_OUTCOMES.into()) }
@@ -476,5 +509,25 @@ mod tests {
             [1, wrap - 1, wrap, wrap + 1].map(|number| sessions.recall(session, number, PRINT)),
             [Recollection::GivenUp, applied(wrap - 1), Recollection::NeverApplied, applied(wrap + 1)]
         );
+    }
+
+    #[test]
+    fn the_debt_covers_what_a_checkpoint_writes() {
+        let (mut sessions, session) = (Sessions::default(), SessionId(1));
+        sessions.open(session, [7; 16], SubjectId(u64::MAX));
+        for number in 1..=1_000 {
+            let origin =
+                Origin { session, number, awaited: 1_000, fingerprint: Fingerprint([0; 4]), previous: 0 };
+            sessions.record(origin, Outcome::Sent(Position::new(number, number)));
+            sessions.settle();
+            // One small call makes a checkpoint write all of its session's outcomes again.
+            let debt = sessions.unsaved_bytes();
+            let written: usize = sessions.take_changed().iter().map(|(_, bytes)| bytes.len()).sum();
+            assert!(
+                (1..=debt).contains(&(written as u64)),
+                "{written} bytes were written for a debt of {debt}"
+            );
+            assert_eq!(sessions.unsaved_bytes(), 0);
+        }
     }
 }

@@ -104,7 +104,7 @@ pub async fn run(command: Command, connection: &Connection) -> Result<()> {
         }
         Command::Close(named) => close(client, named, connection).await,
         Command::Delete { named, force, end_leases } => {
-            delete(client, &named, force, end_leases).await?;
+            delete(client, &named, force, end_leases, connection).await?;
             connection.answer(format!("{} is deleted.", named.channel), json::done())
         }
     };
@@ -113,8 +113,14 @@ pub async fn run(command: Command, connection: &Connection) -> Result<()> {
 
 /// The call `delete` ends no hold, because one that came late or twice would take a lease that awaits the next life.
 /// An operator who asks for it displaces each lease with another, and detaches that.
-async fn delete(client: &Client, named: &Named, force: bool, end_leases: bool) -> Result<()> {
-    let deleted = client.delete(named.channel(), force).await;
+async fn delete(
+    client: &Client,
+    named: &Named,
+    force: bool,
+    end_leases: bool,
+    connection: &Connection,
+) -> Result<()> {
+    let deleted = connection.patiently(async || client.delete(named.channel(), force).await).await;
     let was_absent = deleted.as_ref().is_err_and(|failure| failure.code() == Code::NoSuchChannel);
     if !(was_absent || deleted.is_ok() && end_leases) {
         return Ok(deleted?);

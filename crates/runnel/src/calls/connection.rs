@@ -65,6 +65,21 @@ fn secret(token: &str) -> Result<Secret> {
 }
 
 impl Connection {
+    /// Repeats a call that is refused as `OVERLOADED`, until the deadline. Full disks serve connections in turn, so a
+    /// command that ended at its first refusal would lose its place each time.
+    pub async fn patiently<T>(&self, call: impl AsyncFn() -> Result<T, Failure>) -> Result<T, Failure> {
+        const PAUSE: Duration = Duration::from_millis(200);
+        let began = std::time::Instant::now();
+        loop {
+            match call().await {
+                Err(Failure::Refused(error))
+                    if error.code() == Code::Overloaded && began.elapsed() + PAUSE < self.deadline => {}
+                outcome => return outcome,
+            }
+            tokio::time::sleep(PAUSE).await;
+        }
+    }
+
     /// Runs `calls` with a client, which then says goodbye so that nothing stays held.
     pub async fn with_client(&self, calls: impl AsyncFnOnce(&Client) -> Result<()>) -> Result<()> {
         let client = self.client()?;

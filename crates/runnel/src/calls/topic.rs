@@ -122,7 +122,7 @@ pub async fn run(command: Command, connection: &Connection) -> Result<()> {
             if !yes && io::stdin().is_terminal() {
                 confirm_deletion(&name)?;
             }
-            client.delete_topic(&name).await?;
+            connection.patiently(async || client.delete_topic(&name).await).await?;
             connection.answer(format!("Topic {name} is deleted."), json::done())
         }
     };

@@ -147,7 +147,7 @@ async fn another_clusters_folder_with_a_damaged_identity_is_set_aside_and_kept()
             until("its own data has gone", async || !folder.join("set-aside").exists()).await;
         }
     }
-    // A node that is whole looks at what it has set aside once a second.
+    // A node that is whole looks at what it has set aside four times a second.
     tokio::time::sleep(Duration::from_secs(3)).await;
     assert!(folder.join("set-aside/1/log").exists());
 }

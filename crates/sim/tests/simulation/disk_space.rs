@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use runnel_client::protocol::Operation;
-use runnel_client::{NodeId, ShardId};
+use runnel_client::{NodeId, ShardId, TopicChange};
 use runnel_sim::{Crowd, Setup, Subject, World};
 
 use crate::cast::*;
@@ -485,4 +485,50 @@ fn a_follower_that_lacks_one_entry_when_all_nodes_restart_on_full_disks_needs_no
             assert_eq!(world.counter(behind, "transfers"), 0);
         },
     );
+}
+
+#[test]
+fn a_replica_that_needs_a_transfer_catches_up_although_all_disks_are_full() {
+    play_crowded(
+        (3, 1),
+        |it| it,
+        |world, crowd| {
+            crowd.send(world, DISK);
+            let client = world.add_client();
+            world.kill(C);
+            for _ in 0..30 {
+                _ = world.inspect(client, &chat());
+                world.run_for(seconds(1));
+            }
+            leave_behind(world, crowd, C);
+            world.run_until("C has a new copy", seconds(60), |world| world.counter(C, "transfers") > 0);
+            world.run_for(seconds(5));
+            assert!(!world.replica(C, SHARD).unwrap().lacks_room);
+        },
+    );
+}
+
+/// This bug is open, and is among the README's known issues.
+#[test]
+#[should_panic(expected = "the move has not ended")]
+fn a_slow_move_ends_although_its_sender_has_no_room_to_keep_the_log() {
+    let mut setup = Setup { shards: 1, ..Setup::small_disks(3, 0) };
+    setup.config.move_bytes_per_second = 32 << 10;
+    let mut world = World::ready(setup);
+    let (mut crowd, client) = (Crowd::new(&mut world), world.add_client());
+    crowd.send(&mut world, DISK / 5);
+    let topic = TopicChange { name: "brief".into(), history: Some(1), ..Default::default() };
+    assert_eq!(world.ask(client, Operation::CreateTopic(topic.clone())), Ok(()));
+    let no_groups = TopicChange { remove_groups: vec![GROUP.into()], ..topic };
+    assert_eq!(world.ask(client, Operation::SetTopic(no_groups)), Ok(()));
+    world.node_ids().into_iter().for_each(|node| world.leave_free(node, 7 * RESERVE / 2));
+    world.joined("");
+    assert_eq!(world.ask(client, Operation::DrainNode(C)), Ok(()));
+    let end = world.now() + seconds(200);
+    while !world.cluster().is_emptied(C) {
+        assert!(world.now() < end, "the move has not ended after {} copies", world.counter(D, "transfers"));
+        let send = world.send(client, &Subject::new("brief", "feed"), 8 << 10);
+        _ = world.outcome(send);
+        world.run_for(seconds(1) / 10);
+    }
 }

@@ -1,11 +1,11 @@
 //! Small calls that make the index grow a lot. However many are made, every node must keep the room for a merge of its
 //! index, and a delete must bring sends back. A simulated index takes no room on its disk, so the scripts compare the two.
 
-use runnel_client::protocol::Operation;
+use runnel_client::protocol::{HoldOperation, Operation};
 use runnel_client::{Code, Reply, Token, TopicChange};
 use runnel_proto::wire::form::Expiry;
 use runnel_proto::wire::{Append, Follow, Form};
-use runnel_sim::{ClientId, Crowd, Setup, Subject, World};
+use runnel_sim::{ClientId, Crowd, Setup, Subject, Terms, World};
 
 use crate::cast::*;
 use crate::disk_space::{DISK, RESERVE};
@@ -178,4 +178,86 @@ fn without_headroom_a_crowd_of_readers_does_not_keep_a_delete_out() {
         let refusal = world.outcome(delete).err().map(|failure| failure.code());
         assert_eq!(refusal, (round > 0).then_some(Code::NoSuchChannel));
     }
+}
+
+#[test]
+fn without_headroom_a_flood_of_sessions_stays_bounded_and_an_operator_still_deletes() {
+    let (mut world, client) = start();
+    let channels = channels(1, 4);
+    send_to_each(&mut world, client, &channels);
+    take_all_headroom(&mut world);
+    let index_bytes = |world: &World| world.index_bytes(A).unwrap();
+    let mut sizes = Vec::new();
+    for _ in 0..2 {
+        for _ in 0..600 {
+            let stranger = world.add_client();
+            let inspect = world.call(stranger, &channels[0], None, Operation::Inspect);
+            _ = world.outcome(inspect);
+            world.kill_client(stranger);
+        }
+        world.run_for(seconds(3));
+        sizes.push(index_bytes(&world));
+    }
+    assert!(sizes[1] < sizes[0] + sizes[0] / 8, "the index grew with the sessions: {sizes:?}");
+    let operator = world.add_client();
+    for client in [operator, client] {
+        let delete =
+            world.call(client, &channels[0], None, |channel| Operation::Delete { channel, force: true });
+        let refusal = world.outcome(delete).err().map(|failure| failure.code());
+        assert_eq!(refusal, (client != operator).then_some(Code::NoSuchChannel));
+    }
+}
+
+#[test]
+fn without_headroom_loans_that_end_write_nothing_until_there_is_room() {
+    for dies in [false, true] {
+        let (mut world, client) = start();
+        send_to_each(&mut world, client, &channels(20, 250));
+        let [frozen, heir] = [(); 2].map(|()| world.add_client());
+        let terms = Terms { room: 20, deadline: seconds(8), ..Terms::new(TOPIC, GROUP) };
+        let worker = world.join_pool(frozen, terms.clone());
+        world.run_until("all are lent", seconds(2), |world| world.worker(worker).loans.len() == 20);
+        take_all_headroom(&mut world);
+        let applied = |world: &World| world.counter(A, "calls_applied");
+        let before = applied(&world);
+        if dies {
+            world.kill_client(frozen);
+        }
+        world.run_for(seconds(8));
+        assert_eq!(applied(&world), before, "records were written without room for them");
+        if !dies {
+            let extend = world.call_hold(world.worker(worker).loans[0], HoldOperation::Extend(seconds(8)));
+            assert!(world.outcome(extend).is_err(), "a loan was extended long after its deadline");
+            world.leave_pool(worker);
+        }
+
+        world.node_ids().into_iter().for_each(|node| world.resize_disk(node, DISK));
+        let heir = world.join_pool(heir, terms);
+        world.run_until("all are lent again", seconds(10), |world| world.worker(heir).loans.len() == 20);
+    }
+}
+
+#[test]
+fn on_full_disks_each_of_hundreds_of_consumers_gets_its_turn() {
+    let (mut world, client) = start();
+    let channels = channels(200, 100);
+    send_to_each(&mut world, client, &channels);
+    let consumers: Vec<_> = channels.iter().map(|_| world.add_client()).collect();
+    for (&consumer, channel) in consumers.iter().zip(&channels) {
+        send_to_each(&mut world, consumer, std::slice::from_ref(channel));
+    }
+    Crowd::new(&mut world).send(&mut world, DISK);
+    // They ask in the same order and with the heartbeat's period, so luck never changes who is refused.
+    let mut is_served = vec![false; consumers.len()];
+    for _ in 0..200 {
+        let lease = |(&consumer, channel)| {
+            world.call(consumer, channel, None, |it| Operation::Lease(it, seconds(60)))
+        };
+        let calls: Vec<_> = consumers.iter().zip(&channels).map(lease).collect();
+        world.run_for(seconds(1) / 10);
+        for (is_served, call) in is_served.iter_mut().zip(calls) {
+            *is_served |= world.outcome(call).is_ok();
+        }
+    }
+    assert_eq!(is_served.iter().filter(|&&is_served| !is_served).count(), 0, "so many were never served");
 }

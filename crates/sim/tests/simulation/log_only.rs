@@ -169,3 +169,29 @@ fn a_new_node_takes_the_place_of_a_dead_one_beside_a_log_only_replica() {
         reader.assert_commits_are_kept(world);
     });
 }
+
+/// Kills `down` and restarts some others at that moment, as an operator vouches for their disks.
+fn commit_after_restarts(world: &mut World, crowd: &mut Crowd, down: NodeId, restarted: &[NodeId]) {
+    let mut reader = leave_c_behind(world, crowd);
+    world.kill(down);
+    restarted.iter().for_each(|&node| world.kill(node));
+    restarted.iter().for_each(|&node| world.start(node));
+    world.run_for(seconds(3));
+    restarted.iter().for_each(|&node| world.vouch(node));
+    reader.commit_one(world);
+    reader.assert_commits_are_kept(world);
+}
+
+#[test]
+fn commits_go_on_if_the_full_node_restarts_just_as_another_fails() {
+    for down in [A, B] {
+        play(|world, crowd| commit_after_restarts(world, crowd, down, &[C]));
+    }
+}
+
+/// This bug is open, and is among the README's known issues.
+#[test]
+#[should_panic(expected = "no leader answered by the deadline")]
+fn commits_go_on_if_both_other_nodes_restart_just_as_one_fails() {
+    play(|world, crowd| commit_after_restarts(world, crowd, A, &[B, C]));
+}

@@ -107,9 +107,15 @@ fn what_was_set_aside_without_a_note_or_an_intact_identity_is_never_discarded() 
 
 #[test]
 fn checkpoints_that_were_set_aside_just_before_a_crash_are_known_to_be_the_clusters_own() {
-    let (_directory, folder) = used_folder();
+    let directory = tempfile::tempdir().unwrap();
+    let folder = Folder::lock(directory.path()).unwrap();
     let [former, present] = [1, 2].map(|id| Cluster { id, ..Cluster::default() });
     folder.save_identity(&Identity { cluster: Some(former.clone()), ..Identity::default() }).unwrap();
+    let mut rig = Rig::new(folder.open(TINY).unwrap(), IDLE, HISTORY);
+    rig.chatter(20).unwrap();
+    rig.note_replay_start();
+    rig.checkpoint().unwrap();
+    drop(rig);
     let place = folder.set_checkpoints_aside(TINY).unwrap();
     assert_eq!(folder.discard_set_aside(&present).unwrap(), [place]);
     assert!(folder.discard_set_aside(&former).unwrap().is_empty());
