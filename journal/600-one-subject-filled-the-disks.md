@@ -14,6 +14,9 @@ field `on_behalf_of`. [The security guide](../docs/security.md#shares-of-the-dis
 | A fixed amount for modest subjects, as for memory | All agent servers may share one subject, which would then be refused along with any attacker. |
 | Storing the subject with each message | It would be exact, but that is a quota system, and a new format. |
 
+Attaches, leases and closes can fill the disks too, with records alone. The leader does not know whether they will make one, and the first version refused a lease of any channel that was not in
+memory, which could have kept a subject from consuming. Beyond its share, such a call is now logged between two `DiskFull` commands, so that the rule for full disks judges it.
+
 The case now stops at 465 MiB, and no call of a bystander fails. Nine writers that spread over new channels, with all three nodes restarted in turn, got the disks from 633 to 680 MiB of 900.
 
 **Tests.** `shares::the_subject_that_fills_the_disk_is_refused_while_others_still_have_room` and `shares::records_without_messages_have_a_share_too` among the hostile tests, and

@@ -55,9 +55,15 @@ impl Batches {
     /// Adds a command, to be proposed by `due`.
     #[inline]
     pub fn push(&mut self, command: Command, due: Instant) {
+        self.push_together([command], due);
+    }
+
+    /// Adds commands that must be in one entry.
+    #[inline]
+    pub fn push_together<const N: usize>(&mut self, commands: [Command; N], due: Instant) {
         let data = &mut self.open(due).data;
         let before = data.len();
-        command.encode(data);
+        commands.into_iter().for_each(|command| command.encode(data));
         self.bytes += (data.len() - before) as u64;
     }
 

@@ -9,6 +9,7 @@ use runnel_proto::{Code, Error, ShardId, Token, name};
 use super::Leading;
 use super::asker::Asker;
 use super::budget::too_many_outcomes;
+use super::intake::Leave;
 use super::pages::{PageCall, PageKind};
 use super::pools::Scope;
 use super::queries::{Condition, Query, Wanted};
@@ -392,7 +393,7 @@ impl Leading<'_> {
         if previous != 0 && previous > self.leader.bindings.by_session[&asker.session].proposed {
             return Err(Code::EarlierSendRefused.into());
         }
-        self.take_share(asker.connection, call, action)?;
+        let leave = self.take_share(asker.connection, call, action)?;
         self.reserve_outcome(asker.session, call)?;
         let now = self.host.now;
         let due = match action {
@@ -405,7 +406,10 @@ impl Leading<'_> {
         let Asker { session, number, .. } = asker;
         let origin =
             Origin { session, number, awaited: call.awaited, fingerprint: Fingerprint::of(call), previous };
-        self.leader.batches.push(Command::Call(origin, action), due);
+        match leave {
+            Leave::ToStore => self.leader.batches.push(Command::Call(origin, action), due),
+            Leave::ToStoreNothingNew => self.push_as_if_full(Command::Call(origin, action), due),
+        }
         self.leader.active_at = now;
         Ok(())
     }

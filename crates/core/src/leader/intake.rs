@@ -6,7 +6,8 @@ use runnel_proto::{Error, limits};
 
 use super::Leading;
 use crate::channel::Key;
-use crate::command::{Action, Change};
+use crate::command::{Action, Command};
+use crate::config::Instant;
 use crate::host::{Bulk, Clients, Stock};
 use crate::ids::{ConnectionId, TopicId};
 use crate::storage::{INDEX_ENTRY_BYTES, unread_key_bytes};
@@ -17,6 +18,12 @@ const MESSAGE_BYTES: u64 = 40;
 const PRODUCER_BYTES: u64 = 32;
 /// About what a call takes to upload, beside its messages and its channel's name.
 const UPLOAD_BYTES: u64 = 128;
+
+/// What a call that has been let into the log may do.
+pub enum Leave {
+    ToStore,
+    ToStoreNothingNew,
+}
 
 /// The subject that a call counts for. Callers without a token have none, and nor have the cluster's operators.
 #[inline]
@@ -54,26 +61,42 @@ impl Leading<'_> {
         self.host.writers.pace(subject, bulk_of(&call.channel, append), self.host.now)
     }
 
-    /// Counts a call that is about to be logged against its subject's share of the disks, or refuses it.
+    /// Counts a call that is about to be logged against its subject's share of the disks. Beyond that share, messages
+    /// are refused here. Whether any other call would make a record is known only when it is applied.
     #[inline]
     pub(super) fn take_share(
         &mut self,
         from: ConnectionId,
         call: &Call,
         action: Action,
-    ) -> Result<(), Error> {
+    ) -> Result<Leave, Error> {
         // On full disks, the log itself refuses all that would store something new.
         if !self.host.config.needs_tokens || self.leader.ration.is_disk_full() {
-            return Ok(());
+            return Ok(Leave::ToStore);
         }
-        let Some(growth) = self.growth(call, action) else { return Ok(()) };
-        let Some(subject) = subject(&self.host.clients, from, call) else { return Ok(()) };
-        let result = self.host.writers.admit(subject, growth, self.leader.subject_share, self.host.now);
-        self.host.counters.shed += u64::from(result.is_err());
-        result
+        let Some((stock, bytes)) = self.growth(call, action) else { return Ok(Leave::ToStore) };
+        let Some(subject) = subject(&self.host.clients, from, call) else { return Ok(Leave::ToStore) };
+        match (
+            self.host.writers.admit(subject, (stock, bytes), self.leader.subject_share, self.host.now),
+            stock,
+        ) {
+            (Ok(()), _) => Ok(Leave::ToStore),
+            (Err(_), Stock::Records) => Ok(Leave::ToStoreNothingNew),
+            (Err(error), Stock::Messages) => {
+                self.host.counters.shed += 1;
+                Err(error)
+            }
+        }
     }
 
-    /// What a call may add to the disks for longer than its session lasts.
+    /// Logs a call so that it alone is applied as on full disks.
+    #[cold]
+    pub(super) fn push_as_if_full(&mut self, call: Command, due: Instant) {
+        self.leader.batches.push_together([Command::DiskFull(true), call, Command::DiskFull(false)], due);
+        self.leader.logged_disk_full = Some(false);
+    }
+
+    /// The most that a call can add to the disks, unless it only changes a record that is there.
     #[inline]
     fn growth(&self, call: &Call, action: Action) -> Option<(Stock, u64)> {
         let for_record = || {
@@ -98,10 +121,12 @@ impl Leading<'_> {
                 let for_record = for_record().map_or(0, |bytes| bytes + content_type as u64) + for_producer;
                 let bytes =
                     for_record + append.order.len() as u64 + bulk_of(&call.channel, append).stored_bytes;
-                let stock = if append.messages.is_empty() { Stock::Records } else { Stock::Messages };
+                let is_close =
+                    append.messages.is_empty() && append.form.as_ref().is_some_and(|form| form.closed);
+                let stock = if is_close { Stock::Records } else { Stock::Messages };
                 (bytes != 0).then_some((stock, bytes))
             }
-            (Action::Change(.., Change::Lease { .. }), _) | (_, call::Kind::Suspend(_)) => {
+            (Action::Change(.., token, change), _) if change.can_create_record(token) => {
                 Some((Stock::Records, for_record()?))
             }
             _ => None,

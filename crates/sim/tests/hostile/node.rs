@@ -45,7 +45,11 @@ impl Node {
 
     /// Starts again from the disk, with no connections.
     pub fn restart(self) -> Node {
-        Node::start(self.drive.clone(), self.now, Config::default())
+        self.restart_with(Config::default())
+    }
+
+    pub fn restart_with(self, config: Config) -> Node {
+        Node::start(self.drive.clone(), self.now, config)
     }
 
     fn start(drive: Drive, now: Duration, config: Config) -> Node {

@@ -134,11 +134,15 @@ const OPERATOR: ConnectionId = ConnectionId(3);
 
 fn node_with_writers() -> Node {
     let mut node = Node::with(Config { needs_tokens: true, ..Config::default() });
-    for id in [1, 2] {
-        connect_with(&mut node, id, id, &[Action::Send, Action::Consume]);
-    }
-    connect_with(&mut node, 3, 3, &[Action::Admin]);
+    connect_writers(&mut node);
     node
+}
+
+fn connect_writers(node: &mut Node) {
+    for id in [1, 2] {
+        connect_with(node, id, id, &[Action::Send, Action::Consume]);
+    }
+    connect_with(node, 3, 3, &[Action::Admin]);
 }
 
 fn message(bytes: usize) -> wire::Send {
@@ -183,15 +187,24 @@ fn the_subject_that_fills_the_disk_is_refused_while_others_still_have_room() {
 #[test]
 fn records_without_messages_have_a_share_too() {
     let form = Some(wire::Form { closed: true, ..Default::default() });
-    for kind in [Kind::Lease(0), Kind::Append(wire::Append { form, ..Default::default() }.into())] {
-        let mut node = node_with_writers();
-        let mut make = |from, number: u32| {
+    let close = Kind::Append(wire::Append { form, ..Default::default() }.into());
+    for kind in [Kind::Lease(0), Kind::Attach(Default::default()), close] {
+        let (mut node, name) = (node_with_writers(), |number: u32| format!("{number:255}"));
+        node.call(ALICE, "", &name(200), Kind::Send(message(1)));
+        // After a checkpoint and a restart, the leader can't tell from memory that this channel exists.
+        node.run(100);
+        let mut node = node.restart_with(Config { needs_tokens: true, ..Config::default() });
+        connect_writers(&mut node);
+        let mut make = |from, number| {
             report_room(&mut node, (8 << 20) - (64 << 10));
-            refusal(node.call(from, "", &format!("{number:255}"), kind.clone()))
+            refusal(node.call(from, "", &name(number), kind.clone()))
         };
         let first_refused = (0..40).find(|&number| make(MALLORY, number) == Some(Code::DiskFull));
         assert!(first_refused.is_some_and(|number| number > 10), "{first_refused:?}");
-        assert_eq!(make(ALICE, 100), None);
+        assert_eq!(
+            [make(ALICE, 100), make(MALLORY, 200), make(MALLORY, 300)],
+            [None, None, Some(Code::DiskFull)]
+        );
     }
 }
 
