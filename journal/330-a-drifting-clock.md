@@ -21,4 +21,4 @@ clock, or [coasted](180-quarantine-for-clocks-that-leap.md) at its rate. The ear
 
 **What is left.** If a clock begins to drift while only two nodes are up, nothing says which of the two is right. The log takes the lower time, so no suspension
 ends early. But if the lower clock was the wrong one, the log catches up when a third node returns, and an `idle`, `history`, lease or back-off that began meanwhile ends
-early by as much as the log was then behind. To prevent that, entries would have to carry both bounds, or sends would have to stop.
+early by as much as the log was then behind. To prevent that, entries would have to carry both bounds, or sends would have to stop. They [now do](550-spans-counted-from-a-time-that-lagged.md) carry both.

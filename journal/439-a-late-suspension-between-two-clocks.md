@@ -1,6 +1,6 @@
 # A gaining clock lengthens suspensions while the third node is down
 
-This bug is open.
+This bug was open when this was written. [551](551-a-third-witness-between-two-clocks.md) has since fixed it, except for what [553](553-two-clocks-that-nothing-tells-apart.md) shows to be impossible.
 
 **How it shows.** In seed 16000029, node 3's wall clock gains 15% while node 2 is down. A suspension for 965 ms then ends 596 ms late, where 400 ms are allowed. Seed 16001239 has failed likewise.
 

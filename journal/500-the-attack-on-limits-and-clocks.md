@@ -43,7 +43,7 @@ so a late or repeated delete took away a hold, which must outlast its channel.
 No way was found to make replicas differ, to expire a channel early by changing settings, or to outlast a fence with a lease.
 
 The clocks of three to five nodes were also run by themselves, in 10,500 random histories of jumps, drift, cuts, pauses, restarts and slow links, with one clock wrong.
-While its monotonic clock stayed within 8%, no node's confirmed time was ever more than 106 ms ahead. These remain:
+While its monotonic clock stayed within 8%, no node's confirmed time was ever more than 106 ms ahead. These remained, and journals 550 to 554 take them up:
 
 - With only two nodes up, a clock that loses time holds the log back, and what began meanwhile ends early by that lag. `slow-clock-and-one-down` shows it. A clock that gains
   makes suspensions late instead, which is why seed 16001239 failed. Journal 330 says what a fix would take.

@@ -19,7 +19,7 @@ still get away during a leap if its links are slow, as it could before.
 **The test.** `drift::a_clock_that_drifts_while_all_clocks_have_leapt_changes_nothing` has a clock gain or lose 8% and 30%, alone or with its monotonic clock, from before or
 during a leap either way. Its mutant is `clock-coasts-away-from-the-majority`.
 
-**Still open.** Each of these has a test in `drift::` that is expected to fail.
+**Left open,** and since fixed by [552](552-a-leap-took-the-votes-away.md), as is the drift over slow links:
 
 - `a_clock_that_drifts_while_only_the_others_have_leapt_changes_nothing`. The drifting clock is the only voter, so every node follows it. Quarantined nodes could go on coasting
   beside it, and outvote it when it leaves their bounds gradually. They must still follow it at once after their machines were suspended.

@@ -335,8 +335,13 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [587](587-two-waits-for-room.md) Open: a log-only replica's limit stops commits, and a move repeats if its sender cannot keep the log.
 - [511](511-readers-kept-a-delete-out.md) On full disks, readers kept a delete out.
 - [512](512-reads-over-http-without-headroom.md) Reads over HTTP were refused when the disks had room only for deletes.
-- [439](439-a-late-suspension-between-two-clocks.md) Open: a gaining clock lengthens suspensions while the third node is down.
-- [540](540-a-drifting-clock-during-a-leap.md) A drifting clock was followed while all clocks had leapt. Two related cases are open.
+- [439](439-a-late-suspension-between-two-clocks.md) A gaining clock lengthened suspensions while the third node was down.
+- [540](540-a-drifting-clock-during-a-leap.md) A drifting clock was followed while all clocks had leapt.
+- [550](550-spans-counted-from-a-time-that-lagged.md) Streams, leases and back-offs ended early when the log's time had lagged.
+- [551](551-a-third-witness-between-two-clocks.md) A drifting wall clock counted as much as a steady one while the third node was down.
+- [552](552-a-leap-took-the-votes-away.md) A drifting clock was followed while other clocks had leapt.
+- [553](553-two-clocks-that-nothing-tells-apart.md) Open: things end late if a node's two clocks drift together while the third node is down. No fix is possible.
+- [554](554-a-runaway-time-passed-on.md) A node whose two clocks had run away passed its time to a peer that restarted.
 - [440](440-what-the-fixes-cost.md) What the fixes cost in speed, as far as that has been measured.
 - [441](441-a-deposed-leader-took-a-holder-back.md) A deposed leader told a displaced holder that its token was still good.
 - [610](610-two-runs-without-a-verdict.md) Two faults of the check gave no verdict, and fault tests could miss a node's crash.

@@ -54,6 +54,8 @@ pub enum Command<'a> {
     Full(TopicId, Full),
     /// Whether a replica's disk is nearly full from here on.
     DiskFull(bool),
+    /// The true time may be so many milliseconds after this entry's. It comes first in its entry, and holds only for that.
+    Doubt(u64),
     Call(Origin, Action<'a>),
 }
 
@@ -130,6 +132,7 @@ mod tag {
     pub const TOUCH: u8 = 14;
     pub const RENEW: u8 = 15;
     pub const APPEND: u8 = 16;
+    pub const DOUBT: u8 = 25;
     pub const DISK_FULL: u8 = 30;
     pub const RELEASE: u8 = 40;
     /// Precedes the tag of a call whose `Origin::previous` is not 0, so that other calls pay nothing for it.
@@ -199,6 +202,10 @@ impl<'a> Command<'a> {
                 out.extend([u8::from(full.of_channels), bytes]);
             }
             Command::DiskFull(is_full) => out.extend([tag::DISK_FULL, u8::from(is_full)]),
+            Command::Doubt(millis) => {
+                out.push(tag::DOUBT);
+                out.number(millis);
+            }
             Command::Swept(topic, version) => {
                 out.push(tag::SWEPT);
                 out.number(topic.0);
@@ -270,6 +277,7 @@ impl<'a> Command<'a> {
                 return Ok(Command::Full(topic, full));
             }
             tag::DISK_FULL => return Ok(Command::DiskFull(reader.number::<u8>()? != 0)),
+            tag::DOUBT => return Ok(Command::Doubt(reader.number()?)),
             tag::SWEPT => return Ok(Command::Swept(TopicId(reader.number()?), reader.number()?)),
             _ => {}
         }
@@ -486,6 +494,7 @@ mod tests {
                 Command::Call(origin, Action::Change(key, GroupId(small), Token(0), Change::Lease { span: small })),
                 Command::Swept(TopicId(small), b),
                 Command::DiskFull(a % 2 == 0),
+                Command::Doubt(a),
                 Command::Full(TopicId(small), Full { of_channels: a % 2 == 0, of_bytes: b % 2 == 0, of_loan_headroom: b % 4 < 2 }),
                 Command::Call(origin, Action::Send(&bytes)),
                 Command::Call(Origin { previous: c, ..origin }, Action::Send(&bytes)),

@@ -9,6 +9,7 @@ use runnel_proto::wire::Cluster;
 
 use crate::ids::SpaceId;
 use crate::message::Address;
+use crate::peer::Reckoning;
 use crate::storage::{Log, Logged, Mark};
 use crate::summary::Summary;
 
@@ -74,6 +75,12 @@ pub struct SavedClock {
     /// What the wall clock showed when its present leap began, if it had leapt.
     #[prost(uint64, optional, tag = "6")]
     pub leap_began: Option<u64>,
+    /// What the node voted with, if its wall clock was in quarantine.
+    #[prost(message, optional, tag = "7")]
+    pub reckoning: Option<Reckoning>,
+    /// How many billionths faster than the monotonic clock the wall clock had been found to run.
+    #[prost(sint64, optional, tag = "8")]
+    pub wall_rate: Option<i64>,
 }
 
 /// This node's replica of a shard.

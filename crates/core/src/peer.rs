@@ -100,6 +100,9 @@ pub struct Beat {
     /// False if `earliest` and `latest` are provisional or not checked. They may then be very wide, and only expose a leap.
     #[prost(bool, tag = "40")]
     pub is_clock_set: bool,
+    /// What the sender votes with while its wall clock is in quarantine.
+    #[prost(message, optional, tag = "41")]
+    pub reckoning: Option<Reckoning>,
     /// The sender's disk, once it has begun a run.
     #[prost(message, required, tag = "5")]
     pub mark: Mark,
@@ -226,6 +229,17 @@ pub enum Trust {
     Wrong = 2,
     /// The node's monotonic clock contradicts its wall clock, and has done so for less than ten minutes.
     Quarantined = 3,
+}
+
+/// What a node's wall clock would show if it had not leapt.
+#[derive(Clone, Copy, PartialEq, Eq, prost::Message)]
+pub struct Reckoning {
+    /// It would show no earlier time than this,
+    #[prost(uint64, tag = "1")]
+    pub earliest: u64,
+    /// and no later one than this.
+    #[prost(uint64, tag = "2")]
+    pub latest: u64,
 }
 
 /// A reading of one process's monotonic clock.

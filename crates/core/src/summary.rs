@@ -70,6 +70,9 @@ pub struct Summary {
     /// What `tokens` was just after the shard's last salvage, or 0.
     #[prost(uint64, tag = "17")]
     pub tokens_at_salvage: u64,
+    /// The latest that the true time may have been at any entry whose time was in doubt, or 0.
+    #[prost(uint64, tag = "25")]
+    pub doubted_until: LogTime,
     /// A replica's disk is nearly full, so calls that would create a record are refused.
     #[prost(bool, tag = "30")]
     pub disk_full: bool,
@@ -214,7 +217,30 @@ impl Summary {
             end if end >= self.time => Fate::RecentUntil(end),
             // A group that was added since may have made them unread again.
             _ if unread || eras.changed_since(earliest) => Fate::Ask,
+            // Their history may count from a later time than the log's.
+            _ if earliest <= self.doubted_until => Fate::Ask,
             _ => Fate::Gone,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use runnel_proto::wire::Topic;
+
+    use super::*;
+    use crate::message::Location;
+
+    #[test]
+    fn a_message_that_was_sent_while_the_time_was_in_doubt_is_not_reclaimed_while_its_record_holds_it() {
+        let (sent, latest) = (10_000, 15_000);
+        let topic = Topic { id: 1, idle: 60_000, history: 1_000, ..Topic::default() };
+        let mut record = Record::default();
+        record.send(&topic, (sent, latest), Location::default(), &mut 0).unwrap();
+        let topics = vec![Eras::new(topic, 0)];
+        let summary = Summary { time: latest, doubted_until: latest, topics, ..Summary::default() };
+        record.settle(&summary.topics[0], summary.time, |_| true);
+        assert!(record.holds(record.position(1)));
+        assert_eq!(summary.fate(TopicId(1), sent, sent, false), Fate::Ask);
     }
 }

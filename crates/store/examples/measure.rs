@@ -33,7 +33,9 @@ fn checkpoint(number: u64) -> Checkpoint {
         for mut life in number * RECORDS_PER_SPACE..(number + 1) * RECORDS_PER_SPACE {
             let (mut record, mut bytes) = (Record::default(), Vec::new());
             record.settle(&eras, time, |_| true);
-            record.send(&topic, time, Location::default(), &mut life).expect("the topic has no limit");
+            record
+                .send(&topic, (time, time), Location::default(), &mut life)
+                .expect("the topic has no limit");
             record.encode(&mut bytes);
             records.push(Key { topic: TOPIC, name: name(life).as_bytes() }, &bytes);
         }

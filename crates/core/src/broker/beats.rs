@@ -344,6 +344,7 @@ impl Broker {
             earliest: host.clock.earliest(host.now),
             latest: host.clock.latest(host.now),
             is_clock_set: host.clock.is_checked(host.now),
+            reckoning: host.clock.reckoning(),
             mark: host.peers.mark,
             at_start: self.witnessing.at_start(),
             asks_about: self.questions_for(node),

@@ -68,9 +68,13 @@ impl Broker {
         let is_timely = now < since + STALE.min(TIMELY + link_delay.unwrap_or_default());
         // A late reading is only blurred. It can keep narrow bounds checked, but could not bring wide ones together.
         if is_timely || now < since + STALE && self.host.clock.is_checked(now) {
+            // A peer that is only starting has kept time through its restart, if it has bounds that are not this node's.
+            let has_kept_time = beat.health.serving
+                || beat.earliest != 0 && self.host.clock.rules_out(beat.earliest, beat.latest, since);
             self.host.peers.all.entry(from).or_default().wall = Some(match is_quarantined {
-                true => Reading::quarantined(beat.earliest, beat.latest, since, now),
-                false => Reading::new(beat.wall, beat.trust(), since, now).serving(beat.health.serving),
+                true => Reading::quarantined(beat.earliest, beat.latest, since, now)
+                    .reckoning(beat.reckoning, since),
+                false => Reading::new(beat.wall, beat.trust(), since, now).serving(has_kept_time),
             });
         }
         // A starting node cannot tell by itself whether its wall clock is wrong, so it begins with a peer's bounds.

@@ -21,7 +21,8 @@ fn a_lease_that_outlasts_its_channel_is_counted_once_until_it_lapses() {
     };
     let lease = |record: &mut Record| record.lease(GroupId(1), Token(1), 20_000, 1_000).unwrap();
     assert_eq!(write(1_000, &lease), [(1, 0), (1, 0), (0, 0)]);
-    let create = |record: &mut Record| record.accept(&Terms::default(), &topic, 2_000, &mut 0).unwrap();
+    let create =
+        |record: &mut Record| record.accept(&Terms::default(), &topic, (2_000, 2_000), &mut 0).unwrap();
     assert_eq!(write(2_000, &create), [(1, 0), (1, 1), (0, 1)]);
     let renew = |record: &mut Record| assert!(record.renew(GroupId(1), Token(1), 20_000, 0));
     assert_eq!(write(20_000, &renew), [(1, 1), (1, 1), (0, 1)]);

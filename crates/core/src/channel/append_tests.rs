@@ -42,7 +42,9 @@ impl Channel {
     fn append(&mut self, terms: Terms) -> Result<Appended, Code> {
         let (before, topic) = (self.record.clone(), self.eras.topic());
         let result = self.record.judge(&terms).and_then(|verdict| match is_accepted(verdict) {
-            true => self.record.accept(&terms, topic, self.now, &mut self.lives).map(|()| verdict),
+            true => {
+                self.record.accept(&terms, topic, (self.now, self.now), &mut self.lives).map(|()| verdict)
+            }
             false => Ok(verdict),
         });
         if result.is_ok_and(is_accepted) {
@@ -64,7 +66,7 @@ impl Channel {
     }
 
     fn send(&mut self) -> Result<(), Code> {
-        self.record.send(self.eras.topic(), self.now, LOCATION, &mut self.lives).map(drop)
+        self.record.send(self.eras.topic(), (self.now, self.now), LOCATION, &mut self.lives).map(drop)
     }
 }
 

@@ -103,7 +103,7 @@ impl Record {
         &mut self,
         terms: &Terms,
         topic: &Topic,
-        now: LogTime,
+        (now, latest): (LogTime, LogTime),
         lives: &mut u64,
     ) -> Result<(), Code> {
         if terms.count != 0 {
@@ -111,7 +111,7 @@ impl Record {
         }
         // The last that can refuse, and only where there are producers already.
         if let Some(producer) = terms.producer {
-            self.extras.get_or_insert_default().producers.accept(producer, now)?;
+            self.extras.get_or_insert_default().producers.accept(producer, now, latest)?;
         }
         if !terms.order.is_empty() {
             terms.order.clone_into(&mut self.extras.get_or_insert_default().order);
@@ -121,7 +121,7 @@ impl Record {
         } else if terms.form.closed {
             self.extras.get_or_insert_default().form.closed = true;
         }
-        self.enliven(now, lives);
+        self.enliven(latest, lives);
         Ok(())
     }
 

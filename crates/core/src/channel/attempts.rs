@@ -123,7 +123,7 @@ impl Record {
         };
         cursor.hand_back_after_skip(true);
         self.set_failure_reason(group, "");
-        self.active_at = now;
+        self.note_activity(now);
         self.backlog.keep(self.last - self.read_by_all());
         Ok(())
     }

@@ -80,7 +80,11 @@ impl Record {
 
     /// Counts as activity, if the channel has a ttl. Says whether that has changed the record.
     pub fn renew_ttl(&mut self, now: LogTime) -> bool {
-        self.ttl().is_some() && std::mem::replace(&mut self.active_at, now) != now
+        let is_renewed = self.ttl().is_some() && self.active_at < now;
+        if is_renewed {
+            self.active_at = now;
+        }
+        is_renewed
     }
 
     /// The last moment of the present life, if nothing is then unread or suspended.

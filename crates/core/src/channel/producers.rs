@@ -72,7 +72,7 @@ impl Producers {
     }
 
     /// Notes an append. To forget a producer that may still retry would let its append in twice.
-    pub fn accept(&mut self, append: Producer, now: LogTime) -> Result<(), Code> {
+    pub fn accept(&mut self, append: Producer, now: LogTime, latest: LogTime) -> Result<(), Code> {
         match self.place_of(append.id) {
             Some(at) => _ = self.0.remove(at),
             None if self.0.len() < MAX_PRODUCERS => {}
@@ -81,7 +81,7 @@ impl Producers {
         }
         let mut stored = [0; STORED_BYTES];
         stored[..16].copy_from_slice(&append.id);
-        stored[16..].copy_from_slice([append.epoch, append.seq, now].map(u64::to_le_bytes).as_flattened());
+        stored[16..].copy_from_slice([append.epoch, append.seq, latest].map(u64::to_le_bytes).as_flattened());
         self.0.push(stored);
         Ok(())
     }

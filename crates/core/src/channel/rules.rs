@@ -2,6 +2,9 @@
 //!
 //! A record must be settled before anything is asked of it or done to it. A call that is refused
 //! leaves it as it was.
+//!
+//! A record is settled by the log's time, which is never ahead of the true time. Calls are given the latest that the true
+//! time can be, since they begin spans. The two differ only while the time is in doubt.
 
 use runnel_proto::wire::Topic;
 use runnel_proto::{Code, Position, Token};
@@ -10,7 +13,7 @@ use super::{Cursor, Era, Eras, NO_SESSION, RUN_LENGTH, Record, Requester, Run, S
 use crate::ids::{GroupId, LogTime, SessionId};
 use crate::message::Location;
 
-/// One setting of `history` needs six at most. The rest are for those left by earlier settings.
+/// One setting of `history` needs six at most. The rest are for those left by earlier settings, or by doubt about the time.
 pub(super) const MAX_STAMPS: usize = 8;
 
 /// Messages that are sent within this long of each other leave the history together.
@@ -119,7 +122,7 @@ impl Record {
     pub fn send(
         &mut self,
         topic: &Topic,
-        now: LogTime,
+        (now, latest): (LogTime, LogTime),
         location: Location,
         lives: &mut u64,
     ) -> Result<Option<Run>, Code> {
@@ -127,7 +130,7 @@ impl Record {
             return Err(Code::ChannelClosed);
         }
         self.check_room(topic, 1)?;
-        self.enliven(now, lives);
+        self.enliven(latest, lives);
         Ok(self.push(topic.history, now, location))
     }
 
@@ -159,24 +162,31 @@ impl Record {
             *lives += 1;
             self.life = *lives;
         }
-        self.active_at = now;
-        self.note_write(now);
+        self.note_activity(now);
+        self.note_write(self.active_at);
     }
 
-    /// Adds a message that has been accepted at `now`. Gives the run that it completed, if it did.
+    /// `active_at` never goes back, even when doubt about the time ends, because the record's other times are stored
+    /// as distances back from it.
+    #[inline(always)]
+    pub(super) fn note_activity(&mut self, now: LogTime) {
+        self.active_at = self.active_at.max(now);
+    }
+
+    /// Adds a message that has been accepted at `now`, and whose history counts from `active_at`. Gives the run that it completed, if it did.
     #[inline(always)]
     pub fn push(&mut self, history: u64, now: LogTime, location: Location) -> Option<Run> {
         self.last += 1;
         let width = stamp_width(history);
         let mut bytes = u64::from(location.length);
-        if let Some(same) = self.stamps.last().filter(|stamp| stamp.time / width == now / width) {
+        if let Some(same) = self.stamps.last().filter(|stamp| stamp.time / width == self.active_at / width) {
             bytes += same.bytes;
             self.stamps.pop();
         } else if self.stamps.len() == MAX_STAMPS {
             let oldest = self.stamps.remove(0);
             self.stamps[0].bytes += oldest.bytes;
         }
-        self.stamps.push(Stamp { seq: self.last, time: now, bytes });
+        self.stamps.push(Stamp { seq: self.last, time: self.active_at, bytes });
 
         // With no group nothing is unread, and no commit would take it out again.
         if !self.cursors.is_empty() {
@@ -199,7 +209,7 @@ impl Record {
         cursor.release();
         (cursor.token, cursor.session) = (token, session);
         if self.exists() {
-            self.active_at = now;
+            self.note_activity(now);
         }
         Ok(())
     }
@@ -268,7 +278,7 @@ impl Record {
             if cursor.lent_until != 0 && cursor.committed >= cursor.lent_until.min(last) {
                 cursor.release();
             }
-            self.active_at = now;
+            self.note_activity(now);
             self.backlog.keep(last - self.read_by_all());
         }
         Ok(())

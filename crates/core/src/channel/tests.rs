@@ -57,14 +57,14 @@ impl Shard {
             "settings" => self.eras.change(&topic(a, b, c as u32), now),
             "send" => drop(record.send(
                 &settings,
-                now,
+                (now, now),
                 Location { address: Address(now), length: 9 },
                 &mut self.lives,
             )?),
             "create" => {
                 let expiry = Some(if b % 2 == 0 { Expiry::Ttl(a) } else { Expiry::ExpiresAt(now + a) });
                 let terms = Terms { form: Form { expiry, ..Form::default() }, ..Terms::default() };
-                record.accept(&terms, &settings, now, &mut self.lives)?;
+                record.accept(&terms, &settings, (now, now), &mut self.lives)?;
             }
             "attach" => {
                 self.tokens += 1;
@@ -117,7 +117,7 @@ impl Shard {
             9..=11 => {
                 for number in 0..=a % 30 {
                     let location = Location { address: Address(now), length: 1 + (number * b % 7) as u32 };
-                    record.send(&settings, now, location, &mut self.lives)?;
+                    record.send(&settings, (now, now), location, &mut self.lives)?;
                 }
             }
             12 | 13 => record.attach(cursor.group, next_token, SESSION, now)?,
@@ -131,7 +131,7 @@ impl Shard {
             22 => record.delete(b.is_multiple_of(2))?,
             _ => {
                 let form = Form { expiry: Some(Expiry::Ttl(a)), abandon_after: b, ..Form::default() };
-                record.accept(&Terms { form, ..Terms::default() }, &settings, now, &mut self.lives)?;
+                record.accept(&Terms { form, ..Terms::default() }, &settings, (now, now), &mut self.lives)?;
             }
         }
         if kind <= 8 {

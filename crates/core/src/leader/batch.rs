@@ -96,11 +96,16 @@ impl Batches {
         self.bytes
     }
 
-    /// Proposes the oldest batch, and gives its index.
-    pub fn seal(&mut self, time: LogTime, propose: impl FnOnce(Bytes) -> u64) -> u64 {
+    /// Proposes the oldest batch, and gives its index. The true time may be `doubt` milliseconds after `time`.
+    pub fn seal(&mut self, time: LogTime, doubt: u64, propose: impl FnOnce(Bytes) -> u64) -> u64 {
         let Batch { mut data, queries, .. } = self.open.pop_front().expect("a batch is due");
         self.bytes -= (data.len() - TIME_BYTES) as u64;
         data[..TIME_BYTES].copy_from_slice(&time.to_le_bytes());
+        if doubt != 0 && data.len() > TIME_BYTES {
+            let mut command = Vec::new();
+            Command::Doubt(doubt).encode(&mut command);
+            data.splice(TIME_BYTES..TIME_BYTES, command);
+        }
         self.last_index = propose(data.into());
         self.waiting.extend(queries.into_iter().map(|query| (self.last_index, query)));
         self.last_index

@@ -97,7 +97,7 @@ impl Leading<'_> {
     #[inline]
     fn must_put_off_calls(&self) -> bool {
         // After a pause the log's time is behind, and whatever was counted from it would end early.
-        !self.host.clock.is_checked(self.host.now) || self.leader.ration.makes_calls_wait()
+        !self.host.clock.is_settled(self.host.now) || self.leader.ration.makes_calls_wait()
     }
 
     fn put_off(&mut self, connection: ConnectionId, generation: u64, call: &Call) {

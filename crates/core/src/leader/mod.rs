@@ -335,13 +335,14 @@ impl Leading<'_> {
         }
         while self.leader.batches.due().is_some_and(|due| due <= now) {
             let time = self.time();
+            let doubt = self.host.clock.doubt(time, now);
             // On a busy node every packet and sync is shared anyway, and the faster of two answers is worth more.
             // On full disks, a follower that lacks an entry when the leader restarts may have no room for a transfer.
             let is_thrifty = !self.host.is_busy
                 && self.leader.shard != ShardId::CONTROL
                 && !self.leader.ration.is_disk_full();
             let mut for_index = 0;
-            let index = self.leader.batches.seal(time, |data| {
+            let index = self.leader.batches.seal(time, doubt, |data| {
                 if is_rationed {
                     for_index = self.state.unread_key_bytes_of(&data);
                 }

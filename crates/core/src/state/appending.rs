@@ -32,7 +32,7 @@ impl State {
         let (time, mut lives) = (self.summary.time, self.summary.lives);
         let eras = self.summary.eras(topic).ok_or(Code::UnknownTopic)?;
         eras.census.admit(eras.topic(), !record.is_in_use(), true, time)?;
-        let run = record.send(eras.topic(), time, location, &mut lives)?;
+        let run = record.send(eras.topic(), (time, self.latest), location, &mut lives)?;
         self.summary.lives = lives;
         self.place(slot, topic, record, location, run);
         Ok(Outcome::Sent(record.position(record.last)))
@@ -62,10 +62,10 @@ impl State {
             if terms.count != 0 && record.is_by_borrower(terms, session) {
                 let limits = with_loan_headroom(eras.topic());
                 eras.census.admit_borrower(&limits)?;
-                record.accept(terms, &limits, time, &mut lives)?;
+                record.accept(terms, &limits, (time, self.latest), &mut lives)?;
             } else {
                 eras.census.admit(eras.topic(), !record.is_in_use(), terms.count != 0, time)?;
-                record.accept(terms, eras.topic(), time, &mut lives)?;
+                record.accept(terms, eras.topic(), (time, self.latest), &mut lives)?;
             }
             counters.bulk += terms.count.saturating_sub(1);
             let history = eras.topic().history;

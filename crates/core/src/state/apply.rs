@@ -143,6 +143,7 @@ impl State {
             self.summary.topics.iter_mut().for_each(|eras| eras.census.pass(time));
         }
         self.summary.time = self.summary.time.max(time);
+        self.latest = self.summary.time;
         let (mut slots, mut record) = (entry.slots.iter().copied().enumerate(), Record::default());
         for command in commands {
             match command.expect(CHECKED) {
@@ -181,7 +182,7 @@ impl State {
                 }
                 Command::Abandon(key, group, token) => {
                     let (_, slot) = slots.next().expect(CHECKED);
-                    let (mut record, now) = (self.record(slot), self.summary.time);
+                    let (mut record, now) = (self.record(slot), self.latest);
                     let before = self.counted(key.topic, &record);
                     let eras = self.summary.eras(key.topic);
                     if let Some(&loan) = record.cursor(group)
@@ -220,6 +221,10 @@ impl State {
                 }
                 Command::Full(topic, full) => {
                     self.summary.eras_mut(topic).into_iter().for_each(|eras| eras.census.full = full)
+                }
+                Command::Doubt(millis) => {
+                    self.latest = self.latest.max(time.saturating_add(millis));
+                    self.summary.doubted_until = self.summary.doubted_until.max(self.latest);
                 }
                 Command::DiskFull(is_full) => self.summary.disk_full = is_full,
                 Command::Call(origin, action @ (Action::Admin(_) | Action::Release)) => {
@@ -297,7 +302,7 @@ impl State {
                     self.count_holds(topic, change, attached, session);
                 }
                 if session == NO_SESSION && result.is_ok() {
-                    record.renew(group, token, self.summary.time, 0);
+                    record.renew(group, token, self.latest, 0);
                 }
                 result
             }
@@ -339,7 +344,7 @@ impl State {
     fn amend(&mut self, slot: SlotId, change: impl FnOnce(&mut Record, LogTime) -> bool) -> Record {
         let mut record = self.record(slot);
         let before = self.counted(self.table.get(slot).0.topic, &record);
-        if change(&mut record, self.summary.time) {
+        if change(&mut record, self.latest) {
             self.put(slot, &mut record, before);
         }
         record
@@ -372,21 +377,21 @@ impl State {
         hold: (GroupId, Token, SessionId),
         change: Change,
     ) -> Result<Outcome, Code> {
-        let ((group, token, session), now) = (hold, self.summary.time);
+        let ((group, token, session), now, latest) = (hold, self.summary.time, self.latest);
         let eras = self.summary.eras(topic).ok_or(Code::UnknownTopic)?;
         if self.summary.disk_full && change.can_create_record(token) && record.is_vacant() {
             return Err(Code::DiskFull);
         }
         let by = if token == Token(0) { Requester::Operator } else { Requester::Holder };
         match change {
-            Change::Commit(position) => record.commit(hold, position, now, self.summary.lives)?,
+            Change::Commit(position) => record.commit(hold, position, latest, self.summary.lives)?,
             Change::Attach => {
                 // A lease or a suspension does not excuse the attach, since either can be ended straight afterwards.
                 if !record.exists() && !record.cursors.iter().any(Cursor::is_held_by_session) {
                     eras.census.admit_held_name(eras.topic())?;
                 }
                 let token = Token(self.summary.tokens + 1);
-                record.attach(group, token, session, now)?;
+                record.attach(group, token, session, latest)?;
                 self.summary.tokens = token.0;
                 return Ok(Outcome::Attached(token));
             }
@@ -395,13 +400,13 @@ impl State {
                 record.cursor(group).ok_or(Code::UnknownGroup)?;
                 eras.census.admit(eras.topic(), !record.is_in_use(), false, now)?;
                 let token = Token(self.summary.tokens + 1);
-                record.lease(group, token, span, now)?;
+                record.lease(group, token, span, latest)?;
                 self.summary.tokens = token.0;
                 return Ok(Outcome::Attached(token));
             }
             Change::Borrow { turn } => {
                 let lent = Token(self.summary.tokens + 1);
-                record.borrow((group, lent, session), token, turn, now)?;
+                record.borrow((group, lent, session), token, turn, latest)?;
                 self.summary.tokens = lent.0;
                 return Ok(Outcome::Attached(lent));
             }
@@ -412,7 +417,7 @@ impl State {
             }
             Change::CommitAndSuspend { position, end, is_time } => {
                 // If the suspension is refused, the name has no channel, so the commit has changed nothing.
-                record.commit(hold, position, now, self.summary.lives)?;
+                record.commit(hold, position, latest, self.summary.lives)?;
                 let until = if is_time { end } else { end_after(end, now) };
                 // The commit has passed the fence and may have ended a loan, so the token is not checked again.
                 return suspend(record, (group, Token(0), session), Requester::Holder, until, eras, now);
@@ -424,9 +429,9 @@ impl State {
             }
             Change::Fail { reason, round } => {
                 record.check_failed_round(hold, round)?;
-                return Ok(record.fail(hold, reason, eras.topic(), now)?.paused().into());
+                return Ok(record.fail(hold, reason, eras.topic(), latest)?.paused().into());
             }
-            Change::Skip(message) => record.skip(group, message, now)?,
+            Change::Skip(message) => record.skip(group, message, latest)?,
             Change::Delete { force } => record.delete(force)?,
         }
         Ok(Outcome::Done)

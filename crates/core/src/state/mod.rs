@@ -22,7 +22,7 @@ pub use table::{Eviction, HoldId, SlotId, Table};
 use crate::channel::{Key, Record, Run};
 use crate::codec::Malformed;
 use crate::command::{self, Membership};
-use crate::ids::{Map, SpaceId};
+use crate::ids::{LogTime, Map, SpaceId};
 use crate::message::{Address, Location};
 use crate::notes::LogEnd;
 use crate::storage::{Changes, EntryHeader, INDEX_ENTRY_BYTES, Placed, Records, Saved, unread_key_bytes};
@@ -44,6 +44,9 @@ pub struct State {
     pub sessions: Sessions,
     /// An entry that only another release can have made. Nothing more is applied, and the node must stop.
     pub unreadable: Option<u64>,
+    /// The latest that the true time can have been at the entry that is being applied. Whatever lasts for a span is
+    /// counted from this, and ends by the log's time, so that doubt about the time makes nothing end early.
+    latest: LogTime,
     pending: VecDeque<Pending>,
     /// How many of those, at the end, have not been prepared.
     unprepared: usize,
@@ -70,6 +73,7 @@ impl State {
             table: Table::new(seed),
             sessions: Sessions::default(),
             unreadable: None,
+            latest: 0,
             pending: VecDeque::new(),
             unprepared: 0,
             pending_bytes: 0,

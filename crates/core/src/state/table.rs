@@ -476,7 +476,9 @@ mod tests {
         table.loaded(key, &[]).unwrap();
         for number in 0..1_000u128 {
             let producer = Some(Producer { id: number.to_le_bytes(), epoch: 0, seq: 0 });
-            record.accept(&Terms { producer, ..Terms::default() }, &Default::default(), 1, &mut 0).unwrap();
+            record
+                .accept(&Terms { producer, ..Terms::default() }, &Default::default(), (1, 1), &mut 0)
+                .unwrap();
             table.put(id, &record);
             assert_eq!(Record::decode(table.get(id).1).as_ref(), Ok(&record));
         }

@@ -285,6 +285,7 @@ impl Channel {
 impl Life {
     /// Messages leave the history in steps of `width`, of which a channel has eight at most.
     fn add(&mut self, terms: &Terms, now: u64, width: u64) {
+        let now = now.max(self.active_at);
         (self.last, self.active_at, self.written_at) = (self.last + terms.count, now, now);
         self.form.closed |= terms.form.closed;
         self.producers.extend(terms.producer.map(|it| (it.id, (it.epoch, it.seq))));

@@ -65,6 +65,8 @@ pub struct Replay {
     lives: u64,
     tokens: u64,
     now: u64,
+    /// What spans are counted from. It is after `now` in an entry whose time is in doubt.
+    latest: u64,
     is_disk_full: bool,
 }
 
@@ -86,7 +88,13 @@ impl Replay {
             let before = replay.times.last().map_or(Moment::ZERO, |(at, _)| *at);
             replay.times.push((written_at.max(before), replay.now));
             replay.terms.push(term);
-            commands.for_each(|command| replay.apply(command.expect("a leader encoded it"), &data, coverage));
+            replay.latest = replay.now;
+            for command in commands {
+                match command.expect("a leader encoded it") {
+                    Command::Doubt(millis) => replay.latest = replay.now.max(time + millis),
+                    command => replay.apply(command, &data, coverage),
+                }
+            }
         }
         replay
     }
@@ -107,7 +115,7 @@ impl Replay {
     }
 
     fn apply(&mut self, command: Command, data: &Bytes, coverage: &mut Coverage) {
-        let now = self.now;
+        let now = self.latest;
         match command {
             Command::Forget(session) => _ = self.forgotten.entry(session.0).or_insert(self.times.len() - 1),
             Command::Topics(bytes) => self.set_topics(Cluster::decode(bytes).expect("a leader encoded it")),
@@ -136,7 +144,7 @@ impl Replay {
                 *self.touches.entry(Bytes::copy_from_slice(key.name)).or_default() += 1;
                 self.amend(key, coverage, |channel| {
                     if let Some(Expiry::Ttl(_)) = channel.life.form.expiry {
-                        channel.life.active_at = now;
+                        channel.life.active_at = channel.life.active_at.max(now);
                     }
                 })
             }
@@ -269,7 +277,7 @@ impl Replay {
         let (name, mut channel) = self.load(key, coverage)?;
         let (before, order_bytes) = (channel.life.last, channel.life.order.len());
         let mut lives = self.lives;
-        let appended = channel.append(terms, self.now, &mut lives)?;
+        let appended = channel.append(terms, self.latest, &mut lives)?;
         if self.is_disk_full
             && terms.count == 0
             && (lives != self.lives || channel.life.order.len() > order_bytes)
@@ -290,7 +298,7 @@ impl Replay {
     }
 
     fn change(&mut self, channel: &mut Channel, caller: (u32, u64, u64), change: Change) -> Outcome {
-        let ((group, token, session), now) = (caller, self.now);
+        let ((group, token, session), now, latest) = (caller, self.now, self.latest);
         let done = answer::Kind::Done(Empty {});
         if let Change::Delete { force } = change {
             if !channel.exists() && !channel.is_suspended() || !force && channel.unread() > 0 {
@@ -325,8 +333,8 @@ impl Replay {
             self.tokens += 1;
             cursor.hold =
                 Some(Hold { token: self.tokens, round: 0, round_after_skip: 0, may_fail_late: false, owner });
-            cursor.renew(self.tokens, now, 0);
-            life.active_at = if life.number == 0 { 0 } else { now };
+            cursor.renew(self.tokens, latest, 0);
+            life.active_at = if life.number == 0 { 0 } else { life.active_at.max(latest) };
             return Ok(answer::Kind::Held(Held { token: self.tokens, ..Held::default() }));
         }
         if token != 0 && !matches!(change, Change::Skip(_)) {
@@ -349,7 +357,7 @@ impl Replay {
                 }
                 let has_had = |until: u64| cursor.committed >= until.min(life.last);
                 cursor.hold.take_if(|hold| matches!(hold.owner, Owner::Loan(_, until) if has_had(until)));
-                life.active_at = now;
+                life.active_at = life.active_at.max(latest);
             }
         }
         let is_operator = token == 0;
@@ -372,7 +380,8 @@ impl Replay {
             Change::Skip(message) => {
                 cursor.paused =
                     Paused { suspended_until: cursor.paused.suspended_until, ..Paused::default() };
-                (cursor.committed, cursor.deaths, life.active_at) = (message.seq, 0, now);
+                (cursor.committed, cursor.deaths, life.active_at) =
+                    (message.seq, 0, life.active_at.max(latest));
                 cursor.hand_back_after_skip(true);
                 done
             }
@@ -387,7 +396,8 @@ impl Replay {
             Change::Fail { .. } => {
                 cursor.move_on();
                 let paused = &mut cursor.paused;
-                paused.retry_at = now + 1 + (topic.backoff << paused.attempts.min(20)).min(topic.max_backoff);
+                paused.retry_at =
+                    latest + 1 + (topic.backoff << paused.attempts.min(20)).min(topic.max_backoff);
                 paused.attempts += 1;
                 paused.parked |= (1..=paused.attempts).contains(&topic.max_attempts);
                 cursor.hand_back();
@@ -403,7 +413,7 @@ impl Replay {
             _ => {}
         }
         if !matches!(change, Change::Skip(_)) {
-            cursor.renew(token, now, 0);
+            cursor.renew(token, latest, 0);
         }
         Ok(answer)
     }

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use runnel_client::protocol::{Operation, Suspension};
-use runnel_sim::{ClientId, DRIFTING, EPOCH, Failure, Setup, World, simulate_all};
+use runnel_client::protocol::{HoldOperation, Operation, Suspension};
+use runnel_client::{Append, ChannelInfo, Form, Reply, TopicChange};
+use runnel_sim::{ClientId, DRIFTING, EPOCH, Setup, Subject, World, simulate_all};
 
 use crate::cast::*;
 use crate::leaps::{assert_log_error, step_clocks};
@@ -28,15 +29,7 @@ fn assert_time_stays_right(world: &mut World, client: ClientId, span: Duration) 
 #[test]
 fn drawn_seeds_with_a_drifting_clock_keep_every_promise() {
     let campaign = simulate_all(std::slice::from_ref(&(DRIFTING..DRIFTING + 100)));
-    // This seed is expected to fail in this way, and in no other. See `..._lengthens_no_suspension` for its bug.
-    let is_known = |failure: &&Failure| {
-        failure.seed == DRIFTING + 29
-            && failure.message.starts_with("a suspension has a resume time that nobody asked for\n")
-            && failure.message.matches("VIOLATED").count() == 1
-            && failure.message.contains("VIOLATED (1)")
-    };
-    let unknown: Vec<&Failure> = campaign.failures.iter().filter(|it| !is_known(it)).collect();
-    assert!(unknown.is_empty(), "{unknown:#?}");
+    assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
 }
 
 #[test]
@@ -121,6 +114,27 @@ fn two_suspended_machines_do_not_outvote_one_that_kept_running_through_a_leap() 
 }
 
 #[test]
+fn suspended_machines_catch_up_with_one_that_kept_running_through_a_leap() {
+    for (leaping, span) in
+        [(&[A][..], 30_000), (&[A, B, C], 30_000), (&[B, C], 30_000), (&[], 450), (&[], 900)]
+    {
+        let mut world = World::ready(Setup::plain(3, 0));
+        let (client, span) = (world.add_client(), Duration::from_millis(span));
+        step_clocks(&mut world, leaping, -HOUR_MS);
+        world.run_for(seconds(3));
+        [B, C].into_iter().for_each(|node| world.pause(node));
+        world.run_for(span);
+        for node in [B, C] {
+            world.hold_back_monotonic_clock(node, span);
+            world.unpause(node);
+        }
+        world.run_for(seconds(2));
+        world.kill(A);
+        assert_time_stays_right(&mut world, client, seconds(3));
+    }
+}
+
+#[test]
 fn a_clock_that_drifts_while_all_clocks_have_leapt_changes_nothing() {
     for (leap, drifts_first) in [(-60_000, true), (-60_000, false), (60_000, true), (60_000, false)] {
         play_drifts(&[8, -8, 30, -30], |world, client, drift| {
@@ -147,43 +161,259 @@ fn a_clock_that_drifts_while_all_clocks_have_leapt_changes_nothing() {
     }
 }
 
-/// This bug is open, and is among the README's known issues.
 #[test]
-#[should_panic(expected = "the log's time is out by")]
-fn a_clock_that_drifts_during_a_leap_while_the_third_node_is_down_changes_nothing() {
-    play_drifts(&[8], |world, client, drift| {
-        step_clocks(world, &[A, B, C], -60_000);
-        world.kill(C);
-        drift(world);
-        assert_time_stays_right(world, client, seconds(20));
-    });
-}
-
-/// This bug is open, and is among the README's known issues.
-#[test]
-#[should_panic(expected = "the log's time is out by")]
 fn a_clock_that_drifts_while_only_the_others_have_leapt_changes_nothing() {
-    play_drifts(&[8], |world, client, drift| {
-        step_clocks(world, &[B, C], -60_000);
+    for leap in [-60_000, 60_000, 600] {
+        play_drifts(&[8, -8, 30, -30], |world, client, drift| {
+            step_clocks(world, &[B, C], leap);
+            drift(world);
+            assert_time_stays_right(world, client, seconds(20));
+        });
+    }
+}
+
+#[test]
+fn a_clock_that_drifts_during_a_leap_while_its_node_is_cut_off_changes_nothing() {
+    for leaping in [&[A, B, C][..], &[B, C]] {
+        play_drifts(&[8, -8], |world, client, drift| {
+            step_clocks(world, leaping, 60_000);
+            world.isolate(A);
+            drift(world);
+            world.run_for(seconds(30));
+            world.rejoin(A);
+            assert_time_stays_right(world, client, seconds(15));
+        });
+    }
+}
+
+#[test]
+fn a_clock_that_drifts_during_a_leap_over_slow_links_ends_no_suspension_early() {
+    for leaping in [&[A, B, C][..], &[B, C]] {
+        play_drifts(&[8, -8, 30], |world, client, drift| {
+            world.slow_links(None, Duration::from_millis(250));
+            world.run_for(seconds(5));
+            let (message, ends) = (world.sent(client), world.now() + seconds(20));
+            let suspension = Suspension::Until(EPOCH + ends);
+            let suspend = world.call(client, &chat(), None, |chat| Operation::Suspend(chat, suspension));
+            world.outcome(suspend).unwrap();
+            let hold = world.attached(client);
+            step_clocks(world, leaping, -60_000);
+            drift(world);
+            world.run_for(ends - Duration::from_millis(250) - world.now());
+            assert_eq!(world.hold(hold).taken, []);
+            world.run_for(Duration::from_millis(900));
+            assert_eq!(world.hold(hold).taken, [message]);
+        });
+    }
+}
+
+/// Plays a script in which C is down and A's wall clock drifts, with monotonic clocks that are right, fast and slow.
+fn play_drifts_beside_one(with_monotonic: bool, script: impl Fn(&mut World, ClientId, &dyn Fn(&mut World))) {
+    for (percent, rate) in [8, -8, 3, -30].into_iter().flat_map(|it| [(it, 100), (it, 92), (it, 108)]) {
+        println!("{percent}%, with monotonic clocks at {rate}%");
+        let setup = |seed| Setup { rate: rate * 10_000..rate * 10_000 + 1, ..Setup::plain(3, seed) };
+        play_so_often(2, setup, |world, client| {
+            world.run_for(seconds(1));
+            world.kill(C);
+            script(world, client, &|world| world.drift_clock(A, percent, with_monotonic));
+        });
+    }
+}
+
+fn drift_during_a_leap(world: &mut World, client: ClientId, drift: &dyn Fn(&mut World)) {
+    step_clocks(world, &[A, B, C], -60_000);
+    drift(world);
+    assert_time_stays_right(world, client, seconds(20));
+}
+
+fn suspend_after_drift(world: &mut World, client: ClientId, drift: &dyn Fn(&mut World)) {
+    drift(world);
+    world.run_for(seconds(20));
+    world.sent(client);
+    let suspension = Suspension::For(seconds(1));
+    let suspend = world.call(client, &chat(), None, |chat| Operation::Suspend(chat, suspension));
+    world.outcome(suspend).unwrap();
+    let _ = world.inspect(client, &chat());
+}
+
+#[test]
+fn a_clock_that_drifts_during_a_leap_while_the_third_node_is_down_changes_nothing() {
+    play_drifts_beside_one(false, drift_during_a_leap);
+}
+
+#[test]
+fn a_clock_that_gains_while_the_third_node_is_down_lengthens_no_suspension() {
+    play_drifts_beside_one(false, suspend_after_drift);
+}
+
+#[test]
+fn a_clock_that_drifts_while_the_third_node_is_down_changes_nothing() {
+    play_drifts_beside_one(false, |world, client, drift| {
         drift(world);
         assert_time_stays_right(world, client, seconds(20));
     });
 }
 
-/// This bug is open, and is among the README's known issues.
+#[test]
+fn a_clock_that_drifts_through_a_restart_while_the_third_node_is_down_changes_nothing() {
+    play_drifts_beside_one(false, |world, client, drift| {
+        world.run_for(seconds(12));
+        world.sent(client);
+        world.kill(A);
+        drift(world);
+        world.start(A);
+        assert_time_stays_right(world, client, seconds(15));
+    });
+}
+
+#[test]
+fn a_clock_that_was_outvoted_before_a_leap_is_not_believed_once_the_third_node_is_down() {
+    play_drifts(&[8, -8], |world, client, drift| {
+        drift(world);
+        world.run_for(seconds(10));
+        world.kill(C);
+        drift_during_a_leap(world, client, drift);
+    });
+}
+
+/// This bug is among the README's known issues. Journal 553 shows that it cannot be fixed.
+#[test]
+#[should_panic(expected = "the log's time is out by")]
+fn two_clocks_that_drift_together_during_a_leap_while_the_third_node_is_down_change_nothing() {
+    play_drifts_beside_one(true, drift_during_a_leap);
+}
+
+/// This bug is among the README's known issues. Journal 553 shows that it cannot be fixed.
 #[test]
 #[should_panic(expected = "a suspension has a resume time that nobody asked for")]
-fn a_clock_that_gains_while_the_third_node_is_down_lengthens_no_suspension() {
-    play_drifts(&[8], |world, client, drift| {
-        world.kill(C);
-        drift(world);
-        world.run_for(seconds(20));
-        world.sent(client);
-        let suspension = Suspension::For(seconds(1));
-        let suspend = world.call(client, &chat(), None, |chat| Operation::Suspend(chat, suspension));
-        world.outcome(suspend).unwrap();
-        let _ = world.inspect(client, &chat());
+fn two_clocks_that_gain_together_while_the_third_node_is_down_lengthen_no_suspension() {
+    play_drifts_beside_one(true, suspend_after_drift);
+}
+
+/// Begins everything that lasts for a span, lets `settle` end the doubt about the time, and requires that nothing ends early.
+/// Each thing has a channel of its own.
+fn assert_nothing_ends_early(world: &mut World, client: ClientId, settle: impl Fn(&mut World)) {
+    const SPAN: Duration = seconds(20);
+    let millis = Some(SPAN.as_millis() as u64);
+    let create = |world: &mut World, topic: TopicChange| {
+        let create = world.administer(client, Operation::CreateTopic(topic));
+        world.outcome(create).unwrap();
+    };
+    let named = |name: &str| TopicChange { name: name.into(), ..Default::default() };
+    create(world, TopicChange { idle: millis, backoff: millis, max_backoff: millis, ..named("feeds") });
+    create(world, TopicChange { history: millis, ..named("forgetful") });
+    let [idle, failed, leased, silent, suspended] =
+        ["idle", "failed", "leased", "silent", "suspended"].map(|name| Subject::new("feeds", name));
+    let read = Subject::new("forgetful", "read");
+
+    let holds = [&idle, &read, &failed].map(|subject| {
+        let (attach, hold) = world.attach(client, subject, GROUP);
+        world.outcome(attach).unwrap();
+        hold
     });
+    let began = world.now();
+    let sends = [&idle, &read, &failed].map(|subject| world.send(client, subject, 10));
+    let form = Form { abandon_after: SPAN.as_millis() as u64, ..Form::default() };
+    let append = Box::new(Append { form: Some(form), ..Append::default() });
+    let group = GROUP.into();
+    // A lease lasts for a quarter and a second more than it is asked for.
+    let lease =
+        world.call(client, &leased, Some(&group), |it| Operation::Lease(it, (SPAN - seconds(1)) * 4 / 5));
+    let mut calls = vec![
+        world.call(client, &silent, None, |it| Operation::Append(it, append)),
+        world.call(client, &suspended, None, |it| Operation::Suspend(it, Suspension::For(SPAN))),
+    ];
+    for (hold, send) in holds.into_iter().zip(sends) {
+        let Ok(Reply::Sent(message)) = world.outcome(send) else { panic!("a send has failed") };
+        world.await_message(hold, message);
+        let operation = if hold == holds[2] { HoldOperation::Fail } else { HoldOperation::Commit(message) };
+        calls.push(world.call_hold(hold, operation));
+    }
+    calls.into_iter().chain([lease]).for_each(|call| _ = world.outcome(call).unwrap());
+
+    settle(world);
+    let lasts = |world: &mut World| {
+        let [idle, read, failed, leased, silent, suspended] =
+            [&idle, &read, &failed, &leased, &silent, &suspended]
+                .map(|it| world.inspect(client, it).unwrap());
+        let paused = |channel: &ChannelInfo| channel.groups[0].paused.unwrap_or_default();
+        [
+            ("idle", idle.exists),
+            ("history", read.first.is_some()),
+            ("back-off", paused(&failed).retry_at != 0),
+            ("lease", leased.groups[0].holder.is_some()),
+            ("abandon_after", silent.form.is_some_and(|form| !form.closed)),
+            ("suspension", paused(&suspended).suspended_until != 0),
+        ]
+    };
+    world.run_for(began + SPAN - Duration::from_millis(400) - world.now());
+    let early = lasts(world);
+    assert!(early.iter().all(|it| it.1), "something has ended early: {early:?}");
+    world.run_for(seconds(40));
+    let late = lasts(world);
+    assert!(late.iter().all(|it| !it.1), "something has not ended: {late:?}");
+}
+
+/// Nothing tells which node is right, so things may end late. The judge of histories would not accept that.
+#[test]
+fn nothing_ends_early_although_two_clocks_drift_together_while_the_third_node_is_down() {
+    for (node, percent) in [(A, -8), (B, -8), (A, 8), (B, 8), (A, -30), (B, 30)] {
+        for (leaping, restarts) in [(&[][..], false), (&[A, B, C], false), (&[A, B, C], true), (&[A], false)]
+        {
+            println!("node {node} drifts by {percent}%, {leaping:?} leap, and A restarts: {restarts}");
+            let mut world = World::ready(Setup::plain(3, 0));
+            let client = world.add_client();
+            world.run_for(seconds(1));
+            step_clocks(&mut world, leaping, -60_000);
+            world.kill(C);
+            world.drift_clock(node, percent, true);
+            world.run_for(seconds(30));
+            if restarts {
+                world.kill(A);
+                world.start(A);
+            }
+            assert_nothing_ends_early(&mut world, client, |world| world.start(C));
+        }
+    }
+}
+
+#[test]
+fn nothing_ends_early_that_began_while_a_restart_during_a_leap_had_left_the_time_in_doubt() {
+    let mut world = World::ready(Setup::plain(3, 0));
+    let client = world.add_client();
+    world.sent(client);
+    [A, B, C].into_iter().for_each(|node| world.kill(node));
+    step_clocks(&mut world, &[A, B, C], HOUR_MS);
+    world.run_for(seconds(40));
+    [A, B, C].into_iter().for_each(|node| world.start(node));
+    assert_nothing_ends_early(&mut world, client, |world| step_clocks(world, &[A, B, C], 0));
+}
+
+#[test]
+fn nothing_ends_early_that_began_over_very_slow_links() {
+    let mut world = World::ready(Setup::plain(3, 0));
+    let client = world.add_client();
+    world.slow_links(None, Duration::from_millis(700));
+    world.run_for(seconds(20));
+    assert_nothing_ends_early(&mut world, client, World::heal);
+}
+
+#[test]
+fn a_node_that_restarts_does_not_take_its_time_from_one_whose_two_clocks_have_run_away() {
+    for percent in [30, 100, -30] {
+        let mut world = World::ready(Setup::plain(3, 0));
+        let client = world.add_client();
+        world.kill(C);
+        world.run_for(seconds(12));
+        world.sent(client);
+        world.kill(B);
+        world.drift_clock(A, percent, true);
+        world.run_for(seconds(20));
+        world.start(B);
+        world.run_for(seconds(3));
+        assert_nothing_ends_early(&mut world, client, |world| world.start(C));
+        assert_log_error(&mut world, client, 0);
+    }
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use runnel_client::protocol::{Operation, Suspension};
-use runnel_client::{NodeId, Reply};
+use runnel_client::{NodeId, Reply, Start};
 use runnel_sim::{ClientId, EPOCH, LEAPING, Setup, Subject, World, simulate_all};
 
 use crate::cast::*;
@@ -12,8 +12,8 @@ const DAY_MS: i64 = 24 * HOUR_MS;
 const ALL: [NodeId; 3] = [A, B, C];
 const TOLERANCE_MS: i64 = 400;
 
-/// How many milliseconds the log's time is ahead of the true time, going by the stamp of a new message.
-fn log_error(world: &mut World, client: ClientId) -> i64 {
+/// How many milliseconds two times are ahead of the true time: a new message's, and the one that its `idle` counts from.
+fn log_errors(world: &mut World, client: ClientId) -> [i64; 2] {
     let probe = Subject::new("default", "probe");
     let send = |world: &mut World| {
         let send = world.send(client, &probe, 1);
@@ -23,13 +23,20 @@ fn log_error(world: &mut World, client: ClientId) -> i64 {
     send(world);
     send(world);
     let now = (EPOCH + world.now()).as_millis() as i64;
-    world.inspect(client, &probe).unwrap().active_at as i64 - now
+    let active_at = world.inspect(client, &probe).unwrap().active_at;
+    let read = world.call(client, &probe, None, |probe| Operation::Read(probe, Start::Last(1), 1));
+    let Ok(Reply::Page(page)) = world.outcome(read) else { panic!("a read has failed") };
+    [page.messages[0].time, active_at].map(|time| time as i64 - now)
 }
 
 #[track_caller]
 pub fn assert_log_error(world: &mut World, client: ClientId, expected: i64) {
-    let error = log_error(world, client);
-    assert!((error - expected).abs() <= TOLERANCE_MS, "the log's time is out by {error} ms, not {expected}");
+    for error in log_errors(world, client) {
+        assert!(
+            (error - expected).abs() <= TOLERANCE_MS,
+            "the log's time is out by {error} ms, not {expected}"
+        );
+    }
 }
 
 pub fn step_clocks(world: &mut World, nodes: &[NodeId], millis: i64) {
@@ -84,6 +91,22 @@ fn drawn_seeds_with_leaps_keep_every_promise() {
 #[test]
 fn a_leap_changes_nothing() {
     assert_survives_leaps(|_| {});
+}
+
+#[test]
+fn a_small_leap_changes_nothing_although_every_node_has_long_been_cut_off() {
+    for leap in [2_000, -2_000] {
+        let script = |world: &mut World, client| {
+            ALL.into_iter().for_each(|node| world.isolate(node));
+            world.run_for(seconds(40));
+            step_clocks(world, &ALL, leap);
+            world.run_for(seconds(1));
+            ALL.into_iter().for_each(|node| world.rejoin(node));
+            world.run_for(seconds(5));
+            assert_log_error(world, client, 0);
+        };
+        play_so_often(4, |seed| Setup::plain(3, seed), script);
+    }
 }
 
 #[test]

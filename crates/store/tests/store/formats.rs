@@ -107,6 +107,7 @@ fn the_commands_of_an_entry() {
         change(Change::Skip(Position::new(5, 6))),
         Command::Abandon(key, GroupId(2), Token(4)),
         Command::Acquit(key, GroupId(2), Position::new(3, 4), Token(5)),
+        Command::Doubt(5),
     ];
     let encoded = commands.map(|command| {
         let mut bytes = Vec::new();
@@ -141,6 +142,7 @@ fn the_commands_of_an_entry() {
         "05020301f1f2f3f40104636861740204b4010506",
         "b4010104636861740204",
         "b50101046368617402030405",
+        "1905",
     ];
     assert_eq!(encoded, expected);
 }
@@ -152,7 +154,7 @@ fn a_record_whose_writer_may_be_silent_only_for_a_while() {
         ..runnel_core::channel::Terms::default()
     };
     let (mut record, mut bytes) = (Record::default(), Vec::new());
-    record.accept(&terms, &wire::Topic::default(), 1_000, &mut 3).unwrap();
+    record.accept(&terms, &wire::Topic::default(), (1_000, 1_000), &mut 3).unwrap();
     record.active_at += 5;
     record.encode(&mut bytes);
     assert_eq!(hex(&bytes), "000400ed070080010008ac0200000005");
@@ -190,8 +192,8 @@ fn an_append_and_the_record_that_it_makes() {
 
     let (topic, location) = (wire::Topic::default(), Location { address: Address(7), length: 9 });
     let (mut plain, mut formed) = (Record::default(), Record::default());
-    plain.send(&topic, 1_000, location, &mut 3).unwrap();
-    formed.accept(&Append::decode(&append).unwrap().terms, &topic, 1_000, &mut 3).unwrap();
+    plain.send(&topic, (1_000, 1_000), location, &mut 3).unwrap();
+    formed.accept(&Append::decode(&append).unwrap().terms, &topic, (1_000, 1_000), &mut 3).unwrap();
     formed.push(topic.history, 1_000, location);
     let encoded = [plain, formed].map(|record| {
         let mut bytes = Vec::new();

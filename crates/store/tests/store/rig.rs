@@ -179,7 +179,9 @@ impl Rig {
             Location { address: self.buffer.append_entry(header, &bytes), length: bytes.len() as u32 };
         self.last_entry = (header, location);
 
-        let run = record.send(summary.topics[0].topic(), summary.time, location, &mut summary.lives).unwrap();
+        let run = record
+            .send(summary.topics[0].topic(), (summary.time, summary.time), location, &mut summary.lives)
+            .unwrap();
         let position = record.position(record.last);
         self.changes.runs.extend(run.map(|run| (position, run)));
         self.changes.placed.push(Placed {

@@ -10,22 +10,25 @@
 //!
 //! A wall clock outside its own node's bounds has *leapt*: the monotonic clock contradicts it. Log time never goes
 //! back, so following a false leap does lasting harm. A clock that has leapt is therefore *quarantined*, and has no
-//! vote until it is back within the bounds or has kept its new time for [`QUARANTINE`]. If no clock is left to vote,
-//! the bounds *coast*: they advance at the rate of the wall clock, and ignore what it shows. That rate may be wrong too,
-//! so a node never coasts away from the bounds of a majority.
+//! vote until it is back within the bounds or has kept its new time for [`QUARANTINE`]. Meanwhile its node votes with a
+//! *reckoning*: what the clock would show without its jumps. So a leap takes no vote away, and a clock that drifts is
+//! outvoted during a leap as at any other time. If nobody has a precise reckoning either, as after a restart, the bounds
+//! *coast*: they advance at the rate of the wall clock, and ignore what it shows.
 
+mod pace;
 mod reading;
 
 use std::cmp::Ordering;
 use std::time::Duration;
 
+use pace::Pace;
 pub use reading::Reading;
 use reading::{Interval, Micros, micros, offset, time};
 
 use crate::config::{Boot, Instant};
 use crate::ids::LogTime;
 use crate::notes::SavedClock;
-use crate::peer::Trust;
+use crate::peer::{Reckoning, Trust};
 
 /// Two clocks that differ by no more than this agree.
 const NEAR: Micros = 250_000;
@@ -38,6 +41,12 @@ const BLUR: Micros = 100_000;
 const UNWATCHED: Micros = 1_000_000;
 /// How long a peer's reading keeps its vote. This node's monotonic clock carries it forward, and that drifts.
 const READING_LIFETIME: Micros = 350_000;
+/// How long calls wait when two clocks are suddenly more than twice [`NEAR`] apart. It covers a handover.
+const SUDDEN_DISPUTE: Micros = 2_000_000;
+/// A reckoning that is wider than this has no vote, since it would only blur the median.
+const WIDEST_RECKONING: Micros = NEAR + JUMP;
+/// For how long after a jump peers can show that it was the monotonic clock that stood still, however small the jump.
+const RECENT: Micros = 500_000;
 /// How long a wall clock that has leapt must keep its new time before it may vote again.
 const QUARANTINE: Duration = Duration::from_secs(10 * 60);
 
@@ -79,6 +88,13 @@ impl Bounds {
     }
 }
 
+/// The last vote was between two clocks that disagree, with nothing to say which is right.
+#[derive(Clone, Copy, Debug)]
+struct Dispute {
+    /// Until then a third clock is expected to settle it, or a node that hears one to take the shards over.
+    awaits_third_until: Micros,
+}
+
 /// One node's bounds on the time of day, and its judgment of its own wall clock.
 #[derive(Debug, Default)]
 pub struct Clock {
@@ -88,8 +104,17 @@ pub struct Clock {
     bounds: Option<Bounds>,
     /// False while the bounds are missing or provisional. Provisional bounds can expose a leap, but may be very wide.
     is_set: bool,
-    /// Whether the last vote was between two clocks that disagree, with nothing to say which is right.
-    is_disputed: bool,
+    dispute: Option<Dispute>,
+    /// Whether the last vote had only one peer to set against this node's drifting clock.
+    relies_on_one_peer: bool,
+    /// What the wall clock would show without the jumps of its present leap. It follows the bounds while it has no vote.
+    reckoning: Interval,
+    /// Whether the wall clock has left the others without a jump, and not agreed with them since. Its rate is then
+    /// wrong, and so is a reckoning by it.
+    has_drifted: bool,
+    /// The size of the wall clock's last jump, and when it came.
+    last_jump: (Micros, Micros),
+    pace: Pace,
 }
 
 impl Clock {
@@ -104,10 +129,15 @@ impl Clock {
         }
         let leap = saved.leap_began.map(|began| Leap { began, is_quarantined: true });
         let trust = if leap.is_some() { Trust::Wrong } else { Trust::Unknown };
-        let own = Reading { interval: Interval::point(offset(saved.wall, at)), at, trust, is_serving: false };
+        let own =
+            Reading { interval: Interval::point(offset(saved.wall, at)), at, trust, ..Reading::default() };
         let interval = Interval { least: offset(saved.earliest, at), most: offset(saved.latest, at) };
         let bounds = Bounds { interval, updated_at: at, wall_offset: own.interval.least, is_backed: false };
-        Clock { own, leap, bounds: Some(bounds), ..Clock::default() }
+        let reckoning = saved
+            .reckoning
+            .map_or(interval, |it| Interval { least: offset(it.earliest, at), most: offset(it.latest, at) });
+        let pace = Pace::restore(saved.wall_rate, own.interval.least, at);
+        Clock { own, leap, bounds: Some(bounds), reckoning, pace, ..Clock::default() }
     }
 
     /// What [`Clock::restore`] needs, if there are bounds to save.
@@ -120,6 +150,8 @@ impl Clock {
             latest: time(interval.most, updated_at) + 1,
             wall: time(wall_offset, updated_at),
             leap_began: self.leap.map(|leap| leap.began),
+            reckoning: self.reckoning_at(updated_at, wall_offset),
+            wall_rate: self.pace.rate(),
         })
     }
 
@@ -139,6 +171,17 @@ impl Clock {
         self.is_set && self.bounds.is_some_and(|bounds| micros(now) <= bounds.updated_at + UNWATCHED)
     }
 
+    /// Whether the bounds are as narrow as they are soon going to be, so that spans may be counted from them.
+    #[inline]
+    pub fn is_settled(&self, now: Instant) -> bool {
+        self.is_checked(now) && !self.awaits_third(now)
+    }
+
+    #[inline]
+    fn awaits_third(&self, now: Instant) -> bool {
+        self.dispute.is_some_and(|it| micros(now) < it.awaits_third_until)
+    }
+
     /// A time of day that has certainly been reached, or 0 if there are no bounds.
     #[inline]
     pub fn earliest(&self, now: Instant) -> LogTime {
@@ -155,9 +198,21 @@ impl Clock {
         }
     }
 
+    /// By how many milliseconds the true time may be after a [confirmed](Clock::confirmed) `time`. It is 0 if that is
+    /// no more than right clocks may differ by.
+    #[inline]
+    pub fn doubt(&self, time: LogTime, now: Instant) -> u64 {
+        // Calls wait while the bounds are not settled, so those in an entry were taken before.
+        let Some(bounds) = self.bounds.filter(|_| !self.awaits_third(now)) else { return 0 };
+        let at = if self.is_checked(now) { micros(now) } else { bounds.updated_at };
+        let latest = reading::time(bounds.at(at).most, at);
+        let doubt = latest.saturating_sub(time);
+        if doubt > NEAR as u64 / 1_000 { doubt } else { 0 }
+    }
+
     /// Whether this node cannot tell the time, or cannot tell which of two clocks has it. A node that hears more clocks may.
     pub fn is_in_doubt(&self, now: Instant) -> bool {
-        self.is_disputed || !self.is_checked(now)
+        self.dispute.is_some() || self.relies_on_one_peer || !self.is_checked(now)
     }
 
     /// The time by which access tokens expire. That is this node's wall clock, unless sound clocks have outvoted it.
@@ -191,6 +246,27 @@ impl Clock {
         }
     }
 
+    /// What this node votes with while its wall clock is in quarantine.
+    pub fn reckoning(&self) -> Option<Reckoning> {
+        self.reckoning_at(self.own.at, self.wall_offset())
+    }
+
+    /// The reckoning as it was at a moment at which the wall clock had the given offset, unless that has jumped since.
+    fn reckoning_at(&self, at: Micros, wall_offset: Micros) -> Option<Reckoning> {
+        let Interval { least, most } = self.reckoning.shifted(wall_offset - self.wall_offset());
+        (self.reckons() && self.last_jump.1 <= at)
+            .then(|| Reckoning { earliest: time(least, at), latest: time(most, at) + 1 })
+    }
+
+    /// Whether this node votes with its reckoning.
+    fn reckons(&self) -> bool {
+        self.trust() == Trust::Quarantined && self.can_reckon()
+    }
+
+    fn can_reckon(&self) -> bool {
+        self.reckoning.most - self.reckoning.least <= WIDEST_RECKONING && !self.has_drifted
+    }
+
     /// The present disagreement between this node's wall clock and its bounds, if there is one.
     pub fn leap(&self) -> Option<Leap> {
         self.leap
@@ -207,14 +283,30 @@ impl Clock {
     pub fn read_wall(&mut self, wall: LogTime, now: Instant) {
         let now = micros(now);
         let (offset, gap) = (offset(wall, now), now - self.own.at);
-        let mut trust = self.own.trust;
-        if self.has_bounds() && (offset - self.wall_offset()).abs() > JUMP + drift_micros(gap) {
+        let (mut trust, step) = (self.own.trust, offset - self.wall_offset());
+        self.reckoning = if step.abs() <= JUMP {
+            self.reckoning.shifted(step)
+        } else {
+            self.reckoning.widened(drift_micros(gap))
+        };
+        if self.has_bounds() && step.abs() > JUMP + drift_micros(gap) {
             // If the clock is still outside the bounds, the next check begins its quarantine afresh.
-            (trust, self.leap) = (Trust::Wrong, None);
+            (trust, self.leap, self.last_jump) = (Trust::Wrong, None, (step, now));
+            self.pace.jump_to(offset, now);
         } else if trust == Trust::Right && gap > UNWATCHED {
             trust = Trust::Unknown;
         }
-        self.own = Reading { interval: Interval::point(offset), at: now, trust, is_serving: false };
+        if self.own.at == 0 && !self.has_bounds() {
+            self.pace = Pace::new(offset, now);
+        }
+        self.pace.observe(offset, now);
+        self.own = Reading { interval: Interval::point(offset), at: now, trust, ..Reading::default() };
+    }
+
+    /// Whether this node's bounds contradict those that a peer had at some moment between `since` and now.
+    pub fn rules_out(&self, earliest: LogTime, latest: LogTime, since: Instant) -> bool {
+        let theirs = Interval::between(earliest, latest, micros(since), self.own.at);
+        self.bounds.is_some_and(|bounds| !bounds.at(self.own.at).agrees_with(theirs))
     }
 
     /// Sets a starting node's clock from the bounds that a running peer had at some moment between `since` and now.
@@ -230,34 +322,58 @@ impl Clock {
     pub fn start_provisionally_from(&mut self, earliest: LogTime, latest: LogTime, since: Instant) {
         let (updated_at, wall_offset) = (self.own.at, self.wall_offset());
         let interval = Interval::between(earliest, latest, micros(since), updated_at);
-        self.bounds.get_or_insert(Bounds { interval, updated_at, wall_offset, is_backed: false });
+        if self.bounds.is_none() {
+            self.bounds = Some(Bounds { interval, updated_at, wall_offset, is_backed: false });
+            self.reckoning = interval;
+        }
     }
 
     /// Updates the bounds from this node's wall clock and its peers'. `members` counts the node and its witnesses.
     pub fn check(&mut self, peers: impl Iterator<Item = Reading>, members: usize) {
+        self.vote(peers, members);
+        if self.trust() == Trust::Right || self.trust() == Trust::Unknown {
+            self.reckoning = self.own.interval;
+        } else if let Some(bounds) = self.bounds.filter(|_| !self.reckons()) {
+            self.reckoning = bounds.at(self.own.at);
+        }
+    }
+
+    fn vote(&mut self, peers: impl Iterator<Item = Reading>, members: usize) {
         let now = self.own.at;
         // A starting node keeps older readings too, but its monotonic clock has blurred them by as much as it can drift.
-        let aged = |reading: Reading| {
-            let blur = drift_micros(now - reading.at - READING_LIFETIME);
-            Reading { interval: reading.interval.widened(blur), ..reading }
-        };
+        let aged = |reading: Reading| reading.widened(drift_micros(now - reading.at - READING_LIFETIME));
         let mut voters: Vec<Reading> =
             peers.filter(|reading| !self.is_set || now < reading.at + READING_LIFETIME).map(aged).collect();
         let heard = voters.len() + 1;
         let quarantined: Vec<Reading> = voters.extract_if(.., |it| it.trust == Trust::Quarantined).collect();
+        // Of two nodes, neither could outvote the other.
+        let mut reckonings: Vec<Reading> =
+            quarantined.iter().filter_map(|it| it.to_vote()).filter(|_| members > 2).collect();
+        if self.reckons() {
+            self.notice_standstill(voters.iter().filter(|it| it.trust == Trust::Right).chain(&reckonings));
+        }
         // The bounds of others can expose a jump that this node has missed, but one that is `Right` has missed none.
         let exposing = if self.own.trust == Trust::Right { &[][..] } else { &quarantined };
         let expected = self.bounds.map(|bounds| bounds.at(now).tightened_by(exposing, now));
         let fits = |reading: &Reading| expected.is_some_and(|it| it.overlaps(reading.interval.widened(NEAR)));
 
-        self.track_leap(expected.is_none() || fits(&self.own));
+        // The bounds of a node that has heard nobody are too wide to expose a small leap, but its reckoning is not.
+        let backs_wall =
+            |it: &Reading| it.trust != Trust::Wrong && it.interval.agrees_with(self.own.interval);
+        let has_left_reckoning = self.can_reckon()
+            && !self.reckoning.agrees_with(self.own.interval)
+            && members > 2
+            && !voters.iter().chain(&reckonings).any(backs_wall);
+        self.track_leap(expected.is_none() || fits(&self.own) && !has_left_reckoning);
         // A peer's clock that fits its own bounds casts doubt on this node's, unless this node has seen clocks leap.
         let is_open_to_doubt = self.own.trust != Trust::Wrong;
         let is_sound = |it: &Reading| {
             it.trust == Trust::Right || it.trust == Trust::Unknown && it.is_serving && is_open_to_doubt
         };
+        // Drift opens a gap gradually. A reckoning far outside the bounds is that of a machine which has been suspended.
+        reckonings.retain(|it| fits(&it.widened(JUMP)));
         let sound_peers: Vec<Interval> =
-            voters.iter().filter(|it| is_sound(it)).map(|it| it.interval).collect();
+            voters.iter().filter(|it| is_sound(it)).chain(&reckonings).map(|it| it.interval).collect();
         if self.trust() != Trust::Quarantined {
             voters.push(Reading { trust: self.trust(), ..self.own });
         }
@@ -272,39 +388,93 @@ impl Clock {
         if heard == 1 && members > 1 {
             return;
         }
+        // This node's own vote stays the last.
+        voters.splice(..0, reckonings);
+        let reckoning = Reading { interval: self.reckoning, trust: Trust::Quarantined, ..self.own };
+        self.has_drifted |= self.reckons() && !fits(&reckoning.widened(JUMP));
+        if self.reckons() && members > 2 {
+            voters.push(reckoning);
+        }
         self.admit_contradiction(&sound_peers, voters.len());
 
-        self.is_disputed = false;
+        let dispute = self.dispute.take();
+        self.relies_on_one_peer = self.has_drifted && heard == 2 && members > 2;
         match voters[..] {
             [] if unsuspected == 0 => return self.coast(&quarantined),
             [] => return,
             [only] if members > 1 => {
                 let are_others_wrong = unsuspected == usize::from(only.trust != Trust::Wrong);
-                if only.trust != Trust::Right && !are_others_wrong {
+                if only.trust != Trust::Right && !are_others_wrong && only.trust != Trust::Quarantined {
                     return;
                 }
                 self.narrow(only.interval.least, only.interval.most);
             }
-            [one, other] if !one.interval.overlaps(other.interval.widened(NEAR)) => {
+            [one, other] if !one.interval.agrees_with(other.interval) => {
                 // A clock that has never jumped may have crept, so it is no better than one that nobody has watched.
                 let merit = |reading: &Reading| reading.trust != Trust::Wrong;
                 match merit(&one).cmp(&merit(&other)) {
                     Ordering::Greater => self.narrow(one.interval.least, one.interval.most),
                     Ordering::Less => self.narrow(other.interval.least, other.interval.most),
-                    Ordering::Equal => self.break_tie(one.interval, other.interval, members),
+                    Ordering::Equal if members > 2 && self.has_crept_from(one.interval) => {
+                        (self.own.trust, self.has_drifted) = (Trust::Wrong, true);
+                        self.narrow(one.interval.least, one.interval.most);
+                    }
+                    Ordering::Equal => self.break_tie(one, other, members, dispute),
                 }
+            }
+            // The jump has blurred this node's reckoning, so a wall clock within it is the more precise.
+            [peer, own]
+                if peer.trust == Trust::Right && self.reckons() && peer.interval.overlaps(own.interval) =>
+            {
+                self.narrow(peer.interval.least, peer.interval.most)
             }
             _ => self.follow_median(&mut voters),
         }
         if let Some(bounds) = &mut self.bounds {
-            bounds.is_backed = voters.iter().any(|it| it.trust != Trust::Wrong);
+            bounds.is_backed = voters.iter().any(|it| matches!(it.trust, Trust::Right | Trust::Unknown));
+        }
+    }
+
+    /// This node's vote, unless that is known to be wrong.
+    fn sound_vote(&self) -> Option<Interval> {
+        if self.reckons() {
+            Some(self.reckoning)
+        } else {
+            (self.own.trust != Trust::Wrong).then_some(self.own.interval)
+        }
+    }
+
+    /// Whether this node's vote disagrees with a peer's because its wall clock has a wrong rate. The peer's
+    /// wall clock and this node's monotonic clock then outvote it.
+    fn has_crept_from(&self, peer: Interval) -> bool {
+        let creep = self.pace.creep(self.wall_offset(), self.own.at);
+        let is_explained = |own: Interval| creep.abs() > NEAR - BLUR && own.shifted(-creep).agrees_with(peer);
+        self.sound_vote().is_some_and(|own| is_explained(own) || self.pace.is_impossible())
+    }
+
+    /// Corrects the reckoning and the bounds if a sound peer shows that the wall clock was right to jump. The monotonic
+    /// clock has then stood still, as in a suspended virtual machine.
+    fn notice_standstill<'a>(&mut self, sound_peers: impl Iterator<Item = &'a Reading>) {
+        let Some(bounds) = &mut self.bounds else { return };
+        let ((jump, jumped_at), now) = (self.last_jump, self.own.at);
+        let candidates = [self.reckoning.shifted(jump.max(0)), self.own.interval];
+        for peer in sound_peers.map(|it| it.interval).filter(|it| !it.agrees_with(self.reckoning)) {
+            // A peer that drifts can reach a candidate too, but only gradually.
+            let is_sudden = now < jumped_at + RECENT || !peer.agrees_with(bounds.at(now).widened(NEAR));
+            if let Some(&right) = candidates.iter().find(|it| is_sudden && it.agrees_with(peer)) {
+                (bounds.interval, self.reckoning, self.last_jump.0) = (right.spanning(peer), right, 0);
+                return;
+            }
         }
     }
 
     /// Stretches the bounds to take in the clocks of peers that are not known to have jumped, if at least half of the `votes` are
     /// such clocks and lie outside. This node's monotonic clock may then be the wrong one, by more than [`drift`].
     fn admit_contradiction(&mut self, sound_peers: &[Interval], votes: usize) {
-        let Some(bounds) = &mut self.bounds else { return };
+        // A starting node whose two clocks agree keeps its bounds, so that its peers can see that they contradict theirs.
+        let Some(bounds) = self.bounds.as_mut().filter(|_| self.is_set || self.leap.is_some()) else {
+            return;
+        };
         let expected = bounds.at(self.own.at).widened(JUMP);
         let outside = || sound_peers.iter().filter(|it| !it.overlaps(expected));
         if 2 * outside().count() >= votes {
@@ -319,12 +489,18 @@ impl Clock {
             return;
         }
         if self.leap.is_none() {
-            self.own.trust = Trust::Wrong;
+            self.outvote_wall();
         }
         // The wall clock times its own quarantine. Its rate is better than the monotonic clock's, and a jump resets it.
         let began = self.leap.map_or(self.wall(), |leap| leap.began);
         let lasted = Duration::from_millis(self.wall().saturating_sub(began));
         self.leap = Some(Leap { began, is_quarantined: lasted < QUARANTINE });
+    }
+
+    fn outvote_wall(&mut self) {
+        // A clock that is still `Right` has not jumped.
+        self.has_drifted |= self.own.trust == Trust::Right;
+        self.own.trust = Trust::Wrong;
     }
 
     /// Advances the bounds without a vote, and checks them against those of peers that are coasting too.
@@ -344,35 +520,40 @@ impl Clock {
         // Two votes have no median, and either could be the right one.
         let latest = if let [_, higher] = voters { higher.interval.most } else { most };
         if (latest - NEAR..=least + NEAR).contains(&self.wall_offset()) {
-            self.own.trust = Trust::Right;
+            (self.own.trust, self.has_drifted) = (Trust::Right, false);
         } else if !(least - NEAR..=most + NEAR).contains(&self.wall_offset()) {
-            self.own.trust = Trust::Wrong;
+            self.outvote_wall();
         }
+        self.has_drifted |= self.reckons() && !self.reckoning.agrees_with(Interval { least, most });
         // A reading that was long on its way says little. If this node's clock fits it, that need not lengthen suspensions.
-        let fitting = (self.own.trust != Trust::Wrong).then(|| self.wall_offset().max(least) + NEAR);
+        let fitting = self.sound_vote().map(|own| own.most.max(least) + NEAR);
         self.narrow_with_own(least, most, fitting.map_or(latest, |fitting| fitting.min(latest)));
     }
 
     /// Handles two votes that disagree when nothing says which is right. The bounds then take in both.
-    fn break_tie(&mut self, one: Interval, other: Interval, members: usize) {
+    fn break_tie(&mut self, one: Reading, other: Reading, members: usize, dispute: Option<Dispute>) {
+        // A node with a reckoning has had bounds, so its peer need not wait for a third clock in order to start.
+        let can_serve = self.is_set || one.trust == Trust::Quarantined || other.trust == Trust::Quarantined;
+        let (one, other) = (one.interval, other.interval);
         let (least, most) = (one.least.min(other.least), one.most.min(other.most));
         if members == 2 {
             // No third clock will ever settle the dispute, so the lower one wins.
             self.narrow(least, most);
-        } else if self.is_set {
-            self.is_disputed = true;
+        } else if can_serve {
+            let wait = if one.agrees_with(other.widened(NEAR)) { 0 } else { SUDDEN_DISPUTE };
+            self.dispute = dispute.or(Some(Dispute { awaits_third_until: self.own.at + wait }));
             self.narrow_with_own(least, most, one.most.max(other.most));
         }
     }
 
     /// Narrows the bounds to `least..=latest`. Network delay blurs the winning vote over `least..=most`, so this node's
-    /// own wall clock, if it is right, picks the point within that range.
+    /// own vote, if it is right, picks the point within that range.
     fn narrow_with_own(&mut self, least: Micros, most: Micros, latest: Micros) {
-        let (own, most) = (self.wall_offset(), most.min(least + BLUR));
-        match self.own.trust {
-            Trust::Right if latest - own <= NEAR => self.narrow(own.clamp(least, most), own),
-            Trust::Right => self.narrow(own.clamp(least, most), latest),
-            _ => self.narrow(least, latest),
+        let most = most.min(least + BLUR);
+        match self.sound_vote().filter(|_| self.own.trust != Trust::Unknown) {
+            Some(own) if latest - own.most <= NEAR => self.narrow(own.least.clamp(least, most), own.most),
+            Some(own) => self.narrow(own.least.clamp(least, most), latest),
+            None => self.narrow(least, latest),
         }
     }
 

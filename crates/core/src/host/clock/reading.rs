@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::{JUMP, NEAR, drift_micros};
 use crate::config::Instant;
 use crate::ids::LogTime;
-use crate::peer::Trust;
+use crate::peer::{Reckoning, Trust};
 
 /// An offset, a span or a monotonic reading in microseconds. A reading from before this process began is negative.
 pub type Micros = i64;
@@ -62,6 +62,11 @@ impl Interval {
         self.least <= other.most && other.least <= self.most
     }
 
+    /// Whether two clocks with these readings may be within [`NEAR`] of each other.
+    pub fn agrees_with(self, other: Interval) -> bool {
+        self.overlaps(other.widened(NEAR))
+    }
+
     /// Stretches these bounds until no majority of this node and its quarantined peers lies wholly to one side of them.
     /// One peer alone moves nothing, because it may be the one whose clock drifts.
     pub fn stretched_to_majority(self, quarantined: &[Reading], now: Micros) -> Interval {
@@ -101,13 +106,15 @@ pub struct Reading {
     pub(super) trust: Trust,
     /// Whether it is from a peer that serves, and so has bounds by which it would have noticed a leap.
     pub(super) is_serving: bool,
+    /// A quarantined peer's reckoning, if that has a vote.
+    pub(super) reckoning: Option<Interval>,
 }
 
 impl Reading {
     /// A wall clock showed `time` at some moment between `since` and `now`.
     pub fn new(time: LogTime, trust: Trust, since: Instant, now: Instant) -> Reading {
         let interval = Interval { least: offset(time, micros(now)), most: offset(time, micros(since)) };
-        Reading { interval, at: micros(now), trust, is_serving: false }
+        Reading { interval, at: micros(now), trust, ..Reading::default() }
     }
 
     /// A quarantined peer's bounds, carried forward to `now`. Without a margin, nodes that copy bounds from each other
@@ -124,6 +131,22 @@ impl Reading {
     /// A peer whose wall clock is in quarantine had these bounds at some moment between `since` and `now`.
     pub fn quarantined(earliest: LogTime, latest: LogTime, since: Instant, now: Instant) -> Reading {
         let interval = Interval::between(earliest, latest, micros(since), micros(now));
-        Reading { interval, at: micros(now), trust: Trust::Quarantined, is_serving: false }
+        Reading { interval, at: micros(now), trust: Trust::Quarantined, ..Reading::default() }
+    }
+
+    /// Adds the reckoning that a quarantined peer had at some moment between `since` and the reading's arrival.
+    pub fn reckoning(self, reckoning: Option<Reckoning>, since: Instant) -> Reading {
+        let interval = |it: Reckoning| Interval::between(it.earliest, it.latest, micros(since), self.at);
+        Reading { reckoning: reckoning.map(interval), ..self }
+    }
+
+    /// The vote of a quarantined peer.
+    pub(super) fn to_vote(self) -> Option<Reading> {
+        self.reckoning.map(|interval| Reading { interval, ..self })
+    }
+
+    pub(super) fn widened(self, margin: Micros) -> Reading {
+        let reckoning = self.reckoning.map(|it| it.widened(margin));
+        Reading { interval: self.interval.widened(margin), reckoning, ..self }
     }
 }

@@ -273,3 +273,24 @@ fn a_creeping_clock_cannot_use_a_late_reading_to_push_a_right_one_out_of_the_bou
         assert!(node.errors().0 <= 100, "{:?}", node.errors());
     }
 }
+
+#[test]
+fn a_wall_clock_whose_rate_was_never_possible_yields_to_the_only_other() {
+    let mut node = Node::new(100);
+    for step in 0..400 {
+        node.run(STEP, -5 * step, &[(0, Trust::Right)]);
+    }
+    assert_eq!(node.errors(), (0, 0));
+}
+
+#[test]
+fn a_sound_node_never_yields_to_a_peer_that_drifts() {
+    for (rate, gain) in [91, 100, 109].into_iter().flat_map(|rate| [-3, -2, 2, 3].map(|gain| (rate, gain))) {
+        let mut node = Node::new(rate);
+        for step in 0..2_000 {
+            node.run(STEP, 0, &[(gain * step, Trust::Right)]);
+            let (earliest, latest) = node.errors();
+            assert!(earliest <= 0 && latest >= -1, "{earliest}..{latest}");
+        }
+    }
+}
