@@ -8,4 +8,5 @@
 
 **Test.** "A handler may be silent for longer than the output topic's idle", in `test_turns.py` and `turns.test.ts`.
 
-**Cost.** One more small message for each attempt. The output of a worker whose `start` is never recorded now waits for a sweep.
+**Cost.** One more small message for each attempt. A worker whose turn is stopped before its `start` has to release its output too, which
+"The output of a turn that never started is released" tests.

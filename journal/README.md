@@ -354,3 +354,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [623](623-adapters-in-a-topic-with-other-settings.md) The adapters gave partial data after a topic's history had been shortened, and failed in a topic with small messages.
 - [624](624-a-silent-handler-s-output-expired.md) A turn whose handler was silent for longer than the output topic's `idle` was started again for ever.
 - [614](614-sends-fill-a-log-only-replica.md) Open: sends that were under way when a node died use up the room of log-only replicas.
+- [625](625-a-deeply-nested-task.md) One deeply nested A2A task made itself and its owner's list unreadable.
+- [626](626-a-skipped-turn-stayed-queued.md) A turn that was skipped before it had started stayed queued, and kept its conversation busy.
+- [627](627-a-deposed-leader-refused-a-ttl.md) A deposed leader refused a ttl by an `idle` that had been made longer.
+- [628](628-the-search-for-siblings.md) What else was tried against the fixes to clients, turns and HTTP.

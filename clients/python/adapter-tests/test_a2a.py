@@ -33,6 +33,7 @@ from a2a.types import (
 )
 from a2a_replica import agent_card
 from conftest import PATIENCE, Spawn, kill_leader, until
+from google.protobuf.message import DecodeError
 
 import runnel
 from runnel.adapters.a2a import RunnelTaskEventStream, RunnelTaskStore
@@ -237,3 +238,20 @@ async def test_a_topic_that_would_expire_tasks_is_refused(client: runnel.Client)
     store = RunnelTaskStore(client, topic=topic)
     with pytest.raises(runnel.Refused, match="set its idle to never"):
         await store.save(task(WORKING), prev_version=TaskVersion.MISSING, context=CONTEXT)
+
+
+async def test_no_nesting_makes_a_task_or_its_owner_s_list_unreadable(store: RunnelTaskStore) -> None:
+    saved = 0
+    # Protobuf's readers stop at 100 levels. An object takes three of them, and an array two.
+    for arrays in range(4):
+        deep = task(WORKING, task_id=str(arrays))
+        value = deep.artifacts[0].parts.add().data
+        for _ in range(31):
+            value = value.struct_value.fields["inner"]
+        for _ in range(arrays):
+            value = value.list_value.values.add()
+        value.bool_value = True
+        with contextlib.suppress(runnel.Refused, DecodeError):
+            await save(store, deep)
+            saved += 1
+    assert 0 < len((await store.list(ListTasksRequest(), CONTEXT)).tasks) == saved < 4

@@ -641,6 +641,40 @@ async def test_a_stop_that_comes_just_before_the_parking_lets_the_next_turn_run(
     await device.sees("first", status="interrupted", text="hang", attempt=1)
 
 
+async def test_the_output_of_a_turn_that_never_started_is_released(
+    client: runnel.Client, topic: str, turns: Turns, spawn: Spawn, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    record = _worker.Worker._record
+
+    async def stop_and_record(worker: _worker.Worker, *arguments: Any, **options: Any) -> None:
+        await turns.stop("c")
+        await record(worker, *arguments, **options)
+
+    async def is_all_read() -> bool:
+        return (await client.inspect("c", topic=topic)).groups["default"].unread == 0
+
+    monkeypatch.setattr(_worker.Worker, "_record", stop_and_record)
+    await turns.send("c", "hello")
+    spawn(turns.serve(echo))
+    await until(is_all_read)
+    assert [each.unread_bytes async for each in client.channels(topic=f"{topic}.output")] == [0]
+
+
+async def test_a_skipped_turn_that_never_started_has_failed_and_keeps_nothing_busy(
+    client: runnel.Client, topic: str, turns: Turns, spawn: Spawn, device: Device
+) -> None:
+    await turns.send("c", "poison", id="first")
+    await client.skip("c", (await client.read("c", topic=topic)).end, topic=topic)
+    assert [turn["status"] for turn in await turns.read("c")] == ["failed"]
+    await device.sees("first", status="failed")
+    await turns.send("c", "hello", id="next", when_busy="reject")
+    assert [turn["status"] for turn in await turns.read("c")] == ["failed", "queued"]
+    with pytest.raises(Busy):
+        await turns.send("c", "hello", when_busy="reject")
+    spawn(turns.serve(echo))
+    await device.sees("next", status="completed")
+
+
 async def test_a_handler_may_be_silent_for_longer_than_the_output_topic_s_idle(
     client: runnel.Client, topic: str, turns: Turns, spawn: Spawn, device: Device
 ) -> None:

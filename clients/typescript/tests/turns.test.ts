@@ -638,6 +638,36 @@ test("a stop that comes just before the parking lets the next turn run", async (
   await sees("first", { status: "interrupted", text: "hang", attempt: 1 });
 });
 
+test("the output of a turn that never started is released", async (t) => {
+  const { topic, turns, serve } = await setUp(t);
+  await turns.send("c", "hello");
+  const append = client.append.bind(client);
+  t.mock.method(client, "append", async (...call: Parameters<typeof append>) => {
+    if (/"type":"start"/.test(String(call[1]))) await turns.stop("c");
+    return append(...call);
+  });
+  serve(echo);
+  await until(async () => (await client.inspect("c", { topic })).groups.get("default")?.unread === 0);
+  const unread = [];
+  for await (const output of client.channels("", { topic: `${topic}.output` }))
+    unread.push(output.unreadBytes);
+  deepEqual(unread, [0]);
+});
+
+test("a skipped turn that never started has failed, and keeps nothing busy", async (t) => {
+  const { topic, turns, serve, sees } = await setUp(t);
+  const statuses = async () => (await turns.read("c")).map(({ status }) => status);
+  await turns.send("c", "poison", { id: "first" });
+  await client.skip("c", (await client.read("c", { topic })).end, { topic });
+  deepEqual(await statuses(), ["failed"]);
+  await sees("first", { status: "failed" });
+  await turns.send("c", "hello", { id: "next", whenBusy: "reject" });
+  deepEqual(await statuses(), ["failed", "queued"]);
+  await rejects(turns.send("c", "hello", { whenBusy: "reject" }), Busy);
+  serve(echo);
+  await sees("next", { status: "completed" });
+});
+
 test("a handler may be silent for longer than the output topic's idle", async (t) => {
   const { topic, turns, serve, sees } = await setUp(t);
   await client.admin.setTopic(`${topic}.output`, { idle: 1_000 });

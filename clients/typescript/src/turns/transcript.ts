@@ -13,7 +13,7 @@ import type { Client } from "../client.js";
 import { RunnelError } from "../errors.js";
 import { DEFAULT } from "../limits.js";
 import type { AppendOptions, Followed, Outgoing } from "../streams.js";
-import { type Message, Position } from "../values.js";
+import { type ChannelInfo, type Message, Position } from "../values.js";
 import type { Code } from "../wire/runnel.js";
 import type { Status, TurnEvent, TurnState } from "./browser.js";
 
@@ -143,6 +143,8 @@ export class Transcript<Content> {
   readonly #stopKeys = new Set<string>();
   /** The turn at which the broker has parked the conversation. No record says so, only an inspect. */
   #parked: TurnState<Content> | undefined;
+  /** Nor does a record say that an operator has skipped a queued turn, until a later one brings a worker. */
+  #skipped: TurnState<Content> | undefined;
 
   constructor(
     readonly client: Client,
@@ -215,17 +217,24 @@ export class Transcript<Content> {
     return events;
   }
 
+  /** Whether a turn is unfinished, and has not been skipped. */
+  async isBusy(): Promise<boolean> {
+    if (this.#unfinished.size === 1 && this.current?.state.status === "queued")
+      return !this.#isSkipped(await this.#inspect());
+    return this.#unfinished.size > 0;
+  }
+
   /** Copies the turns for a reader, with the running attempt's text and any parking. */
   async snapshot(): Promise<TurnState<Content>[]> {
     await this.catchUpOutput();
-    if (this.#mayBeParked()) this.#applyParking(await this.#isParked());
+    if (this.#mayBeParked()) this.#applyParking(await this.#inspect());
     return Array.from(this.turns.values(), (state) => this.#shown(state));
   }
 
   /** Gives a snapshot, and then an event for each change. */
   async *watch(): AsyncGenerator<TurnEvent<Content>, never> {
     yield { type: "snapshot", turns: await this.snapshot() };
-    let parking: Following<boolean> | undefined;
+    let parking: Following<ChannelInfo> | undefined;
     const changed = new Waiters();
     let records: Following | undefined;
     let output: Following | undefined;
@@ -240,11 +249,11 @@ export class Transcript<Content> {
       const events: TurnEvent<Content>[] = [];
       if (parking?.isDone) {
         // A failed inspect is made again after the next silence.
-        const isParked = await parking.page.catch(() => undefined);
-        if (isParked !== undefined) events.push(...this.#applyParking(isParked));
+        const info = await parking.page.catch(() => undefined);
+        if (info) events.push(...this.#applyParking(info));
         parking = undefined;
       } else if (!records.isDone && !output?.isDone && this.#mayBeParked()) {
-        parking ??= track(this.#isParked(), changed);
+        parking ??= track(this.#inspect(), changed);
       }
       if (output?.isDone) {
         events.push(...(await this.#applyOutput(output.page)));
@@ -286,19 +295,30 @@ export class Transcript<Content> {
     return this.current !== undefined && this.current.state.status !== "postponed";
   }
 
-  async #isParked(): Promise<boolean> {
-    const info = await this.client.inspect(this.conversation, { topic: this.topic, signal: this.signal });
-    return info.groups.get(DEFAULT)?.paused.parked ?? false;
+  #inspect(): Promise<ChannelInfo> {
+    return this.client.inspect(this.conversation, { topic: this.topic, signal: this.signal });
   }
 
-  #applyParking(isParked: boolean): TurnEvent<Content>[] {
+  /** A worker commits a turn's message only after a record has ended the turn, and none has. */
+  #isSkipped({ groups, last }: ChannelInfo): boolean {
+    const [group, current] = [groups.get(DEFAULT), this.current];
+    if (!group || !last || current?.state.status !== "queued") return false;
+    return last.compare(this.position) <= 0 && group.committed.compare(current.message.position) >= 0;
+  }
+
+  #applyParking(info: ChannelInfo): TurnEvent<Content>[] {
     const before = this.#parked;
-    this.#parked = isParked ? this.current?.state : undefined;
-    const changed = this.#parked === before ? [] : [before, this.#parked];
+    this.#parked = info.groups.get(DEFAULT)?.paused.parked ? this.current?.state : undefined;
+    let changed = this.#parked === before ? [] : [before, this.#parked];
+    if (this.current?.state !== this.#skipped && this.#isSkipped(info)) {
+      this.#skipped = this.current?.state;
+      changed = [...changed.filter((state) => state !== this.#skipped), this.#skipped];
+    }
     return changed.flatMap((state) => (state ? [{ type: "turn", turn: this.#shown(state) }] : []));
   }
 
   #shown(state: TurnState<Content>): TurnState<Content> {
+    if (state === this.#skipped && state.status === "queued") return { ...state, status: "failed" };
     return { ...state, status: state === this.#parked ? "parked" : state.status };
   }
 

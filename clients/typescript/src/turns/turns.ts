@@ -168,7 +168,7 @@ export class Turns<Content = unknown> {
         return transcript.append([message]);
       }
       if (transcript.turns.has(id)) return;
-      if (whenBusy === "reject" && transcript.current)
+      if (whenBusy === "reject" && (await transcript.isBusy()))
         throw new Busy(`the conversation ${conversation} has an unfinished turn`);
       if (transcript.turns.size && transcript.size() + size > this.#maxBytes) {
         const why = `the conversation would pass its limit of ${this.#maxBytes} bytes; start a new one`;

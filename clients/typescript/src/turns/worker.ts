@@ -100,8 +100,8 @@ export class Worker<Content> {
   readonly #outputTopic: string;
   #committed: Position;
   #nextSeq = 0;
-  /** The outputs that this worker has closed, each with its last position. */
-  readonly #closedOutputs = new Map<string, Position>();
+  /** The outputs that this worker has created or closed, each with its last position. */
+  readonly #outputs = new Map<string, Position>();
   /** The whole answer, and the record that has the part of it which has not been sent yet. */
   #text = "";
   #unsent: OutputRecord = { text: "" };
@@ -136,9 +136,9 @@ export class Worker<Content> {
     try {
       const turn = await this.#start();
       if (turn) await this.#answer(turn);
-      if (this.#nextSeq) {
-        // This worker's records have replaced the text of every output that it has closed.
-        for (const [output, last] of this.#closedOutputs)
+      for (const [output, last] of this.#outputs) {
+        // A record of this worker's has replaced the text of every output. Without one, its own has none.
+        if (this.#nextSeq || output === this.#output)
           await release(transcript.client, transcript.topic, output, last, loan.signal);
       }
       await transcript.catchUp();
@@ -171,15 +171,18 @@ export class Worker<Content> {
       await this.#commit();
       const { output } = transcript;
       if (output !== undefined) {
-        this.#closedOutputs.set(output, await transcript.client.closeChannel(output, options));
+        this.#outputs.set(output, await transcript.client.closeChannel(output, options));
         await transcript.catchUpOutput();
       }
       const { id, text, resumed } = current.state;
       // Workers never commit an unfinished turn's message, so an operator has skipped this one.
       const isSkipped = current.message.position.compare(loan.committed) <= 0;
       const status = current.stopStatus ?? (isSkipped ? "failed" : undefined);
-      // The empty record is unread, so the output cannot expire while the handler is silent.
-      if (!status) await transcript.client.append(this.#output, JSON.stringify(this.#unsent), options);
+      if (!status) {
+        // The empty record is unread, so the output cannot expire while the handler is silent.
+        const { end } = await transcript.client.append(this.#output, JSON.stringify(this.#unsent), options);
+        this.#outputs.set(this.#output, end);
+      }
       try {
         // The earlier worker may have finished the turn meanwhile, or a user may have stopped it.
         await this.#record(
@@ -299,7 +302,7 @@ export class Worker<Content> {
       try {
         const options = { mode: "existing", close: ending !== undefined, topic: this.#outputTopic } as const;
         const { end } = await this.transcript.client.append(this.#output, body, { ...options, signal });
-        if (ending) this.#closedOutputs.set(this.#output, end);
+        if (ending) this.#outputs.set(this.#output, end);
       } catch (error) {
         if (!hasCode(error, "CHANNEL_CLOSED", "NO_SUCH_CHANNEL")) throw error;
         throw new HoldLost("DISPLACED", "another worker has taken the turn over");

@@ -82,8 +82,12 @@ impl Leading<'_> {
     /// A refusal that rests on the topics then waits for a new entry. Any other is given back, to be told at once.
     #[cold]
     fn defer_doubtful_refusal(&mut self, asker: Asker, call: &Call, error: Error) -> Result<(), Error> {
-        let rests_on_topics =
-            matches!(error.code(), Code::UnknownTopic | Code::UnknownGroup | Code::MessageTooLarge);
+        let rests_on_topics = match error.code() {
+            Code::UnknownTopic | Code::UnknownGroup | Code::MessageTooLarge => true,
+            // An append's ttl is checked against its topic's idle.
+            Code::BadRequest => matches!(call.kind, Some(call::Kind::Append(_))),
+            _ => false,
+        };
         if !rests_on_topics || self.has_lease() {
             return Err(error);
         }

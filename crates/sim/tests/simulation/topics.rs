@@ -2,7 +2,7 @@
 //! group, so it hears of topics only from other nodes.
 
 use runnel_client::protocol::Operation;
-use runnel_client::{Code, Failure, ReplicaRole, Reply, TopicChange};
+use runnel_client::{Append, Code, Expiry, Failure, Form, ReplicaRole, Reply, TopicChange};
 use runnel_sim::{ClientId, Setup, Subject, World};
 
 use crate::cast::{A, D, SHARD, Script, play, play_so_often, seconds};
@@ -108,5 +108,28 @@ fn a_deposed_leader_does_not_deny_a_topic_whose_creation_has_been_answered() {
         world.run_for(seconds(2));
         world.unstall(loyal);
         world.outcome(send).unwrap();
+    });
+}
+
+#[test]
+fn a_deposed_leader_does_not_refuse_a_ttl_that_a_longer_idle_allows() {
+    play(3, |world, loyal| {
+        let informed = world.add_client();
+        let with_idle =
+            |idle| TopicChange { name: "feeds".into(), idle: Some(idle), ..TopicChange::default() };
+        assert_eq!(world.ask(informed, Operation::CreateTopic(with_idle(60_000))), Ok(()));
+        world.sent(loyal);
+        world.sent(informed);
+        world.depose(A, loyal);
+        world.stall_requests(informed, A);
+        assert_eq!(world.ask(informed, Operation::SetTopic(with_idle(600_000))), Ok(()));
+
+        let form = Form { expiry: Some(Expiry::Ttl(120_000)), ..Form::default() };
+        let append = Box::new(Append { form: Some(form), ..Append::default() });
+        let append =
+            world.call(loyal, &Subject::new("feeds", "feed"), None, |it| Operation::Append(it, append));
+        world.run_for(seconds(2));
+        world.unstall(loyal);
+        world.outcome(append).unwrap();
     });
 }

@@ -38,6 +38,7 @@ from a2a.types.a2a_pb2 import (
 )
 from a2a.utils.constants import TERMINAL_TASK_STATES
 from a2a.utils.proto_utils import to_stream_response
+from google.protobuf.message import DecodeError
 
 from .._client import Client
 from .._errors import ConditionFailed, Refused
@@ -263,6 +264,11 @@ def _apply(task: Task, event: Event | None) -> None:
 
 def _encode(event: Event | None, *, snapshot: Task | None = None, snapshot_seq: int = 0) -> bytes:
     event_bytes: bytes = b"" if event is None else to_stream_response(event).SerializeToString()
+    try:
+        # Protobuf writes what is nested too deeply for it to read, and the envelope adds a level.
+        StreamResponse.FromString(event_bytes)
+    except DecodeError as error:
+        raise Refused(Code.BAD_REQUEST, f"the task's event is nested too deeply: {error}") from None
     task_bytes: bytes = b"" if snapshot is None else snapshot.SerializeToString()
     return _RECORD_HEADER.pack(snapshot_seq, len(event_bytes)) + event_bytes + task_bytes
 

@@ -161,6 +161,8 @@ class Transcript:
         self._stop_keys: deque[str] = deque(maxlen=MAX_STOP_KEYS)
         # The turn at which the broker has parked the conversation. No record says so, only an inspect.
         self._parked: TurnState | None = None
+        # Nor does a record say that an operator has skipped a queued turn, until a later one brings a worker.
+        self._skipped: TurnState | None = None
 
     @property
     def current(self) -> Unfinished | None:
@@ -215,6 +217,12 @@ class Transcript:
             if self.output is not None and self._output_position == page.result().end:
                 break
         return events
+
+    async def is_busy(self) -> bool:
+        """Whether a turn is unfinished, and has not been skipped."""
+        if len(self._unfinished) == 1 and self.current and self.current.state["status"] == "queued":
+            return not self._is_skipped(await self.client.inspect(self.conversation, topic=self.topic))
+        return bool(self._unfinished)
 
     async def snapshot(self) -> list[TurnState]:
         """Copies the turns for a reader, with the running attempt's text and any parking."""
@@ -328,9 +336,21 @@ class Transcript:
         group, before = info.groups.get(DEFAULT), self._parked
         self._parked = self.current.state if self.current and group and group.paused.parked else None
         changed = [] if self._parked is before else [before, self._parked]
+        if self.current and self.current.state is not self._skipped and self._is_skipped(info):
+            self._skipped = self.current.state
+            changed = [*(state for state in changed if state is not self._skipped), self._skipped]
         return [{"type": "turn", "turn": self._shown(state)} for state in changed if state]
 
+    def _is_skipped(self, info: ChannelInfo) -> bool:
+        """A worker commits a turn's message only after a record has ended the turn, and none has."""
+        group, current = info.groups.get(DEFAULT), self.current
+        if not (group and info.last and current and current.state["status"] == "queued"):
+            return False
+        return info.last <= self.position and group.committed >= current.message.position
+
     def _shown(self, state: TurnState) -> TurnState:
+        if state is self._skipped and state["status"] == "queued":
+            return {**state, "status": "failed"}
         return {**state, "status": "parked"} if state is self._parked else state.copy()
 
     def _start(self, state: TurnState, record: Record) -> None:

@@ -148,7 +148,7 @@ class Turns:
                 return await transcript.append([message])
             if id in transcript.turns:
                 return
-            if when_busy == "reject" and transcript.current is not None:
+            if when_busy == "reject" and await transcript.is_busy():
                 raise Busy(f"the conversation {transcript.conversation!r} has an unfinished turn")
             if transcript.turns and transcript.size() + size > self._max_bytes:
                 why = f"the conversation would pass its limit of {self._max_bytes} bytes; start a new one"

@@ -110,8 +110,8 @@ class Worker:
         self._committed = loan.committed
         self._next_seq = 0
         self._is_postponing = False
-        # The outputs that this worker has closed, each with its last position.
-        self._closed_outputs: dict[str, Position] = {}
+        # The outputs that this worker has created or closed, each with its last position.
+        self._outputs: dict[str, Position] = {}
         # The whole answer, and the record that has the part of it which has not been sent yet.
         self._pieces: list[str] = []
         self._unsent: Record = {"text": ""}
@@ -139,9 +139,9 @@ class Worker:
     async def _work(self) -> None:
         if turn := await self._start():
             await self._answer(turn)
-        if self._next_seq:
-            # This worker's records have replaced the text of every output that it has closed.
-            for output, last in self._closed_outputs.items():
+        for output, last in self._outputs.items():
+            # A record of this worker's has replaced the text of every output. Without one, its own has none.
+            if self._next_seq or output == self._output:
                 await release(self._client, self._transcript.topic, output, last)
         await self._transcript.catch_up()
         await self._commit()
@@ -172,7 +172,7 @@ class Worker:
             await self._commit()
             if (output := transcript.output) is not None:
                 last = await self._client.close_channel(output, topic=self._output_topic)
-                self._closed_outputs[output] = last
+                self._outputs[output] = last
                 await transcript.catch_up_output()
             state = current.state
             record: Record = {"id": state["id"], "text": state["text"]}
@@ -183,7 +183,10 @@ class Worker:
             else:
                 record |= {"type": "start", "epoch": self._loan.token}
                 # The empty record is unread, so the output cannot expire while the handler is silent.
-                await self._client.append(self._output, encode(self._unsent), topic=self._output_topic)
+                created = await self._client.append(
+                    self._output, encode(self._unsent), topic=self._output_topic
+                )
+                self._outputs[self._output] = created.end
             try:
                 # The earlier worker may have finished the turn meanwhile, or a user may have stopped it.
                 await self._record(record, expected_last=transcript.position)
@@ -291,7 +294,7 @@ class Worker:
                 if error.code in (Code.CHANNEL_CLOSED, Code.NO_SUCH_CHANNEL):
                     raise HoldLost(Code.DISPLACED, "another worker has taken the turn over") from None
                 raise
-        self._closed_outputs[self._output] = appended.end
+        self._outputs[self._output] = appended.end
 
     async def _watch_for_stop(self, handler: asyncio.Task[None]) -> None:
         """The loan delivers the conversation's new records, so a stop arrives while the handler is silent."""
