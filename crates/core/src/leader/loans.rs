@@ -320,6 +320,16 @@ mod tests {
     }
 
     #[test]
+    fn a_loan_is_not_recalled_while_its_call_is_put_off() {
+        let (mut loans, at) = (Loans::default(), Duration::from_millis);
+        loans.take_up(HoldId(1), Some(1_000), 0, at(5_000));
+        loans.put_off.insert(HoldId(1));
+        assert_eq!(loans.next_overrun(at(8_000), Duration::ZERO, |_, _| true), None);
+        loans.forget_put_off();
+        assert_eq!(loans.next_overrun(at(8_100), Duration::ZERO, |_, _| true), Some(HoldId(1)));
+    }
+
+    #[test]
     fn a_leader_that_keeps_being_paused_recalls_what_it_has_long_known_to_be_overdue() {
         let (mut loans, at) = (Loans::default(), Duration::from_millis);
         assert_eq!(loans.grace(true, at(5_000)), None);

@@ -307,11 +307,13 @@ fn a_loan_is_not_recalled_while_its_commit_waits_for_the_leader_to_check_its_clo
         }
         let commit = world.call_hold(loan, HoldOperation::Commit(positions[0]));
         world.run_for(Duration::from_millis(2_100));
-        world.unpause(A);
-        world.run_for(Duration::from_millis(350));
-        world.unpause(B);
-        world.unpause(C);
+        // The leader puts the commit off until it has the other clocks' readings.
+        world.slow_links(None, Duration::from_millis(140));
+        for node in [A, B, C] {
+            world.unpause(node);
+        }
         world.outcome(commit).unwrap();
+        assert_eq!(world.leader(SHARD), Some(A));
     });
 }
 
