@@ -330,6 +330,16 @@ mod tests {
     }
 
     #[test]
+    fn a_call_that_does_not_say_when_it_was_made_is_late_a_second_after_the_deadline() {
+        let (mut loans, at) = (Loans::default(), Duration::from_millis);
+        loans.take_up(HoldId(1), Some(1_000), 0, at(5_000));
+        assert!(!loans.is_late(HoldId(1), None, at(6_999)));
+        assert!(loans.is_late(HoldId(1), None, at(7_000)));
+        assert!(!loans.is_late(HoldId(1), Some(999), at(60_000)));
+        assert!(loans.is_late(HoldId(1), Some(1_000), at(7_000)));
+    }
+
+    #[test]
     fn a_leader_that_keeps_being_paused_recalls_what_it_has_long_known_to_be_overdue() {
         let (mut loans, at) = (Loans::default(), Duration::from_millis);
         assert_eq!(loans.grace(true, at(5_000)), None);
