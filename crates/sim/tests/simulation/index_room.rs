@@ -240,16 +240,17 @@ fn without_headroom_loans_that_end_write_nothing_until_there_is_room() {
 #[test]
 fn on_full_disks_each_of_hundreds_of_consumers_gets_its_turn() {
     let (mut world, client) = start();
-    let channels = channels(200, 100);
+    add_groups(&mut world, client);
+    let channels = channels(200, 30);
     send_to_each(&mut world, client, &channels);
     let consumers: Vec<_> = channels.iter().map(|_| world.add_client()).collect();
     for (&consumer, channel) in consumers.iter().zip(&channels) {
         send_to_each(&mut world, consumer, std::slice::from_ref(channel));
     }
     Crowd::new(&mut world).send(&mut world, DISK);
-    // They ask in the same order and with the heartbeat's period, so luck never changes who is refused.
+    // The ration has room for a few in each heartbeat. By luck alone, some would wait for much longer than this.
     let mut is_served = vec![false; consumers.len()];
-    for _ in 0..200 {
+    for _ in 0..50 {
         let lease = |(&consumer, channel)| {
             world.call(consumer, channel, None, |it| Operation::Lease(it, seconds(60)))
         };
