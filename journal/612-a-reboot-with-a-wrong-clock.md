@@ -5,5 +5,5 @@ down. The other two reboot, and serve again unaided. They reboot once more, and 
 
 **Cause.** A node that starts needs a running node's bounds, two clocks that agree, or three clocks. A reboot makes its saved bounds useless.
 
-**Not fixed.** Nothing tells the two nodes which clock is right. By the later one a suspension could end early (promise 6). By the earlier one, `idle` would be counted from too early a time, and would
+**Since fixed** for differences of up to 9 s, by [555](555-serving-between-two-clocks-after-a-reboot.md). Nothing tells the two nodes which clock is right. By the later one a suspension could end early (promise 6). By the earlier one, `idle` would be counted from too early a time, and would
 end early once the third node is back (promise 8). Waiting keeps both. Serving would need every span to begin by the later clock and end by the earlier one.

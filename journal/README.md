@@ -342,6 +342,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [552](552-a-leap-took-the-votes-away.md) A drifting clock was followed while other clocks had leapt.
 - [553](553-two-clocks-that-nothing-tells-apart.md) Open: things end late if a node's two clocks drift together while the third node is down. No fix is possible.
 - [554](554-a-runaway-time-passed-on.md) A node whose two clocks had run away passed its time to a peer that restarted.
+- [555](555-serving-between-two-clocks-after-a-reboot.md) Two nodes that rebooted with clocks some seconds apart never served. Larger differences are open.
 - [440](440-what-the-fixes-cost.md) What the fixes cost in speed, as far as that has been measured.
 - [441](441-a-deposed-leader-took-a-holder-back.md) A deposed leader told a displaced holder that its token was still good.
 - [610](610-two-runs-without-a-verdict.md) Two faults of the check gave no verdict, and fault tests could miss a node's crash.

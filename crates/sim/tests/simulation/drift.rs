@@ -389,6 +389,36 @@ fn nothing_ends_early_that_began_while_a_restart_during_a_leap_had_left_the_time
     assert_nothing_ends_early(&mut world, client, |world| step_clocks(world, &[A, B, C], 0));
 }
 
+/// Reboots A and B while C has long been down, with A's wall clock out by so much. They must serve within 10 s.
+fn reboot_with_a_wrong_clock(millis: i64) -> (World, ClientId) {
+    let mut world = World::ready(Setup::plain(3, 0));
+    let client = world.add_client();
+    world.kill(C);
+    world.run_for(seconds(12));
+    [A, B].into_iter().for_each(|node| world.cut_power(node));
+    world.step_clock(A, millis);
+    [A, B].into_iter().for_each(|node| world.start(node));
+    world.run_for(seconds(8));
+    assert!(!world.is_waiting(A) && !world.is_waiting(B), "they wait for a third clock");
+    (world, client)
+}
+
+#[test]
+fn two_nodes_that_reboot_with_clocks_some_seconds_apart_serve_and_end_nothing_early() {
+    for millis in [5_000, -5_000, 600, -8_900] {
+        let (mut world, client) = reboot_with_a_wrong_clock(millis);
+        assert_nothing_ends_early(&mut world, client, |world| world.start(C));
+        assert_log_error(&mut world, client, 0);
+    }
+}
+
+/// This bug is open, and is among the README's known issues.
+#[test]
+#[should_panic(expected = "they wait for a third clock")]
+fn two_nodes_that_reboot_with_clocks_an_hour_apart_serve() {
+    reboot_with_a_wrong_clock(HOUR_MS);
+}
+
 #[test]
 fn nothing_ends_early_that_began_over_very_slow_links() {
     let mut world = World::ready(Setup::plain(3, 0));

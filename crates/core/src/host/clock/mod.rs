@@ -43,6 +43,10 @@ const UNWATCHED: Micros = 1_000_000;
 const READING_LIFETIME: Micros = 350_000;
 /// How long calls wait when two clocks are suddenly more than twice [`NEAR`] apart. It covers a handover.
 const SUDDEN_DISPUTE: Micros = 2_000_000;
+/// How long a starting node waits for a third clock, if the two that it has disagree.
+const DISPUTE_AT_START: Micros = 4_000_000;
+/// It then serves if they differ by no more than this. Things end late by the difference, and expiry may be 10 s late.
+const WIDEST_AT_START: Micros = 9_000_000;
 /// A reckoning that is wider than this has no vote, since it would only blur the median.
 const WIDEST_RECKONING: Micros = NEAR + JUMP;
 /// For how long after a jump peers can show that it was the monotonic clock that stood still, however small the jump.
@@ -539,9 +543,20 @@ impl Clock {
         if members == 2 {
             // No third clock will ever settle the dispute, so the lower one wins.
             self.narrow(least, most);
+            return;
+        }
+        let is_gradual = can_serve && one.agrees_with(other.widened(NEAR));
+        let wait = if is_gradual {
+            0
         } else if can_serve {
-            let wait = if one.agrees_with(other.widened(NEAR)) { 0 } else { SUDDEN_DISPUTE };
-            self.dispute = dispute.or(Some(Dispute { awaits_third_until: self.own.at + wait }));
+            SUDDEN_DISPUTE
+        } else {
+            DISPUTE_AT_START
+        };
+        let dispute =
+            *self.dispute.insert(dispute.unwrap_or(Dispute { awaits_third_until: self.own.at + wait }));
+        let has_waited = self.own.at >= dispute.awaits_third_until;
+        if can_serve || has_waited && one.agrees_with(other.widened(WIDEST_AT_START)) {
             self.narrow_with_own(least, most, one.most.max(other.most));
         }
     }
