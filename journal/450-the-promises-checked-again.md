@@ -47,7 +47,7 @@ the audit held, and no run lost an acknowledged message. These four runs did not
 
 | Run | What it showed |
 |---|---|
-| The mode `slow`, seed 910013 | A shard waited for 22.7 s when a node died beside one with syncs of a second. This bug is open, as `slow-disk-and-a-death-under-load`. |
+| The mode `slow`, seed 910013 | A shard waited for 22.7 s when a node died beside one with syncs of a second. It is `slow-disk-and-a-death-under-load`, and [590](590-a-slow-disk-and-a-death-under-load.md) has the fix. |
 | `overlapping-faults` with `CREEP=-8`, seed 910024 | Messages had wrong times, and three streams were abandoned early. The first of each came just as a node was killed, which fits the open bug of `slow-clock-and-one-down`. |
 | `overlapping-faults` with `CREEP=8`, seed 910023 | No verdict, because the checker missed its own plant for B14. |
 | The mode `balancer`, seed 910016 | No verdict. The harness crashed on an incomplete line of its log of attempts. |

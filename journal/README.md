@@ -359,3 +359,5 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [626](626-a-skipped-turn-stayed-queued.md) A turn that was skipped before it had started stayed queued, and kept its conversation busy.
 - [627](627-a-deposed-leader-refused-a-ttl.md) A deposed leader refused a ttl by an `idle` that had been made longer.
 - [628](628-the-search-for-siblings.md) What else was tried against the fixes to clients, turns and HTTP.
+- [590](590-a-slow-disk-and-a-death-under-load.md) Under load, a death beside a slow disk stopped shards.
+- [591](591-a-fix-whose-test-had-a-lull.md) The test of late witnesses passed without its fix.

@@ -322,6 +322,9 @@ pub struct Report {
     /// The shortest time in which it could hear back from a majority of the voters, if it knows.
     #[prost(uint32, optional, tag = "91")]
     pub quorum_round_trip_millis: Option<u32>,
+    /// It is within reach of no majority of the voters without the receiver.
+    #[prost(bool, tag = "92")]
+    pub needs_receiver: bool,
     /// If it is damaged, the last entry that it has applied. A checkpoint that repairs it must be at least as new.
     #[prost(message, optional, tag = "120")]
     pub damaged_at: Option<LogEnd>,

@@ -74,7 +74,9 @@ impl Disk {
                 let began = Instant::now();
                 let result = writer.write(&mut batch);
                 let has_failed = result.is_err();
-                synced(result, began.elapsed());
+                let took = began.elapsed();
+                writer.record_duration(took);
+                synced(result, took);
                 // After a failed sync nobody knows what the file holds, so nothing may be written behind it.
                 if has_failed {
                     return;

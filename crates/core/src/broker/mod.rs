@@ -344,8 +344,9 @@ impl Broker {
         let has_stalled_read = self.host.jobs.has_stalled_read(now)
             || self.replicas.iter().any(|replica| replica.awaits_stalled_index(now));
         let reads_hang = has_stalled_read && now >= self.host.dazed_until;
-        self.host.health.reluctant =
-            self.stopping.is_some() || is_slow || is_unwitnessed || reads_hang || doubts_time;
+        let is_unfit = self.stopping.is_some() || reads_hang || doubts_time;
+        self.host.health.reluctant = is_unfit || is_slow || is_unwitnessed;
+        self.host.is_only_slow = self.host.health.reluctant && !is_unfit;
         let sends = self.host.counters.sends;
         self.host.is_busy = sends - std::mem::replace(&mut self.sends_at_tick, sends) >= BUSY_SENDS;
 

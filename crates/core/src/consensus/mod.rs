@@ -1,8 +1,9 @@
 //! One Raft group member: the `raft` crate's state machine, and the order of writing and sending.
 //!
 //! A leader's messages go out at once, beside its own write. Anyone else's wait until everything that
-//! the replica has written before them is durable. The crate's clock is never ticked: a thousand quiet
-//! shards must cost nothing, so elections and retransmission are driven by beats between nodes.
+//! the replica has written before them is durable, except for the grant of a pre-vote. The crate's clock is never
+//! ticked: a thousand quiet shards must cost nothing, so elections and retransmission are driven by beats
+//! between nodes.
 //!
 //! A commit needs only one of two followers. So a lightly loaded leader is *thrifty*, as in Paxos: it sends a new
 //! entry at once only to the follower that last completed a quorum. The other gets the entries of a whole heartbeat
@@ -458,8 +459,12 @@ impl Consensus {
         let leads = self.leads() && !self.unsynced.iter().any(|write| write.vote);
         let (leading_term, mut new) = (leads.then_some(self.raft.term), std::mem::take(&mut self.raft.msgs));
         for message in new.drain(..) {
+            // To grant a pre-vote promises nothing, and on a slow disk the wait would add two syncs to every election.
+            let is_advice = message.msg_type == MessageType::MsgRequestPreVoteResponse && !message.reject;
             match self.unsynced.back_mut() {
-                Some(write) if Some(message.term) != leading_term => write.messages.push(message),
+                Some(write) if Some(message.term) != leading_term && !is_advice => {
+                    write.messages.push(message)
+                }
                 _ => self.released.push(message),
             }
         }

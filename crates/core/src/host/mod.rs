@@ -81,6 +81,8 @@ pub struct Host {
     pub leaders: usize,
     /// Sends come often enough for what is in no hurry to wait for one.
     pub is_busy: bool,
+    /// This node is reluctant to lead only because its syncs or its witnesses are slow.
+    pub is_only_slow: bool,
     pub clients: Clients,
     /// Sessions that wait to be invited to reattach holds with unread messages.
     pub urgent_lane: Lane<(ShardId, SessionId)>,
@@ -130,6 +132,7 @@ impl Host {
             is_behind: false,
             leaders: 0,
             is_busy: false,
+            is_only_slow: false,
             urgent_lane: Lane::new(URGENT_BURST),
             background_lane: Lane::new(BACKGROUND_BURST),
             peers: Peers::default(),

@@ -47,6 +47,8 @@ struct Heard {
     granted_until: Instant,
     /// How quickly it could hear back from a majority if it led.
     quorum_round_trip: Option<Duration>,
+    /// If it led, it could commit nothing without the present leader.
+    needs_leader: bool,
     /// Its `matched`, and the leader's last index, at the last report that was judged, and when that came.
     matched: u64,
     owed: u64,
@@ -208,6 +210,9 @@ impl Replica {
             quorum_round_trip_millis: self
                 .quorum_round_trip(host, |it| it.shortest)
                 .map(|it| it.as_millis() as u32),
+            needs_receiver: self
+                .quorum_round_trip_among(host, |it| it.shortest, |id| id.node() != node)
+                .is_none(),
             last_index: self.consensus.last_index(),
             takes_no_entries: self.takes_no_entries(),
             waits_for_room: self.demand.waiting_since.is_some(),
@@ -252,10 +257,12 @@ impl Replica {
         self.quorum_round_trip(host, |it| it.shortest).unwrap_or_default().min(LONGEST_ROUND_TRIP)
     }
 
-    /// The round trip to a majority whose disks and witnesses keep up, if there is one. Others are slow to vote.
+    /// The round trip to a majority whose disks and witnesses keep up, if there is one. Others are slow to vote,
+    /// and a leader that has just been given up for its silence will not vote at all.
     pub(super) fn prompt_link_delay(&self, host: &Host) -> Option<Duration> {
-        let is_prompt =
-            |id: ReplicaId| host.peers.all.get(&id.node()).is_some_and(|peer| !peer.health.reluctant);
+        let is_prompt = |id: ReplicaId| {
+            host.peers.all.get(&id.node()).is_some_and(|peer| !peer.health.reluctant && !peer.is_suspected)
+        };
         let round_trip = self.quorum_round_trip_among(host, |it| it.shortest, is_prompt);
         round_trip.map(|it| it.min(LONGEST_ROUND_TRIP))
     }
@@ -296,6 +303,7 @@ impl Replica {
             heard.confirmed = heard.confirmed.max(moment);
         }
         heard.quorum_round_trip = report.quorum_round_trip_millis.map(|it| Duration::from_millis(it.into()));
+        heard.needs_leader = report.needs_receiver;
         let follower = self.consensus.followers().find(|follower| follower.id == replica);
         if let Some(Follower { matched, next, .. }) = follower {
             // A founder that has made nothing durable would not know after a crash that it had ever run.
@@ -457,12 +465,20 @@ impl Replica {
         let placed = host.cluster.shard(self.shard)?;
         let is_placed = |node: NodeId| placed.nodes.contains(&node.0);
         let (is_unwell, is_full) = (host.health.reluctant, host.health.nearly_full);
+        let may_stay = is_placed(host.node) && !self.is_going();
+        // A successor that needs this node's slow confirmations would be no quicker, and its election would wait for them.
+        let is_in_vain = |node| {
+            host.is_only_slow
+                && may_stay
+                && !is_full
+                && self.followers.heard.get(&node).is_some_and(|it| it.needs_leader)
+        };
         let first = |must_go, is_eligible: &dyn Fn(NodeId) -> bool| {
-            self.first_fit(followers, must_go, is_eligible, host)
+            self.first_fit(followers, must_go, &|node| is_eligible(node) && !is_in_vain(node), host)
         };
         // A leader writes every entry, so a nearly full one stops the shard's sends even if the others have room.
         let with_room = first(is_unwell || is_full, &|node| has_room(node) && (!is_full || is_placed(node)));
-        let may_be_full = is_unwell || !is_placed(host.node) || self.is_going();
+        let may_be_full = is_unwell || !may_stay;
         with_room.or_else(|| may_be_full.then(|| first(is_unwell, &|_| true))?)
     }
 

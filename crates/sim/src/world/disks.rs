@@ -98,6 +98,8 @@ impl World {
             return process.storage.put_off.push(event);
         }
         let (store, mut done) = (process.storage.store.clone(), Vec::new());
+        let syncs_before = self.node(id).drive.syncs();
+        let process = self.process_mut(id).expect("it is running");
         let (work, result) = match event {
             DiskEvent::Report(work, done) => {
                 process.storage.is_writing &= !matches!(work, Work::Checkpoint | Work::Import);
@@ -112,7 +114,14 @@ impl World {
             DiskEvent::Chore(work) => return self.do_chore(id, work, &store),
         };
         match result {
-            Ok(()) => self.disk_later(id, Duration::ZERO, DiskEvent::Report(work, done)),
+            Ok(()) => {
+                let node = self.node(id);
+                let delay = node.sync_delay * (node.drive.syncs() - syncs_before) as u32;
+                if work == Work::Sync {
+                    storage(node).writer.record_duration(delay);
+                }
+                self.disk_later(id, delay, DiskEvent::Report(work, done))
+            }
             Err(error) => self.store_failed(id, work, error),
         }
     }

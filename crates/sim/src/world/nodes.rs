@@ -88,6 +88,8 @@ pub struct Node {
     uptime: (Moment, Duration),
     /// The longest that its disk takes, while that is slow.
     pub slowness: Option<Duration>,
+    /// What each sync of a file takes besides.
+    pub sync_delay: Duration,
     pub trap: Option<Trap>,
     /// Its disk does nothing at all.
     pub is_hung: bool,
@@ -154,6 +156,7 @@ impl Node {
             usual_rate: 0,
             uptime: Default::default(),
             slowness: None,
+            sync_delay: Duration::ZERO,
             trap: None,
             is_hung: false,
             do_reads_hang: false,

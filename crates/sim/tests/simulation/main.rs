@@ -25,6 +25,7 @@ mod replicas;
 mod restored;
 mod seeds;
 mod skips;
+mod slow_disks;
 mod slow_links;
 mod streams;
 mod surges;

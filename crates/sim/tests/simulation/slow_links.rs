@@ -124,6 +124,27 @@ fn a_busy_shard_serves_over_round_trips_of_over_a_second() {
 }
 
 #[test]
+fn a_shard_whose_witnesses_are_always_late_acknowledges_sends_while_the_load_lasts() {
+    play_so_often(
+        4,
+        |seed| Setup::plain(3, seed),
+        |world, client| {
+            slow_all_links(world, 1_200);
+            world.run_for(seconds(15));
+            world.sent(client);
+            // With no lull, each node always has a write that has waited too long for its witnesses.
+            let mut sends = Vec::new();
+            for step in 0..300 {
+                sends.push(world.send(client, &chat(), 10));
+                world.run_for(Duration::from_millis(100));
+                assert!(step < 100 || world.has_ended(sends[step - 100]), "a send has waited for 10 s");
+            }
+            sends.into_iter().for_each(|send| drop(world.outcome(send).unwrap()));
+        },
+    );
+}
+
+#[test]
 fn a_leader_stays_while_only_slow_links_delay_its_witnesses() {
     play_so_often(
         4,

@@ -15,6 +15,7 @@
 use std::borrow::BorrowMut;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use runnel_core::message::Address;
 use runnel_core::storage::Done;
@@ -36,6 +37,13 @@ const LOW_FILLER_BYTES: usize = 128 << 10;
 /// No filler is added with a larger batch than this. Large batches mean that the disk's bandwidth is the limit, and
 /// filler would double what is written.
 const SMALL_BATCH_BYTES: usize = 64 << 10;
+/// Batches also grow when each sync is slow, and a second sync would then double every wait. That is taken to be the
+/// case after a batch that took this long, at fewer bytes a second than any sound disk can write.
+const SLOW_BATCH: Duration = Duration::from_millis(100);
+const SLOW_BYTES_PER_SECOND: f64 = (8 << 20) as f64;
+/// While syncs are slow, the filler has room for so many batches like the present one, within a limit.
+const BATCHES_OF_FILLER: usize = 4;
+const MAX_FILLER_BYTES: usize = 16 << 20;
 
 /// The end of the log.
 pub struct LogWriter {
@@ -48,11 +56,28 @@ pub struct LogWriter {
     file: Option<Arc<dyn File>>,
     /// The offset in `file` up to which the filler is durable.
     filled_to: usize,
+    last_batch_bytes: usize,
+    are_syncs_slow: bool,
 }
 
 impl LogWriter {
     pub(crate) fn new(parts: Arc<Parts>, secret: Secret, number: u64, end: Option<Address>) -> LogWriter {
-        LogWriter { parts, secret, number, end, file: None, filled_to: 0 }
+        LogWriter {
+            parts,
+            secret,
+            number,
+            end,
+            file: None,
+            filled_to: 0,
+            last_batch_bytes: 0,
+            are_syncs_slow: false,
+        }
+    }
+
+    /// Tells the writer, which has no clock, how long the last [`LogWriter::write`] took.
+    pub fn record_duration(&mut self, took: Duration) {
+        self.are_syncs_slow =
+            took >= SLOW_BATCH && (self.last_batch_bytes as f64) < SLOW_BYTES_PER_SECOND * took.as_secs_f64();
     }
 
     /// Writes and syncs a batch, and gives [`Done::Synced`]. A caller that only lends the batch can reuse its memory.
@@ -72,7 +97,7 @@ impl LogWriter {
             Some(file) => self.store_header_last(&*file, address, bytes)?,
         }
 
-        (self.number, self.end) = (number + 1, Some(end));
+        (self.number, self.end, self.last_batch_bytes) = (number + 1, Some(end), batch_bytes);
         self.parts.counters.log_bytes.add(batch_bytes);
         self.parts.counters.log_syncs.add(1);
         self.parts.segments.extend_to(end);
@@ -122,8 +147,8 @@ impl LogWriter {
         file.write_at(batch, offset as u64)?;
 
         let filled_to = self.filled_to.max(written_end);
-        let wants_filler = length <= SMALL_BATCH_BYTES && filled_to - end < LOW_FILLER_BYTES;
-        let added = if wants_filler { self.add_filler(file, segment.at(filled_to as u32))? } else { 0 };
+        let wanted = self.filler_wanted(length, filled_to - end);
+        let added = self.add_filler(file, segment.at(filled_to as u32), wanted)?;
         file.sync()?;
         if added > 0 {
             // The filler lies in large pages of the system's cache, and every small write would dirty a whole such page.
@@ -133,11 +158,23 @@ impl LogWriter {
         Ok(())
     }
 
+    /// How much filler to add with a batch of `length` bytes, which leaves `left` of it.
+    fn filler_wanted(&self, length: usize, left: usize) -> usize {
+        if self.are_syncs_slow {
+            let ahead = (REFILL_BYTES + BATCHES_OF_FILLER * length).min(MAX_FILLER_BYTES);
+            ahead.saturating_sub(left).next_multiple_of(PAGE_BYTES)
+        } else if length <= SMALL_BATCH_BYTES && left < LOW_FILLER_BYTES {
+            REFILL_BYTES
+        } else {
+            0
+        }
+    }
+
     /// Writes filler at `address`, up to the end of the segment at most, and returns how much. This filler only saves
     /// time, so a disk that is short of room gets none, and it never releases the reserve or waits for room.
-    fn add_filler(&self, file: &dyn File, address: Address) -> io::Result<usize> {
+    fn add_filler(&self, file: &dyn File, address: Address, wanted: usize) -> io::Result<usize> {
         let Parts { options, spares, disk, .. } = &*self.parts;
-        let length = REFILL_BYTES.min(self.segment_end().saturating_sub(offset_of(address) as usize));
+        let length = wanted.min(self.segment_end().saturating_sub(offset_of(address) as usize));
         // The reclaimer pauses the spares only at its next step, which is too late after a start or a sudden loss of room.
         let needed = options.min_free_bytes.saturating_add(length as u64);
         if length == 0 || spares.is_paused() || disk.free_bytes()? < needed {

@@ -54,6 +54,8 @@ struct State {
     /// Since the last sync: a file, and its new name if it has one.
     renames: Vec<(Inode, Option<String>)>,
     capacity: u64,
+    /// How many times a file or the names have been synced.
+    syncs: u64,
 }
 
 impl State {
@@ -93,7 +95,13 @@ impl MemoryDisk {
         let (names, durable_names, renames) = Default::default();
         MemoryDisk {
             fuse,
-            state: Arc::new(Mutex::new(State { names, durable_names, renames, capacity: u64::MAX })),
+            state: Arc::new(Mutex::new(State {
+                names,
+                durable_names,
+                renames,
+                capacity: u64::MAX,
+                syncs: 0,
+            })),
         }
     }
 
@@ -115,6 +123,7 @@ impl MemoryDisk {
                 .collect(),
             renames: state.renames.iter().map(|(file, name)| (copy(file), name.clone())).collect(),
             capacity: state.capacity,
+            syncs: state.syncs,
         };
         MemoryDisk { fuse, state: Arc::new(Mutex::new(state)) }
     }
@@ -130,6 +139,10 @@ impl MemoryDisk {
 
     pub fn set_capacity(&self, bytes: u64) {
         self.state.lock().capacity = bytes;
+    }
+
+    pub fn syncs(&self) -> u64 {
+        self.state.lock().syncs
     }
 
     pub fn files(&self) -> Vec<(String, u64)> {
@@ -204,6 +217,7 @@ impl Disk for MemoryDisk {
     fn sync_names(&self) -> io::Result<()> {
         self.fuse.spend()?;
         let state = &mut *self.state.lock();
+        state.syncs += 1;
         state.renames.drain(..).for_each(|change| apply(&mut state.durable_names, change));
         Ok(())
     }
@@ -246,6 +260,7 @@ impl File for MemoryFile {
 
     fn sync(&self) -> io::Result<()> {
         self.disk.fuse.spend()?;
+        self.disk.state.lock().syncs += 1;
         let data = &mut *self.data.lock();
         data.persist(data.visible.len(), || true);
         Ok(())

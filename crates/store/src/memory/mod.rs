@@ -77,6 +77,11 @@ impl Drive {
         self.disk.set_capacity(bytes);
     }
 
+    /// How many times a file, or the files' names, have been synced.
+    pub fn syncs(&self) -> u64 {
+        self.disk.syncs()
+    }
+
     /// Every file's name and length, in the order of the names.
     pub fn files(&self) -> Vec<(String, u64)> {
         self.disk.files()
