@@ -361,3 +361,8 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [628](628-the-search-for-siblings.md) What else was tried against the fixes to clients, turns and HTTP.
 - [590](590-a-slow-disk-and-a-death-under-load.md) Under load, a death beside a slow disk stopped shards.
 - [591](591-a-fix-whose-test-had-a-lull.md) The test of late witnesses passed without its fix.
+- [592](592-status-over-very-slow-links.md) Over very slow links, status named no shard or no cause.
+- [593](593-a-hung-disk-was-called-full.md) Status called a hung disk full.
+- [594](594-stopped-shards-that-no-metric-counted.md) Stopped shards that no metric counted.
+- [595](595-an-excuse-for-a-witness-that-fell-silent-first.md) A node that heard no witness excused the one that fell silent first.
+- [596](596-seeds-and-scripts-that-were-wrong.md) Seeds and scripts whose failures were not the broker's.

@@ -423,6 +423,9 @@ impl Witnessing {
         // A node that is no longer a witness needs no excuse either.
         let is_back = |node| self.contacts.get(node).is_none_or(|it| it.has_answered && !is_absent(node));
         let is_any_back = self.excuse.witnesses.iter().any(is_back);
+        // Witnesses that fall silent together become absent a moment apart. A pledge for the first would be granted
+        // as they return, and leave the node dependent on the others for nothing.
+        let are_enough_present = self.is_so_of_enough(|node| !is_absent(&node));
         let next_mark = Mark { writes: self.mark.writes + 1, ..self.mark };
         self.excuse.stage = match self.excuse.stage {
             Stage::None => {
@@ -430,14 +433,14 @@ impl Witnessing {
                     |set: &&Vec<NodeId>| 2 * set.iter().filter(|it| is_absent(it)).count() == set.len();
                 let absent: BTreeSet<NodeId> =
                     self.sets.iter().filter(is_half_absent).flatten().copied().filter(is_absent).collect();
-                if absent.is_empty() {
+                if absent.is_empty() || !are_enough_present {
                     return;
                 }
                 self.excuse.witnesses = absent.into_iter().collect();
                 Stage::Pledged(next_mark)
             }
             // No disk has been granted this excuse, so nothing relies on the pledge.
-            Stage::Pledged(_) if is_any_back => return self.drop_excuse(),
+            Stage::Pledged(_) if is_any_back || !are_enough_present => return self.drop_excuse(),
             Stage::Pledged(since) if self.witnessed >= since => Stage::Granted,
             Stage::Granted if is_any_back => Stage::Recalled(next_mark),
             Stage::Interrupted => Stage::Recalled(next_mark),

@@ -12,6 +12,7 @@ const SHARD_STATES = {
   full: ["bad", "Refusing sends"],
   not_delivering: ["bad", "Not delivering"],
   overloaded: ["warn", "Overloaded"],
+  slow: ["warn", "Slow"],
   unseen: ["warn", "Not checked"],
   unproven: ["warn", "Being checked"],
   degraded: ["warn", "Short of a replica"],

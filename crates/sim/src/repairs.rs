@@ -60,8 +60,11 @@ impl World {
         };
         if is_harmed {
             let before = (self.starts(damaged), self.gauge(damaged, "damaged_replicas"));
+            let (transfers, end) = (self.gauge(damaged, "transfers"), self.now() + FOUND_WITHIN);
             self.run_until("the damage is found", FOUND_WITHIN, |world| {
-                (world.starts(damaged), world.gauge(damaged, "damaged_replicas")) != before
+                // A transfer that was due anyway may have replaced the damaged copy, which nobody then reads.
+                let is_replaced = world.now() >= end && world.gauge(damaged, "transfers") != transfers;
+                is_replaced || (world.starts(damaged), world.gauge(damaged, "damaged_replicas")) != before
             });
             for other in self.node_ids().into_iter().filter(|&other| other != absent) {
                 self.mend(good, other);

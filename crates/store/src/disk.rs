@@ -41,6 +41,10 @@ pub trait Disk: Send + Sync {
     fn make_room(&self, _bytes: u64) -> bool {
         false
     }
+    /// How many writes are waiting for room. This does no IO, so it answers even while the disk hangs.
+    fn waiting_writes(&self) -> u64 {
+        0
+    }
 }
 
 /// An open file. It stays usable when its name changes or goes.
@@ -134,6 +138,10 @@ impl Disk for Directory {
 
     fn free_bytes(&self) -> io::Result<u64> {
         self.1.with_free_bytes(&self.0)
+    }
+
+    fn waiting_writes(&self) -> u64 {
+        self.1.waiting_writes()
     }
 
     fn set_reserve(&self, bytes: u64) {

@@ -8,7 +8,7 @@ use std::fs;
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -30,6 +30,7 @@ pub struct Reserve {
     /// Whether a write may wait for room. It may not while the node starts or stops.
     may_wait: AtomicBool,
     has_warned_of_waiting: AtomicBool,
+    waiting_writes: AtomicU64,
     /// The file system cannot allocate blocks ahead of time, so it is not asked again.
     is_unsupported: AtomicBool,
     /// Held while blocks pass between the reserve and the file system, when neither would count them.
@@ -43,6 +44,7 @@ impl Reserve {
             path: folder.join(RESERVE_FILE),
             may_wait,
             has_warned_of_waiting,
+            waiting_writes: AtomicU64::new(0),
             is_unsupported,
             changing: Mutex::default(),
         }
@@ -105,8 +107,15 @@ impl Reserve {
         if !self.has_warned_of_waiting.swap(true, Relaxed) {
             tracing::error!("the disk is full and the reserve has gone; writes wait until there is room");
         }
+        self.waiting_writes.fetch_add(1, Relaxed);
         std::thread::sleep(RETRY_INTERVAL);
+        self.waiting_writes.fetch_sub(1, Relaxed);
         true
+    }
+
+    /// How many writes are waiting for room.
+    pub fn waiting_writes(&self) -> u64 {
+        self.waiting_writes.load(Relaxed)
     }
 
     /// Runs `write` until it ends with anything but a full disk. It must be safe to repeat, which a sync is not.

@@ -215,6 +215,7 @@ impl Store {
             ("held_segments", segments.len() as u64),
             ("held_segment_bytes", segments.iter().map(|&(_, length)| u64::from(length)).sum()),
             ("held_index_bytes", self.parts.ledger.view().index.bytes()),
+            ("writes_waiting_for_room", self.parts.disk.waiting_writes()),
         ]);
         counters
     }

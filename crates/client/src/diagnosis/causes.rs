@@ -135,6 +135,12 @@ impl<'a> Nodes<'a> {
         self.absence(node).is_none()
     }
 
+    /// Whether a node would know of any leader among `voters`. One that lacks witnesses does, unless it is cut off as well.
+    pub fn would_know_leader(&self, node: u32, voters: &[u32]) -> bool {
+        let is_heard = |&voter: &u32| !self.is_cut(node, voter);
+        self.may_confirm(node) || self.absence(node) == Some(Cause::Witnesses) && voters.iter().all(is_heard)
+    }
+
     /// Why a node takes no part in any shard, if that is so.
     fn absence(&self, node: u32) -> Option<Cause> {
         match self.status(node) {
@@ -152,9 +158,9 @@ impl<'a> Nodes<'a> {
             let fault = self.absence(node).or_else(|| match self.status(node) {
                 None => Some(Cause::Unreachable),
                 Some(status) if status.shows("repairing_replicas") => Some(Cause::Damage),
-                Some(status) if status.shows("disk_nearly_full") => Some(Cause::DiskFull),
+                Some(status) if has_hung_disk(status) => Some(Cause::SlowDisk),
+                Some(status) if has_full_disk(status) => Some(Cause::DiskFull),
                 Some(status) if status.shows("replicas_without_room") => Some(Cause::DiskFull),
-                Some(status) if status.shows("disk_stalled") => Some(Cause::SlowDisk),
                 Some(status) => (status.state() == State::CatchingUp).then_some(Cause::CatchingUp),
             });
             blame(&mut faults, fault, [node]);
@@ -168,7 +174,7 @@ impl<'a> Nodes<'a> {
     }
 
     /// Whether two nodes are running, and one of them does not hear the other.
-    fn is_cut(&self, one: u32, other: u32) -> bool {
+    pub(super) fn is_cut(&self, one: u32, other: u32) -> bool {
         self.is_heard_of(one)
             && self.is_heard_of(other)
             && self.both_ways(one, other).any(|link| !link.is_heard)
@@ -176,6 +182,10 @@ impl<'a> Nodes<'a> {
 
     fn is_slow(&self, one: u32, other: u32) -> bool {
         self.both_ways(one, other).any(|link| link.is_heard && link.round_trip >= SLOW_ROUND_TRIP)
+    }
+
+    pub(super) fn is_useless(&self, one: u32, other: u32) -> bool {
+        self.both_ways(one, other).any(|link| link.is_heard && link.round_trip >= USELESS_ROUND_TRIP)
     }
 
     fn both_ways(&self, one: u32, other: u32) -> impl Iterator<Item = &PeerStatus> {
@@ -247,10 +257,38 @@ impl<'a> Nodes<'a> {
             && !view.members.has_majority(|node| current.contains(&node.0))
         {
             blame(&mut causes, Some(Cause::CatchingUp), behind);
-        } else if is_unexplained || causes.is_empty() {
+        } else if (is_unexplained || causes.is_empty()) && !self.blame_late_witnesses(&sound, &mut causes) {
             blame(&mut causes, Some(Cause::Unknown), health.leader.map_or(sound, |leader| vec![leader]));
         }
         causes
+    }
+
+    /// Blames the slow links and disks of the witnesses that some of `voters` may have to wait for, and says whether there
+    /// are any. A node reports only the witnesses that are seconds late, but less than that delays each of its writes.
+    fn blame_late_witnesses(&self, voters: &[u32], causes: &mut Causes) -> bool {
+        let has_slow_disk = |node: u32| self.status(node).is_some_and(has_slow_disk);
+        let (mut links, mut disks) = (Vec::new(), Vec::new());
+        for member in voters.iter().filter_map(|&node| self.cluster.member(NodeId(node))) {
+            for witnesses in [&member.witnesses, &member.next_witnesses] {
+                let heard = || {
+                    witnesses
+                        .iter()
+                        .copied()
+                        .filter(|&it| self.is_heard_of(it) && !self.is_cut(member.id, it))
+                };
+                let prompt = heard().filter(|&it| !self.is_useless(member.id, it) && !has_slow_disk(it));
+                // Half are enough only if they are not the half that the node has excused.
+                if 2 * prompt.count() <= witnesses.len() {
+                    links.extend(
+                        heard().map(|it| (member.id, it)).filter(|&(one, it)| self.is_useless(one, it)),
+                    );
+                    disks.extend(heard().filter(|&it| has_slow_disk(it)));
+                }
+            }
+        }
+        blame(causes, Some(Cause::SlowLinks), likeliest_ends(links.iter().copied()));
+        blame(causes, Some(Cause::SlowDisk), disks.iter().copied());
+        !links.is_empty() || !disks.is_empty()
     }
 
     /// Why one voter cannot help its shard to accept a message.
@@ -265,9 +303,11 @@ impl<'a> Nodes<'a> {
         let replica = view.replica_on(node);
         if replica.is_some_and(|replica| replica.repair() != Repair::None) {
             Some(Cause::Damage)
-        } else if status.shows("disk_nearly_full") || replica.is_some_and(|replica| replica.lacks_room) {
+        } else if has_hung_disk(status) {
+            Some(Cause::SlowDisk)
+        } else if has_full_disk(status) || replica.is_some_and(|replica| replica.lacks_room) {
             Some(Cause::DiskFull)
-        } else if status.shows("disk_slow") || status.shows("disk_stalled") {
+        } else if has_slow_disk(status) {
             Some(Cause::SlowDisk)
         } else if replica.is_none_or(|replica| replica.role() == Role::Learner) {
             Some(Cause::CatchingUp)
@@ -275,6 +315,19 @@ impl<'a> Nodes<'a> {
             None
         }
     }
+}
+
+/// A disk that hangs no longer reports its room, so what its node says of that may be out of date.
+fn has_hung_disk(status: &NodeStatus) -> bool {
+    status.shows("disk_stalled") && !status.shows("writes_waiting_for_room")
+}
+
+fn has_full_disk(status: &NodeStatus) -> bool {
+    status.shows("disk_nearly_full") || status.shows("writes_waiting_for_room")
+}
+
+fn has_slow_disk(status: &NodeStatus) -> bool {
+    status.shows("disk_slow") || status.shows("disk_stalled")
 }
 
 fn blame(causes: &mut Causes, cause: Option<Cause>, nodes: impl IntoIterator<Item = u32>) {

@@ -60,6 +60,8 @@ pub enum ShardState {
     NotDelivering,
     /// It refuses some or all sends for overload.
     Overloaded,
+    /// Its leader reaches a majority only over very slow links. It commits, but a client can wait for over 10 s.
+    Slow,
     /// Its leader did not answer the asker, so only its followers' word is known.
     Unseen,
     /// It has been idle or has just changed its leader, and a probe has yet to show that it works.
@@ -166,6 +168,7 @@ impl ShardState {
             ShardState::Full => "full",
             ShardState::NotDelivering => "not_delivering",
             ShardState::Overloaded => "overloaded",
+            ShardState::Slow => "slow",
             ShardState::Unseen => "unseen",
             ShardState::Unproven => "unproven",
             ShardState::Serving => "serving",
@@ -238,11 +241,15 @@ impl<'a> ShardView<'a> {
         let followed = followed.max_by_key(|(_, replica)| replica.term).map(|(_, replica)| replica.leader);
         let unseen_leader = followed.filter(|&node| nodes.status(node).is_none() && nodes.may_confirm(node));
         // A replica would know of a leader if its own node were taking part.
-        let is_known_leaderless = self
-            .replicas
-            .iter()
-            .any(|&(node, replica)| replica.role() != Role::Learner && nodes.may_confirm(node));
+        let is_known_leaderless = self.replicas.iter().any(|&(node, replica)| {
+            replica.role() != Role::Learner && nodes.would_know_leader(node, &self.members.voters)
+        });
         let is_all_seen = voters().all(|node| nodes.status(node).is_some() || !nodes.may_confirm(node));
+        let is_slow = self.leading.is_some_and(|(leader, _)| {
+            !is_majority(&|node| {
+                nodes.may_confirm(node) && !nodes.is_useless(leader, node) && !nodes.is_cut(leader, node)
+            }) && voters().any(|node| nodes.is_useless(leader, node))
+        });
         let state = match self.leading.map(|(_, replica)| replica.service()) {
             // An idle node confirms one more write after it has lost its witnesses, so a probe alone could pass.
             Some(_) if !may_have_majority => ShardState::NotCommitting,
@@ -253,6 +260,8 @@ impl<'a> ShardView<'a> {
             Some(Service::NoRoom) => ShardState::Full,
             Some(Service::Shedding) => ShardState::Overloaded,
             Some(Service::Unproven) => ShardState::Unproven,
+            // A client that comes after an election needs several round trips more than the leader has needed.
+            Some(Service::Serving) if is_slow => ShardState::Slow,
             // A leader of an earlier release reports nothing.
             Some(Service::Serving | Service::Unreported) => ShardState::Serving,
             None if unseen_leader.is_some() => ShardState::Unseen,

@@ -131,3 +131,33 @@ fn a_follower_that_is_behind_explains_a_stall_only_if_the_shard_needs_it() {
     let expected = "Shard 4 commits nothing, because node 5 is catching up, and node 6 is down.";
     assert_eq!(summaries(&Diagnosis::new(&cluster(), &statuses)), [expected]);
 }
+
+#[test]
+fn a_stall_is_blamed_on_witnesses_that_are_late_but_not_lacking() {
+    let mut cluster = cluster();
+    (0..3).for_each(|member| cluster.members[member].witnesses = vec![4, 5, 6]);
+    let causes = |harm: fn(&mut NodeStatus)| {
+        let mut statuses = statuses();
+        statuses[0].replicas[1].set_service(Service::NotCommitting);
+        statuses[3..5].iter_mut().for_each(harm);
+        Diagnosis::new(&cluster, &statuses).problem_of(1).unwrap().causes.clone()
+    };
+    let slow_links = causes(|status| status.peers.iter_mut().for_each(|peer| peer.round_trip = 2_500));
+    assert_eq!(slow_links, [(Cause::SlowLinks, [4, 5].into())].into());
+    let slow_disks = causes(|status| _ = status.counters.insert("disk_slow".into(), 1));
+    assert_eq!(slow_disks, [(Cause::SlowDisk, [4, 5].into())].into());
+}
+
+#[test]
+fn a_stalled_disk_is_called_full_only_if_its_writes_wait_for_room() {
+    let cause = |counters: &[&str]| {
+        let mut statuses = statuses();
+        kill(&mut statuses, 3);
+        statuses[0].replicas[1].set_service(Service::NotCommitting);
+        statuses[1].counters.extend(counters.iter().map(|&name| (name.into(), 1)));
+        Diagnosis::new(&cluster(), &statuses).problem_of(1).unwrap().main_cause()
+    };
+    assert_eq!(cause(&["disk_nearly_full"]), Cause::DiskFull);
+    assert_eq!(cause(&["disk_nearly_full", "disk_stalled"]), Cause::SlowDisk);
+    assert_eq!(cause(&["disk_stalled", "writes_waiting_for_room"]), Cause::DiskFull);
+}

@@ -18,6 +18,7 @@ pub fn shard_problem(state: ShardState, shards: Vec<u32>, causes: Causes, nodes:
         ShardState::Full => ("refuses sends", "refuse sends"),
         ShardState::NotDelivering => ("cannot deliver", "cannot deliver"),
         ShardState::Overloaded => ("refuses some sends", "refuse some sends"),
+        ShardState::Slow => ("serves slowly, or on and off", "serve slowly, or on and off"),
         ShardState::Unseen => ("could not be checked", "could not be checked"),
         ShardState::Unproven | ShardState::Serving => {
             ("has yet to show that it serves", "have yet to show that they serve")

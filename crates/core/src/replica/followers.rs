@@ -35,6 +35,8 @@ const UNSETTLED_PROBATION: Duration = Duration::from_secs(60);
 const HANDOVER_GAP: Duration = Duration::from_millis(200);
 /// A leader makes way for a follower if its own round trip to a majority is twice the follower's and this much more.
 const SLOW_LINK: Duration = Duration::from_millis(200);
+/// From this round trip on, a handover stops a shard for most of the 10 s of promise 11. Even leaders are not worth that.
+const TOO_SLOW_TO_BALANCE: Duration = Duration::from_millis(1_000);
 
 /// What a leader has heard of one node's replica.
 #[derive(Clone, Copy, Default)]
@@ -538,6 +540,7 @@ impl Replica {
                 Some(theirs) if own_round_trip > 2 * theirs + SLOW_LINK => true,
                 // The margin is narrower than the one above, so that a shard does not go back and forth.
                 Some(theirs) if may_stay && theirs > own_round_trip * 3 / 2 + SLOW_LINK / 2 => false,
+                Some(theirs) if may_stay && theirs >= TOO_SLOW_TO_BALANCE => false,
                 _ => is_preferred,
             }
         };

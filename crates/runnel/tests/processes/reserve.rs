@@ -156,6 +156,7 @@ async fn a_running_node_outlasts_a_program_that_takes_all_of_its_disk_and_then_i
             hasty.resume("unread").await.is_err()
         };
         until("calls wait for room", async || is_stuck(&cluster).await).await;
+        until("status says so", async || cluster.status(node).await.shows("writes_waiting_for_room")).await;
         assert!(cluster.stop(node, PATIENCE).unwrap().success());
         take_all_room(&cluster, node);
         cluster.start_node(node).unwrap();

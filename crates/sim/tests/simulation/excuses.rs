@@ -158,3 +158,23 @@ fn nodes_that_lack_witnesses_say_so_without_any_traffic() {
         },
     );
 }
+
+#[test]
+fn a_node_that_stops_hearing_both_witnesses_a_moment_apart_excuses_neither() {
+    play(3, |world, client| {
+        let moment = std::time::Duration::from_millis(300);
+        world.sent(client);
+        world.cut(B, A);
+        world.run_for(moment);
+        world.cut(C, A);
+        world.run_for(seconds(10));
+
+        // C has recorded all that A has written, and will record no more.
+        world.cut(A, C);
+        world.mend(C, A);
+        world.run_for(moment);
+        world.mend(B, A);
+        world.run_for(seconds(5));
+        assert_eq!(world.gauge(A, "lacking_witnesses"), 0);
+    });
+}

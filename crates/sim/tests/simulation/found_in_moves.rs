@@ -128,10 +128,11 @@ fn a_single_node_commits_nothing_alone_behind_its_second_voter_s_promotion() {
     };
     play_on(setup, |world, client| {
         let replica = |world: &World| world.status(A).unwrap().replicas.remove(SHARD.0 as usize);
-        world.sent(client);
+        // This opens the session. A shard that has had a message would also append the time now and then, and such an
+        // entry could pass for the promotion if the control group changed its members at the same moment.
+        world.last(client);
         world.joined("");
         world.run_until("B learns", seconds(20), |world| !replica(world).lags.is_empty());
-        // A quiet shard also appends the time now and then, which changes no members.
         let progress = |world: &World| (replica(world).last_index, world.counter(A, "member_changes"));
         let mut last = progress(world);
         world.run_until("its promotion is written", seconds(20), |world| {

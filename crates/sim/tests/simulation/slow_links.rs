@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use runnel_client::NodeId;
+use runnel_client::diagnosis::Cause;
 use runnel_sim::{AvailabilityWatch, ClientId, Setup, Subject, World};
 
 use crate::cast::*;
@@ -226,5 +227,45 @@ fn an_election_is_not_begun_again_while_a_slow_disk_syncs_its_vote() {
         world.release_disk(C);
         assert_serves_in_time(world, client);
         assert_eq!(term(world), before + 1);
+    });
+}
+
+#[test]
+fn status_names_a_shard_that_commits_only_over_very_slow_links() {
+    watch(|world, watch| {
+        slow_all_links(world, 1_400);
+        watch.run_for(world, LASTING);
+        let diagnosis = watch.ask_for_status(world).unwrap();
+        let problem = diagnosis.problem_of(SHARD.0).expect("the shard is named");
+        assert_eq!(problem.main_cause(), Cause::SlowLinks);
+    });
+}
+
+#[test]
+fn a_shard_is_not_handed_back_over_links_that_would_stop_it_for_seconds() {
+    watch(|world, watch| {
+        world.kill(A);
+        world.run_until("B is elected", seconds(10), |world| world.leader(SHARD) == Some(B));
+        world.start(A);
+        watch.run_for(world, seconds(1));
+        slow_all_links(world, 1_100);
+        world.hang_disk(A);
+        watch.run_for(world, seconds(10));
+        world.release_disk(A);
+        let leader = world.leader(SHARD);
+        watch.run_for(world, LASTING);
+        assert_eq!(world.leader(SHARD), leader);
+        assert_ne!(leader, Some(A));
+
+        slow_all_links(world, 0);
+        world.run_until("A leads again", seconds(20), |world| world.leader(SHARD) == Some(A));
+    });
+}
+
+#[test]
+fn the_metrics_count_a_shard_whose_nodes_all_hear_each_other_and_lack_witnesses() {
+    watch(|world, watch| {
+        slow_all_links(world, 5_000);
+        watch.run_for(world, seconds(60));
     });
 }
