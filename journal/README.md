@@ -366,3 +366,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [594](594-stopped-shards-that-no-metric-counted.md) Stopped shards that no metric counted.
 - [595](595-an-excuse-for-a-witness-that-fell-silent-first.md) A node that heard no witness excused the one that fell silent first.
 - [596](596-seeds-and-scripts-that-were-wrong.md) Seeds and scripts whose failures were not the broker's.
+- [597](597-the-storm-test-on-a-starved-machine.md) The test of a storm of handshakes fails on a starved machine.
