@@ -303,8 +303,8 @@ impl World {
         for (name, count) in process.broker.counters().named() {
             self.coverage.add("broker", name, count);
         }
-        let totals =
-            process.storage.store.counters().into_iter().filter(|(name, _)| !name.starts_with("held_"));
+        let is_gauge = |name: &str| name.starts_with("held_") || name == "writes_waiting_for_room";
+        let totals = process.storage.store.counters().into_iter().filter(|(name, _)| !is_gauge(name));
         totals.for_each(|(name, count)| self.coverage.add("store", name, count));
         if self.node(id).has_power {
             self.close_connections_of(process.id);
