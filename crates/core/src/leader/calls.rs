@@ -1,5 +1,7 @@
 //! A call's way in: it is checked, then becomes a command in the log, a query behind the log, or both.
 
+use std::hash::BuildHasher;
+
 use bytes::Bytes;
 use prost::Message;
 use runnel_proto::limits::{self, MAX_AWAITED, MAX_HEADERS};
@@ -316,7 +318,9 @@ impl Leading<'_> {
         for_unread_keys: u64,
     ) -> Result<(), Error> {
         let (binding, sessions) = (&self.leader.bindings.by_session[&asker.session], &self.state.sessions);
-        let caller = Caller { connection: asker.connection, subject: binding.subject };
+        let what = (&call.topic, &call.channel, &call.group, call.kind.as_ref().map(std::mem::discriminant));
+        let hash = foldhash::fast::FixedState::default().hash_one(what);
+        let caller = Caller { connection: asker.connection, subject: binding.subject, call: Some(hash) };
         let oldest_awaited = call.number.saturating_sub(call.awaited.into());
         let outcomes = match call.kind.as_ref().is_some_and(changes_something) {
             true => sessions.outcomes_from(asker.session, oldest_awaited) + binding.unapplied,

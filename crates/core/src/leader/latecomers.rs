@@ -39,7 +39,7 @@ impl Leading<'_> {
         }
         // A replaced session leaves a tombstone in the index, so each share allows only one in a heartbeat.
         let bytes = if must_replace { OWN_SHARE_BYTES } else { client.len() as u64 };
-        if !self.leader.ration.admit(Caller { connection, subject }, need, bytes) {
+        if !self.leader.ration.admit(Caller { connection, subject, call: None }, need, bytes) {
             return false;
         }
         if must_replace {

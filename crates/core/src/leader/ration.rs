@@ -10,7 +10,7 @@
 //! A shard may also be short of room only for a moment, as while a full leader hands over to a follower that has
 //! room. Its calls then wait, so that no client sees a refusal which the next leader would not have made.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::config::{BEAT, CALL_BYTES, Instant};
@@ -33,6 +33,8 @@ const DELETES_PRECEDENCE: u64 = 8;
 const LEAST_REFILL_BYTES: u64 = 16;
 /// A large call keeps its share closed for at most so many heartbeats.
 const MAX_OVERDRAFT_BEATS: u64 = 20;
+/// A queue that is this long gives places only to connections. A share remembers at least as many refusals.
+const MAX_CALLS_QUEUED: usize = 1_024;
 /// Room that has been set aside for a connection waits this long for its next call.
 const PASS_LIFETIME: Duration = Duration::from_secs(5);
 /// The longest that calls wait for a passing shortage of room to end. It covers two attempts at a handover.
@@ -78,27 +80,37 @@ pub enum Need {
 pub struct Caller {
     pub connection: ConnectionId,
     pub subject: SubjectId,
+    /// A hash by which the call is known when it is made again, or `None` for the beginning of a session.
+    pub call: Option<u64>,
 }
+
+/// A connection's place in a queue. It is for one call that is being repeated, or with `None` for any call.
+type Place = (ConnectionId, Option<u64>);
 
 /// What is left of some bytes in the present heartbeat, who has used the rest, and who is next.
 ///
-/// A refused call cannot wait here, since its client decides whether to make it again. So its connection waits instead.
-/// When its turn comes, the room is set aside as a *pass* for the connection's next call. Subjects take turns, and so
-/// do a subject's connections. This is start-time fair queuing (Goyal et al., 1996).
+/// A refused call cannot wait here, since its client decides whether to make it again. So its connection gets a place in
+/// a queue instead. When its turn comes, the room is set aside as a *pass* for the connection's next call. Subjects take
+/// turns, and so do connections without a token. This is start-time fair queuing (Goyal et al., 1996).
+///
+/// Hundreds of consumers may share a connection, so a call that is refused twice gets a place of its own. A first refusal
+/// earns none, or calls that are never repeated would have all the room set aside for them.
 #[derive(Default)]
 struct Share {
     left: u64,
     /// By how much the last call was larger than what was left.
     overdraft: u64,
     used_by: Map<ConnectionId, u64>,
-    /// The connections that were refused, by round, each with the size of its call.
-    queue: BTreeMap<(u64, ConnectionId), u64>,
-    queued: Map<ConnectionId, ()>,
-    /// The round that is being served, and each waiting subject's last.
+    /// The places by round, each with the size of its call, and the round of each place.
+    queue: BTreeMap<(u64, Place), u64>,
+    rounds: Map<Place, u64>,
+    /// The round that is being served, and the last of each subject, or connection without a token, that waits.
     round: u64,
-    last_rounds: Map<SubjectId, u64>,
-    /// The bytes that have been set aside for a connection, and until when.
-    passes: Map<ConnectionId, (u64, Instant)>,
+    last_rounds: Map<(SubjectId, Option<ConnectionId>), u64>,
+    /// The bytes that have been set aside for a place, and until when.
+    passes: Map<Place, (u64, Instant)>,
+    /// The latest calls that were refused, and those before them.
+    refused: [BTreeSet<Place>; 2],
 }
 
 impl Share {
@@ -114,22 +126,24 @@ impl Share {
     fn renew(&mut self, bytes: u64, now: Instant, is_connected: &impl Fn(ConnectionId) -> bool) {
         (self.left, self.used_by) = (bytes, Map::default());
         self.passes.retain(|_, &mut (_, until)| now < until);
-        self.queue.retain(|&(_, connection), _| is_connected(connection));
-        self.queued.retain(|&connection, _| is_connected(connection));
+        self.queue.retain(|&(_, (connection, _)), _| is_connected(connection));
+        self.rounds.retain(|&(connection, _), _| is_connected(connection));
         while self.left > 0
-            && let Some(((round, connection), bytes)) = self.queue.pop_first()
+            && let Some(((round, place), bytes)) = self.queue.pop_first()
         {
             self.round = round;
-            self.queued.remove(&connection);
-            self.passes.insert(connection, (bytes, now + PASS_LIFETIME));
-            self.charge(connection, bytes);
+            self.rounds.remove(&place);
+            self.passes.insert(place, (bytes, now + PASS_LIFETIME));
+            self.charge(place.0, bytes);
         }
         self.last_rounds.retain(|_, last| *last > self.round && !self.queue.is_empty());
     }
 
-    /// Uses up the connection's pass, if it has one.
-    fn redeem(&mut self, connection: ConnectionId, bytes: u64) -> bool {
-        let Some((paid, _)) = self.passes.remove(&connection) else { return false };
+    /// Uses up the call's pass, or else its connection's, if there is one.
+    fn redeem(&mut self, Caller { connection, call, .. }: Caller, bytes: u64) -> bool {
+        let pass =
+            self.passes.remove(&(connection, call)).or_else(|| self.passes.remove(&(connection, None)));
+        let Some((paid, _)) = pass else { return false };
         self.charge(connection, bytes.saturating_sub(paid));
         true
     }
@@ -149,11 +163,30 @@ impl Share {
         self.left = self.left.saturating_sub(bytes);
     }
 
-    fn enqueue(&mut self, Caller { connection, subject }: Caller, bytes: u64) {
-        if self.queued.insert(connection, ()).is_none() {
-            let last = self.last_rounds.entry(subject).or_default();
+    fn enqueue(&mut self, Caller { connection, subject, call }: Caller, bytes: u64) {
+        let is_repeated = self.refused.iter().any(|refused| refused.contains(&(connection, call)));
+        if self.refused[0].len() >= MAX_CALLS_QUEUED {
+            self.refused[1] = std::mem::take(&mut self.refused[0]);
+        }
+        self.refused[0].insert((connection, call));
+        let place = (connection, call.filter(|_| is_repeated && self.queue.len() < MAX_CALLS_QUEUED));
+        if !self.rounds.contains_key(&place) {
+            let flow = (subject, (subject == SubjectId::NO_TOKEN).then_some(connection));
+            let last = self.last_rounds.entry(flow).or_default();
             *last = self.round.max(*last) + 1;
-            self.queue.insert((*last, connection), bytes);
+            self.rounds.insert(place, *last);
+            self.queue.insert((*last, place), bytes);
+        }
+    }
+
+    /// Gives up the place of a call that has been admitted.
+    fn dequeue(&mut self, Caller { connection, call, .. }: Caller) {
+        let place = (connection, call);
+        for refused in &mut self.refused {
+            refused.remove(&place);
+        }
+        if let Some(round) = self.rounds.remove(&place) {
+            self.queue.remove(&(round, place));
         }
     }
 }
@@ -262,10 +295,12 @@ impl Ration {
             Some(own_share) => (own_share, Some(allowance)),
             None => (allowance, None),
         };
-        let is_admitted = last_resort.redeem(connection, bytes)
+        let is_admitted = last_resort.redeem(caller, bytes)
             || common.is_some_and(|common| common.take(connection, bytes))
             || last_resort.take(connection, bytes);
-        if !is_admitted {
+        if is_admitted {
+            last_resort.dequeue(caller);
+        } else {
             last_resort.enqueue(caller, bytes);
         }
         is_admitted
@@ -281,7 +316,7 @@ mod tests {
     }
 
     fn caller(connection: u64) -> Caller {
-        Caller { connection: ConnectionId(connection), subject: SubjectId::NO_TOKEN }
+        Caller { connection: ConnectionId(connection), subject: SubjectId(1), call: None }
     }
 
     /// The heartbeat in which `victim` is admitted. It always asks last, after 300 connections of another subject or of its own.
@@ -319,6 +354,21 @@ mod tests {
             }
         }
         assert!(left > LAST_ROOM / 20, "only {left} bytes were left");
+    }
+
+    #[test]
+    fn calls_that_share_a_connection_take_turns_if_they_are_repeated() {
+        let (mut ration, mut served) = (Ration::default(), BTreeSet::new());
+        for beat in 0..50 {
+            ration.update(allowing(10 * (CALL_BYTES as u32 + 72)), BEAT * beat, |_| true);
+            let never_repeated = (1..=100).map(|number| 1_000 * u64::from(beat + 1) + number);
+            for call in never_repeated.chain(0..300) {
+                if ration.admit(Caller { call: Some(call), ..caller(1) }, Need::TakesRoom, 72) {
+                    served.insert(call);
+                }
+            }
+        }
+        assert_eq!(served.range(..300).count(), 300);
     }
 
     #[test]
