@@ -216,6 +216,7 @@ When you add an entry, add one line for it under its subject.
 - [287](287-fifth-review-of-changed-tests.md) The fifth review of changed tests, which made eight checks strict again and found status calling a stopped shard serving.
 - [233](233-a-paused-leader-and-a-late-commit.md) A paused leader accepts a loan's calls for at most 1 s after its deadline.
 - [450](450-the-promises-checked-again.md) The promises were checked again with seven new kinds of load and fault, which found three more bugs.
+- [615](615-the-third-check.md) The parts of the promises that had no check, and the documents' exceptions, were checked, which found five more bugs.
 - [530](530-sixth-review-of-changed-tests.md) The sixth review of changed tests, which found two checks that had become weaker, and a reading of the last fixes.
 
 ## Bugs
@@ -367,3 +368,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [595](595-an-excuse-for-a-witness-that-fell-silent-first.md) A node that heard no witness excused the one that fell silent first.
 - [596](596-seeds-and-scripts-that-were-wrong.md) Seeds and scripts whose failures were not the broker's.
 - [597](597-the-storm-test-on-a-starved-machine.md) The test of a storm of handshakes fails on a starved machine.
+- [616](616-a-vanished-worker.md) Open: a worker whose machine vanishes costs no attempt, outside turns.

@@ -1,0 +1,9 @@
+# Open: a worker whose machine vanishes costs no attempt
+
+**How it showed.** The contract counts a pool worker's death as an attempt, and the documents except a machine that vanishes (G8 in [the list](../audit/PROMISES.md)).
+In `vanished-worker` a worker takes a job, and all of its packets are then dropped. At 897f395 the job was lent again at its deadline, as attempt 1. So `max_attempts` does not bound
+the machines that one message can take down. Nothing is lost.
+
+**Cause.** A death is inferred from a connection that closes, or for turns from a loan that overruns on a silent connection. Other pools do not use the second sign.
+
+**Not fixed, and no fix has been tried.** In other pools, a handler that blocks its event loop past the deadline looks the same, and the documents say that an overrun counts as no attempt.
