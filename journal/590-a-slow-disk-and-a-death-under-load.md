@@ -21,3 +21,6 @@ A failover now has three steps: the vote, the leader's first entry, and the send
 
 **What is left.** Four steps of two syncs each must fit in 10 s, so syncs of much over a second are still too slow. A client that has no session in the shard needs a fifth
 step, and in the worst case waited for just 10 s. A batch that begins a segment takes two syncs more, and a disk that is short of room gets no filler.
+
+The case was run twice after the fix. The first run held. In the second, at 3b41dc9 and a load of 100 on 32 cores, the slow disk's faults held, but one shard waited for 10.1 s in
+another of the case's faults: a node froze over round trips of 560 ms. The cause was not found. The simulator takes 3.75 s for that fault, with or without the two changes to elections.
