@@ -73,7 +73,8 @@ impl Broker {
                 || beat.earliest != 0 && self.host.clock.rules_out(beat.earliest, beat.latest, since);
             self.host.peers.all.entry(from).or_default().wall = Some(match is_quarantined {
                 true => Reading::quarantined(beat.earliest, beat.latest, since, now)
-                    .reckoning(beat.reckoning, since),
+                    .reckoning(beat.reckoning, since)
+                    .serving(beat.is_clock_set),
                 false => Reading::new(beat.wall, beat.trust(), since, now).serving(has_kept_time),
             });
         }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use runnel_client::protocol::{HoldOperation, Operation, Suspension};
-use runnel_client::{Append, ChannelInfo, Form, Reply, TopicChange};
+use runnel_client::{Append, ChannelInfo, Form, Reply, Start, TopicChange};
 use runnel_sim::{ClientId, DRIFTING, EPOCH, Setup, Subject, World, simulate_all};
 
 use crate::cast::*;
@@ -387,6 +387,36 @@ fn nothing_ends_early_that_began_while_a_restart_during_a_leap_had_left_the_time
     world.run_for(seconds(40));
     [A, B, C].into_iter().for_each(|node| world.start(node));
     assert_nothing_ends_early(&mut world, client, |world| step_clocks(world, &[A, B, C], 0));
+}
+
+#[test]
+fn nothing_ends_early_although_a_clock_drifts_after_all_have_leapt_during_an_outage() {
+    for (percent, with_monotonic) in [8, -8, 30].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        for (node, is_c_down) in [(A, false), (B, false), (A, true), (B, true)] {
+            println!(
+                "node {node} drifts by {percent}%, with its monotonic clock: {with_monotonic}, C down: {is_c_down}"
+            );
+            let mut world = World::ready(Setup::plain(3, 0));
+            let client = world.add_client();
+            world.sent(client);
+            [A, B, C].into_iter().for_each(|node| world.kill(node));
+            step_clocks(&mut world, &[A, B, C], HOUR_MS);
+            world.run_for(seconds(8));
+            [A, B, C].into_iter().for_each(|node| world.start(node));
+            world.await_whole();
+            if is_c_down {
+                world.kill(C);
+            }
+            world.drift_clock(node, percent, with_monotonic);
+            world.run_for(seconds(40));
+            world.sent(client);
+            let read = world.call(client, &chat(), None, |chat| Operation::Read(chat, Start::Last(1), 1));
+            let Ok(Reply::Page(page)) = world.outcome(read) else { panic!("a read has failed") };
+            let ahead = page.messages[0].time as i64 - (EPOCH + world.now()).as_millis() as i64;
+            assert!(ahead <= 400, "the log's time is ahead by {ahead} ms");
+            assert_nothing_ends_early(&mut world, client, |world| step_clocks(world, &[A, B, C], 0));
+        }
+    }
 }
 
 /// Reboots A and B while C has long been down, with A's wall clock out by so much. They must serve within 10 s.

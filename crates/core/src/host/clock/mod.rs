@@ -268,7 +268,7 @@ impl Clock {
     }
 
     fn can_reckon(&self) -> bool {
-        self.reckoning.most - self.reckoning.least <= WIDEST_RECKONING && !self.has_drifted
+        self.reckoning.width() <= WIDEST_RECKONING && !self.has_drifted
     }
 
     /// The present disagreement between this node's wall clock and its bounds, if there is one.
@@ -513,7 +513,9 @@ impl Clock {
         let (now, step) = (self.own.at, self.wall_offset() - bounds.wall_offset);
         let has_run_steadily = step.abs() <= JUMP;
         let interval = if has_run_steadily { bounds.interval.shifted(step) } else { bounds.at(now) };
-        self.set_bounds(interval.stretched_to_majority(quarantined, now).tightened_by(quarantined, now));
+        self.set_bounds(
+            interval.stretched_to_median(quarantined, now).tightened_by_narrower(quarantined, now),
+        );
     }
 
     /// Narrows the bounds to the median of the votes, and judges this node's wall clock by it.

@@ -67,21 +67,32 @@ impl Interval {
         self.overlaps(other.widened(NEAR))
     }
 
-    /// Stretches these bounds until no majority of this node and its quarantined peers lies wholly to one side of them.
-    /// One peer alone moves nothing, because it may be the one whose clock drifts.
-    pub fn stretched_to_majority(self, quarantined: &[Reading], now: Micros) -> Interval {
-        let (peers, majority) = (quarantined.len(), quarantined.len().div_ceil(2) + 1);
-        if peers < majority {
+    /// Stretches these bounds until neither is further in than that of most quarantined peers. Of two nodes, each
+    /// takes in the other's.
+    pub fn stretched_to_median(self, quarantined: &[Reading], now: Micros) -> Interval {
+        // Each peer's bounds count as the narrowest that they can be. Otherwise nodes would stretch each other without end.
+        let inner = |it: &Reading| it.interval.widened(-it.delay - JUMP - drift_micros(now - it.at));
+        let mut theirs: Vec<Interval> = quarantined.iter().filter(|it| it.is_serving).map(inner).collect();
+        if theirs.is_empty() {
             return self;
         }
-        let mut theirs: Vec<Interval> = quarantined.iter().map(|it| it.with_margin(now)).collect();
-        let not_after = theirs.select_nth_unstable_by_key(majority - 1, |it| it.most).1.most;
-        let not_before = theirs.select_nth_unstable_by_key(peers - majority, |it| it.least).1.least;
-        // Drift opens a gap gradually. A sudden one means that monotonic clocks have stood still or jumped, perhaps most.
-        if self.least - not_after > NEAR || not_before - self.most > NEAR {
-            return self;
-        }
-        Interval { least: self.least.min(not_after), most: self.most.max(not_before) }
+        let middle = theirs.len() / 2;
+        let least = theirs.select_nth_unstable_by_key(middle, |it| it.least).1.least;
+        let most = theirs.select_nth_unstable_by_key(middle, |it| -it.most).1.most;
+        self.spanning(Interval { least, most })
+    }
+
+    /// Like [`Interval::tightened_by`], with only the peers whose bounds are narrower than these. Any other could close
+    /// in on them bit by bit as its clock drifts.
+    pub fn tightened_by_narrower(self, quarantined: &[Reading], now: Micros) -> Interval {
+        quarantined.iter().fold(self, |own, peer| {
+            let is_narrower = peer.with_margin(now).width() < own.width();
+            if is_narrower { own.tightened_by(std::slice::from_ref(peer), now) } else { own }
+        })
+    }
+
+    pub fn width(self) -> Micros {
+        self.most - self.least
     }
 
     /// Intersects these bounds with those that quarantined peers have reported, ignoring any that contradict them.
@@ -104,8 +115,11 @@ pub struct Reading {
     /// When the reading arrived.
     pub(super) at: Micros,
     pub(super) trust: Trust,
-    /// Whether it is from a peer that serves, and so has bounds by which it would have noticed a leap.
+    /// Whether it is from a peer that serves, and so has bounds by which it would have noticed a leap. For a quarantined
+    /// peer, whether its bounds are checked.
     pub(super) is_serving: bool,
+    /// By how much the delay on the way has widened a quarantined peer's bounds.
+    pub(super) delay: Micros,
     /// A quarantined peer's reckoning, if that has a vote.
     pub(super) reckoning: Option<Interval>,
 }
@@ -131,7 +145,9 @@ impl Reading {
     /// A peer whose wall clock is in quarantine had these bounds at some moment between `since` and `now`.
     pub fn quarantined(earliest: LogTime, latest: LogTime, since: Instant, now: Instant) -> Reading {
         let interval = Interval::between(earliest, latest, micros(since), micros(now));
-        Reading { interval, at: micros(now), trust: Trust::Quarantined, ..Reading::default() }
+        let delay = micros(now) - micros(since);
+        let delay = delay + drift_micros(delay);
+        Reading { interval, at: micros(now), trust: Trust::Quarantined, delay, ..Reading::default() }
     }
 
     /// Adds the reckoning that a quarantined peer had at some moment between `since` and the reading's arrival.

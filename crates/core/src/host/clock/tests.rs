@@ -294,3 +294,14 @@ fn a_sound_node_never_yields_to_a_peer_that_drifts() {
         }
     }
 }
+
+#[test]
+fn the_reckonings_of_suspended_machines_do_not_outvote_a_running_one() {
+    let mut node = Node::new(100);
+    node.run(100, HOUR, &[(0, Trust::Right); 2]);
+    let (now, time) = (node.now(), DAY + node.elapsed - 30_000);
+    let reckoning = Reckoning { earliest: time, latest: time };
+    let behind = Reading::quarantined(time, time, now, now).reckoning(Some(reckoning), now);
+    node.clock.check([behind; 2].into_iter(), 3);
+    assert!(node.is_within(10), "{:?}", node.errors());
+}
