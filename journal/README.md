@@ -334,6 +334,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [585](585-a-replica-without-room-on-full-disks.md) While all disks were full, a replica that needed a transfer never got one.
 - [586](586-a-full-node-restarted.md) Commits stopped if a full node restarted just as another failed. With both survivors restarted, that is still open.
 - [587](587-two-waits-for-room.md) Open: a log-only replica's limit stops commits, and a move repeats if its sender cannot keep the log.
+- [588](588-garbage-kept-a-disk-nearly-full.md) Unmerged tables and an unfinished segment kept a disk nearly full after a delete.
 - [511](511-readers-kept-a-delete-out.md) On full disks, readers kept a delete out.
 - [512](512-reads-over-http-without-headroom.md) Reads over HTTP were refused when the disks had room only for deletes.
 - [439](439-a-late-suspension-between-two-clocks.md) A gaining clock lengthened suspensions while the third node was down.

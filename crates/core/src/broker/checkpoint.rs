@@ -99,7 +99,8 @@ impl Broker {
             ..Note::default()
         };
         self.host.is_checkpoint_wanted = false;
-        if self.host.room.is_headroom_small() {
+        // While sends are refused, the log grows too slowly to finish a segment that may be all garbage.
+        if self.host.health.nearly_full || self.host.room.is_headroom_small() {
             log.end_segment();
         }
         let replay_from = everything.append(self.host.next_space, log);

@@ -205,3 +205,18 @@ async fn an_ingestion_that_meets_a_full_disk_leaves_nothing_behind_and_can_be_re
     })
     .await;
 }
+
+#[tokio::test]
+async fn what_a_burst_has_left_is_merged_once_the_node_is_quiet() {
+    isolated(async |namespaces| {
+        let rig = Rig::due_for_a_merge(&namespaces);
+        while rig.merge() {}
+        let merged = rig.table_bytes();
+        (0..8).for_each(|round| rig.ingest(round, LARGE));
+        assert!(!rig.merge());
+        (0..12).for_each(|round| rig.ingest(round, 1));
+        while rig.merge() {}
+        assert!(rig.table_bytes() < merged + (1 << 20), "the repeated keys still take room");
+    })
+    .await;
+}

@@ -36,6 +36,8 @@ const MERGE_AT_TABLES: usize = 24;
 /// A quiet node's checkpoints are this small, and more of them may gather.
 const TINY_BYTES: u64 = 128 << 10;
 const MERGE_AT_TINY_TABLES: usize = 96;
+/// A dozen tiny tables are enough for a merge if the others take more than the free room divided by this.
+const LEFT_OVER_DIVISOR: u64 = 64;
 /// `lsm-tree` stores a level's number of runs in one byte.
 const MAX_RUNS: usize = u8::MAX as usize;
 const CROWDED_AT_RUNS: usize = 128;
@@ -110,8 +112,14 @@ impl Lsm {
             >= MERGE_AT_TABLES
             || tables().count() >= MERGE_AT_TINY_TABLES;
         // The newest tables repeat each other's keys, so on a nearly full disk an early merge gives room back.
-        let is_large = before.l0().size() >= LEVEL_ONE_BYTES.min(lsm_room::allowance(&self.path)? / 2);
-        if merging.is_settled && !is_long && !is_large {
+        let allowance = lsm_room::allowance(&self.path)?;
+        let is_large = before.l0().size() >= LEVEL_ONE_BYTES.min(allowance / 2);
+        // Once a burst is over, what it has left would otherwise keep such a disk nearly full for minutes.
+        let (tiny, from_burst): (Vec<u64>, Vec<u64>) =
+            tables().map(|table| table.metadata.file_size).partition(|&bytes| bytes < TINY_BYTES);
+        let is_left_over = tiny.len() >= LEVEL_ONE_TABLES.into()
+            && from_burst.iter().sum::<u64>() > allowance / LEFT_OVER_DIVISOR;
+        if merging.is_settled && !is_long && !is_large && !is_left_over {
             return Ok(false);
         }
         let is_pressing = self.tables()?.is_crowded() && merging.stuck_in != Some(before.id());
