@@ -361,6 +361,10 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [626](626-a-skipped-turn-stayed-queued.md) A turn that was skipped before it had started stayed queued, and kept its conversation busy.
 - [627](627-a-deposed-leader-refused-a-ttl.md) A deposed leader refused a ttl by an `idle` that had been made longer.
 - [628](628-the-search-for-siblings.md) What else was tried against the fixes to clients, turns and HTTP.
+- [630](630-each-open-repeated-every-acquittal.md) One frame of `Open`s made a node log gigabytes.
+- [631](631-a-woken-server-took-its-freeze-back.md) A server that woke from a freeze took its own verdict back.
+- [632](632-living-servers-taken-for-frozen.md) Living servers were taken for frozen. A cut during a last attempt is still open.
+- [633](633-the-attack-on-verdicts-loans-and-watchers.md) What else was tried against verdicts, loans and watchers, and whether their tests stayed as strict.
 - [590](590-a-slow-disk-and-a-death-under-load.md) Under load, a death beside a slow disk stopped shards.
 - [591](591-a-fix-whose-test-had-a-lull.md) The test of late witnesses passed without its fix.
 - [592](592-status-over-very-slow-links.md) Over very slow links, status named no shard or no cause.

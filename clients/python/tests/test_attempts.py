@@ -167,3 +167,30 @@ async def test_a_message_that_blocks_its_server_for_a_while_is_parked(
         await asyncio.sleep(0.1)
     serving.cancel()
     await asyncio.wait([serving])
+
+
+async def test_a_freeze_stays_counted_when_its_server_reconnects(
+    cluster: Cluster, client: runnel.Client, topic: str
+) -> None:
+    has_counted = asyncio.Event()
+
+    async def answer(turn: Turn) -> AsyncIterator[str]:
+        if turn.failures:
+            has_counted.set()
+        else:
+            time.sleep(2)
+        await asyncio.Event().wait()
+        yield ""
+
+    await client.admin.set_topic(topic, history=math.inf)
+    turns = await Turns.open(client, topic=topic)
+    await turns.send("c", "poison")
+    serving = asyncio.create_task(turns.serve(answer, deadline=1))
+    await asyncio.wait_for(has_counted.wait(), PATIENCE)
+    serving.cancel()
+    await asyncio.wait([serving])
+    for node in (1, 2, 3):
+        cluster.kill(node)
+        cluster.start(node)
+    await asyncio.to_thread(cluster.wait)
+    assert (await client.inspect("c", topic=topic)).groups["default"].paused.attempts >= 1

@@ -104,6 +104,10 @@ export class Holding implements SessionHold {
     return answer;
   }
 
+  noteFreeze(): void {
+    if (this.subject.token > this.#session.frozenUpTo) this.#session.frozenUpTo = this.subject.token;
+  }
+
   /** Like `detach`, but with nothing to report. */
   release(): void {
     if (this.isLetGo) return;

@@ -99,6 +99,8 @@ export class Session implements Source {
   isOpen = false;
   /** How often a call has had to be sent again. */
   retries = 0;
+  /** The highest token of a loan that was not kept alive because this process was frozen. */
+  frozenUpTo = 0n;
   readonly calls = new Map<number, Queued>();
   /** By token, the holds that are not lost. Invitations that name no hold take them in this order. */
   readonly holds = new Map<bigint, SessionHold>();
@@ -293,7 +295,13 @@ export class Session implements Source {
     this.#close();
     this.connection = this.isNeeded() ? this.#likeliest() : undefined;
     if (!this.connection) return;
-    const open = { shard: this.shard, term: this.#term, attempt: ++this.#attempt, holds: this.holds.size };
+    const open = {
+      shard: this.shard,
+      term: this.#term,
+      attempt: ++this.#attempt,
+      holds: this.holds.size,
+      frozenUpTo: this.frozenUpTo,
+    };
     this.connection.send({ $case: "open", value: open });
     this.#awaitOpened(OPEN_PATIENCE_SWEEPS);
   }

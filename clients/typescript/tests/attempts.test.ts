@@ -173,3 +173,31 @@ test("a message that blocks its server for a while is parked", async () => {
     await serving;
   }
 });
+
+test("a freeze stays counted when its server reconnects", async () => {
+  const topic = `attempts-${randomUUID()}`;
+  const turns = await Turns.open<string>(client, { topic });
+  let hasCounted = false;
+  async function* answer(turn: { signal: AbortSignal; failures: number }) {
+    if (turn.failures) hasCounted = true;
+    else Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 2_000);
+    await sleep(600_000, undefined, { signal: turn.signal });
+    yield "";
+  }
+  await turns.send("c", "poison");
+  const end = new AbortController();
+  const serving = turns.serve(answer, { deadline: 1_000, signal: end.signal });
+  try {
+    await until(() => hasCounted);
+  } finally {
+    end.abort();
+    await serving;
+  }
+  for (const node of [1, 2, 3]) {
+    await cluster.kill(node);
+    cluster.start(node);
+  }
+  await cluster.wait();
+  const { groups } = await client.inspect("c", { topic });
+  equal(groups.get("default")!.paused.attempts >= 1, true);
+});

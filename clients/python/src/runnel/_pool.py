@@ -70,6 +70,11 @@ class Loan(Hold):
     def _is_left_to_run(self) -> bool:
         return self._has_handler and sys.exc_info()[1] is not None
 
+    def _note_freeze(self) -> None:
+        """Says that a freeze has cost this loan, so that opening its shard again does not pass for a cut."""
+        session = self._holding.session
+        session.frozen_up_to = max(session.frozen_up_to, self.token)
+
     def _is_ordinary_end(self, code: Code) -> bool:
         return code == Code.LOAN_ENDED
 

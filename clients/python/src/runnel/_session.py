@@ -101,6 +101,8 @@ class Session:
         # By token, the holds that wait for the leader's invitation to reattach.
         self.deferred: dict[int, Holding] = {}
         self.members: dict[int, Borrowing] = {}
+        # The highest token of a loan that was not kept alive because this process was frozen.
+        self.frozen_up_to = 0
         # How often a call has had to be sent again.
         self.retries = 0
         self._nodes = nodes
@@ -275,6 +277,7 @@ class Session:
             self._attempt += 1
             self.connection = connection
             request = pb.Open(shard=self.shard, term=self._term, attempt=self._attempt, holds=len(self.holds))
+            request.frozen_up_to = self.frozen_up_to
             connection.send(pb.Request(open=request))
             self._await_opened(OPEN_PATIENCE_SWEEPS)
 

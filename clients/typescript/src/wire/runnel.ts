@@ -448,6 +448,7 @@ export interface Open {
   term: bigint;
   attempt: bigint;
   holds: number;
+  frozenUpTo: bigint;
 }
 
 export interface Opened {
@@ -2184,7 +2185,7 @@ export const Placed: MessageFns<Placed> = {
 };
 
 function createBaseOpen(): Open {
-  return { shard: 0, term: 0n, attempt: 0n, holds: 0 };
+  return { shard: 0, term: 0n, attempt: 0n, holds: 0, frozenUpTo: 0n };
 }
 
 export const Open: MessageFns<Open> = {
@@ -2206,6 +2207,12 @@ export const Open: MessageFns<Open> = {
     }
     if (message.holds !== 0) {
       writer.uint32(800).uint32(message.holds);
+    }
+    if (message.frozenUpTo !== 0n) {
+      if (BigInt.asUintN(64, message.frozenUpTo) !== message.frozenUpTo) {
+        throw new globalThis.Error("value provided for field message.frozenUpTo of type uint64 too large");
+      }
+      writer.uint32(1440).uint64(message.frozenUpTo);
     }
     return writer;
   },
@@ -2253,6 +2260,14 @@ export const Open: MessageFns<Open> = {
             }
 
             message.holds = reader.uint32();
+            continue;
+          }
+          case 180: {
+            if (tag !== 1440) {
+              break;
+            }
+
+            message.frozenUpTo = reader.uint64() as bigint;
             continue;
           }
         }

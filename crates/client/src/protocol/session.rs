@@ -114,7 +114,13 @@ impl Session {
     pub fn start_opening(&mut self, shard: ShardId, connection: ConnectionId) -> wire::Open {
         self.attempt += 1;
         self.state = State::Opening(connection);
-        wire::Open { shard: shard.0, term: self.term, attempt: self.attempt, holds: self.holds.len() as u32 }
+        wire::Open {
+            shard: shard.0,
+            term: self.term,
+            attempt: self.attempt,
+            holds: self.holds.len() as u32,
+            frozen_up_to: 0,
+        }
     }
 
     /// Whether this answers the latest `Open`.

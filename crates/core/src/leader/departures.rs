@@ -7,6 +7,7 @@
 //!
 //! A worker that freezes closes nothing. If it has promised to keep its loans alive, an overrun in silence counts as its death.
 //! A cut looks the same, but shows itself later: the worker opens the shard again, or its delayed `extend` arrives.
+//! A worker that wakes from a freeze may have to open the shard too, and then says which loans it lost in that way.
 //!
 //! The broker's own failures must never count. So there is no verdict on a connection that this node or a relay has
 //! closed, or that ended while this node was paused or refusing calls. Nor does a new leader give one, since it has
@@ -20,14 +21,17 @@ use runnel_proto::Token;
 use super::Leading;
 use crate::channel::Key;
 use crate::command::Command;
-use crate::config::Instant;
+use crate::config::{Instant, SLOW_BEAT};
 use crate::ids::{ConnectionId, GroupId, SessionId, TopicId};
 use crate::state::HoldId;
+use crate::summary::Verdict;
 
 #[derive(Default)]
 pub struct Departures {
     /// The sessions whose connections have closed, and whose grace has not run out.
     awaited: BTreeMap<SessionId, Departure>,
+    /// By the lost loan's fencing token, the verdicts that will be taken back once the disks have room for that.
+    acquittals: BTreeMap<u64, Verdict>,
 }
 
 struct Departure {
@@ -52,7 +56,7 @@ impl LostLoan {
 
 impl Departures {
     pub fn is_empty(&self) -> bool {
-        self.awaited.is_empty()
+        self.awaited.is_empty() && self.acquittals.is_empty()
     }
 
     /// Call when a borrow is applied. If its worker has left meanwhile, the loan will end with that worker's others.
@@ -71,8 +75,7 @@ impl Leading<'_> {
         else {
             return;
         };
-        // The client is back already. Its new connection's `Open` was read first, and waits for the log.
-        if binding.opener.is_some_and(|new| new != connection && self.host.clients.all.contains_key(&new)) {
+        if binding.is_back(&self.host.clients) {
             return;
         }
         let holds = &self.leader.holds;
@@ -97,28 +100,57 @@ impl Leading<'_> {
         }
     }
 
-    /// Takes back the attempts that were counted for a session's death: that of one `loan`, or else all.
-    pub(super) fn acquit(&mut self, returned: SessionId, loan: Option<Token>) {
+    /// Takes back the attempts that were counted for the death of a session that has just been bound.
+    pub(super) fn acquit_returned(&mut self, session: SessionId, frozen_up_to: u64) {
+        let binding = self.leader.bindings.by_session.get_mut(&session).expect("it is bound");
+        // The verdicts stay until their acquittals are applied, and each further `Open` would log all of those again.
+        if !std::mem::replace(&mut binding.is_acquitted, true) {
+            self.acquit(session, |loan| loan.0 > frozen_up_to);
+        }
+    }
+
+    /// Takes back the attempts that were counted for a session's death, for those of its loans that it `has_survived`.
+    pub(super) fn acquit(&mut self, session: SessionId, has_survived: impl Fn(Token) -> bool) {
         for verdict in &self.state.summary.verdicts {
-            if verdict.session == returned.0 && loan.is_none_or(|loan| loan.0 == verdict.token) {
-                let key = Key { topic: TopicId(verdict.topic), name: &verdict.channel };
-                let command =
-                    Command::Acquit(key, GroupId(verdict.group), verdict.message, Token(verdict.token));
-                self.leader.batches.push(command, self.host.now);
+            if verdict.session == session.0 && has_survived(Token(verdict.token)) {
+                self.leader.departures.acquittals.insert(verdict.token, verdict.clone());
             }
+        }
+        self.log_acquittals();
+    }
+
+    pub(super) fn log_acquittals(&mut self) {
+        while self.has_room_for_upkeep()
+            && let Some((token, verdict)) = self.leader.departures.acquittals.pop_first()
+        {
+            let key = Key { topic: TopicId(verdict.topic), name: &verdict.channel };
+            let command = Command::Acquit(key, GroupId(verdict.group), verdict.message, Token(token));
+            self.charge_upkeep(self.upkeep_bytes(key));
+            self.leader.batches.push(command, self.host.now);
         }
     }
 
     /// Whether a loan of this `length` has overrun because its worker has frozen.
     pub(super) fn has_frozen(&self, id: HoldId, session: SessionId, length: Duration) -> bool {
-        let (hold, members) = (&self.leader.holds[id], &self.leader.bindings.by_session[&session].members);
-        let (key, client) = (self.state.table.get(hold.slot).0, self.host.clients.all.get(&hold.connection));
+        let (hold, binding) = (&self.leader.holds[id], &self.leader.bindings.by_session[&session]);
+        let Some(client) = self.host.clients.all.get(&hold.connection) else { return false };
+        let key = self.state.table.get(hold.slot).0;
         // Silence during this node's own pause proves nothing.
         let is_silent = |heard_at: Instant| heard_at.max(self.host.dazed_until) + length / 2 <= self.host.now;
-        client.is_some_and(|client| is_silent(client.heard_at) && !client.closing)
+        let may_have_lost_relay = client.is_relayed && self.has_peer_fallen_silent(client.heard_at);
+        is_silent(client.heard_at)
+            && !client.closing
+            && !may_have_lost_relay
+            && !binding.is_back(&self.host.clients)
             && !self.may_be_at_fault()
             && !self.host.is_behind
-            && self.leader.pools.keeps_alive(hold.connection, members, key, hold.group)
+            && self.leader.pools.keeps_alive(hold.connection, &binding.members, key, hold.group)
+    }
+
+    /// Whether some node that was still there at about that time has stopped sending heartbeats.
+    fn has_peer_fallen_silent(&self, since: Instant) -> bool {
+        let mut due = self.host.peers.all.values().map(|peer| peer.sent_arrived_at + 2 * SLOW_BEAT);
+        due.any(|due| since <= due && due <= self.host.now)
     }
 
     /// Whether a client may have given up on this node, or may have made calls that were not accepted.

@@ -297,7 +297,7 @@ impl Leading<'_> {
             Ok(_) => self.refuse(asker.connection, asker.number, Code::LoanOverrun),
             Err(code) => {
                 // A worker that has been frozen does not extend, so this call was held up on its way.
-                self.acquit(asker.session, Some(token));
+                self.acquit(asker.session, |loan| loan == token);
                 self.refuse(asker.connection, asker.number, code)
             }
         }

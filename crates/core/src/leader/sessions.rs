@@ -19,7 +19,7 @@ use super::pages::PageCall;
 use super::queries::Query;
 use crate::command::Command;
 use crate::config::Instant;
-use crate::host::Connection;
+use crate::host::{Clients, Connection};
 use crate::ids::{ConnectionId, Map, SessionId, SubjectId};
 use crate::state::{HoldId, Usage};
 
@@ -50,9 +50,18 @@ pub struct Binding {
     pub members: Vec<u64>,
     /// Until then, pools leave the session's channels alone, because it has lately had deferred holds.
     pub expected_until: Instant,
+    /// An `Open` has taken back the session's verdicts, and there has been no new one since.
+    pub is_acquitted: bool,
     attempt: u64,
     away_since: Instant,
     forgetting: bool,
+}
+
+impl Binding {
+    /// Whether the client is back on a new connection, whose `Open` has been read and waits for the log.
+    pub fn is_back(&self, clients: &Clients) -> bool {
+        self.opener.is_some_and(|new| Some(new) != self.connection && clients.all.contains_key(&new))
+    }
 }
 
 pub struct Bindings {
@@ -179,7 +188,7 @@ impl Leading<'_> {
         let opened = Opened { shard, term, session: session.0, attempt, last_call, invites: open.holds > 0 };
         self.host.clients.send(connection, event::Kind::Opened(opened));
         self.tell_placement(connection);
-        self.acquit(session, None);
+        self.acquit_returned(session, open.frozen_up_to);
         self.repeat_overruns(session, connection);
         self.begin_deferral(session, connection, open.holds);
     }

@@ -47,8 +47,11 @@ impl Observer for Watch<'_> {
         }
     }
 
-    fn abandoned(&mut self, state: &mut State, subject: Subject) {
+    fn abandoned(&mut self, state: &mut State, subject: Subject, worker: SessionId) {
         if let Some(leader) = self.leader.as_deref_mut() {
+            if let Some(binding) = leader.bindings.by_session.get_mut(&worker) {
+                binding.is_acquitted = false;
+            }
             self.host.counters.abandoned_loans += 1;
             let mut leading = Leading { leader, state, host: self.host };
             // Only a frozen worker still has a hold, and so can be told.

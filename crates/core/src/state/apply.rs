@@ -45,7 +45,7 @@ pub trait Observer {
     fn expect(&mut self, _: &State, _: &[SlotId]) {}
     fn call_applied(&mut self, state: &mut State, applied: Applied);
     fn recalled(&mut self, _: &mut State, _: Subject) {}
-    fn abandoned(&mut self, _: &mut State, _: Subject) {}
+    fn abandoned(&mut self, _: &mut State, _: Subject, _worker: SessionId) {}
     fn renewed(&mut self, _: &mut State, _: Subject) {}
     fn groups_removed(&mut self, state: &mut State, groups: &[GroupId]);
 }
@@ -197,7 +197,7 @@ impl State {
                             group: group.0,
                             message: record.position(loan.committed + 1),
                         });
-                        observer.abandoned(self, Subject { slot, record: &record });
+                        observer.abandoned(self, Subject { slot, record: &record }, loan.session);
                     }
                 }
                 Command::Acquit(_, group, message, token) => {

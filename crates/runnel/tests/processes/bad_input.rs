@@ -145,7 +145,13 @@ async fn a_connection_that_makes_no_sense_is_told_why_and_closed() {
     going_on_with(b"\0\0\0\x04\x0a\xff\xff\xff").expect_fatal(Code::BadFrame);
 
     let mut without_hello = opening_with(&Caller::Client.preamble());
-    without_hello.request(request::Kind::Open(Open { shard: 1, term: 0, attempt: 1, holds: 0 }));
+    without_hello.request(request::Kind::Open(Open {
+        shard: 1,
+        term: 0,
+        attempt: 1,
+        holds: 0,
+        frozen_up_to: 0,
+    }));
     without_hello.expect_fatal(Code::BadRequest);
     let greeting = |hello| Socket::greet(cluster.address(NODE), hello);
     greeting(Hello { client: "short".into(), ..hello() }).expect_fatal(Code::BadRequest);
@@ -203,7 +209,13 @@ async fn garbage_and_half_sent_frames_harm_nothing() {
             bytes[random.random_range(4..sound.len())] = random.random();
         }
         let mut socket = Socket::greet(address, hello());
-        socket.request(request::Kind::Open(Open { shard: 1, term: 0, attempt: 1, holds: 0 }));
+        socket.request(request::Kind::Open(Open {
+            shard: 1,
+            term: 0,
+            attempt: 1,
+            holds: 0,
+            frozen_up_to: 0,
+        }));
         socket.expect(|event| matches!(event, event::Kind::Opened(_) | event::Kind::Closed(_)).then_some(()));
         socket.write(&bytes);
         Socket::connect(address).write(&[&Caller::Node.preamble()[..], &bytes].concat());

@@ -202,7 +202,13 @@ async fn without_a_good_token_nothing_is_heard_but_the_refusal() {
             let mut socket = guarded.socket();
             if let Some(hello) = &hello {
                 socket.request(request::Kind::Hello(hello.clone()));
-                socket.request(request::Kind::Open(wire::Open { shard: 1, term: 0, attempt: 1, holds: 0 }));
+                socket.request(request::Kind::Open(wire::Open {
+                    shard: 1,
+                    term: 0,
+                    attempt: 1,
+                    holds: 0,
+                    frozen_up_to: 0,
+                }));
             }
             socket.request(request.clone());
             let events = socket.drain_to_end();

@@ -52,7 +52,13 @@ fn accepted(outcomes: &[Outcome]) -> usize {
 
 fn opens(guarded: &Guarded, hello: &Hello) -> bool {
     let mut socket = guarded.greet(hello);
-    socket.request(request::Kind::Open(Open { shard: SHARD.0, term: 0, attempt: 1, holds: 0 }));
+    socket.request(request::Kind::Open(Open {
+        shard: SHARD.0,
+        term: 0,
+        attempt: 1,
+        holds: 0,
+        frozen_up_to: 0,
+    }));
     socket.expect(|event| match event {
         event::Kind::Opened(_) => Some(true),
         event::Kind::Closed(_) => Some(false),

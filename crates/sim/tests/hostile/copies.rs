@@ -88,7 +88,10 @@ fn opening_tells_of_the_last_call_even_if_that_changed_nothing() {
     node.connect(ORIGINAL, CLIENT);
     ask(&mut node, ORIGINAL, &[numbered(1, send("a")), numbered(2, call::Kind::Inspect(Empty {}))]);
     let last_call = |node: &mut Node| {
-        node.request(ORIGINAL, request::Kind::Open(Open { shard: SHARD, term: 0, attempt: 2, holds: 0 }));
+        node.request(
+            ORIGINAL,
+            request::Kind::Open(Open { shard: SHARD, term: 0, attempt: 2, holds: 0, frozen_up_to: 0 }),
+        );
         node.run(10).into_iter().find_map(|event| match event {
             event::Kind::Opened(opened) => Some(opened.last_call),
             _ => None,

@@ -10,3 +10,4 @@ mod requests;
 mod settings;
 mod shares;
 mod strategies;
+mod verdicts;

@@ -141,6 +141,10 @@ impl Node {
         written
     }
 
+    pub fn used_bytes(&self) -> u64 {
+        self.drive.files().iter().map(|(_, length)| length).sum()
+    }
+
     pub fn request(&mut self, connection: ConnectionId, kind: request::Kind) {
         self.broker.handle_request(connection, Request { kind: Some(kind) });
     }
@@ -151,7 +155,10 @@ impl Node {
         let hello = Hello { client: vec![client; 16].into(), name: "c".repeat(255), ..Hello::default() };
         self.request(connection, request::Kind::Hello(hello));
         for shard in [0, SHARD] {
-            self.request(connection, request::Kind::Open(Open { shard, term: 0, attempt: 1, holds: 0 }));
+            self.request(
+                connection,
+                request::Kind::Open(Open { shard, term: 0, attempt: 1, holds: 0, frozen_up_to: 0 }),
+            );
         }
         self.run(ANSWER_TURNS);
     }

@@ -176,8 +176,11 @@ pub fn request() -> impl Strategy<Value = request::Kind> {
     let credit = (label(), channel(), number(), small_number()).prop_map(|(topic, channel, token, cost)| {
         Kind::Credit(wire::Credit { shard: SHARD, topic: topic.into(), channel, token, cost })
     });
-    let open = (small_number(), prop_oneof![Just(0), number()], number(), small_number())
-        .prop_map(|(shard, term, attempt, holds)| Kind::Open(wire::Open { shard, term, attempt, holds }));
+    let open = (small_number(), prop_oneof![Just(0), number()], number(), small_number()).prop_map(
+        |(shard, term, attempt, holds)| {
+            Kind::Open(wire::Open { shard, term, attempt, holds, frozen_up_to: 0 })
+        },
+    );
     let deferred = small_number().prop_map(|holds| Kind::Deferred(wire::Deferred { shard: SHARD, holds }));
     let pass = (option::weighted(0.1, small_number()), number(), channel(), number(), any::<bool>())
         .prop_map(|(shard, member, channel, offer, leave)| {

@@ -238,6 +238,28 @@ fn without_headroom_loans_that_end_write_nothing_until_there_is_room() {
 }
 
 #[test]
+fn without_headroom_attempts_are_taken_back_only_once_there_is_room() {
+    let ((mut world, client), channels) = (start(), channels(20, 250));
+    send_to_each(&mut world, client, &channels);
+    let slow = world.add_client();
+    let worker = world.join_pool(slow, Terms { room: 20, ..Terms::new(TOPIC, GROUP) });
+    world.run_until("all are lent", seconds(2), |world| world.worker(worker).loans.len() == 20);
+    world.freeze(slow);
+    world.kill_connections(slow);
+    world.run_for(seconds(2));
+    take_all_headroom(&mut world);
+    world.thaw(slow);
+    world.run_for(seconds(3));
+    let attempts =
+        |world: &mut World| world.inspect(client, &channels[0]).unwrap().groups[0].paused.unwrap().attempts;
+    assert_eq!(attempts(&mut world), 1, "records were written without room for them");
+
+    world.node_ids().into_iter().for_each(|node| world.resize_disk(node, DISK));
+    world.run_for(seconds(5));
+    assert_eq!(attempts(&mut world), 0);
+}
+
+#[test]
 fn on_full_disks_each_of_hundreds_of_consumers_gets_its_turn() {
     let (mut world, client) = start();
     add_groups(&mut world, client);

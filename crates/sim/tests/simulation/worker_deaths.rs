@@ -310,6 +310,66 @@ fn a_worker_that_was_only_cut_off_has_its_overrun_taken_back() {
 }
 
 #[test]
+fn a_worker_whose_open_waits_for_the_log_is_not_taken_for_frozen() {
+    play(3, |world, client| {
+        world.sent(client);
+        let (server, _) = busy_server(world);
+        world.run_for(millis(3_830));
+        // The new connection's `Open` waits for this send until after the deadline.
+        world.slow_links(None, millis(130));
+        world.send(client, &Subject::new("default", "other"), 100);
+        world.run_for(millis(10));
+        world.delay_closes(seconds(2));
+        world.break_connection(server, A);
+        world.run_for(seconds(1));
+        world.heal();
+        assert_eq!(paused(world, client, &chat()).attempts, 0);
+    });
+}
+
+#[test]
+fn a_relay_s_silence_is_not_a_worker_s_freeze() {
+    for is_relay_at_fault in [true, false] {
+        play(3, |world, client| {
+            world.sent(client);
+            let (server, loan) = busy_server(world);
+            world.cut_client(server, A);
+            world.cut_client(server, C);
+            let extend = world.call_hold(loan, HoldOperation::Extend(seconds(4)));
+            world.outcome(extend).unwrap();
+            if is_relay_at_fault {
+                world.pause(B);
+                world.call_hold(loan, HoldOperation::Extend(seconds(4)));
+            } else {
+                world.freeze(server);
+            }
+            world.run_for(seconds(5));
+            assert_eq!(paused(world, client, &chat()).attempts, u32::from(!is_relay_at_fault));
+            world.thaw(server);
+        });
+    }
+}
+
+/// This bug is open, and is among the README's known issues.
+#[test]
+#[should_panic(expected = "a cut parked a turn")]
+fn a_cut_during_a_last_attempt_parks_nothing() {
+    play(1, |world, client| {
+        limit_attempts(world, client, 2);
+        world.sent(client);
+        lose_a_worker(world, 1);
+        lose_a_worker(world, 1);
+        let (server, loan) = busy_server(world);
+        world.cut_client(server, A);
+        world.call_hold(loan, HoldOperation::Extend(seconds(4)));
+        world.run_for(seconds(5));
+        world.heal();
+        world.run_for(seconds(2));
+        assert!(!paused(world, client, &chat()).parked, "a cut parked a turn");
+    });
+}
+
+#[test]
 fn a_leader_that_was_paused_takes_no_worker_for_frozen() {
     play(1, |world, client| {
         world.sent(client);

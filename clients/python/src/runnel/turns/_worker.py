@@ -157,6 +157,8 @@ class Worker:
             # A freeze has lost the loan, and the broker would take a late call to show that there was none.
             if time.monotonic() - slept_at < self._deadline:
                 await self._loan.extend()
+            else:
+                self._loan._note_freeze()
             if time.monotonic() - renewed > OUTPUT_RENEWAL_SECONDS:
                 renewed = time.monotonic()
                 self._has_news.set()

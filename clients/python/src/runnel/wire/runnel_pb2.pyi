@@ -250,16 +250,18 @@ class Placed(_message.Message):
     def __init__(self, shard: _Optional[int] = ..., nodes: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class Open(_message.Message):
-    __slots__ = ("shard", "term", "attempt", "holds")
+    __slots__ = ("shard", "term", "attempt", "holds", "frozen_up_to")
     SHARD_FIELD_NUMBER: _ClassVar[int]
     TERM_FIELD_NUMBER: _ClassVar[int]
     ATTEMPT_FIELD_NUMBER: _ClassVar[int]
     HOLDS_FIELD_NUMBER: _ClassVar[int]
+    FROZEN_UP_TO_FIELD_NUMBER: _ClassVar[int]
     shard: int
     term: int
     attempt: int
     holds: int
-    def __init__(self, shard: _Optional[int] = ..., term: _Optional[int] = ..., attempt: _Optional[int] = ..., holds: _Optional[int] = ...) -> None: ...
+    frozen_up_to: int
+    def __init__(self, shard: _Optional[int] = ..., term: _Optional[int] = ..., attempt: _Optional[int] = ..., holds: _Optional[int] = ..., frozen_up_to: _Optional[int] = ...) -> None: ...
 
 class Opened(_message.Message):
     __slots__ = ("shard", "term", "session", "attempt", "last_call", "invites")

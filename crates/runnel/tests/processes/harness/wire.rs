@@ -238,7 +238,13 @@ async fn open_at_leader(cluster: &Cluster, shard: ShardId, hello: &Hello) -> (So
 }
 
 fn open_on(socket: &mut Socket, shard: ShardId) -> Option<u64> {
-    socket.request(request::Kind::Open(Open { shard: shard.0, term: 0, attempt: 1, holds: 0 }));
+    socket.request(request::Kind::Open(Open {
+        shard: shard.0,
+        term: 0,
+        attempt: 1,
+        holds: 0,
+        frozen_up_to: 0,
+    }));
     socket.expect(|event| match event {
         event::Kind::Opened(opened) => Some(Some(opened.session)),
         event::Kind::Closed(_) => Some(None),
