@@ -16,6 +16,7 @@ They shared 32 cores with builds and simulations, at a load of 20 to 170. The bi
 | 124d40d | `full` 612015, `balancer` 612016, `topics` 612017, `disks` 612018, `calls` 612019, `conditions` 612031; `overlapping-faults` 612020, 612021; the audit's `failovers` 612005, `http` 612007, `agents` 612009; `bench-notices-violations` | The audit's `secured` 612006 |
 | ae01a13 | `log_only` 613001 | |
 | 897f395 | `disks` 613018, `repair` 613027, `reboots` 613028, `readers` 613029; `overlapping-faults` 613020, with `CREEP=8` 613023, and with `CREEP=-8` 613024 | |
+| 89729ad | The audit's `salvage` 614011 | |
 
 In `secured`, one probe of a node's certificate got no answer, at a load of about 100. That node logged a handshake that had taken too long. No wrong certificate was shown, and the run was not repeated.
 
@@ -36,5 +37,6 @@ With 800 MiB unread by seven consumers of each channel, a node grew by at most 1
 
 ## Not covered
 
-B16 to B19 and C35 were not run, nor were the modes `slow` and `clocks`, `one-bad-node`, and seven of the audit's acts. A reboot here changes the boot's id and nothing else.
+B16 to B19 and C35 were not run, nor were the modes `slow` and `clocks`, `one-bad-node`, and five of the audit's acts. The act `members`, seed 614001, has no verdict: a time limit of ours killed its recorders, and it was not run again.
+A reboot here changes the boot's id and nothing else.
 `away` and the rule for a member's room use only the Python client.
