@@ -181,6 +181,7 @@ fn the_last_readings_of_silent_peers_do_not_outvote_a_running_clock() {
         node.clock.read_wall(DAY + node.elapsed, node.now());
         let running = Reading::new(DAY + node.elapsed, Trust::Right, node.now(), node.now());
         node.clock.check([last, last, last, running].into_iter(), 5);
+        assert!(node.is_within(100), "{:?}", node.errors());
     }
     assert_eq!(node.errors(), (0, 0));
 }
@@ -304,4 +305,16 @@ fn the_reckonings_of_suspended_machines_do_not_outvote_a_running_one() {
     let behind = Reading::quarantined(time, time, now, now).reckoning(Some(reckoning), now);
     node.clock.check([behind; 2].into_iter(), 3);
     assert!(node.is_within(10), "{:?}", node.errors());
+}
+
+#[test]
+fn a_node_whose_clock_jumped_in_a_pause_follows_the_only_peer() {
+    // The smaller jump still fits the bounds. Neither leaves a precise reckoning.
+    for jump in [1_500, HOUR] {
+        let mut node = Node::new(100);
+        node.run(20_000, 0, &[]);
+        node.elapsed += 8_000;
+        node.run(100, jump, &[(0, Trust::Right)]);
+        assert_eq!(node.errors(), (0, 0));
+    }
 }
