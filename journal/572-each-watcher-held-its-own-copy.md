@@ -10,7 +10,7 @@ The routes encode the snapshot in pieces of 64 KiB or one turn, as the connectio
 
 One transcript that feeds all watchers would also save their reads, but needs a queue for each, a rule for slow ones, and a way to make a newcomer's snapshot current.
 
-**What remains.** A connection still costs about a page of records, the running answer, and a few hundred bytes for each turn. Each *conversation* that is watched costs up to `max_bytes`, so an application
+**What remains.** A connection still costs about a page of records, the running answer, and [a few dozen bytes](655-watchers-of-many-tiny-turns.md) for each turn. Each *conversation* that is watched costs up to `max_bytes`, so an application
 that lets one user have any number of conversations must limit that user's connections itself.
 
 **Tests.** "Watchers share one copy of a conversation" and "A connection is given a large snapshot in pieces", in `test_turns.py` and `turns.test.ts`.

@@ -15,7 +15,7 @@ Someone who had written none of the fixes in entries 360 to 385 and 441 to 521 l
 The HTTP routes, the command line's `send`, `consume` and `work`, and the pipelines, holds and sessions of Python and TypeScript were read for lost sends and false refusals, without a finding.
 The repairs to storage, salvage and the bounds on connections were not attacked again.
 
-Two things were seen and left:
+Two things were seen, and fixed later in entries [653](653-a-conversation-lost-its-start.md) and [652](652-a-stop-relied-on-a-living-worker.md):
 
 - Turns check their topic only in `Turns.open`. If an operator shortens its `history` later, finished turns leave the transcript, as that setting says.
 - By reading, a stop that comes just before a postponed turn's suspension relies on the worker to end that. If the worker dies within those few calls, the user has to stop the turn again.

@@ -374,3 +374,10 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [596](596-seeds-and-scripts-that-were-wrong.md) Seeds and scripts whose failures were not the broker's.
 - [597](597-the-storm-test-on-a-starved-machine.md) The test of a storm of handshakes fails on a starved machine.
 - [616](616-a-vanished-worker.md) Open: a worker whose machine vanishes costs no attempt, outside turns.
+- [650](650-a-released-loan-went-on-delivering.md) A Python handler that released its loan in an `except` block was given the next message, and its commit passed over the failed one.
+- [651](651-a-handler-detached-and-then-raised.md) A pool handler that detached and then raised counted no attempt.
+- [652](652-a-stop-relied-on-a-living-worker.md) A stop just before a postponed turn's suspension was lost if the worker then died.
+- [653](653-a-conversation-lost-its-start.md) After a topic's `history` had been shortened, part of a conversation passed for the whole.
+- [654](654-a-skipped-turn-changed-its-end.md) A skipped turn that was shown as failed became stopped or interrupted. A narrow race is open.
+- [655](655-watchers-of-many-tiny-turns.md) Each watcher's snapshot copied every finished turn.
+- [656](656-attacks-on-the-fixes-to-turns.md) What else was tried against the fixes in 572 and 620 to 628.

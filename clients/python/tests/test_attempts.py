@@ -194,3 +194,109 @@ async def test_a_freeze_stays_counted_when_its_server_reconnects(
         cluster.start(node)
     await asyncio.to_thread(cluster.wait)
     assert (await client.inspect("c", topic=topic)).groups["default"].paused.attempts >= 1
+
+
+async def test_a_handler_that_raises_after_it_has_detached_has_made_an_attempt(
+    client: runnel.Client, topic: str
+) -> None:
+    async def handle(loan: runnel.Loan) -> None:
+        async for message in loan:
+            if message.text == "bad":
+                await loan.detach()
+                raise ValueError("bad")
+            await loan.commit(message)
+
+    async def is_parked() -> bool:
+        return (await client.inspect("c", topic=topic)).groups["default"].paused.parked
+
+    await client.admin.set_topic(topic, max_attempts=3)
+    await client.append("c", ["good", "bad"], topic=topic)
+    async with client.join(topic=topic) as pool:
+        running = asyncio.create_task(pool.run(handle))
+        await until(is_parked)
+    await running
+    group = (await client.inspect("c", topic=topic)).groups["default"]
+    assert (group.committed.seq, group.failure_reason) == (1, "ValueError: bad")
+
+
+@pytest.mark.parametrize("way", ["commits", "fails", "is overtaken"])
+async def test_a_handler_that_raises_after_it_has_detached_fails_no_other_attempt(
+    way: str, client: runnel.Client, topic: str
+) -> None:
+    async def handle(loan: runnel.Loan) -> None:
+        pool.close()
+        message = await loan.next()
+        if way == "commits":
+            await loan.commit(message)
+        elif way == "fails":
+            failing = loan.fail()
+            loan.release()
+            await failing
+            await asyncio.sleep(0.2)
+        loan.release()
+        if way == "is overtaken":
+            await client.skip("c", message.position, topic=topic)
+        raise ValueError
+
+    await client.append("c", ["first", "second"], topic=topic)
+    pool = client.join(topic=topic, concurrency=1)
+    await pool.run(handle)
+    assert (await client.inspect("c", topic=topic)).groups["default"].paused.attempts == (way == "fails")
+
+
+@pytest.mark.parametrize("style", ["asyncio", "blocking"])
+async def test_a_handler_that_releases_its_loan_in_an_except_block_gets_no_later_message(
+    style: str, client: runnel.Client, topic: str
+) -> None:
+    handled: list[str] = []
+
+    def work(message: runnel.Message, loan: runnel.Loan | blocking.Loan) -> bool:
+        handled.append(message.text)
+        try:
+            if len(handled) == 1:
+                raise ConnectionError
+        except ConnectionError:
+            loan.release()
+            return False
+        return True
+
+    async def handle(loan: runnel.Loan) -> None:
+        async for message in loan:
+            if work(message, loan):
+                await loan.commit(message)
+
+    def handle_in_thread(loan: blocking.Loan) -> None:
+        for message in loan:
+            if work(message, loan):
+                loan.commit(message)
+
+    await client.append("c", ["first", "second"], topic=topic)
+    async with client.join(topic=topic) as pool:
+        running = asyncio.create_task(
+            asyncio.to_thread(blocking.Pool(pool).run, handle_in_thread)
+            if style == "blocking"
+            else pool.run(handle)
+        )
+        await until(lambda: "second" in handled)
+    await running
+    assert handled == ["first", "first", "second"]
+
+
+async def test_a_handler_that_releases_its_loan_in_an_except_block_need_not_return(
+    client: runnel.Client, topic: str
+) -> None:
+    tokens: list[int] = []
+
+    async def handle(loan: runnel.Loan) -> None:
+        tokens.append(loan.token)
+        try:
+            raise ConnectionError
+        except ConnectionError:
+            loan.release()
+        await until(lambda: len(tokens) > 1)
+
+    await client.send("c", "hello", topic=topic)
+    async with client.join(topic=topic, concurrency=1) as pool:
+        running = asyncio.create_task(pool.run(handle))
+        await until(lambda: len(tokens) > 1)
+    await running

@@ -554,6 +554,17 @@ async def test_watchers_share_one_copy_of_a_conversation(turns: Turns, is_early:
             await each.aclose()
 
 
+async def test_watchers_share_finished_turns_unless_one_has_been_changed(turns: Turns) -> None:
+    await turns.stop("c", await turns.send("c", 0))
+    watchers = [turns.watch("c") for _ in range(3)]
+    first, second = [(await anext(each))["turns"][0] for each in watchers[:2]]
+    assert first is second
+    first["html"] = ""
+    assert (await anext(watchers[2]))["turns"] == await turns.read("c")
+    for each in watchers:
+        await each.aclose()
+
+
 async def test_a_connection_is_given_a_large_snapshot_in_pieces(turns: Turns) -> None:
     for _ in range(5):
         await turns.send("c", "x" * 100_000)
@@ -715,6 +726,107 @@ async def test_a_stop_that_comes_just_before_the_suspension_ends_it_but_not_an_o
     await client.suspend("c", 3600, topic=topic)
     await turns.send("c", "?", when_busy="interrupt")
     assert (await client.inspect("c", topic=topic)).groups["default"].paused.suspended_until_ms > 0
+
+
+@pytest.mark.parametrize("way", ["stopped", "interrupted"])
+async def test_a_stop_that_comes_just_before_the_suspension_needs_no_living_worker(
+    way: str, turns: Turns, spawn: Spawn, device: Device, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    suspend = runnel.Loan.suspend
+
+    async def stop_and_suspend_and_die(loan: runnel.Loan, delay: float) -> None:
+        await turns.send("c", "hello", id="next", when_busy="queue" if way == "stopped" else "interrupt")
+        if way == "stopped":
+            await turns.stop("c", "first")
+        with contextlib.suppress(runnel.Refused):
+            await suspend(loan, delay)
+        dying.cancel()
+        await asyncio.Event().wait()
+
+    async def postpone(turn: Turn) -> AsyncIterator[str]:
+        yield turn.content
+        if turn.id == "first":
+            raise Postpone(3600)
+
+    monkeypatch.setattr(runnel.Loan, "suspend", stop_and_suspend_and_die)
+    await turns.send("c", "?", id="first")
+    dying = spawn(turns.serve(postpone))
+    await asyncio.wait([dying])
+    spawn(turns.serve(echo))
+    await device.sees("next", status="completed")
+    await device.sees("first", status=way)
+
+
+@pytest.mark.parametrize("way", ["stopped", "interrupted"])
+async def test_skipped_turns_stay_failed(
+    way: str, client: runnel.Client, topic: str, turns: Turns, device: Device
+) -> None:
+    for id in "ab":
+        await turns.send("c", "poison", id=id)
+    for message in (await client.read("c", topic=topic)).messages:
+        await client.skip("c", message.position, topic=topic)
+    await device.sees("a", status="failed")
+    await turns.send("c", "?", id="c")
+    if way == "stopped":
+        await turns.stop("c")
+    else:
+        await turns.send("c", "?", when_busy="interrupt")
+    assert [turn["status"] for turn in await turns.read("c")][:3] == ["failed", "failed", way]
+    await device.sees("c", status=way)
+    assert await turns.read("c") == list(device.turns.values())
+
+
+async def test_several_skipped_turns_keep_nothing_busy(
+    client: runnel.Client, topic: str, turns: Turns
+) -> None:
+    for id in "ab":
+        await turns.send("c", "poison", id=id)
+    for message in (await client.read("c", topic=topic)).messages:
+        await client.skip("c", message.position, topic=topic)
+    assert [turn["status"] for turn in await turns.read("c")] == ["failed", "failed"]
+    await turns.send("c", "?", when_busy="reject")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see the README's known issues")
+async def test_a_turn_that_is_skipped_during_its_stop_has_one_final_status(
+    client: runnel.Client, topic: str, turns: Turns, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    append, seen = Transcript.append, set()
+
+    async def skip_and_append(transcript: Transcript, *arguments: Any, **conditions: Any) -> None:
+        monkeypatch.undo()
+        await client.skip("c", transcript.position, topic=topic)
+        seen.add((await turns.read("c"))[0]["status"])
+        await append(transcript, *arguments, **conditions)
+
+    await turns.send("c", "poison")
+    monkeypatch.setattr(Transcript, "append", skip_and_append)
+    await turns.stop("c")
+    assert seen - {"queued"} <= {(await turns.read("c"))[0]["status"]}
+
+
+async def test_a_conversation_that_has_lost_its_start_does_not_pass_for_whole(
+    client: runnel.Client, topic: str, turns: Turns, spawn: Spawn
+) -> None:
+    async def is_trimmed() -> bool:
+        return not (await client.read("c", topic=topic)).messages
+
+    async def is_parked() -> bool:
+        return (await client.inspect("c", topic=topic)).groups["default"].paused.parked
+
+    spawn(turns.serve(echo))
+    await turns.send("c", "hello", id="first")
+    await client.admin.set_topic(topic, history=0.2, backoff=0.01)
+    await until(is_trimmed)
+    await client.admin.set_topic(topic, history=float("inf"))
+    for call in (turns.read("c"), anext(turns.watch("c")), turns.send("c", "hello", id="first")):
+        with pytest.raises(runnel.Refused, match="has lost its start"):
+            await call
+    await client.send("c", '{"type": "message", "id": "posted", "content": "?"}', topic=topic)
+    await until(is_parked)
+    assert "has lost its start" in (await client.inspect("c", topic=topic)).groups["default"].failure_reason
+    await client.delete("c", topic=topic, force=True)
+    await turns.send("c", "hello")
 
 
 async def test_an_answer_that_outgrows_the_topic_s_messages_fails_and_blocks_nothing(

@@ -245,7 +245,7 @@ export class Client implements AsyncDisposable {
       turn: limits.integer("turn", turn, 1, limits.MAX_UINT32),
       keepsAlive: limits.KEEPS_ALIVE in options,
     };
-    return new Pool(new Member(this.#engine, terms));
+    return new Pool(this, new Member(this.#engine, terms));
   }
 
   /**

@@ -42,6 +42,8 @@ export class Holding implements SessionHold {
   /** For a loan, when it was granted or its last commit or extend ended, and how many are awaited. */
   #renewed = 0;
   #renewals = 0;
+  /** For a loan, the highest commit that was asked for, until it is failed or suspended. */
+  #committed: Position | undefined;
   #round: number;
   /** The last position that the application took in this round. */
   #taken = Position.START;
@@ -61,6 +63,7 @@ export class Holding implements SessionHold {
     const { topic, channel, group } = attach.wire;
     this.subject = { topic, channel, group, token: held.token };
     this.held = heldFrom(held);
+    this.#committed = this.held.committed;
     this.isIsolated = held.isolated;
     this.isLastAttempt = held.lastAttempt;
     this.deadline = attach.kind.value.loan?.deadline ?? 0;
@@ -94,7 +97,16 @@ export class Holding implements SessionHold {
       };
       answer.then(end, end);
     }
+    if (this.deadline) this.#noteProgress(kind);
     return answer;
+  }
+
+  /** The committed position, if the application has let go of this loan with the next message undone. */
+  givenUpAfter(): Position | undefined {
+    const committed = this.#committed;
+    if (this.lost?.code !== "HOLD_LOST" || !committed) return undefined;
+    const isUndone = committed.compare(this.held.committed) === 0 || this.#taken.compare(committed) > 0;
+    return isUndone ? committed : undefined;
   }
 
   detach(options: CallOptions): Promise<void> {
@@ -221,6 +233,12 @@ export class Holding implements SessionHold {
     if (this.lost) throw new Refused(this.lost.code, this.lost.message);
     call.session = this.#session;
     return this.#engine.ask(call, convert, options, this.tape);
+  }
+
+  #noteProgress(kind: limits.CallKind): void {
+    if (kind.$case === "fail" || kind.$case === "suspend") this.#committed = undefined;
+    if (kind.$case === "commit" && this.#committed && positionFrom(kind.value).compare(this.#committed) > 0)
+      this.#committed = positionFrom(kind.value);
   }
 
   /** The milliseconds of a loan's deadline that have certainly passed. */

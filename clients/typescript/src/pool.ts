@@ -4,11 +4,16 @@ import { inspect } from "node:util";
 
 import { onAbort } from "./aborts.js";
 import type { CallOptions } from "./calls.js";
+import type { Client } from "./client.js";
 import { RunnelError, ignore } from "./errors.js";
 import { Hold, type WaitOptions } from "./hold.js";
 import { ENDINGS } from "./holding.js";
-import { CALL_OPTIONS, attemptWith, checkOptions, loanDeadline } from "./limits.js";
+import { CALL_OPTIONS, DEFAULT, attemptWith, checkOptions, loanDeadline } from "./limits.js";
 import type { Member } from "./member.js";
+import { textFrom } from "./values.js";
+
+/** If a worker dies while it counts an attempt through a lease, the channel waits this long. */
+const LEASE_MS = 5_000;
 
 /**
  * A hold that a pool has lent. Its room is free again once it is let go of, as by `await using`.
@@ -49,6 +54,29 @@ export class Loan extends Hold {
     if (this.hasHandler && !this.lost) setImmediate(() => super.release());
     else super.release();
   }
+
+  /**
+   * @internal Counts an attempt. If the handler has let go of its loan, that takes a lease.
+   *
+   * The lease displaces a worker that has been lent the same message since. Waiting for the channel to be free
+   * would count nothing for a message that is failed and lent again without a pause.
+   */
+  async countAttempt(client: Client, reason: string): Promise<unknown> {
+    const committed = this.holding.givenUpAfter();
+    if (!committed) return this.fail({ reason });
+    const { channel, topic } = this;
+    const group = textFrom(this.holding.subject.group) || DEFAULT;
+    const info = (await client.inspect(channel, { topic })).groups.get(group);
+    if (info?.committed.compare(committed) !== 0 || info.paused.parked || info.paused.retryAtMs) return;
+    const lease = await client.lease(channel, { span: LEASE_MS, topic, group });
+    try {
+      const { held } = lease;
+      if (held?.committed.compare(committed) === 0 && !held.paused.parked)
+        await lease.fail({ reason, round: held.round });
+    } finally {
+      await lease.detach();
+    }
+  }
 }
 
 export interface RunOptions {
@@ -69,10 +97,12 @@ function report(error: unknown, loan: Loan): void {
 
 /** A membership of a pool. Iterate over it for loans, or `run` a handler. `await using` closes it. */
 export class Pool implements AsyncIterable<Loan>, AsyncDisposable {
+  readonly #client: Client;
   readonly #member: Member;
 
   /** @internal */
-  constructor(member: Member) {
+  constructor(client: Client, member: Member) {
+    this.#client = client;
     this.#member = member;
   }
 
@@ -109,7 +139,7 @@ export class Pool implements AsyncIterable<Loan>, AsyncDisposable {
         if (loan.lost?.code === "LOAN_ENDED" && error instanceof RunnelError && ENDINGS.has(error.code))
           return;
         // Whatever becomes of this, the uncommitted messages come again.
-        await loan.fail({ reason: describe(error) }).catch(ignore);
+        await loan.countAttempt(this.#client, describe(error)).catch(ignore);
         await onError(error, loan);
       } finally {
         loan.hasHandler = false;

@@ -74,6 +74,53 @@ test("a handler that lets go of its loan while it throws has made an attempt", a
   deepEqual(attempts.slice(0, 3), [1, 2, 3]);
 });
 
+for (const way of ["detach", "release"] as const) {
+  test(`a handler that throws some time after its ${way} has made an attempt`, async () => {
+    const topic = `attempts-${randomUUID()}`;
+    await client.admin.createTopic(topic, { backoff: 50, maxAttempts: 3 });
+    await client.append("c", ["good", "bad"], { topic });
+    async function handle(loan: Loan) {
+      for await (const message of loan) {
+        if (message.text === "bad") {
+          await loan[way]();
+          await sleep(20);
+          throw new RangeError("bad");
+        }
+        await loan.commit(message);
+      }
+    }
+    const group = async () => (await client.inspect("c", { topic })).groups.get("default")!;
+    await using pool = client.join({ topic });
+    const running = pool.run(handle, { onError: () => {} });
+    await until(async () => (await group()).paused.parked);
+    pool.close();
+    await running;
+    const { committed, failureReason } = await group();
+    deepEqual([committed.seq, failureReason], [1, "RangeError: bad"]);
+  });
+}
+
+for (const way of ["commits", "fails", "is overtaken"]) {
+  test(`a handler that ${way}, lets go and throws fails no other attempt`, async () => {
+    const topic = `attempts-${randomUUID()}`;
+    await client.admin.createTopic(topic, { backoff: 50 });
+    await client.append("c", ["first", "second"], { topic });
+    const pool = client.join({ topic, concurrency: 1 });
+    async function handle(loan: Loan) {
+      pool.close();
+      const message = await loan.next();
+      if (way === "commits") await loan.commit(message);
+      await Promise.allSettled([way === "fails" && loan.fail(), loan.detach()]);
+      if (way === "is overtaken") await client.skip("c", message.position, { topic });
+      await sleep(200);
+      throw new RangeError();
+    }
+    await pool.run(handle, { onError: () => {} });
+    const { paused } = (await client.inspect("c", { topic })).groups.get("default")!;
+    equal(paused.attempts, way === "fails" ? 1 : 0);
+  });
+}
+
 test("channels that two workers died with are lent one to a client", async () => {
   const topic = `attempts-${randomUUID()}`;
   await client.admin.createTopic(topic, { backoff: 50 });

@@ -8,7 +8,7 @@ import { join } from "node:path";
 import { type TestContext, after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import type { Loan } from "../dist/index.js";
+import { Loan } from "../dist/index.js";
 import { Conversation } from "../dist/turns/browser.js";
 import type { Handler, ServeOptions, Turn, TurnEvent, TurnState } from "../dist/turns/index.js";
 import { Busy, Postpone, Turns, applyEvent, eventResponse, fetchHandler } from "../dist/turns/index.js";
@@ -561,6 +561,19 @@ test("watchers share one copy of a conversation, whenever they began", async (t)
   deepEqual([...new Set(contents)], [[{}]]);
 });
 
+test("watchers share finished turns, unless one has been changed", async (t) => {
+  const { turns } = await setUp(t);
+  await turns.stop("c", await turns.send("c", "?"));
+  async function snapshot(): Promise<TurnState<string>[]> {
+    const { value } = await turns.watch("c", { signal: t.signal }).next();
+    return value?.type === "snapshot" ? value.turns : [];
+  }
+  const [[first], [second]] = [await snapshot(), await snapshot()];
+  ok(first && first === second);
+  Object.assign(first, { html: "" });
+  deepEqual(await snapshot(), await turns.read("c"));
+});
+
 test("a connection is given a large snapshot in pieces", async (t) => {
   const { turns } = await setUp(t);
   for (let n = 0; n < 5; n++) await turns.send("large", "x".repeat(100_000));
@@ -636,6 +649,60 @@ test("a stop that comes just before the parking lets the next turn run", async (
   serve(echo);
   await sees("next", { status: "completed" });
   await sees("first", { status: "interrupted", text: "hang", attempt: 1 });
+});
+
+for (const way of ["stopped", "interrupted"] as const) {
+  test(`a turn that is ${way} just before its suspension needs no living worker`, async (t) => {
+    const { topic, turns, serve, sees } = await setUp(t);
+    const { suspend } = Loan.prototype;
+    await using dying = cluster.client();
+    t.mock.method(Loan.prototype, "suspend", async function (this: Loan, delay: number) {
+      await turns.send("c", "hello", { id: "next", whenBusy: way === "stopped" ? "queue" : "interrupt" });
+      if (way === "stopped") await turns.stop("c", "first");
+      return suspend.call(this, delay).finally(() => dying.close());
+    });
+    async function* postpone(turn: Turn<string>) {
+      yield turn.content;
+      if (turn.id === "first") throw new Postpone(3_600_000);
+    }
+    await turns.send("c", "?", { id: "first" });
+    await (await Turns.open<string>(dying, { topic })).serve(postpone).catch(() => {});
+    serve(echo);
+    await sees("next", { status: "completed" });
+    await sees("first", { status: way });
+  });
+
+  test(`skipped turns stay failed when a later one is ${way}`, async (t) => {
+    const { topic, turns, device, sees } = await setUp(t);
+    const statuses = async () => (await turns.read("c")).map(({ status }) => status);
+    for (const id of "ab") await turns.send("c", "poison", { id });
+    for (const { position } of (await client.read("c", { topic })).messages)
+      await client.skip("c", position, { topic });
+    deepEqual(await statuses(), ["failed", "failed"]);
+    await turns.send("c", "?", { id: "c", whenBusy: "reject" });
+    await (way === "stopped" ? turns.stop("c") : turns.send("c", "?", { whenBusy: "interrupt" }));
+    deepEqual((await statuses()).slice(0, 3), ["failed", "failed", way]);
+    await sees("c", { status: way });
+    deepEqual(await turns.read("c"), device.turns);
+  });
+}
+
+test("a conversation that has lost its start does not pass for whole", async (t) => {
+  const { topic, turns, serve } = await setUp(t);
+  serve(echo, { onError: () => {} });
+  await turns.send("old", "hello", { id: "first" });
+  await client.admin.setTopic(topic, { history: 200, backoff: 10 });
+  await until(async () => !(await client.read("old", { topic })).messages.length);
+  await client.admin.setTopic(topic, { history: Infinity });
+  await rejects(turns.read("old"), /has lost its start/);
+  await rejects(turns.watch("old").next(), /has lost its start/);
+  await rejects(turns.send("old", "hello", { id: "first" }), /has lost its start/);
+  await client.send("old", '{"type": "message", "id": "posted", "content": "?"}', { topic });
+  const group = async () => (await client.inspect("old", { topic })).groups.get("default")!;
+  await until(async () => (await group()).paused.parked);
+  match((await group()).failureReason, /has lost its start/);
+  await client.delete("old", { topic, force: true });
+  await turns.send("old", "hello");
 });
 
 test("the output of a turn that never started is released", async (t) => {

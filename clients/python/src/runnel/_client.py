@@ -263,7 +263,7 @@ class Client:
         wire.join.prefix = limits.text("a prefix", prefix, 0)
         wire.join.keeps_alive = keeps_alive
         loan = pb.Loan(deadline=loan_deadline(deadline), turn=turn)
-        return Pool(Member(self._engine, wire, loan, concurrency))
+        return Pool(self, Member(self._engine, wire, loan, concurrency))
 
     @refuses_through_future
     def suspend(

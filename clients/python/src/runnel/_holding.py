@@ -34,7 +34,7 @@ class Holding:
     __slots__ = (
         *("engine", "session", "topic", "channel", "group", "held", "tape", "lost", "is_let_go", "deadline"),
         *("on_let_go", "_renewed", "_renewals", "finished", "_coming_end", "is_isolated", "_given_back"),
-        *("known_round", "is_last_attempt"),
+        *("known_round", "is_last_attempt", "_committed"),
         *("_round", "_taken", "_uncredited", "_messages", "_handed_back", "_reattach", "_waiters"),
     )
 
@@ -50,6 +50,8 @@ class Holding:
         self.is_isolated = self.is_last_attempt = False
         # For a loan: when it was granted or its last commit or extend ended, and how many are awaited.
         self._renewed, self._renewals = engine.loop.time() if self.deadline else 0.0, 0
+        # For a loan: the highest commit that was asked for, or None once it has been failed or suspended.
+        self._committed: Position | None = held.committed
         self._round = held.round
         # The newest round that the application has heard of, which is the one that its `fail` is about.
         self.known_round = held.round
@@ -83,10 +85,23 @@ class Holding:
         call = _HoldCall(wire, reply)
         call.session, call.hold = self.session, self
         future = self.engine.ask(call, timeout, tape=self.tape)
-        if self.deadline and not future.done() and wire.WhichOneof("kind") in ("commit", "extend"):
-            self._renewals += 1
-            future.add_done_callback(self._end_renewal)
+        if self.deadline and not future.done():
+            kind = wire.WhichOneof("kind")
+            if kind in ("commit", "extend"):
+                self._renewals += 1
+                future.add_done_callback(self._end_renewal)
+            if kind in ("fail", "suspend"):
+                self._committed = None
+            elif kind == "commit" and self._committed is not None:
+                self._committed = max(self._committed, position_from(wire.commit))
         return future
+
+    def given_up_after(self) -> Position | None:
+        """The committed position, if the application has let go of this loan with the next message undone."""
+        if self.lost is None or self.lost.code != Code.HOLD_LOST or self._committed is None:
+            return None
+        is_undone = self._committed == self.held.committed or self._taken > self._committed
+        return self._committed if is_undone else None
 
     def detach(self, timeout: float | None) -> asyncio.Future[None]:
         if self.lost is not None:

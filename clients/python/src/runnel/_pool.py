@@ -7,18 +7,28 @@ import contextlib
 import logging
 import sys
 from collections.abc import Awaitable, Callable
+from typing import TYPE_CHECKING
 
 from ._calls import DONE
 from ._errors import Error, Refused
 from ._hold import Hold
 from ._holding import Holding
-from ._limits import MAX_UINT32, Duration, millis
+from ._limits import DEFAULT, MAX_UINT32, Duration, millis
 from ._member import Member
 from ._refusals import refuses_through_future
 from ._threads import callable_from_any_thread
+from ._values import Finished, Held, Message
 from .wire.codes import Code
 
+if TYPE_CHECKING:
+    from ._client import Client
+
 log = logging.getLogger("runnel")
+
+# How long the release of a handler that is raising waits for the exception to reach `Pool.run`.
+RELEASE_DELAY = 0.5
+# If a worker dies while it counts an attempt through a lease, the channel waits this long.
+LEASE_SECONDS = 5.0
 
 
 def loan_deadline(deadline: Duration) -> int:
@@ -34,12 +44,13 @@ class Loan(Hold):
     To commit and then suspend, use `suspend(..., commit=message)`, for a commit of its own may end the loan.
     """
 
-    __slots__ = ("_has_handler",)
+    __slots__ = ("_has_handler", "_is_released")
 
     def __init__(self, holding: Holding) -> None:
         super().__init__(holding)
         # Whether `Pool.run` has given the loan to a handler, and will let go of it when that ends.
         self._has_handler = False
+        self._is_released = False
 
     @property
     def attempt(self) -> int:
@@ -62,13 +73,23 @@ class Loan(Hold):
     def release(self) -> None:
         """Like `detach`, but it neither waits nor fails. Leaving an `async with` does this.
 
-        While a handler of `Pool.run` is raising, the loan is left to `run`, which has to fail it first.
+        While a handler of `Pool.run` is raising, it waits for up to 0.5 s, so that `run` can fail the loan.
         """
-        if not self._is_left_to_run():
-            super().release()
+        self._release(sys.exc_info()[1] is not None)
 
-    def _is_left_to_run(self) -> bool:
-        return self._has_handler and sys.exc_info()[1] is not None
+    async def next_event(self) -> Message | Held | Finished:
+        """See `Hold.next_event`."""
+        # The handler has caught its exception. Committing a later message would pass over the failed one.
+        if self._is_released:
+            self._holding.release()
+        return await super().next_event()
+
+    def _release(self, is_raising: bool) -> None:
+        self._is_released = True
+        if is_raising and self._has_handler and self._holding.lost is None:
+            self._engine.loop.call_later(RELEASE_DELAY, self._holding.release)
+        else:
+            self._holding.release()
 
     def _note_freeze(self) -> None:
         """Says that a freeze has cost this loan, so that opening its shard again does not pass for a cut."""
@@ -83,8 +104,8 @@ class Loan(Hold):
 class Pool:
     """A membership of a pool. Iterate over it for loans, or `run` a handler. `async with` closes it."""
 
-    def __init__(self, member: Member) -> None:
-        self._member = member
+    def __init__(self, client: Client, member: Member) -> None:
+        self._client, self._member = client, member
         self._engine = member.engine
 
     async def run(self, handler: Callable[[Loan], Awaitable[object]]) -> None:
@@ -99,7 +120,8 @@ class Pool:
 
         def start(loan: Loan) -> None:
             loan._has_handler = True
-            task = asyncio.create_task(_handle(handler, loan, stopping), name=f"loan of {loan.channel}")
+            handling = _handle(self._client, handler, loan, stopping)
+            task = asyncio.create_task(handling, name=f"loan of {loan.channel}")
             tasks.add(task)
             task.add_done_callback(tasks.discard)
             # Not in the task, which may be cancelled before it starts.
@@ -152,7 +174,9 @@ class Pool:
                 self._member.engine.loop.call_soon_threadsafe(self._member.leave)
 
 
-async def _handle(handler: Callable[[Loan], Awaitable[object]], loan: Loan, stopping: asyncio.Event) -> None:
+async def _handle(
+    client: Client, handler: Callable[[Loan], Awaitable[object]], loan: Loan, stopping: asyncio.Event
+) -> None:
     try:
         await handler(loan)
     except (KeyboardInterrupt, SystemExit, GeneratorExit):
@@ -164,7 +188,7 @@ async def _handle(handler: Callable[[Loan], Awaitable[object]], loan: Loan, stop
             await asyncio.sleep(0)
             if stopping.is_set():
                 raise
-        if isinstance(error, Error) and loan.lost is not None:
+        if isinstance(error, Error) and loan.lost is not None and loan._holding.given_up_after() is None:
             log.warning("the loan of %r ended before its handler did: %s", loan.channel, loan.lost)
             return
         log.exception("the handler of %r failed", loan.channel)
@@ -173,4 +197,26 @@ async def _handle(handler: Callable[[Loan], Awaitable[object]], loan: Loan, stop
             reason += f": {error}"
         # Whatever becomes of this, the uncommitted messages come again.
         with contextlib.suppress(Error):
-            await loan.fail(reason)
+            await _fail(client, loan, reason)
+
+
+async def _fail(client: Client, loan: Loan, reason: str) -> None:
+    """Counts an attempt. If the handler has let go of its loan, that takes a lease.
+
+    The lease displaces a worker that has been lent the same message since. Waiting for the channel to be free
+    would count nothing for a message that is failed and lent again without a pause.
+    """
+    committed = loan._holding.given_up_after()
+    if committed is None:
+        await loan.fail(reason)
+        return
+    channel, topic, name = loan.channel, loan.topic, loan._holding.group.decode() or DEFAULT
+    group = (await client.inspect(channel, topic=topic)).groups.get(name)
+    if group is None or group.committed != committed or group.paused.parked or group.paused.retry_at_ms:
+        return
+    lease = await client.lease(channel, LEASE_SECONDS, topic=topic, group=name)
+    try:
+        if lease.held and lease.held.committed == committed and not lease.held.paused.parked:
+            await lease.fail(reason, round=lease.held.round)
+    finally:
+        await lease.detach()

@@ -12,9 +12,10 @@ import concurrent.futures
 import contextlib
 import functools
 import inspect
+import sys
 import threading
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
-from typing import Any, Concatenate, Generic, ParamSpec, TypeVar, overload
+from typing import Any, Concatenate, Generic, ParamSpec, TypeVar, cast, overload
 
 import runnel
 
@@ -297,8 +298,9 @@ class Loan(Hold):
     def release(self) -> None:
         """See `runnel.Loan.release`."""
         # Only this thread can tell that it is raising.
-        if not (isinstance(self._inner, runnel.Loan) and self._inner._is_left_to_run()):
-            super().release()
+        loan, is_raising = cast(runnel.Loan, self._inner), sys.exc_info()[1] is not None
+        with contextlib.suppress(runnel.Error):
+            self._run(lambda: loan._release(is_raising))
 
 
 class Pool(_Wrapper[runnel.Pool]):

@@ -4,11 +4,10 @@
  * The broker lends no paused channel, so no worker would ever see that stop. Whoever records it has to act.
  */
 
-import type { Client } from "../client.js";
 import { RunnelError } from "../errors.js";
 import { DEFAULT } from "../limits.js";
 import type { GroupInfo } from "../values.js";
-import { Transcript, type Unfinished } from "./transcript.js";
+import type { Transcript, Unfinished } from "./transcript.js";
 
 /** If the caller dies before it detaches, workers wait this long for its lease to lapse. */
 const LEASE_MS = 5_000;
@@ -17,24 +16,30 @@ const LEASE_MS = 5_000;
  * Resumes as a holder, which needs no `admin` and cannot end an operator's suspension. It throws no error of the
  * client's, because the caller's record has been stored whatever happens here.
  */
-export async function endNeedlessPause(client: Client, topic: string, conversation: string): Promise<void> {
+export async function endNeedlessPause(transcript: Transcript<unknown>): Promise<void> {
+  const { client, topic, conversation } = transcript;
   try {
     const group = (await client.inspect(conversation, { topic })).groups.get(DEFAULT);
-    if (!group || !(hasFailed(group) || group.paused.suspendedUntilMs)) return;
-    const transcript = new Transcript(client, topic, conversation);
+    if (!group || !(group.unread || group.paused.suspendedUntilMs)) return;
     await transcript.catchUp();
-    if (isNeeded(group, transcript.current)) return;
+    if (!mayPause(group, transcript) || isNeeded(group, transcript.current)) return;
     const lease = await client.lease(conversation, { span: LEASE_MS, topic });
     await lease.resume().finally(() => lease.detach());
   } catch (error) {
     if (!(error instanceof RunnelError)) throw error;
-    if (error.code === "SUSPENDED_BY_OPERATOR") return;
+    if (error.code === "SUSPENDED_BY_OPERATOR" || error.code === "NO_SUCH_CHANNEL") return;
     console.warn(
       "runnel: the conversation %j may stay paused until it is stopped again: %s",
       conversation,
       error.message,
     );
   }
+}
+
+/** A worker that has postponed a turn may not have suspended the channel yet. The lease fences it. */
+function mayPause(group: GroupInfo, { stoppedWhilePostponed: stopped }: Transcript<unknown>): boolean {
+  const isSuspending = stopped !== undefined && stopped.compare(group.committed) > 0;
+  return isSuspending || hasFailed(group) || group.paused.suspendedUntilMs > 0;
 }
 
 /** Attempts count too: the worker may have died again, and the parking would then come after the stop. */

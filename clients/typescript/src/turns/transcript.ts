@@ -10,7 +10,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { Waiters } from "../aborts.js";
 import type { Client } from "../client.js";
-import { RunnelError } from "../errors.js";
+import { Refused, RunnelError } from "../errors.js";
 import { DEFAULT } from "../limits.js";
 import type { AppendOptions, Followed, Outgoing } from "../streams.js";
 import { type ChannelInfo, type Message, Position } from "../values.js";
@@ -123,7 +123,7 @@ export class Shared<Content> {
   shareFinished(state: TurnState<Content>): TurnState<Content> {
     const known = this.#finished.get(state.id);
     if (!known) this.#finished.set(state.id, state);
-    const fields = Object.keys(state) as (keyof TurnState)[];
+    const fields = Object.keys({ ...known, ...state }) as (keyof TurnState)[];
     return known && fields.every((field) => known[field] === state[field]) ? known : state;
   }
 }
@@ -144,7 +144,9 @@ export class Transcript<Content> {
   /** The turn at which the broker has parked the conversation. No record says so, only an inspect. */
   #parked: TurnState<Content> | undefined;
   /** Nor does a record say that an operator has skipped a queued turn, until a later one brings a worker. */
-  #skipped: TurnState<Content> | undefined;
+  readonly #skipped = new Set<string>();
+  /** The message of a turn that was stopped while it was postponed, until another turn starts. */
+  stoppedWhilePostponed: Position | undefined;
 
   constructor(
     readonly client: Client,
@@ -200,6 +202,7 @@ export class Transcript<Content> {
         if (hasCode(error, "NO_SUCH_CHANNEL") && !this.position.life) return;
         throw error;
       }
+      this.#checkStart(page);
       for (const message of page.messages) this.apply(message);
       this.position = page.nextAfter;
       if (page.end?.compare(this.position) === 0) return;
@@ -219,16 +222,30 @@ export class Transcript<Content> {
 
   /** Whether a turn is unfinished, and has not been skipped. */
   async isBusy(): Promise<boolean> {
-    if (this.#unfinished.size === 1 && this.current?.state.status === "queued")
-      return !this.#isSkipped(await this.#inspect());
-    return this.#unfinished.size > 0;
+    const skipped = await this.#findSkipped();
+    return this.#unfinished.size > skipped.length;
   }
 
-  /** Copies the turns for a reader, with the running attempt's text and any parking. */
+  /** Records that skipped turns have failed, so that a stop cannot give them another status. */
+  async endSkipped(): Promise<void> {
+    for (;;) {
+      const [skipped] = await this.#findSkipped();
+      if (!skipped) return;
+      const record: EndRecord = { type: "end", id: skipped.id, status: "failed", text: "", resumed: null };
+      await this.append([JSON.stringify(record)], { expectedLast: this.position }).catch((error) => {
+        if (!hasCode(error, "WRONG_POSITION")) throw error;
+      });
+      await this.catchUp();
+    }
+  }
+
+  /** The turns, with the running attempt's text and any parking. Only unfinished ones are copied. */
   async snapshot(): Promise<TurnState<Content>[]> {
     await this.catchUpOutput();
     if (this.#mayBeParked()) this.#applyParking(await this.#inspect());
-    return Array.from(this.turns.values(), (state) => this.#shown(state));
+    return Array.from(this.turns.values(), (state) =>
+      this.#unfinished.has(state.id) ? this.#shown(state) : state,
+    );
   }
 
   /** Gives a snapshot, and then an event for each change. */
@@ -261,6 +278,7 @@ export class Transcript<Content> {
       }
       if (records.isDone) {
         const page = await records.page;
+        this.#checkStart(page);
         for (const message of page.messages) {
           const type = (this.shared?.findMessage(message)?.record ?? decode<ConversationRecord>(message))
             ?.type;
@@ -290,6 +308,13 @@ export class Transcript<Content> {
     return changed.map((state) => ({ type: "turn", turn: { ...state } }));
   }
 
+  /** Refuses a conversation that has lost records, because its topic's history was shortened. */
+  #checkStart(page: Followed): void {
+    if (this.position.life || !page.after.seq) return;
+    const why = `has lost its start to the history of the topic ${this.topic}; delete it`;
+    throw new Refused("BAD_REQUEST", `the conversation ${this.conversation} ${why}`);
+  }
+
   /** Whether a turn is waiting for a worker or running. */
   #mayBeParked(): boolean {
     return this.current !== undefined && this.current.state.status !== "postponed";
@@ -299,26 +324,45 @@ export class Transcript<Content> {
     return this.client.inspect(this.conversation, { topic: this.topic, signal: this.signal });
   }
 
-  /** A worker commits a turn's message only after a record has ended the turn, and none has. */
-  #isSkipped({ groups, last }: ChannelInfo): boolean {
-    const [group, current] = [groups.get(DEFAULT), this.current];
-    if (!group || !last || current?.state.status !== "queued") return false;
-    return last.compare(this.position) <= 0 && group.committed.compare(current.message.position) >= 0;
+  /** The queued turns that an operator has skipped. Readers show them as failed. */
+  async #findSkipped(): Promise<TurnState<Content>[]> {
+    while (this.current?.state.status === "queued") {
+      const skipped = this.#skippedIn(await this.#inspect());
+      if (skipped) return skipped;
+      await this.catchUp();
+    }
+    return [];
+  }
+
+  /**
+   * A worker commits a turn's message only after a record has ended the turn, and none has ended these. Gives
+   * nothing if that depends on records which have not been applied yet.
+   */
+  #skippedIn({ groups, last }: ChannelInfo): TurnState<Content>[] | undefined {
+    const group = groups.get(DEFAULT);
+    if (!group || !last) return [];
+    const skipped = [];
+    for (const { state, message } of this.#unfinished.values()) {
+      if (state.status !== "queued" || message.position.compare(group.committed) > 0) break;
+      skipped.push(state);
+    }
+    return skipped.length && last.compare(this.position) > 0 ? undefined : skipped;
   }
 
   #applyParking(info: ChannelInfo): TurnEvent<Content>[] {
     const before = this.#parked;
     this.#parked = info.groups.get(DEFAULT)?.paused.parked ? this.current?.state : undefined;
     let changed = this.#parked === before ? [] : [before, this.#parked];
-    if (this.current?.state !== this.#skipped && this.#isSkipped(info)) {
-      this.#skipped = this.current?.state;
-      changed = [...changed.filter((state) => state !== this.#skipped), this.#skipped];
+    for (const skipped of this.#skippedIn(info) ?? []) {
+      if (this.#skipped.has(skipped.id)) continue;
+      this.#skipped.add(skipped.id);
+      changed = [...changed.filter((state) => state !== skipped), skipped];
     }
     return changed.flatMap((state) => (state ? [{ type: "turn", turn: this.#shown(state) }] : []));
   }
 
   #shown(state: TurnState<Content>): TurnState<Content> {
-    if (state === this.#skipped && state.status === "queued") return { ...state, status: "failed" };
+    if (this.#skipped.has(state.id) && state.status === "queued") return { ...state, status: "failed" };
     return { ...state, status: state === this.#parked ? "parked" : state.status };
   }
 
@@ -377,6 +421,7 @@ export class Transcript<Content> {
   #start(state: TurnState<Content>, { text, epoch }: StartRecord): void {
     Object.assign(state, { status: "running", text, attempt: state.attempt + 1, resumed: null, until: null });
     this.epoch = epoch;
+    this.stoppedWhilePostponed = undefined;
     this.output = this.outputOf(epoch);
     this.#outputPosition = undefined;
   }
@@ -390,6 +435,8 @@ export class Transcript<Content> {
 
   /** A turn that is not running ends at once. A running one ends when a worker records its text. */
   #stop(turn: Unfinished<Content>, status: Status): TurnState<Content>[] {
+    if (turn.state.status === "postponed" && !turn.stopStatus)
+      this.stoppedWhilePostponed = turn.message.position;
     turn.stopStatus ??= status;
     if (turn.state.status === "running") return [];
     Object.assign(turn.state, { status: turn.stopStatus, until: null });

@@ -141,7 +141,7 @@ export class Turns<Content = unknown> {
       throw new Refused("BAD_REQUEST", `a message's content may be nested ${MAX_DEPTH} deep at most`);
     await this.#inOrder(conversation, async () => {
       await this.#addTurn(transcript, id, { body, headers }, size, whenBusy);
-      if (whenBusy === "interrupt") await endNeedlessPause(this.#client, this.#topic, conversation);
+      if (whenBusy === "interrupt") await endNeedlessPause(transcript);
     });
     return id;
   }
@@ -156,8 +156,11 @@ export class Turns<Content = unknown> {
   ): Promise<void> {
     const { conversation } = transcript;
     for (;;) {
+      let isBusy;
       try {
         await transcript.catchUp();
+        isBusy = whenBusy === "reject" && (await transcript.isBusy());
+        if (whenBusy === "interrupt") await transcript.endSkipped();
       } catch (error) {
         if (hasCode(error, "NO_SUCH_CHANNEL", "NOT_HELD")) {
           transcript = this.#transcript(conversation);
@@ -168,8 +171,7 @@ export class Turns<Content = unknown> {
         return transcript.append([message]);
       }
       if (transcript.turns.has(id)) return;
-      if (whenBusy === "reject" && (await transcript.isBusy()))
-        throw new Busy(`the conversation ${conversation} has an unfinished turn`);
+      if (isBusy) throw new Busy(`the conversation ${conversation} has an unfinished turn`);
       if (transcript.turns.size && transcript.size() + size > this.#maxBytes) {
         const why = `the conversation would pass its limit of ${this.#maxBytes} bytes; start a new one`;
         throw new Refused("MESSAGE_TOO_LARGE", why);
@@ -193,8 +195,15 @@ export class Turns<Content = unknown> {
     if (id !== undefined) limits.name("a turn's id", id, 1);
     const transcript = this.#transcript(conversation);
     await this.#inOrder(conversation, async () => {
+      try {
+        await transcript.catchUp();
+        await transcript.endSkipped();
+      } catch (error) {
+        // A stop is stored even if the conversation cannot be read, as with a token that may only send.
+        if (!(error instanceof Refused)) throw error;
+      }
       await transcript.append([encode({ type: "stop", id: id ?? null, key })]);
-      await endNeedlessPause(this.#client, this.#topic, conversation);
+      await endNeedlessPause(transcript);
     });
   }
 
@@ -208,7 +217,7 @@ export class Turns<Content = unknown> {
   /**
    * Gives a `snapshot` event, and then `turn`, `text` and `heartbeat` events until the signal is aborted. It
    * needs only `read`, and works before the first message. If the conversation is deleted, an empty snapshot follows.
-   * Do not change a turn's `content`, which the conversation's other watchers share.
+   * Do not change a finished turn or any `content`, which the conversation's other watchers share.
    */
   async *watch(conversation: string, options: WaitOptions = {}): AsyncGenerator<TurnEvent<Content>, void> {
     limits.checkOptions(options, ["signal"]);

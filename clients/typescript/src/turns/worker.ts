@@ -15,7 +15,6 @@ import type { Loan } from "../pool.js";
 import { Position } from "../values.js";
 import type { Status, TurnState } from "./browser.js";
 import { release } from "./outputs.js";
-import { endNeedlessPause } from "./pauses.js";
 import type { EndRecord, Ending, OutputRecord, Resumed, StartRecord, Unfinished } from "./transcript.js";
 import { type Transcript, hasCode, outputTopic } from "./transcript.js";
 
@@ -145,11 +144,7 @@ export class Worker<Content> {
       await transcript.catchUp();
       await this.#commit();
       const delay = delayOf(transcript.current);
-      if (!delay) return;
-      // A stop that came just before the suspension found no pause to end.
-      await loan
-        .suspend(delay)
-        .finally(() => endNeedlessPause(transcript.client, transcript.topic, loan.channel));
+      if (delay) await loan.suspend(delay);
     } catch (error) {
       if (loan.lost || hasCode(error, ...HANDOVERS)) return;
       if (!hasCode(error, ...SETBACKS)) throw error;

@@ -27,10 +27,10 @@ async def end_needless_pause(transcript: Transcript) -> None:
     client, conversation, topic = transcript.client, transcript.conversation, transcript.topic
     try:
         group = (await client.inspect(conversation, topic=topic)).groups.get(DEFAULT)
-        if group is None or not (_has_failed(group) or group.paused.suspended_until_ms):
+        if group is None or not (group.unread or group.paused.suspended_until_ms):
             return
         await transcript.catch_up()
-        if _is_needed(group, transcript):
+        if not _may_pause(group, transcript) or _is_needed(group, transcript):
             return
         lease = await client.lease(conversation, LEASE_SECONDS, topic=topic)
         try:
@@ -38,10 +38,17 @@ async def end_needless_pause(transcript: Transcript) -> None:
         finally:
             await lease.detach()
     except Error as error:
-        if error.code != Code.SUSPENDED_BY_OPERATOR:
+        if error.code not in (Code.SUSPENDED_BY_OPERATOR, Code.NO_SUCH_CHANNEL):
             log.warning(
                 "the conversation %r may stay paused until it is stopped again: %s", conversation, error
             )
+
+
+def _may_pause(group: GroupInfo, transcript: Transcript) -> bool:
+    """A worker that has postponed a turn may not have suspended the channel yet. The lease fences it."""
+    stopped = transcript.stopped_while_postponed
+    is_suspending = stopped is not None and stopped > group.committed
+    return is_suspending or _has_failed(group) or group.paused.suspended_until_ms > 0
 
 
 def _has_failed(group: GroupInfo) -> bool:

@@ -9,6 +9,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import itertools
 import json
 import math
 from collections import deque
@@ -17,7 +18,7 @@ from dataclasses import dataclass
 from typing import Any, Literal, TypedDict
 
 from .._client import Client
-from .._errors import Error, Refused
+from .._errors import ConditionFailed, Error, Refused
 from .._limits import DEFAULT
 from .._streams import Followed, Outgoing
 from .._values import ChannelInfo, Message, Position
@@ -162,7 +163,9 @@ class Transcript:
         # The turn at which the broker has parked the conversation. No record says so, only an inspect.
         self._parked: TurnState | None = None
         # Nor does a record say that an operator has skipped a queued turn, until a later one brings a worker.
-        self._skipped: TurnState | None = None
+        self._skipped: set[str] = set()
+        # The message of a turn that was stopped while it was postponed, until another turn starts.
+        self.stopped_while_postponed: Position | None = None
 
     @property
     def current(self) -> Unfinished | None:
@@ -202,6 +205,7 @@ class Transcript:
                 if error.code == Code.NO_SUCH_CHANNEL and not self.position.life:
                     return
                 raise
+            self._check_start(page)
             for message in page.messages:
                 self.apply(message)
             self.position = page.next_after
@@ -220,16 +224,36 @@ class Transcript:
 
     async def is_busy(self) -> bool:
         """Whether a turn is unfinished, and has not been skipped."""
-        if len(self._unfinished) == 1 and self.current and self.current.state["status"] == "queued":
-            return not self._is_skipped(await self.client.inspect(self.conversation, topic=self.topic))
-        return bool(self._unfinished)
+        skipped = await self._find_skipped()
+        return len(self._unfinished) > len(skipped)
+
+    async def _find_skipped(self) -> list[TurnState]:
+        """The queued turns that an operator has skipped. Readers show them as failed."""
+        if self.current is None or self.current.state["status"] != "queued":
+            return []
+        while True:
+            info = await self.client.inspect(self.conversation, topic=self.topic)
+            if (skipped := self._skipped_in(info)) is not None:
+                return skipped
+            await self.catch_up()
+
+    async def end_skipped(self) -> None:
+        """Records that skipped turns have failed, so that a stop cannot give them another status."""
+        while skipped := await self._find_skipped():
+            record = {"type": "end", "id": skipped[0]["id"], "status": "failed", "text": "", "resumed": None}
+            try:
+                await self.append([encode(record)], expected_last=self.position)
+            except ConditionFailed as error:
+                if error.code != Code.WRONG_POSITION:
+                    raise
+            await self.catch_up()
 
     async def snapshot(self) -> list[TurnState]:
-        """Copies the turns for a reader, with the running attempt's text and any parking."""
+        """The turns, with the running attempt's text and any parking. Only unfinished ones are copied."""
         await self.catch_up_output()
         if inspection := self._inspect():
             self._apply_parking(await inspection)
-        return [self._shown(state) for state in self.turns.values()]
+        return [self._shown(state) if id in self._unfinished else state for id, state in self.turns.items()]
 
     async def watch(self) -> AsyncGenerator[Event, None]:
         """Gives a snapshot, and then an event for each change."""
@@ -258,6 +282,7 @@ class Transcript:
                     events += await self._apply_output(output)
                     output = None
                 if records.done():
+                    self._check_start(records.result())
                     for message in records.result().messages:
                         if not self._find_shared(message) and _decode(message).get("type") in (
                             "start",
@@ -323,6 +348,12 @@ class Transcript:
             self._parked = None
         return [{"type": "turn", "turn": state.copy()} for state in changed]
 
+    def _check_start(self, page: Followed) -> None:
+        """Refuses a conversation that has lost records, because its topic's history was shortened."""
+        if not self.position.life and page.after.seq:
+            why = f"has lost its start to the history of the topic {self.topic}; delete it"
+            raise Refused(Code.BAD_REQUEST, f"the conversation {self.conversation!r} {why}")
+
     def _find_shared(self, message: Message) -> tuple[Message, Record, int] | None:
         return self._shared.find_message(message) if self._shared else None
 
@@ -336,27 +367,35 @@ class Transcript:
         group, before = info.groups.get(DEFAULT), self._parked
         self._parked = self.current.state if self.current and group and group.paused.parked else None
         changed = [] if self._parked is before else [before, self._parked]
-        if self.current and self.current.state is not self._skipped and self._is_skipped(info):
-            self._skipped = self.current.state
-            changed = [*(state for state in changed if state is not self._skipped), self._skipped]
+        for skipped in self._skipped_in(info) or []:
+            if skipped["id"] not in self._skipped:
+                self._skipped.add(skipped["id"])
+                changed = [*(state for state in changed if state is not skipped), skipped]
         return [{"type": "turn", "turn": self._shown(state)} for state in changed if state]
 
-    def _is_skipped(self, info: ChannelInfo) -> bool:
-        """A worker commits a turn's message only after a record has ended the turn, and none has."""
-        group, current = info.groups.get(DEFAULT), self.current
-        if not (group and info.last and current and current.state["status"] == "queued"):
-            return False
-        return info.last <= self.position and group.committed >= current.message.position
+    def _skipped_in(self, info: ChannelInfo) -> list[TurnState] | None:
+        """A worker commits a turn's message only after a record has ended the turn, and none has ended these.
+
+        Gives None if that depends on records which have not been applied yet.
+        """
+        if not (info.last and (group := info.groups.get(DEFAULT))):
+            return []
+        committed = itertools.takewhile(
+            lambda turn: turn.state["status"] == "queued" and turn.message.position <= group.committed,
+            self._unfinished.values(),
+        )
+        skipped = [turn.state for turn in committed]
+        return None if skipped and info.last > self.position else skipped
 
     def _shown(self, state: TurnState) -> TurnState:
-        if state is self._skipped and state["status"] == "queued":
+        if state["id"] in self._skipped and state["status"] == "queued":
             return {**state, "status": "failed"}
         return {**state, "status": "parked"} if state is self._parked else state.copy()
 
     def _start(self, state: TurnState, record: Record) -> None:
         state.update({"status": "running", "text": record["text"], "resumed": None, "until": None})
         state["attempt"] += 1
-        self.epoch = record["epoch"]
+        self.epoch, self.stopped_while_postponed = record["epoch"], None
         self.output, self._output_position = self.output_of(self.epoch), None
 
     def _end(self, turn: Unfinished, record: Record) -> None:
@@ -370,6 +409,8 @@ class Transcript:
 
     def _stop(self, turn: Unfinished, status: Status) -> list[TurnState]:
         """A turn that is not running ends at once. A running one ends when a worker records its text."""
+        if turn.state["status"] == "postponed" and not turn.stop_status:
+            self.stopped_while_postponed = turn.message.position
         turn.stop_status = turn.stop_status or status
         if turn.state["status"] == "running":
             return []

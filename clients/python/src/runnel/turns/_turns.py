@@ -138,6 +138,9 @@ class Turns:
         while True:
             try:
                 await transcript.catch_up()
+                is_busy = when_busy == "reject" and await transcript.is_busy()
+                if when_busy == "interrupt":
+                    await transcript.end_skipped()
             except Refused as error:
                 if error.code in (Code.NO_SUCH_CHANNEL, Code.NOT_HELD):
                     transcript = self._transcript(transcript.conversation)
@@ -148,7 +151,7 @@ class Turns:
                 return await transcript.append([message])
             if id in transcript.turns:
                 return
-            if when_busy == "reject" and await transcript.is_busy():
+            if is_busy:
                 raise Busy(f"the conversation {transcript.conversation!r} has an unfinished turn")
             if transcript.turns and transcript.size() + size > self._max_bytes:
                 why = f"the conversation would pass its limit of {self._max_bytes} bytes; start a new one"
@@ -174,6 +177,10 @@ class Turns:
             record["key"] = key
         transcript = self._transcript(conversation)
         async with self._locks.setdefault(conversation, asyncio.Lock()):
+            # A stop is stored even if the conversation cannot be read, as with a token that may only send.
+            with contextlib.suppress(Refused):
+                await transcript.catch_up()
+                await transcript.end_skipped()
             await transcript.append([encode(record)])
             await end_needless_pause(transcript)
 
@@ -187,7 +194,7 @@ class Turns:
         """Gives a `snapshot` event, and then `turn`, `text` and `heartbeat` events without end.
 
         It needs only `read`, and works before the first message. If the conversation is deleted, an empty
-        snapshot follows. Do not change a turn's `content`, which the conversation's other watchers share.
+        snapshot follows. Do not change a finished turn or any `content`, which other watchers share.
         """
         _check_name(conversation)
         shared = self._watched.setdefault(conversation, Shared())

@@ -25,7 +25,6 @@ from .._streams import Producer
 from .._values import Position
 from ..wire.codes import Code
 from ._outputs import release
-from ._pauses import end_needless_pause
 from ._transcript import Record, Resumed, Status, Transcript, TurnState, Unfinished, encode, output_topic
 
 log = logging.getLogger("runnel")
@@ -109,7 +108,6 @@ class Worker:
         self._output, self._output_topic = transcript.output_of(loan.token), output_topic(transcript.topic)
         self._committed = loan.committed
         self._next_seq = 0
-        self._is_postponing = False
         # The outputs that this worker has created or closed, each with its last position.
         self._outputs: dict[str, Position] = {}
         # The whole answer, and the record that has the part of it which has not been sent yet.
@@ -132,9 +130,6 @@ class Worker:
             elif self._loan.lost is None and error.code not in _HANDOVERS:
                 raise
             log.info("leaving the conversation %r to another worker: %s", self._loan.channel, error)
-        if self._is_postponing:
-            # A stop that came just before the suspension found no pause to end.
-            await end_needless_pause(self._transcript)
 
     async def _work(self) -> None:
         if turn := await self._start():
@@ -146,7 +141,6 @@ class Worker:
         await self._transcript.catch_up()
         await self._commit()
         if delay := _delay_of(self._transcript.current):
-            self._is_postponing = True
             await self._loan.suspend(delay)
 
     async def _keep_alive(self) -> None:
