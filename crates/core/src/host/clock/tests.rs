@@ -318,3 +318,11 @@ fn a_node_whose_clock_jumped_in_a_pause_follows_the_only_peer() {
         assert_eq!(node.errors(), (0, 0));
     }
 }
+
+#[test]
+fn a_peers_bounds_expose_a_step_that_a_pause_has_hidden() {
+    let mut node = Node::new(100);
+    node.elapsed += 60_000;
+    node.run(100, 2_000, &[QUARANTINED]);
+    assert!(node.is_within(110), "{:?}", node.errors());
+}
