@@ -15,7 +15,7 @@ Unlike `WRONG_POSITION`, this error does not claim that the message is gone, whi
 | The library remembers the round | The same, and a lease's calls may go through any client. |
 | Always require a round | It breaks callers that never meet a skip. |
 
-**Tests.** The simulator's `skips::a_fail_without_a_round_*`, with the mutant `late-fail-without-a-round-counts`. The leases of `overlapping-faults` now name their round, and its checker is unchanged.
+**Tests.** The simulator's `skips::a_fail_without_a_round_*`, with the mutant `late-fail-without-a-round-counts`. [Journal 634](634-a-fail-refused-after-a-parking.md) narrows the refusal.
 
 **Cost.** A caller that never names a round cannot fail the first message after such a skip or deletion, until it passes one or takes a new lease. A record has one more bit,
 so this is part of disk format and node protocol 4.

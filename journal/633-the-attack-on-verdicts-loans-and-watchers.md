@@ -1,6 +1,6 @@
 # The attack on verdicts, loans and watchers
 
-Someone who had written none of entries 560 to 574, 613 and 620 to 627 tried to break them. Entries 630 to 632 have what broke. These held:
+Someone who had written none of entries 560 to 574, 613 and 620 to 627 tried to break them. Entries 630 to 632, 634 and 635 have what broke. These held:
 
 | Tried | How | What happened |
 |---|---|---|
@@ -12,14 +12,12 @@ Someone who had written none of entries 560 to 574, 613 and 620 to 627 tried to 
 | An `inspect` that waits for ever, or holds up other calls | Reading | It waits beside the queue of queries, for 3 s of a leader's term at most. |
 | A watcher that changes another's view | Reading | Finished turns are never written again, and each watcher gets copies. Only `content` is shared, as documented. |
 
-After an operator skips a parked message, a lease's `fail` without a round is refused although the holder had moved on. That was left: a `fail` that is repeated over HTTP looks the same, and the error says what to pass.
-
 ## The tests and promises that those entries changed
 
 | Change | As strict? |
 |---|---|
 | The test of `release` in [574](574-a-test-awaited-a-release-that-was-not-due.md) | Yes. It requires a `release` exactly when one is due, and still forbids any other request. |
-| The leases of `overlapping-faults` always named their round | No: nothing there made a `fail` without one any more. They now try that first, as before, and name the round if it is refused. |
+| The leases of `overlapping-faults` always named their round | No: nothing there made a `fail` without one any more. The workload is as before again. The checker now allows that refusal only to a lease that a forced delete may have overtaken, and must notice one that is planted elsewhere. |
 | The simulator's model of `fail` and of acquittals | Yes. It predicts each `BAD_REQUEST`, and requires that a repeated acquittal does nothing. |
 | The tests of a paused leader's late calls | Yes. Their times are the same. |
 | "A client has one isolated loan at a time" now tests last attempts, beside which an ordinary loan may take 5.5 s and not 150 ms | No, on purpose. The old limits are the bugs of 561 and 562, and a new test keeps the 150 ms for other isolated loans. |

@@ -365,6 +365,8 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [631](631-a-woken-server-took-its-freeze-back.md) A server that woke from a freeze took its own verdict back.
 - [632](632-living-servers-taken-for-frozen.md) Living servers were taken for frozen. A cut during a last attempt is still open.
 - [633](633-the-attack-on-verdicts-loans-and-watchers.md) What else was tried against verdicts, loans and watchers, and whether their tests stayed as strict.
+- [634](634-a-fail-refused-after-a-parking.md) After a parked message was skipped, a lease could not fail the next.
+- [635](635-a-second-late-commit-excused-the-first.md) A paused leader accepted a late commit if another was pipelined behind it.
 - [590](590-a-slow-disk-and-a-death-under-load.md) Under load, a death beside a slow disk stopped shards.
 - [591](591-a-fix-whose-test-had-a-lull.md) The test of late witnesses passed without its fix.
 - [592](592-status-over-very-slow-links.md) Over very slow links, status named no shard or no cause.

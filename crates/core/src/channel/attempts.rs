@@ -113,6 +113,7 @@ impl Record {
         if message != Position::new(self.life, cursor.committed + 1) {
             return Err(Code::WrongPosition);
         }
+        cursor.hand_back_after_skip(true);
         *cursor = Cursor {
             committed: message.seq,
             attempts: 0,
@@ -121,7 +122,6 @@ impl Record {
             parked: false,
             ..*cursor
         };
-        cursor.hand_back_after_skip(true);
         self.set_failure_reason(group, "");
         self.note_activity(now);
         self.backlog.keep(self.last - self.read_by_all());

@@ -335,7 +335,8 @@ impl Cursor {
     pub(super) fn hand_back_after_skip(&mut self, was_unread: bool) {
         self.hand_back();
         self.round_after_skip = self.round;
-        self.may_fail_late |= was_unread && self.token != Token(0);
+        // Nothing has been delivered since the `fail` that parked a channel, so no other is due.
+        self.may_fail_late |= was_unread && self.token != Token(0) && !self.parked;
     }
 
     /// Ends a suspension, a back-off and parking. A holder is refused while an operator's suspension lasts.

@@ -45,8 +45,9 @@ pub struct Loans {
     last_commits: Map<HoldId, (SessionId, u64)>,
     /// The call number of each loan's latest `extend`, while that waits for the log.
     extensions: Map<HoldId, u64>,
-    /// The loans that have made a call in time which the leader has put off.
-    put_off: BTreeSet<HoldId>,
+    /// For each loan with calls that the leader has put off: whether the first was made in time. The later ones
+    /// always say so, because a client counts a renewal that it awaits as made.
+    put_off: Map<HoldId, bool>,
     /// While the leader has only just woken from a pause, when it began to spare the overdue loans.
     spared_since: Option<Instant>,
     /// The latest loans that were recalled. The news is lost if their connection is closing.
@@ -142,7 +143,7 @@ impl Loans {
         let is_waiting =
             self.last_commits.get(&id).is_some_and(|&(session, number)| !is_applied(session, number))
                 || self.extensions.contains_key(&id)
-                || self.put_off.contains(&id);
+                || self.put_off.get(&id) == Some(&true);
         let Some((_, end)) = self.terms.get_mut(&id) else { return false };
         let Some(passed) = end.take() else { return false };
         self.due.remove(&(passed, id));
@@ -206,9 +207,9 @@ impl Leading<'_> {
         use call::Kind::{Commit, Extend, Fail, Suspend};
         if matches!(call.kind, Some(Commit(_) | Extend(_) | Fail(_) | Suspend(_)))
             && let Some(id) = self.loan_of(connection, call)
-            && !self.leader.holds.loans.is_late(id, call.elapsed, self.host.now)
         {
-            self.leader.holds.loans.put_off.insert(id);
+            let is_in_time = !self.leader.holds.loans.is_late(id, call.elapsed, self.host.now);
+            self.leader.holds.loans.put_off.entry(id).or_insert(is_in_time);
         }
     }
 
@@ -323,7 +324,7 @@ mod tests {
     fn a_loan_is_not_recalled_while_its_call_is_put_off() {
         let (mut loans, at) = (Loans::default(), Duration::from_millis);
         loans.take_up(HoldId(1), Some(1_000), 0, at(5_000));
-        loans.put_off.insert(HoldId(1));
+        loans.put_off.insert(HoldId(1), true);
         assert_eq!(loans.next_overrun(at(8_000), Duration::ZERO, |_, _| true), None);
         loans.forget_put_off();
         assert_eq!(loans.next_overrun(at(8_100), Duration::ZERO, |_, _| true), Some(HoldId(1)));

@@ -98,7 +98,7 @@ impl Cursor {
         self.hand_back();
         if let Some(hold) = &mut self.hold {
             hold.round_after_skip = hold.round;
-            hold.may_fail_late |= was_unread;
+            hold.may_fail_late |= was_unread && !self.paused.parked;
         }
     }
 

@@ -378,11 +378,11 @@ impl Replay {
                 return Err(Code::WrongPosition);
             }
             Change::Skip(message) => {
+                cursor.hand_back_after_skip(true);
                 cursor.paused =
                     Paused { suspended_until: cursor.paused.suspended_until, ..Paused::default() };
                 (cursor.committed, cursor.deaths, life.active_at) =
                     (message.seq, 0, life.active_at.max(latest));
-                cursor.hand_back_after_skip(true);
                 done
             }
             Change::Fail { round: Some(round), .. }

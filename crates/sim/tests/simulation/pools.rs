@@ -318,6 +318,23 @@ fn a_loan_is_not_recalled_while_its_commit_waits_for_the_leader_to_check_its_clo
 }
 
 #[test]
+fn a_leader_that_was_paused_refuses_a_late_commit_and_the_one_that_is_pipelined_behind_it() {
+    play(3, |world, client| {
+        let (positions, (_, worker)) = ([(); 3].map(|()| world.sent(client)), join(world, seconds(1)));
+        let loan = borrowed(world, worker, seconds(1));
+        world.await_message(loan, positions[2]);
+        [A, B, C].into_iter().for_each(|node| world.pause(node));
+        world.run_for(Duration::from_millis(2_200));
+        let commits = [0, 1].map(|at| world.call_hold(loan, HoldOperation::Commit(positions[at])));
+        world.run_for(Duration::from_millis(100));
+        [A, B, C].into_iter().for_each(|node| world.unpause(node));
+        assert_eq!(commits.map(|commit| world.outcome(commit).is_ok()), [false; 2]);
+        assert_eq!(world.leader(SHARD), Some(A));
+        world.leave_pool(worker);
+    });
+}
+
+#[test]
 fn a_loan_is_not_recalled_while_its_commit_waits_for_slow_disks() {
     play(3, |world, client| {
         let deadline = Duration::from_millis(200);

@@ -150,3 +150,18 @@ fn a_fail_without_a_round_is_refused_after_a_delete_only_if_that_took_an_unread_
         assert_eq!(fail_lease(world, client, token, None), Ok(1));
     });
 }
+
+#[test]
+fn a_fail_without_a_round_counts_after_a_parked_message_has_been_skipped_or_deleted() {
+    play(|world, client, _, [first, ..]| {
+        let feeds = TopicChange { name: "feeds".into(), max_attempts: Some(1), ..TopicChange::default() };
+        assert_eq!(world.ask(client, Operation::SetTopic(feeds)), Ok(()));
+        let token = lease(world, client);
+        assert_eq!(fail_lease(world, client, token, None), Ok(1));
+        skip(world, client, first);
+        assert_eq!(fail_lease(world, client, token, None), Ok(1));
+        delete(world, client);
+        sent(world, client);
+        assert_eq!(fail_lease(world, client, token, None), Ok(1));
+    });
+}
