@@ -5,6 +5,7 @@ Someone who had written none of entries 560 to 574, 613 and 620 to 627 tried to 
 | Tried | How | What happened |
 |---|---|---|
 | A message that blocks for 7 s and wakes, on three servers with nine long turns | Processes | It was parked after four freezes, and all nine completed. One of them saw `failures` of 3. |
+| 1,000 seeds with pools, from 2,630,000 on | The simulator | All passed. |
 | Forging a relay's report or another session's acquittal | Reading | The first needs a random 64-bit id for each connection that is tried. The second is bound to the session. |
 | Replicas that differ in their verdicts, or verdicts without bound | Reading | Only applied entries change them, and the limit is checked as they grow. |
 | Refused detaches on full disks, so that a living server's loan overruns | Reading | The libraries repeat them, so the connection is not silent. |
