@@ -28,3 +28,4 @@ The case now stops at 465 MiB, and no call of a bystander fails. Nine writers th
 The new fields of a call and a beat are safe to ignore.
 
 **What is left.** The counts are of an hour. Whoever fills the disks over days, more slowly than the busiest honest subject writes, is refused after that one. Subjects that store little still go on.
+[660](660-the-share-refused-a-steady-load.md), [661](661-status-hid-the-share.md), [662](662-reasons-filled-the-disks.md) and [665](665-a-delete-gave-no-share-back.md) mend four faults of this fix.

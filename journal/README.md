@@ -310,6 +310,12 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [604](604-large-reads-delayed-others.md) One subject's large reads delayed everybody's reads from disk.
 - [605](605-socket-buffers-were-not-counted.md) The system kept megabytes for each client that did not read.
 - [606](606-the-store-ran-out-of-files.md) Under a low limit on open files, reads could stop a node.
+- [660](660-the-share-refused-a-steady-load.md) A subject's share refused a steady load on a well-filled disk.
+- [661](661-status-hid-the-share.md) Status was healthy while the share refused every send.
+- [662](662-reasons-filled-the-disks.md) The reasons of `fail` filled the disks past the share.
+- [663](663-queued-reads-moved-the-leaders.md) One token's reads made a node hand over all its shards.
+- [664](664-the-attack-on-the-shares.md) The attack on the shares, and the check of the changed tests.
+- [665](665-a-delete-gave-no-share-back.md) With shares, a delete made no room.
 - [330](330-a-drifting-clock.md) One drifting clock ended suspensions early.
 - [331](331-tokens-and-a-wrong-clock.md) One wrong clock refused good tokens.
 - [332](332-no-clock-over-slow-links.md) Over slow links, nodes could not connect or learn the time.

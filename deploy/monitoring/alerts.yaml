@@ -39,7 +39,7 @@ groups:
           summary: "{{ $labels.instance }} confirms no writes, for lack of disk witnesses"
 
       - alert: RunnelDiskFull
-        expr: runnel_disk_nearly_full == 1
+        expr: runnel_disk_nearly_full == 1 or runnel_refuses_subjects == 1
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} is out of disk, so its shards have lost a replica or refuse sends"

@@ -8,10 +8,10 @@ CHANNELS, SECONDS = 60_000, 60
 ALLOWED_MIB = 6
 cluster = secure_cluster(disk_mib=600)
 access = token("mallory", "send", "chat", prefix="m/")
-done = processes.Value("i", 0)
+done, made = processes.Value("i", 0), processes.Value("i", 0)
 
 
-def for_own_names(index, act):
+def for_own_names(index, act, access):
     """Has `act` called with batches of the names in every third shard, until it has taken all of them."""
     client = Native(1, access)
     names = {}
@@ -47,6 +47,8 @@ def is_put_off(answer):
 
 def create(client, places):
     answers = client.calls([pb.Call(send=pb.Send(), **place) for place in places])
+    with made.get_lock():
+        made.value += sum(answer.HasField("sent") for answer in answers)
     return [place["channel"] for place, answer in zip(places, answers) if is_put_off(answer)]
 
 
@@ -56,8 +58,10 @@ def grow(client, places):
 
 
 size = 1000
-for creator in crowd(3, for_own_names, create):
+# An operator prepares the disks, because the attacker would be stopped at its share of them.
+for creator in crowd(3, for_own_names, create, admin()):
     creator.join(200)
+require(made.value >= CHANNELS, f"Only {made.value} channels were made.")
 say(f"{done.value} channels have one empty message each. MiB used of 600:", cluster.used_mib())
 filler, end = Http(1, admin()), time.time() + 120
 while b"DISK_FULL" not in filler("POST", "/v1/topics/chat/m/big", b"x" * (1 << 20), TEXT)[1]:
@@ -65,7 +69,7 @@ while b"DISK_FULL" not in filler("POST", "/v1/topics/chat/m/big", b"x" * (1 << 2
 time.sleep(3)
 before, done.value, size = index_mib(), 0, 40
 say("Sends are refused with DISK_FULL. MiB of index:", before)
-attackers, began = crowd(3, for_own_names, grow), time.time()
+attackers, began = crowd(3, for_own_names, grow, access), time.time()
 while time.time() < began + SECONDS and not cluster.down() and done.value < CHANNELS:
     time.sleep(5)
     say(f"{done.value} closes have been answered. MiB of index:", index_mib())

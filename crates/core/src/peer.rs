@@ -280,6 +280,9 @@ pub struct Health {
     /// While its disk is getting short, how many bytes one token's subject may have stored lately.
     #[prost(uint64, optional, tag = "600")]
     pub subject_share: Option<u64>,
+    /// It has just refused a subject for its share, so the nodes whose disks are short should reclaim all that they can.
+    #[prost(bool, tag = "660")]
+    pub refuses_subjects: bool,
     /// It is still catching up, or still bringing back the holds of a shard that it has begun to lead.
     /// One more shard to lead would make its users wait.
     #[prost(bool, tag = "6")]

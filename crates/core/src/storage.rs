@@ -165,15 +165,16 @@ pub struct Room {
     pub spaces: Vec<(SpaceId, u64)>,
 }
 
-/// Whether a replica is waiting for room.
+/// Whether anybody is waiting for room.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum RoomWanted {
-    /// None is.
+    /// Nobody is.
     #[default]
     No,
-    /// A follower on another node is. It goes by this node's sizes, so they should not count what has been deleted.
-    ByAFollower,
-    /// A replica on this node is, so the store should reclaim all that it can.
+    /// What has been deleted should not count as held. A follower on another node is waiting and goes by this node's
+    /// sizes, or the disk is so short that subjects have shares of it.
+    Soon,
+    /// A replica on this node is, or a subject that has stored its share, so the store should reclaim all that it can.
     Here,
 }
 

@@ -70,6 +70,11 @@ const SIZES: &[(&str, &str, &str)] = &[
     ("follows", "follows", "Reads that are waiting for a message, or for their turn."),
     ("disk_nearly_full", "disk_nearly_full", "1 while the disk is nearly full."),
     (
+        "refuses_subjects",
+        "refuses_subjects",
+        "1 while it refuses a subject that has stored its share of the disks.",
+    ),
+    (
         "repairing_replicas",
         "repairing_replicas",
         "Damaged replicas that wait for a good copy, or are pulling one.",

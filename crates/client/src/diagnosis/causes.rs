@@ -154,6 +154,8 @@ impl<'a> Nodes<'a> {
     /// Everything that is wrong with nodes, whether or not it stops a shard.
     pub fn faults(&self) -> Causes {
         let mut faults = Causes::new();
+        // A leader refuses a subject for the sake of its shard's disks, which need not include its own.
+        let are_subjects_refused = self.statuses().any(|status| status.shows("refuses_subjects"));
         for node in self.cluster.members.iter().map(|member| member.id) {
             let fault = self.absence(node).or_else(|| match self.status(node) {
                 None => Some(Cause::Unreachable),
@@ -161,6 +163,7 @@ impl<'a> Nodes<'a> {
                 Some(status) if has_hung_disk(status) => Some(Cause::SlowDisk),
                 Some(status) if has_full_disk(status) => Some(Cause::DiskFull),
                 Some(status) if status.shows("replicas_without_room") => Some(Cause::DiskFull),
+                Some(status) if are_subjects_refused && status.shows("disk_short") => Some(Cause::DiskFull),
                 Some(status) => (status.state() == State::CatchingUp).then_some(Cause::CatchingUp),
             });
             blame(&mut faults, fault, [node]);

@@ -149,6 +149,18 @@ fn a_stall_is_blamed_on_witnesses_that_are_late_but_not_lacking() {
 }
 
 #[test]
+fn short_disks_are_a_problem_once_a_subject_is_refused_for_them() {
+    let mut statuses = statuses();
+    for status in &mut statuses[1..3] {
+        status.counters.insert("disk_short".into(), 1);
+    }
+    assert!(Diagnosis::new(&cluster(), &statuses).problems.is_empty());
+    statuses[0].counters.insert("refuses_subjects".into(), 1);
+    let problems = Diagnosis::new(&cluster(), &statuses).problems;
+    assert_eq!(problems[0].causes, [(Cause::DiskFull, [2, 3].into())].into());
+}
+
+#[test]
 fn a_stalled_disk_is_called_full_only_if_its_writes_wait_for_room() {
     let cause = |counters: &[&str]| {
         let mut statuses = statuses();

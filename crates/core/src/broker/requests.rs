@@ -272,6 +272,7 @@ impl Broker {
         let lacking = self.witnessing.lacking(self.host.now);
         let is_waiting = |replica: &&Replica| replica.repair_status() == Repair::Waiting;
         let unrepairable: Vec<ShardId> = self.replicas.iter().filter(is_waiting).map(|it| it.shard).collect();
+        let refuses_subjects = self.host.writers.is_refusing(self.host.now);
         let (state, detail) = match behind {
             _ if !self.host.health.serving => (node_status::State::Waiting, self.why_waiting()),
             _ if !unrepairable.is_empty() => (node_status::State::CatchingUp, why_unrepaired(&unrepairable)),
@@ -290,6 +291,10 @@ impl Broker {
             0 if self.host.health.nearly_full => (
                 node_status::State::Serving,
                 "the disk is nearly full, so a shard that cannot do without it refuses sends".into(),
+            ),
+            0 if refuses_subjects => (
+                node_status::State::Serving,
+                "disks are getting short, so subjects that have stored their share are refused; the log names them".into(),
             ),
             0 if self.host.cluster.members.len() == 1 => {
                 (node_status::State::Serving, "a single node keeps one copy of the data".into())
@@ -313,6 +318,8 @@ impl Broker {
             ("holds", sum(|replica| replica.leader().map_or(0, |leader| leader.hold_count()))),
             ("follows", sum(|replica| replica.leader().map_or(0, |leader| leader.follow_count()))),
             ("disk_nearly_full", self.host.health.nearly_full.into()),
+            ("disk_short", self.host.health.subject_share.is_some().into()),
+            ("refuses_subjects", refuses_subjects.into()),
             ("disk_slow", self.slowness.was_slow(self.host.now).into()),
             ("disk_stalled", self.is_disk_stalled().into()),
             ("clock_error_seconds", self.host.clock.leap_millis().unsigned_abs().div_ceil(1_000)),

@@ -68,7 +68,10 @@ impl Broker {
         host.health.nearly_full = self.room_keeper.is_nearly_full || host.room.is_bound_to_fill();
         host.health.room_for_moves = host.room.for_moves();
         host.health.subject_share = host.room.subject_share();
-        host.writers.forget(host.room.above_threshold() > 0, host.now);
+        host.health.refuses_subjects = host.writers.is_refusing(host.now);
+        if let Some(free_bytes) = host.room.free_bytes() {
+            host.writers.forget(free_bytes, host.room.above_threshold() > 0, host.now);
+        }
         (host.health.shard_allowance, host.health.last_allowance) = if host.health.nearly_full || has_log_only
         {
             let shards = self.replicas.iter().count();
@@ -96,10 +99,12 @@ impl Broker {
         self.discard_a_copy();
         self.unpin_log();
 
-        let wanted = if self.replicas_without_room() > 0 {
+        // Shares keep the disk from becoming nearly full, which is what otherwise has the store look for deleted data.
+        let is_short = self.host.config.needs_tokens && self.host.health.subject_share.is_some();
+        let wanted = if self.replicas_without_room() > 0 || is_short && self.are_subjects_refused() {
             RoomWanted::Here
-        } else if self.replicas.iter().any(Replica::has_follower_without_room) {
-            RoomWanted::ByAFollower
+        } else if is_short || self.replicas.iter().any(Replica::has_follower_without_room) {
+            RoomWanted::Soon
         } else {
             RoomWanted::No
         };
@@ -109,6 +114,14 @@ impl Broker {
             self.checkpoints.has_garbage = true;
             (self.room_keeper.wanted, self.room_keeper.spaces) = (wanted, spaces().collect());
         }
+    }
+
+    /// Whether this node or one of its peers has just refused a subject for its share.
+    fn are_subjects_refused(&self) -> bool {
+        let mut peers = self.host.peers.all.values();
+        self.host.health.refuses_subjects
+            || peers
+                .any(|peer| peer.health.refuses_subjects && peer.heard_within(self.host.now, ROOM_PATIENCE))
     }
 
     /// Lets only those followers take entries whose whole backlog fits. The shards that cannot

@@ -9,6 +9,9 @@ use crate::ids::{ConnectionId, Map, ReplicaId};
 use crate::message::Address;
 use crate::storage::{Job, JobId};
 
+/// A disk that finishes this many of the watched reads within [`STALL`] is working off a queue, and does not hang.
+const READS_OF_A_WORKING_DISK: usize = 32;
+
 #[derive(Clone, Copy, Debug)]
 pub enum Purpose {
     /// A read for a client, which the shard's leader keeps track of.
@@ -37,6 +40,8 @@ impl Purpose {
 struct WatchedReads {
     last_id: u64,
     unfinished: usize,
+    /// How many have finished after `since`.
+    finished: usize,
     since: Instant,
 }
 
@@ -88,16 +93,30 @@ impl Jobs {
         self.for_followers -= usize::from(matches!(purpose, Purpose::Follower(_)));
         if purpose.is_leaders_read() {
             self.leaders_reads -= 1;
-            self.watched.unfinished -= usize::from(id.0 <= self.watched.last_id);
+            let was_watched = usize::from(id.0 <= self.watched.last_id);
+            self.watched.unfinished -= was_watched;
+            self.watched.finished += was_watched;
         }
         (shard, purpose)
     }
 
     /// Call at each tick. Says whether a read that a leader began has stalled. That outlasts the leadership.
+    ///
+    /// Any caller can make its own reads queue for seconds, and must not move the node's leaderships by that. A read
+    /// that hangs is still found, once those that were watched with it have finished.
     pub fn has_stalled_read(&mut self, now: Instant) -> bool {
-        if self.watched.unfinished == 0 {
-            self.watched = WatchedReads { last_id: self.last_id, unfinished: self.leaders_reads, since: now };
+        if self.watched.finished >= READS_OF_A_WORKING_DISK {
+            (self.watched.finished, self.watched.since) = (0, now);
         }
+        if self.watched.unfinished == 0 {
+            let (last_id, unfinished) = (self.last_id, self.leaders_reads);
+            self.watched = WatchedReads { last_id, unfinished, finished: 0, since: now };
+        }
+        self.is_stalled(now)
+    }
+
+    /// The same, between two ticks.
+    pub fn is_stalled(&self, now: Instant) -> bool {
         now >= self.watched.since + STALL
     }
 
@@ -117,5 +136,33 @@ impl Jobs {
 
     pub fn poll(&mut self) -> Option<Job> {
         self.ready.pop_front()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::config::TICK;
+
+    /// When the disk counts as stalled, if it finishes `per_tick` of 10,000 queued reads at each tick but never the first.
+    fn stalled_after(per_tick: usize) -> Instant {
+        let mut jobs = Jobs::default();
+        let ids =
+            Vec::from_iter((0..10_000).map(|_| jobs.expect(ShardId(1), Purpose::Client(ConnectionId(1)))));
+        let (mut queue, mut now) = (ids.into_iter().skip(1), Instant::ZERO);
+        while !jobs.has_stalled_read(now) {
+            for id in queue.by_ref().take(per_tick) {
+                jobs.finish(id);
+            }
+            now += TICK;
+        }
+        now
+    }
+
+    #[test]
+    fn a_long_queue_of_reads_is_no_stall_and_hides_no_read_that_hangs() {
+        assert!(stalled_after(0) < STALL + TICK);
+        let worked_off = TICK * 5_000;
+        assert!((worked_off..=worked_off + STALL + TICK).contains(&stalled_after(2)));
     }
 }

@@ -128,6 +128,11 @@ impl DiskRoom {
         self.room.free_bytes.saturating_sub(floor.saturating_add(self.debt() + self.stuck_bytes))
     }
 
+    /// What is free once the debt is paid, or `None` before the store's first report.
+    pub fn free_bytes(&self) -> Option<u64> {
+        (self.room.free_bytes < u64::MAX / 2).then(|| self.above(0))
+    }
+
     /// All the room that the log has or could have.
     fn capacity(&self) -> u64 {
         self.room.free_bytes.saturating_add(self.room.segment_bytes)

@@ -3,6 +3,10 @@
 //! The disk does not say who wrote what, so each node counts what its own leaders accept, and forgets it over about an
 //! hour. None of this is replicated, or outlasts the process. A subject that meets a new leader starts again, but with
 //! a share that has shrunk with the room.
+//!
+//! Nor does the disk say whose data it has reclaimed. But all that a subject stores through this node is on this node's
+//! disk. So a count keeps no more of each minute than the disk lost in that minute, and no more in all than it has lately
+//! lost. A busy subject whose data goes as fast as it comes is then not refused on a well-filled disk.
 
 use std::time::Duration;
 
@@ -20,6 +24,8 @@ const MAX_STEPS: u32 = 4_096;
 const MAX_SUBJECTS: usize = 1 << 14;
 /// The log names each refused subject at most this often.
 const WARNING_GAP: Duration = Duration::from_secs(60);
+/// Status reports a refusal for this long.
+const REFUSAL_LINGERS: Duration = Duration::from_secs(10);
 /// An append may take this many times its size on disk. The rest is its excess, which is paced.
 const FREE_GROWTH: u64 = 8;
 const EXCESS_BYTES_PER_SECOND: u32 = 1 << 20;
@@ -50,6 +56,8 @@ pub struct Bulk {
 struct Account {
     /// For each [`Stock`].
     bytes: [u64; 2],
+    /// The same at the last step of forgetting.
+    bytes_at_step: [u64; 2],
     /// Nothing of a stock is forgotten while it is refused, or a pause would earn a new share.
     is_refused: [bool; 2],
     /// When its excess so far would have been stored at the permitted pace.
@@ -72,6 +80,10 @@ impl Account {
 pub struct Writers {
     by_subject: Map<String, Account>,
     forgotten_at: Instant,
+    /// The most that has lately been free on the disk. It sinks towards what is free now, as the counts do towards zero.
+    most_free_bytes: u64,
+    free_bytes_at_step: Option<u64>,
+    refused_at: Option<Instant>,
 }
 
 impl Writers {
@@ -99,9 +111,15 @@ impl Writers {
                 "the disks are getting short, and a subject that has stored its share is refused; make room"
             );
         }
+        self.refused_at = Some(now);
         let why = "the disks are getting short, and this token's subject has stored its share of the room that is \
                    left; its writes resume once there is more";
         Err(Error::new(Code::DiskFull, why))
+    }
+
+    /// Whether some subject has just been refused for its share.
+    pub fn is_refusing(&self, now: Instant) -> bool {
+        self.refused_at.is_some_and(|at| now < at + REFUSAL_LINGERS)
     }
 
     /// Paces appends of so many tiny messages that they take far more room or work than they took to upload.
@@ -131,14 +149,21 @@ impl Writers {
     }
 
     /// Call at each tick. On a disk that is all but full nothing is forgotten, or a slow writer would fill it.
-    pub fn forget(&mut self, has_room: bool, now: Instant) {
+    pub fn forget(&mut self, free_bytes: u64, has_room: bool, now: Instant) {
+        self.most_free_bytes = self.most_free_bytes.max(free_bytes);
+        let free_before = self.free_bytes_at_step.get_or_insert(free_bytes);
         let steps = (now.saturating_sub(self.forgotten_at).as_secs() / FORGETTING_STEP.as_secs()) as u32;
         self.forgotten_at += FORGETTING_STEP * steps;
         for _ in 0..if has_room { steps.min(MAX_STEPS) } else { 0 } {
+            let lost_in_step = std::mem::replace(free_before, free_bytes).saturating_sub(free_bytes);
+            let lost_lately = self.most_free_bytes - free_bytes;
+            self.most_free_bytes -= lost_lately.div_ceil(FORGETTING_DIVISOR);
             self.by_subject.retain(|_, account| {
-                for (bytes, is_refused) in account.bytes.iter_mut().zip(account.is_refused) {
-                    *bytes -= if is_refused { 0 } else { bytes.div_ceil(FORGETTING_DIVISOR) };
+                for at in (0..2).filter(|&at| !account.is_refused[at]) {
+                    let kept = account.bytes[at].min(account.bytes_at_step[at] + lost_in_step);
+                    account.bytes[at] = lost_lately.min(kept - kept.div_ceil(FORGETTING_DIVISOR));
                 }
+                account.bytes_at_step = account.bytes;
                 account.bytes != [0; 2] || account.excess_paid_at > now
             });
         }
@@ -166,6 +191,7 @@ mod tests {
     use super::*;
 
     const HOUR: Duration = Duration::from_secs(3_600);
+    const FREE: u64 = 8 << 30;
 
     fn admits(writers: &mut Writers, subject: &str, bytes: u64, share: u64) -> bool {
         writers.admit(subject, (Stock::Messages, bytes), share, Instant::ZERO).is_ok()
@@ -178,17 +204,46 @@ mod tests {
         assert!(admits(&mut writers, "mallory", SHARE, SHARE));
         assert!(!admits(&mut writers, "mallory", 1, SHARE));
         for minute in 1..24 * 60 {
-            writers.forget(true, FORGETTING_STEP * minute);
+            writers.forget(FREE - (u64::from(minute) << 20), true, FORGETTING_STEP * minute);
             assert!(admits(&mut writers, "agents", 1 << 20, SHARE));
         }
         assert!(!admits(&mut writers, "mallory", 1, SHARE));
         assert!(writers.admit("mallory", (Stock::Records, 1), SHARE, Instant::ZERO).is_ok());
 
-        writers.forget(false, 48 * HOUR);
+        writers.forget(0, false, 48 * HOUR);
         assert!(!admits(&mut writers, "agents", SHARE / 2, SHARE));
         assert!(["agents", "mallory"].iter().all(|subject| admits(&mut writers, subject, 1, u64::MAX)));
-        writers.forget(true, 96 * HOUR);
+        writers.forget(0, true, 96 * HOUR);
         assert!(writers.by_subject.is_empty());
+    }
+
+    #[test]
+    fn a_busy_subject_whose_data_is_reclaimed_goes_on_and_the_one_that_fills_the_disk_is_refused() {
+        // A third of 60,000 messages a second of 1 KiB.
+        const EACH_SECOND: u64 = 20 << 20;
+        let (mut writers, mut free, mut now) = (Writers::default(), FREE, Instant::ZERO);
+        let mut second = |filled: u64| {
+            now += Duration::from_secs(1);
+            writers.forget(free, true, now);
+            assert!(admits(&mut writers, "agents", EACH_SECOND, 8 * free), "refused after {now:?}");
+            let is_admitted = admits(&mut writers, "mallory", filled, 8 * free);
+            free -= if is_admitted { filled } else { 0 };
+            is_admitted
+        };
+        assert!((0..24 * 3_600).all(|_| second(0)));
+        assert!((0..30).any(|_| !second(256 << 20)));
+        assert!((0..24 * 3_600).all(|_| !second(256 << 20)));
+    }
+
+    #[test]
+    fn a_subject_that_fills_the_disk_over_many_minutes_is_refused_in_time() {
+        let (mut writers, mut free, mut now) = (Writers::default(), FREE, Instant::ZERO);
+        writers.forget(free, true, now);
+        while admits(&mut writers, "mallory", 8 << 20, 8 * free) {
+            (free, now) = (free - (8 << 20), now + Duration::from_secs(1));
+            writers.forget(free, true, now);
+        }
+        assert!(free > FREE / 12, "{free} bytes are left");
     }
 
     #[test]

@@ -416,7 +416,7 @@ impl Leading<'_> {
             Origin { session, number, awaited: call.awaited, fingerprint: Fingerprint::of(call), previous };
         match leave {
             Leave::ToStore => self.leader.batches.push(Command::Call(origin, action), due),
-            Leave::ToStoreNothingNew => self.push_as_if_full(Command::Call(origin, action), due),
+            Leave::ToStoreNothingNew => self.push_as_if_full(origin, action, due),
         }
         self.leader.active_at = now;
         Ok(())

@@ -6,7 +6,7 @@ use runnel_proto::{Error, limits};
 
 use super::Leading;
 use crate::channel::Key;
-use crate::command::{Action, Command};
+use crate::command::{Action, Change, Command, Origin};
 use crate::config::Instant;
 use crate::host::{Bulk, Clients, Stock};
 use crate::ids::{ConnectionId, TopicId};
@@ -89,14 +89,18 @@ impl Leading<'_> {
         }
     }
 
-    /// Logs a call so that it alone is applied as on full disks.
+    /// Logs a call so that it alone is applied as on full disks. A `fail` must go on, but does so without its reason.
     #[cold]
-    pub(super) fn push_as_if_full(&mut self, call: Command, due: Instant) {
+    pub(super) fn push_as_if_full(&mut self, origin: Origin, mut action: Action, due: Instant) {
+        if let Action::Change(.., Change::Fail { reason, .. }) = &mut action {
+            *reason = "";
+        }
+        let call = Command::Call(origin, action);
         self.leader.batches.push_together([Command::DiskFull(true), call, Command::DiskFull(false)], due);
         self.leader.logged_disk_full = Some(false);
     }
 
-    /// The most that a call can add to the disks, unless it only changes a record that is there.
+    /// The most that a call can add to the disks, unless it only changes some numbers in a record that is there.
     #[inline]
     fn growth(&self, call: &Call, action: Action) -> Option<(Stock, u64)> {
         let for_record = || {
@@ -125,6 +129,9 @@ impl Leading<'_> {
                     append.messages.is_empty() && append.form.as_ref().is_some_and(|form| form.closed);
                 let stock = if is_close { Stock::Records } else { Stock::Messages };
                 (bytes != 0).then_some((stock, bytes))
+            }
+            (Action::Change(.., Change::Fail { reason, .. }), _) if !reason.is_empty() => {
+                Some((Stock::Records, reason.len() as u64))
             }
             (Action::Change(.., token, change), _) if change.can_create_record(token) => {
                 Some((Stock::Records, for_record()?))

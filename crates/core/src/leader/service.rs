@@ -120,7 +120,8 @@ impl Leader {
             Service::NoClock
         } else if is_stalled(evidence.lease_wanted_since) {
             Service::NoLease
-        } else if is_stalled(self.reads.values().map(|&(_, began)| began).min()) {
+        } else if host.jobs.is_stalled(now) && is_stalled(self.reads.values().map(|&(_, began)| began).min())
+        {
             Service::NotReading
         } else if self.ration.is_disk_full() || state.summary.disk_full {
             // A leader also stops refusing when the full node dies, so the shortage is over only once the log says so.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::BytesMut;
 use runnel_core::config::Config;
 use runnel_core::ids::ConnectionId;
-use runnel_core::storage::Done;
+use runnel_core::storage::{Done, Job, RoomWanted};
 use runnel_core::{Broker, Chore, Start, control};
 use runnel_proto::wire::{Answer, Call, Event, Hello, Open, Request, answer, call, event, request};
 use runnel_proto::{NodeId, frame};
@@ -28,6 +28,8 @@ pub struct Node {
     pub late_listings: Option<Vec<Done>>,
     /// The same for messages.
     pub late_reads: Option<Vec<Done>>,
+    /// What the last checkpoint told the store.
+    pub room_wanted: RoomWanted,
     drive: Drive,
     disk: Opened,
     now: Duration,
@@ -81,6 +83,7 @@ impl Node {
             newest_token: 0,
             late_listings: None,
             late_reads: None,
+            room_wanted: RoomWanted::No,
             drive,
             disk,
             now,
@@ -115,7 +118,12 @@ impl Node {
         broker.flush(buffer);
         broker.do_chores(|chores| chores.iter_mut().for_each(Chore::run));
         let mut done = Vec::from_iter(buffer.seal(broker.mark()).map(|batch| writer.write(batch).unwrap()));
-        std::iter::from_fn(|| broker.poll_job()).for_each(|job| store.run(job, &mut done).unwrap());
+        while let Some(job) = broker.poll_job() {
+            if let Job::Checkpoint(checkpoint) = &job {
+                self.room_wanted = checkpoint.room_wanted;
+            }
+            store.run(job, &mut done).unwrap();
+        }
         if let Some(late) = &mut self.late_listings {
             late.extend(done.extract_if(.., |done| matches!(done, Done::Listed(..))));
         }
@@ -171,10 +179,30 @@ impl Node {
         channel: &str,
         kind: call::Kind,
     ) -> answer::Kind {
+        self.call_with_token(connection, (topic, channel), 0, kind)
+    }
+
+    /// The same, on behalf of the newest hold.
+    pub fn call_as_holder(
+        &mut self,
+        connection: ConnectionId,
+        channel: &str,
+        kind: call::Kind,
+    ) -> answer::Kind {
+        self.call_with_token(connection, ("", channel), self.newest_token, kind)
+    }
+
+    fn call_with_token(
+        &mut self,
+        connection: ConnectionId,
+        (topic, channel): (&str, &str),
+        token: u64,
+        kind: call::Kind,
+    ) -> answer::Kind {
         self.calls += 1;
         let (shard, number) = (if matches!(kind, call::Kind::Admin(_)) { 0 } else { SHARD }, self.calls);
         let (topic, channel) = (topic.to_owned().into(), channel.to_owned().into());
-        let call = Call { shard, number, topic, channel, kind: Some(kind), ..Call::default() };
+        let call = Call { shard, number, topic, channel, token, kind: Some(kind), ..Call::default() };
         self.request(connection, request::Kind::Call(call));
         let answer = self.run(ANSWER_TURNS).into_iter().find_map(|event| match event {
             event::Kind::Answer(answer) if (answer.shard, answer.number) == (shard, number) => answer.kind,

@@ -3,7 +3,7 @@
 use runnel_core::Verified;
 use runnel_core::config::{Config, PerConnection};
 use runnel_core::ids::{ConnectionId, SubjectId};
-use runnel_core::storage::{Done, Room};
+use runnel_core::storage::{Done, Room, RoomWanted};
 use runnel_proto::grants::{Action, Grant, Grants, Names};
 use runnel_proto::wire::call::Kind;
 use runnel_proto::wire::{self, Answer, Call, Follow, answer, event, follow, request};
@@ -173,6 +173,10 @@ fn the_subject_that_fills_the_disk_is_refused_while_others_still_have_room() {
     }
     assert!((5 << 20..6 << 20).contains(&used), "it was refused after {used} bytes");
     assert_eq!(send(&mut node, MALLORY, "0"), Some(Code::DiskFull));
+    let status = node.broker.status();
+    assert!(
+        status.shows("refuses_subjects") && status.shows("disk_short") && status.detail.contains("share")
+    );
     assert_eq!([ALICE, OPERATOR].map(|from| send(&mut node, from, "other")), [None; 2]);
 
     let close =
@@ -182,6 +186,56 @@ fn the_subject_that_fills_the_disk_is_refused_while_others_still_have_room() {
     }
     report_room(&mut node, used / 2);
     assert_eq!(send(&mut node, MALLORY, "later"), None);
+    node.run(1_000);
+    assert!(!node.broker.status().shows("refuses_subjects"));
+}
+
+#[test]
+fn a_subject_is_not_refused_on_a_well_filled_disk_that_gets_no_fuller() {
+    let mut node = node_with_writers();
+    for step in 0..20 {
+        report_room(&mut node, 11 << 19);
+        let answer = node.call(ALICE, "", "chat", Kind::Send(message(500 << 10)));
+        assert_eq!(refusal(answer), None, "after {step} steps of half a minute");
+        node.run(3_000);
+    }
+}
+
+#[test]
+fn the_store_looks_for_deleted_data_once_there_are_shares_and_hurries_while_a_subject_is_refused() {
+    let mut node = node_with_writers();
+    let mut wanted_after = |used, bytes| {
+        report_room(&mut node, used);
+        let refusal = refusal(node.call(ALICE, "", "chat", Kind::Send(message(bytes))));
+        node.run(50);
+        (refusal, node.room_wanted)
+    };
+    assert_eq!(wanted_after(1 << 20, 1), (None, RoomWanted::No));
+    assert_eq!(wanted_after(7 << 20, 1), (None, RoomWanted::Soon));
+    assert_eq!(wanted_after(7 << 20, 500 << 10), (Some(Code::DiskFull), RoomWanted::Here));
+    assert_eq!(wanted_after(1 << 20, 1), (None, RoomWanted::No));
+}
+
+#[test]
+fn the_reasons_of_fails_are_kept_only_within_the_subjects_share() {
+    let mut node = node_with_writers();
+    let mut fail = |from, number: u64| {
+        report_room(&mut node, (8 << 20) - (64 << 10));
+        let name = number.to_string();
+        node.call(OPERATOR, "", &name, Kind::Send(message(1)));
+        node.call(from, "", &name, Kind::Lease(0));
+        let kind = Kind::Fail(wire::Fail { reason: vec![b'x'; 256].into(), ..Default::default() });
+        assert_eq!(refusal(node.call_as_holder(from, &name, kind)), None);
+        let answer::Kind::Channel(channel) = node.call(from, "", &name, Kind::Inspect(Default::default()))
+        else {
+            panic!("it can't be inspected")
+        };
+        assert_eq!(channel.groups[0].paused.unwrap().attempts, 1);
+        channel.groups[0].failure_reason.len()
+    };
+    let first_dropped = (0..40).find(|&number| fail(MALLORY, number) == 0);
+    assert!(first_dropped.is_some_and(|number| number > 10), "{first_dropped:?}");
+    assert_eq!(fail(ALICE, 100), 256);
 }
 
 #[test]
