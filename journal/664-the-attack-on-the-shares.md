@@ -1,7 +1,7 @@
 # 664. The attack on the shares, and the check of the changed tests
 
-Somebody who wrote none of [600](600-one-subject-filled-the-disks.md) to [606](606-the-store-ran-out-of-files.md) attacked them, and found 660 to 663 and 665. No way was found to make a node exit or grow without bound, except
-in the one layout under "Eras".
+Somebody who wrote none of [600](600-one-subject-filled-the-disks.md) to [606](606-the-store-ran-out-of-files.md) attacked them, and found 660 to 663, 665 and 666. No way was found to make a node exit, and none but 666 to make one grow
+without bound. Floods of the system's receive buffers, and a filler that takes hours, were not run.
 
 | Tried in vain | How | Why it holds |
 |---|---|---|
@@ -12,8 +12,7 @@ in the one layout under "Eras".
 | The pace against honest loads | Computed | Sends, and appends of up to 100 messages of 100 bytes, are free. Tokens of 6 bytes in batches of 150, under names of 60 bytes, reach it at 25,000 a second on one node. |
 | Many subjects | Read | The table keeps 16,384 names of 255 bytes at most. |
 | Slow readers under `TCP_NOTSENT_LOWAT` | Read | It closes nothing, and the timeout is set only when a connection ends. |
-
-**Eras.** Only the control group's leader refuses, so replicas can't differ. That leader judges by its node's data replicas. On a node that has none, which takes about as many nodes as replicas or more, it refuses nothing.
+| Making replicas differ at the limit on eras | Read | Only the control group's leader refuses, and it does so before the log. |
 
 ## The changed tests
 
