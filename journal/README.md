@@ -324,7 +324,6 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [334](334-hanging-reads.md) A leader whose reads hung kept its shards.
 - [335](335-timers-and-slow-majorities.md) A majority with slow links or a slow disk did not serve.
 - [438](438-a-witness-that-returns-too-late.md) Open: why two nodes must wait when the third fails just as one of them returns.
-- [500](500-the-attack-on-limits-and-clocks.md) A delete ended a lease, a stopped wall clock accepted expired tokens, and a lease let an attach past a limit.
 - [521](521-two-answers-to-a-fail-after-a-delete.md) A `fail` after a delete had two answers.
 - [470](470-the-first-of-two-relays-failed.md) The failure of the first of two relays counted as a worker's death.
 - [471](471-a-deposed-leader-denied-a-new-topic.md) A deposed leader denied a topic whose creation had been answered.

@@ -2,8 +2,7 @@
 import asyncio
 from cluster import Cluster
 from links import Links
-from probes import connect, failing, probe, tally
-from verdict import judge, say
+from probes import connect, judge_slow_links
 
 ROUND_TRIP, ROUNDS = 2000, 3
 
@@ -13,13 +12,6 @@ async def main():
     client, channels = await connect(cluster)
     links.slow_down(cluster.ids, ROUND_TRIP)
     await asyncio.sleep(30)
-    failed = 0
-    for _ in range(ROUNDS):
-        outcomes = await probe(client, channels, 10)
-        say("Sends that were given 10 s:", tally(outcomes))
-        failed += len(failing(outcomes))
-    cluster.show_status()
-    judge(not failed, f"With all three nodes up and a round trip of {ROUND_TRIP} ms, {failed} of {ROUNDS * len(channels)} "
-                      "sends were not acknowledged within 10 s.")
+    await judge_slow_links(cluster, client, channels, ROUND_TRIP, ROUNDS)
 
 asyncio.run(main())
