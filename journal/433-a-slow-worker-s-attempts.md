@@ -13,7 +13,7 @@ A worker that is not back 0.5 s after its connection has closed is taken for dea
 A longer wait would slow every takeover. Counting later than lending again would let a poison message kill several more workers meanwhile. So the verdict stays quick, and
 the leader remembers its latest 4,096. When such a session opens the shard again, the leader logs `Acquit` for each, which takes the attempt back if the same message is still the first unread one.
 
-The verdicts are only in the leader's memory, so a failover before the worker's return left them counted until [563](563-a-verdict-lost-in-a-failover.md). A parking is not undone either, since only an operator ends one.
+The verdicts are only in the leader's memory, so a failover before the worker's return left them counted until [563](563-a-verdict-lost-in-a-failover.md). A parking was not undone until [640](640-a-cut-parked-a-turn.md).
 
 ## The tests
 

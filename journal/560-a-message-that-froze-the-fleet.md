@@ -20,4 +20,4 @@ After a short one the connection survives, and the `extend` that was held up arr
 **Tests.** In the simulator's `worker_deaths`: `a_message_that_freezes_workers_is_parked`, `a_worker_that_was_only_cut_off_has_its_overrun_taken_back` and two more for what must not count,
 with the mutants `freeze-*`. The Python and TypeScript tests `attempts` block a real event loop.
 
-**Cost.** One optional field. While a server is cut off, its turns show one failure too many, and a cut during a last attempt parks that turn.
+**Cost.** One optional field. While a server is cut off, its turns show one failure too many, and a cut during a last attempt parks that turn. [640](640-a-cut-parked-a-turn.md) has since made that parking end with the cut.

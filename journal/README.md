@@ -369,10 +369,17 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [628](628-the-search-for-siblings.md) What else was tried against the fixes to clients, turns and HTTP.
 - [630](630-each-open-repeated-every-acquittal.md) One frame of `Open`s made a node log gigabytes.
 - [631](631-a-woken-server-took-its-freeze-back.md) A server that woke from a freeze took its own verdict back.
-- [632](632-living-servers-taken-for-frozen.md) Living servers were taken for frozen. A cut during a last attempt is still open.
+- [632](632-living-servers-taken-for-frozen.md) Living servers were taken for frozen.
 - [633](633-the-attack-on-verdicts-loans-and-watchers.md) What else was tried against verdicts, loans and watchers, and whether their tests stayed as strict.
 - [634](634-a-fail-refused-after-a-parking.md) After a parked message was skipped, a lease could not fail the next.
 - [635](635-a-second-late-commit-excused-the-first.md) A paused leader accepted a late commit if another was pipelined behind it.
+- [640](640-a-cut-parked-a-turn.md) A cut during a last attempt parked the turn for good.
+- [641](641-an-open-left-before-the-freeze-was-noticed.md) A server that woke to a new leader took its freeze back.
+- [642](642-a-stale-verdict-outlasted-a-resume.md) A death that `resume` had cleared was taken back from later ones.
+- [643](643-a-late-answer-silenced-a-server.md) A Python server whose `extend` was answered late was taken for frozen, for good.
+- [644](644-each-late-extend-searched-the-verdicts.md) Each of a flood of refused `extend`s searched all verdicts, and logged an acquittal.
+- [645](645-a-bystander-shares-a-third-death.md) Open: with too few servers, a harmless turn shares a third death with a poison message.
+- [646](646-a-second-attack-on-verdicts.md) What else was tried against freezes, isolation and relays' reports, and whether their tests stayed as strict.
 - [590](590-a-slow-disk-and-a-death-under-load.md) Under load, a death beside a slow disk stopped shards.
 - [591](591-a-fix-whose-test-had-a-lull.md) The test of late witnesses passed without its fix.
 - [592](592-status-over-very-slow-links.md) Over very slow links, status named no shard or no cause.

@@ -4,18 +4,23 @@ from __future__ import annotations
 
 import asyncio
 import math
+import signal
+import subprocess
 import sys
 import time
 import uuid
 from collections.abc import AsyncIterator
+from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
-from cluster import PATIENCE, Cluster, until
+from cluster import PATIENCE, PROGRAM, Cluster, until
 
 import runnel
 from runnel import blocking
 from runnel._isolation import Isolation
 from runnel.turns import Turn, Turns
+from runnel.turns._worker import Worker
 from runnel.wire import runnel_pb2 as pb
 
 # This worker borrows two channels and dies.
@@ -300,3 +305,49 @@ async def test_a_handler_that_releases_its_loan_in_an_except_block_need_not_retu
         running = asyncio.create_task(pool.run(handle))
         await until(lambda: len(tokens) > 1)
     await running
+
+
+async def test_a_server_that_wakes_to_a_new_leader_ends_no_parking(tmp_path: Path) -> None:
+    """It learns of the failover, and opens the shard, before any of its timers has run."""
+    last_attempts = 0
+
+    async def answer(_: Turn) -> AsyncIterator[str]:
+        nonlocal last_attempts
+        time.sleep(2)
+        # A leader that stalls counts no freeze.
+        inspect = [PROGRAM, "channel", "inspect", "c", "--topic", "turns"]
+        if b"parked" in subprocess.check_output(inspect, env=cluster.environment()).lower():
+            last_attempts += 1
+            cluster.signal(leader, signal.SIGSTOP)
+            time.sleep(3)
+        await asyncio.Event().wait()
+        yield ""
+
+    async def is_parked() -> bool:
+        return (await turns.read("c"))[0]["status"] == "parked"
+
+    with Cluster(tmp_path, shards=1) as cluster:
+        async with cluster.client() as client:
+            turns = await Turns.open(client, max_attempts=1)
+            await client.admin.set_topic("turns", backoff=0.05)
+            await turns.send("c", "poison")
+            _, leader = client._engine.nodes.leaders[1]
+            serving = asyncio.create_task(turns.serve(answer, deadline=1))
+            await until(is_parked)
+            await asyncio.sleep(2)
+            assert (await is_parked(), last_attempts) == (True, 1)
+            serving.cancel()
+            await asyncio.wait([serving])
+
+
+async def test_a_server_of_turns_extends_while_answers_are_held_up_and_not_after_a_freeze() -> None:
+    loan = Mock()
+    loan.extend.side_effect = asyncio.get_running_loop().create_future
+    keeping_alive = asyncio.create_task(Worker(Mock(topic="turns"), loan, Mock(), 1)._keep_alive())
+    await until(lambda: loan.extend.call_count >= 3)
+    extensions = loan.extend.call_count
+    time.sleep(1.1)
+    for _ in range(10):
+        await asyncio.sleep(0)
+    assert loan.extend.call_count == extensions
+    keeping_alive.cancel()

@@ -91,6 +91,7 @@ export class Holding implements SessionHold {
     const answer = this.#ask(call, convert, options);
     if (this.deadline && (kind.$case === "commit" || kind.$case === "extend")) {
       this.#renewals++;
+      this.#session.neglect.renew(this.subject.token, this.deadline);
       const end = () => {
         this.#renewals--;
         this.#renewed = performance.now();
@@ -114,10 +115,6 @@ export class Holding implements SessionHold {
     this.#end(new HoldLost("HOLD_LOST"));
     this.release();
     return answer;
-  }
-
-  noteFreeze(): void {
-    if (this.subject.token > this.#session.frozenUpTo) this.#session.frozenUpTo = this.subject.token;
   }
 
   /** Like `detach`, but with nothing to report. */
@@ -292,6 +289,7 @@ export class Holding implements SessionHold {
   #end(reason: HoldLost): void {
     this.#drop();
     this.#session.holds.delete(this.subject.token);
+    this.#session.neglect.end(this.subject.token);
     this.lost = reason;
     this.#handedBack = undefined;
     // The signal's listeners are the application's, and may call back in.

@@ -175,6 +175,7 @@ export class Member implements SessionMember {
       return giveUpRoom();
     }
     isolation.add(call, loan.isIsolated, loan.isLastAttempt);
+    if (this.#terms.keepsAlive && !loan.lost) session.neglect.watch(loan.subject.token, loan.deadline);
     loan.onLetGo = giveUpRoom;
     this.#loans.set(loan, since);
     this.changed.wake();

@@ -41,11 +41,6 @@ export class Loan extends Hold {
     });
   }
 
-  /** @internal Says that a freeze has cost this loan, so that opening its shard again does not pass for a cut. */
-  noteFreeze(): void {
-    this.holding.noteFreeze();
-  }
-
   /**
    * Like `detach`, but it neither waits nor fails. The end of an `await using` does this. In a handler of
    * `Pool.run` it waits for the event loop's next turn, so that `run` can fail the loan if the handler is throwing.

@@ -10,6 +10,7 @@
 import { type Connection, type RequestKind, SWEEP_MS, type Source } from "./connection.js";
 import { HoldLost } from "./errors.js";
 import { MAX_AWAITED, RESERVED_OUTCOMES, span } from "./limits.js";
+import { Neglect } from "./neglect.js";
 import type { Nodes } from "./nodes.js";
 import type * as wire from "./wire/runnel.js";
 
@@ -97,10 +98,9 @@ export class Session implements Source {
   /** Where the shard is open or opening. */
   connection: Connection | undefined;
   isOpen = false;
+  readonly neglect = new Neglect();
   /** How often a call has had to be sent again. */
   retries = 0;
-  /** The highest token of a loan that was not kept alive because this process was frozen. */
-  frozenUpTo = 0n;
   readonly calls = new Map<number, Queued>();
   /** By token, the holds that are not lost. Invitations that name no hold take them in this order. */
   readonly holds = new Map<bigint, SessionHold>();
@@ -295,14 +295,8 @@ export class Session implements Source {
     this.#close();
     this.connection = this.isNeeded() ? this.#likeliest() : undefined;
     if (!this.connection) return;
-    const open = {
-      shard: this.shard,
-      term: this.#term,
-      attempt: ++this.#attempt,
-      holds: this.holds.size,
-      frozenUpTo: this.frozenUpTo,
-    };
-    this.connection.send({ $case: "open", value: open });
+    const open = { shard: this.shard, term: this.#term, attempt: ++this.#attempt, holds: this.holds.size };
+    this.connection.send({ $case: "open", value: { ...open, frozenUpTo: this.neglect.highestToken() } });
     this.#awaitOpened(OPEN_PATIENCE_SWEEPS);
   }
 

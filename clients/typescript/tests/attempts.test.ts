@@ -1,7 +1,7 @@
 /** Attempts in a pool, against a real cluster: reasons, skips, the deaths of workers, and isolated loans. */
 
 import { deepEqual, equal, rejects } from "node:assert/strict";
-import { spawn } from "node:child_process";
+import { execFileSync, spawn } from "node:child_process";
 import { randomUUID } from "node:crypto";
 import { once } from "node:events";
 import { after, test } from "node:test";
@@ -11,7 +11,7 @@ import type { Loan } from "../dist/index.js";
 import { Isolation } from "../dist/isolation.js";
 import { type TurnState, Turns, applyEvent } from "../dist/turns/index.js";
 import { Offer } from "../dist/wire/runnel.js";
-import { Cluster, until } from "./cluster.js";
+import { Cluster, PROGRAM, until } from "./cluster.js";
 
 const cluster = await Cluster.start();
 const client = cluster.client();
@@ -247,4 +247,38 @@ test("a freeze stays counted when its server reconnects", async () => {
   await cluster.wait();
   const { groups } = await client.inspect("c", { topic });
   equal(groups.get("default")!.paused.attempts >= 1, true);
+});
+
+test("a server that wakes to a new leader ends no parking", async () => {
+  await using own = await Cluster.start(["--shards", "1"]);
+  await using server = own.client();
+  const turns = await Turns.open<string>(server, { maxAttempts: 1 });
+  await server.admin.setTopic("turns", { backoff: 50 });
+  await turns.send("c", "poison");
+  const leader = (await server.inspect("c", { topic: "turns" })).location.leader!;
+  const block = (millis: number) => Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, millis);
+  let lastAttempts = 0;
+  async function* answer(turn: { signal: AbortSignal }) {
+    block(2_000);
+    // A leader that stalls counts no freeze.
+    const look = execFileSync(PROGRAM, ["channel", "inspect", "c", "--topic", "turns"], { env: own.env });
+    if (/parked/i.test(look.toString())) {
+      lastAttempts++;
+      own.signal(leader, "SIGSTOP");
+      block(3_000);
+    }
+    await sleep(600_000, undefined, { signal: turn.signal });
+    yield "";
+  }
+  const isParked = async () => (await turns.read("c"))[0]!.status === "parked";
+  const end = new AbortController();
+  const serving = turns.serve(answer, { deadline: 1_000, signal: end.signal });
+  try {
+    await until(isParked);
+    await sleep(2_000);
+    deepEqual([await isParked(), lastAttempts], [true, 1]);
+  } finally {
+    end.abort();
+    await serving;
+  }
 });

@@ -27,7 +27,7 @@ pub struct Pool {
     pub(crate) room: u32,
     pub(crate) deadline: u32,
     turn: u32,
-    keeps_alive: bool,
+    pub(crate) keeps_alive: bool,
 }
 
 impl Default for Pool {

@@ -7,7 +7,7 @@ use prost::Message;
 use runnel_proto::wire::Cluster;
 use runnel_proto::{Position, Token};
 
-use crate::channel::{Cursor, Eras, Record};
+use crate::channel::{Cursor, Eras, Key, Record};
 use crate::codec::Malformed;
 use crate::ids::{GroupId, LogTime, SessionId, TopicId};
 
@@ -129,6 +129,13 @@ impl Summary {
     pub(crate) fn remove_verdict(&mut self, loan: Token) -> bool {
         let at = self.verdicts.iter().position(|verdict| verdict.token == loan.0);
         at.map(|at| self.verdicts.remove(at)).is_some()
+    }
+
+    /// Drops the verdicts on the deaths that a `resume` has cleared, which would otherwise cancel later ones.
+    pub(crate) fn remove_cleared_verdicts(&mut self, key: Key, record: &Record) {
+        let is_cleared = |group| record.cursor(GroupId(group)).is_some_and(|it| it.worker_deaths == 0);
+        self.verdicts
+            .retain(|it| !(it.topic == key.topic.0 && it.channel == key.name && is_cleared(it.group)));
     }
 
     /// Whether an exchange of voters has begun and not ended.

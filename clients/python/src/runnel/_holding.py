@@ -89,6 +89,7 @@ class Holding:
             kind = wire.WhichOneof("kind")
             if kind in ("commit", "extend"):
                 self._renewals += 1
+                self.session.neglect.renew(self.held.token, self.deadline)
                 future.add_done_callback(self._end_renewal)
             if kind in ("fail", "suspend"):
                 self._committed = None
@@ -288,6 +289,7 @@ class Holding:
     def _end(self, reason: Error) -> None:
         self._withdraw_reattach()
         del self.session.holds[self.held.token]
+        self.session.neglect.end(self.held.token)
         self.lost, self._messages, self._handed_back, self._uncredited = reason, None, None, 0
         self._coming_end, self._given_back = None, ()
         self._wake()

@@ -86,6 +86,10 @@ class Member:
         topics = description.cluster.topics
         return wanted in ((it.name.encode(), group.name.encode()) for it in topics for group in it.groups)
 
+    @property
+    def keeps_alive(self) -> bool:
+        return self._join.join.keeps_alive
+
     def handle_offer(self, session: Session, offer: pb.Offer) -> None:
         if self.engine.isolation.declines(offer):
             session.tell(decline(session.shard, self._number, offer, leave=False, has_isolated=True))
@@ -186,6 +190,8 @@ class _Borrow:
             loan.release()
             return self._give_up_room()
         member.engine.isolation.add(self, loan.is_isolated, loan.is_last_attempt)
+        if member.keeps_alive and loan.lost is None:
+            loan.session.neglect.watch(loan.held.token, loan.deadline)
         self._has_room, loan.on_let_go = True, self._give_up_room
         member.loans.append((loan, self._since))
         member.changed.set()

@@ -91,11 +91,6 @@ class Loan(Hold):
         else:
             self._holding.release()
 
-    def _note_freeze(self) -> None:
-        """Says that a freeze has cost this loan, so that opening its shard again does not pass for a cut."""
-        session = self._holding.session
-        session.frozen_up_to = max(session.frozen_up_to, self.token)
-
     def _is_ordinary_end(self, code: Code) -> bool:
         return code == Code.LOAN_ENDED
 

@@ -16,6 +16,7 @@ from typing import Protocol
 from ._connection import SWEEP, Connection
 from ._errors import Error
 from ._limits import MAX_AWAITED, RESERVED_OUTCOMES, millis
+from ._neglect import Neglect
 from ._nodes import Nodes
 from .wire import runnel_pb2 as pb
 from .wire.codes import Code
@@ -101,8 +102,7 @@ class Session:
         # By token, the holds that wait for the leader's invitation to reattach.
         self.deferred: dict[int, Holding] = {}
         self.members: dict[int, Borrowing] = {}
-        # The highest token of a loan that was not kept alive because this process was frozen.
-        self.frozen_up_to = 0
+        self.neglect = Neglect()
         # How often a call has had to be sent again.
         self.retries = 0
         self._nodes = nodes
@@ -277,7 +277,7 @@ class Session:
             self._attempt += 1
             self.connection = connection
             request = pb.Open(shard=self.shard, term=self._term, attempt=self._attempt, holds=len(self.holds))
-            request.frozen_up_to = self.frozen_up_to
+            request.frozen_up_to = self.neglect.highest_token()
             connection.send(pb.Request(open=request))
             self._await_opened(OPEN_PATIENCE_SWEEPS)
 

@@ -129,7 +129,6 @@ export class Worker<Content> {
     const keepAlive = setInterval(() => {
       // After a freeze the loan is lost, and the broker would take a late call for proof that there was none.
       if (performance.now() - ranAt < this.settings.deadline) loan.extend().catch(() => loan.release());
-      else loan.noteFreeze();
       ranAt = performance.now();
     }, this.settings.deadline / 4);
     const renewal = setInterval(() => this.#wakeWriter(), OUTPUT_RENEWAL_MS);
@@ -152,8 +151,6 @@ export class Worker<Content> {
       await loan.suspend(SETBACK_MS).catch(ignore);
     } finally {
       clearInterval(keepAlive);
-      // After a freeze, the news of the lost loan can be read before the timer runs.
-      if (performance.now() - ranAt >= this.settings.deadline) loan.noteFreeze();
       clearInterval(renewal);
     }
   }

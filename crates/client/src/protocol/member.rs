@@ -81,15 +81,24 @@ pub(super) struct Terms {
     renewed: Instant,
     /// The commits and extends that are awaited.
     renewals: u32,
+    /// If its member keeps loans alive: when it was granted, or its last commit or extend was made.
+    tended: Option<Instant>,
 }
 
 impl Terms {
-    pub fn new(now: Instant, member: MemberId, deadline: u32, isolation: Isolation) -> Terms {
-        Terms { member, deadline, isolation, renewed: now, renewals: 0 }
+    pub fn new(now: Instant, member: MemberId, pool: &Pool, isolation: Isolation) -> Terms {
+        let (deadline, tended) = (pool.deadline, pool.keeps_alive.then_some(now));
+        Terms { member, deadline, isolation, renewed: now, renewals: 0, tended }
     }
 
-    pub fn begin_renewal(&mut self) {
+    pub fn begin_renewal(&mut self, now: Instant) {
         self.renewals += 1;
+        self.tended = self.tended.and(Some(now));
+    }
+
+    /// Whether its member has promised to keep it alive, and has made no call to do so for a whole deadline.
+    pub fn is_neglected(&self, now: Instant) -> bool {
+        self.tended.is_some_and(|at| at + Duration::from_millis(self.deadline.into()) <= now)
     }
 
     pub fn end_renewal(&mut self, now: Instant) {

@@ -58,6 +58,8 @@ pub(super) struct Session {
     pub has_members: bool,
     /// How often a call has had to be sent again.
     pub retries: u64,
+    /// The highest fencing token of a loan that the client promised to keep alive, and did not.
+    pub neglected: u64,
     state: State,
     /// The shard's name for the session, once it has been open.
     id: Option<u64>,
@@ -119,7 +121,7 @@ impl Session {
             term: self.term,
             attempt: self.attempt,
             holds: self.holds.len() as u32,
-            frozen_up_to: 0,
+            frozen_up_to: self.neglected,
         }
     }
 

@@ -85,16 +85,19 @@ impl Record {
     }
 
     /// Takes back a death that was counted against `message`, if that is still the group's first unread one.
-    /// Says whether it did. Only an operator ends a parking, so a parked channel is left as it is.
+    /// Says whether it did. A death parks a channel only if it is one too many, so this also ends such a parking.
+    /// A parking that a `fail` has reported to its caller is left as it is.
     pub fn acquit(&mut self, group: GroupId, message: Position) -> bool {
         let life = self.life;
+        let has_died_last = self.cursor(group).is_some_and(|it| self.failure_reason(it) == WORKER_DIED);
         let is_charged = |cursor: &&mut Cursor| {
             let is_next = cursor.group == group && Position::new(life, cursor.committed + 1) == message;
-            is_next && cursor.worker_deaths > 0 && !cursor.parked
+            is_next && cursor.worker_deaths > 0 && (has_died_last || !cursor.parked)
         };
         let Some(cursor) = self.cursors.iter_mut().find(is_charged) else { return false };
         (cursor.attempts, cursor.worker_deaths) =
             (cursor.attempts.saturating_sub(1), cursor.worker_deaths - 1);
+        cursor.parked = false;
         if cursor.attempts == 0 {
             self.set_failure_reason(group, "");
         }

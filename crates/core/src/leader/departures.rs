@@ -13,7 +13,8 @@
 //! closed, or that ended while this node was paused or refusing calls. Nor does a new leader give one, since it has
 //! seen no connection close. In those cases the loans are lent again after the longer `absence`, with no attempt counted.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
 use std::time::Duration;
 
 use runnel_proto::Token;
@@ -30,6 +31,9 @@ use crate::summary::Verdict;
 pub struct Departures {
     /// The sessions whose connections have closed, and whose grace has not run out.
     awaited: BTreeMap<SessionId, Departure>,
+    /// The session and fencing token of each verdict that this leader has not been asked to take back. It is built when
+    /// first needed. Without it, each of a flood of requests would search all verdicts, and log the same acquittals.
+    unanswered: Option<BTreeSet<(u64, u64)>>,
     /// By the lost loan's fencing token, the verdicts that will be taken back once the disks have room for that.
     acquittals: BTreeMap<u64, Verdict>,
 }
@@ -59,12 +63,26 @@ impl Departures {
         self.awaited.is_empty() && self.acquittals.is_empty()
     }
 
+    /// Call when a verdict has been added to the end of these.
+    pub fn note_verdict(&mut self, verdicts: &[Verdict]) {
+        let Some(unanswered) = &mut self.unanswered else { return };
+        unanswered.extend(verdicts.last().map(id_of));
+        // Verdicts also go without an acquittal, as when their session is forgotten.
+        if unanswered.len() > 2 * verdicts.len() {
+            *unanswered = verdicts.iter().map(id_of).filter(|id| unanswered.contains(id)).collect();
+        }
+    }
+
     /// Call when a borrow is applied. If its worker has left meanwhile, the loan will end with that worker's others.
     pub fn add_unseen_loan(&mut self, session: SessionId, key: Key, group: GroupId, token: Token) {
         if let Some(departure) = self.awaited.get_mut(&session) {
             departure.loans.push(LostLoan::new(key, group, token, false));
         }
     }
+}
+
+fn id_of(verdict: &Verdict) -> (u64, u64) {
+    (verdict.session, verdict.token)
 }
 
 impl Leading<'_> {
@@ -100,21 +118,15 @@ impl Leading<'_> {
         }
     }
 
-    /// Takes back the attempts that were counted for the death of a session that has just been bound.
-    pub(super) fn acquit_returned(&mut self, session: SessionId, frozen_up_to: u64) {
-        let binding = self.leader.bindings.by_session.get_mut(&session).expect("it is bound");
-        // The verdicts stay until their acquittals are applied, and each further `Open` would log all of those again.
-        if !std::mem::replace(&mut binding.is_acquitted, true) {
-            self.acquit(session, |loan| loan.0 > frozen_up_to);
-        }
-    }
-
-    /// Takes back the attempts that were counted for a session's death, for those of its loans that it `has_survived`.
-    pub(super) fn acquit(&mut self, session: SessionId, has_survived: impl Fn(Token) -> bool) {
-        for verdict in &self.state.summary.verdicts {
-            if verdict.session == session.0 && has_survived(Token(verdict.token)) {
-                self.leader.departures.acquittals.insert(verdict.token, verdict.clone());
-            }
+    /// Takes back the attempts that a session's death has cost its loans with fencing tokens from `first` to `last`.
+    pub(super) fn acquit(&mut self, SessionId(session): SessionId, first: Bound<u64>, last: u64) {
+        let verdicts = &self.state.summary.verdicts;
+        let unanswered =
+            self.leader.departures.unanswered.get_or_insert_with(|| verdicts.iter().map(id_of).collect());
+        let range = (first.map(|token| (session, token)), Bound::Included((session, last)));
+        let due: BTreeSet<_> = unanswered.extract_if(range, |_| true).collect();
+        for verdict in verdicts.iter().filter(|verdict| due.contains(&id_of(verdict))).take(due.len()) {
+            self.leader.departures.acquittals.insert(verdict.token, verdict.clone());
         }
         self.log_acquittals();
     }

@@ -5,6 +5,7 @@
 //! can only shorten it: the most that a member gets by lying is what an `extend` would give it.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::ops::Bound;
 use std::time::Duration;
 
 use runnel_proto::wire::{Call, Empty, answer, call};
@@ -298,7 +299,7 @@ impl Leading<'_> {
             Ok(_) => self.refuse(asker.connection, asker.number, Code::LoanOverrun),
             Err(code) => {
                 // A worker that has been frozen does not extend, so this call was held up on its way.
-                self.acquit(asker.session, |loan| loan == token);
+                self.acquit(asker.session, Bound::Included(token.0), token.0);
                 self.refuse(asker.connection, asker.number, code)
             }
         }

@@ -6,6 +6,7 @@
 //! [fingerprint](crate::fingerprint) matches, and otherwise comes from a copy of the client.
 
 use std::collections::VecDeque;
+use std::ops::Bound;
 use std::time::Duration;
 
 use runnel_proto::Code;
@@ -50,8 +51,6 @@ pub struct Binding {
     pub members: Vec<u64>,
     /// Until then, pools leave the session's channels alone, because it has lately had deferred holds.
     pub expected_until: Instant,
-    /// An `Open` has taken back the session's verdicts, and there has been no new one since.
-    pub is_acquitted: bool,
     attempt: u64,
     away_since: Instant,
     forgetting: bool,
@@ -188,7 +187,7 @@ impl Leading<'_> {
         let opened = Opened { shard, term, session: session.0, attempt, last_call, invites: open.holds > 0 };
         self.host.clients.send(connection, event::Kind::Opened(opened));
         self.tell_placement(connection);
-        self.acquit_returned(session, open.frozen_up_to);
+        self.acquit(session, Bound::Excluded(open.frozen_up_to), u64::MAX);
         self.repeat_overruns(session, connection);
         self.begin_deferral(session, connection, open.holds);
     }

@@ -47,15 +47,22 @@ impl Observer for Watch<'_> {
         }
     }
 
-    fn abandoned(&mut self, state: &mut State, subject: Subject, worker: SessionId) {
+    fn abandoned(&mut self, state: &mut State, subject: Subject) {
         if let Some(leader) = self.leader.as_deref_mut() {
-            if let Some(binding) = leader.bindings.by_session.get_mut(&worker) {
-                binding.is_acquitted = false;
-            }
             self.host.counters.abandoned_loans += 1;
+            leader.departures.note_verdict(&state.summary.verdicts);
             let mut leading = Leading { leader, state, host: self.host };
             // Only a frozen worker still has a hold, and so can be told.
             leading.changed(subject, Some(Code::LoanOverrun));
+            leading.reconsider(subject.slot, subject.record);
+        }
+    }
+
+    fn acquitted(&mut self, state: &mut State, subject: Subject) {
+        if let Some(leader) = self.leader.as_deref_mut() {
+            let mut leading = Leading { leader, state, host: self.host };
+            // The channel may have been parked until now.
+            leading.changed(subject, None);
             leading.reconsider(subject.slot, subject.record);
         }
     }

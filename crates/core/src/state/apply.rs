@@ -45,7 +45,8 @@ pub trait Observer {
     fn expect(&mut self, _: &State, _: &[SlotId]) {}
     fn call_applied(&mut self, state: &mut State, applied: Applied);
     fn recalled(&mut self, _: &mut State, _: Subject) {}
-    fn abandoned(&mut self, _: &mut State, _: Subject, _worker: SessionId) {}
+    fn abandoned(&mut self, _: &mut State, _: Subject) {}
+    fn acquitted(&mut self, _: &mut State, _: Subject) {}
     fn renewed(&mut self, _: &mut State, _: Subject) {}
     fn groups_removed(&mut self, state: &mut State, groups: &[GroupId]);
 }
@@ -197,14 +198,14 @@ impl State {
                             group: group.0,
                             message: record.position(loan.committed + 1),
                         });
-                        observer.abandoned(self, Subject { slot, record: &record }, loan.session);
+                        observer.abandoned(self, Subject { slot, record: &record });
                     }
                 }
                 Command::Acquit(_, group, message, token) => {
                     let (_, slot) = slots.next().expect(CHECKED);
                     let stands = self.summary.remove_verdict(token);
                     let record = self.amend(slot, |record, _| stands && record.acquit(group, message));
-                    observer.renewed(self, Subject { slot, record: &record });
+                    observer.acquitted(self, Subject { slot, record: &record });
                 }
                 Command::Touch(_) => {
                     let (_, slot) = slots.next().expect(CHECKED);
@@ -297,7 +298,12 @@ impl State {
                 // Any session may act for a lease.
                 let is_leased = record.leased(group, token).is_ok();
                 let session = if is_leased && change.is_a_holder_s() { NO_SESSION } else { origin.session };
+                let may_clear_deaths =
+                    change == Change::Resume && record.cursors.iter().any(|it| it.worker_deaths > 0);
                 let result = self.change(key.topic, record, (group, token, session), change);
+                if may_clear_deaths && result.is_ok() {
+                    self.summary.remove_cleared_verdicts(key, record);
+                }
                 if result.is_ok() {
                     self.count_holds(topic, change, attached, session);
                 }

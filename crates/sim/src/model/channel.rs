@@ -42,6 +42,10 @@ pub struct Cursor {
     pub operator_until: u64,
     /// How many of the attempts were deaths of workers.
     pub deaths: u32,
+    /// The fencing token of the loan that the first of those deaths ended. Earlier ones have been cleared.
+    pub first_death: u64,
+    /// Whether the latest attempt was a death.
+    pub has_died_last: bool,
 }
 
 /// What goes when a channel dies.
@@ -81,7 +85,10 @@ impl Cursor {
             return;
         }
         let paused = &mut self.paused;
-        self.deaths += 1;
+        if self.deaths == 0 {
+            self.first_death = token;
+        }
+        (self.deaths, self.has_died_last) = (self.deaths + 1, true);
         if self.deaths >= 2 {
             paused.retry_at = now + 1 + (topic.backoff << paused.attempts.min(20)).min(topic.max_backoff);
         }

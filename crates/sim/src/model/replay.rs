@@ -47,8 +47,8 @@ pub struct Replay {
     /// For each place: when it was all on a disk, and the log's time.
     pub times: Vec<(Moment, u64)>,
     pub terms: Vec<u64>,
-    /// The fencing tokens of the loans whose deaths have been taken back.
-    acquitted: std::collections::BTreeSet<u64>,
+    /// The fencing tokens of the loans whose deaths have been taken back, each with the term of its latest `Acquit`.
+    acquitted: BTreeMap<u64, Option<u64>>,
     pub outcomes: HashMap<(SessionId, u64), (usize, Outcome)>,
     pub messages: BTreeMap<Position, Message>,
     pub steps: BTreeMap<Name, Vec<Step>>,
@@ -114,6 +114,13 @@ impl Replay {
         channel
     }
 
+    fn is_first_acquittal(&mut self, token: u64) -> bool {
+        let term = self.terms.last().copied();
+        let earlier = self.acquitted.insert(token, term);
+        assert_ne!(earlier, Some(term), "a leader has logged one acquittal twice");
+        earlier.is_none()
+    }
+
     fn apply(&mut self, command: Command, data: &Bytes, coverage: &mut Coverage) {
         let now = self.latest;
         match command {
@@ -129,13 +136,15 @@ impl Replay {
                     .entry(group.0)
                     .and_modify(|cursor| cursor.abandon(token.0, &channel.topic, now));
             }),
-            Command::Acquit(.., token) if !self.acquitted.insert(token.0) => {}
-            Command::Acquit(key, group, message, _) => self.amend(key, coverage, |channel| {
+            Command::Acquit(.., token) if !self.is_first_acquittal(token.0) => {}
+            Command::Acquit(key, group, message, token) => self.amend(key, coverage, |channel| {
                 if let Some(cursor) = channel.cursors.get_mut(&group.0)
                     && (channel.life.number, cursor.committed + 1) == (message.life, message.seq)
                     && cursor.deaths > 0
-                    && !cursor.paused.parked
+                    && token.0 >= cursor.first_death
+                    && (cursor.has_died_last || !cursor.paused.parked)
                 {
+                    cursor.paused.parked = false;
                     cursor.deaths -= 1;
                     cursor.paused.attempts -= 1;
                 }
@@ -394,6 +403,7 @@ impl Replay {
                 return Err(Code::BadRequest);
             }
             Change::Fail { .. } => {
+                cursor.has_died_last = false;
                 cursor.move_on();
                 let paused = &mut cursor.paused;
                 paused.retry_at =

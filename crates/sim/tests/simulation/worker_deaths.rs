@@ -350,9 +350,7 @@ fn a_relay_s_silence_is_not_a_worker_s_freeze() {
     }
 }
 
-/// This bug is open, and is among the README's known issues.
 #[test]
-#[should_panic(expected = "a cut parked a turn")]
 fn a_cut_during_a_last_attempt_parks_nothing() {
     play(1, |world, client| {
         limit_attempts(world, client, 2);
@@ -366,6 +364,164 @@ fn a_cut_during_a_last_attempt_parks_nothing() {
         world.heal();
         world.run_for(seconds(2));
         assert!(!paused(world, client, &chat()).parked, "a cut parked a turn");
+    });
+}
+
+/// One node, whose answers are compared with a model of its log.
+fn modelled(seed: u64) -> runnel_sim::Setup {
+    let mut setup = runnel_sim::Setup::plain(1, seed);
+    setup.has_model = true;
+    setup
+}
+
+/// Extends a loan each second, as a server of turns does for as long as it thinks that it has it.
+fn keep_alive(world: &mut World, loan: HoldId, span: Duration) {
+    for step in 1..=span.as_millis() / 100 {
+        world.run_for(millis(100));
+        if step % 10 == 0 && world.hold(loan).lost.is_none() {
+            world.call_hold(loan, HoldOperation::Extend(seconds(4)));
+        }
+    }
+}
+
+/// Sends a message that loses two workers, so that its next loan is its last attempt.
+fn reach_last_attempt(world: &mut World, client: ClientId) {
+    limit_attempts(world, client, 2);
+    world.sent(client);
+    lose_a_worker(world, 1);
+    lose_a_worker(world, 1);
+}
+
+#[test]
+fn a_cut_during_a_last_attempt_leaves_nothing_parked() {
+    // The first cut leaves the connection as it is, and the last outlasts the calls' deadlines.
+    for cut in [millis(4_300), seconds(10), seconds(70)] {
+        play_on(modelled, |world, client| {
+            reach_last_attempt(world, client);
+            let (server, loan) = busy_server(world);
+            world.cut_client(server, A);
+            keep_alive(world, loan, cut);
+            assert!(paused(world, client, &chat()).parked);
+            world.heal();
+            world.run_until("the parking ends", seconds(4), |world| !paused(world, client, &chat()).parked);
+            assert_eq!(paused(world, client, &chat()).attempts, 2);
+        });
+    }
+}
+
+#[test]
+fn a_frozen_relay_costs_a_last_attempt_nothing() {
+    play(3, |world, client| {
+        reach_last_attempt(world, client);
+        let (server, loan) = busy_server(world);
+        world.cut_client(server, A);
+        world.cut_client(server, C);
+        world.break_connection(server, A);
+        keep_alive(world, loan, seconds(3));
+        assert_eq!(world.hold(loan).lost, None);
+        world.pause(B);
+        keep_alive(world, loan, seconds(8));
+        world.heal();
+        world.run_for(seconds(3));
+        let Paused { attempts, parked, .. } = paused(world, client, &chat());
+        assert_eq!((attempts, parked), (2, false));
+    });
+}
+
+#[test]
+fn a_holder_gets_the_message_when_a_slow_worker_s_return_ends_its_parking() {
+    play(3, |world, client| {
+        reach_last_attempt(world, client);
+        let (slow, worker) = hire(world);
+        await_loans(world, worker, 1, seconds(10));
+        world.freeze(slow);
+        world.kill_connections(slow);
+        world.run_for(seconds(10));
+        assert!(paused(world, client, &chat()).parked);
+        let hold = world.attached(client);
+        world.run_for(seconds(1));
+        world.thaw(slow);
+        world.run_until("the holder has it", seconds(2), |world| !world.hold(hold).taken.is_empty());
+    });
+}
+
+#[test]
+fn workers_that_wake_from_a_freeze_and_open_the_shard_again_end_no_parking() {
+    // After a minute the leader has closed their connections. Otherwise it is a failover that has them open the shard.
+    for freeze in [seconds(5), seconds(70)] {
+        play(3, |world, client| {
+            limit_attempts(world, client, 2);
+            world.sent(client);
+            let mut frozen = Vec::new();
+            for _ in 0..3 {
+                let (server, _) = busy_server(world);
+                world.freeze(server);
+                frozen.push(server);
+                world.run_for(millis(4_200));
+            }
+            world.run_for(freeze);
+            frozen.into_iter().for_each(|server| world.thaw(server));
+            world.run_for(seconds(2));
+            world.kill(A);
+            world.run_for(seconds(5));
+            let Paused { attempts, parked, .. } = paused(world, client, &chat());
+            assert_eq!((attempts, parked), (3, true));
+        });
+    }
+}
+
+#[test]
+fn a_death_that_a_resume_has_cleared_is_not_taken_back_from_later_ones() {
+    play_on(modelled, |world, client| {
+        limit_attempts(world, client, 2);
+        let (slow, _) = busy_worker(world, client);
+        world.freeze(slow);
+        world.kill_connections(slow);
+        world.run_for(seconds(1));
+        let resume = world.call(client, &chat(), None, Operation::Resume);
+        world.outcome(resume).unwrap();
+        (0..3).for_each(|_| lose_a_worker(world, 1));
+        world.run_for(seconds(1));
+        world.thaw(slow);
+        world.run_for(seconds(2));
+        let Paused { attempts, parked, .. } = paused(world, client, &chat());
+        assert_eq!((attempts, parked), (3, true));
+    });
+}
+
+#[test]
+fn a_flood_of_late_extends_logs_one_acquittal() {
+    play_on(modelled, |world, client| {
+        world.sent(client);
+        let (server, loan) = busy_server(world);
+        world.cut_client(server, A);
+        world.run_for(seconds(3));
+        (0..100).for_each(|_| _ = world.call_hold(loan, HoldOperation::Extend(seconds(4))));
+        world.run_for(millis(1_500));
+        assert_eq!(paused(world, client, &chat()).attempts, 1);
+        // They all wait for this send's round through the log.
+        world.hang_disk(A);
+        world.send(client, &chat(), 100);
+        world.run_for(millis(10));
+        world.unstall(server);
+        world.run_for(millis(100));
+        world.heal();
+        world.run_for(seconds(1));
+        // The model of the log objects to a second acquittal.
+        assert_eq!(paused(world, client, &chat()).attempts, 0);
+    });
+}
+
+/// This bug is open, and is among the README's known issues.
+#[test]
+#[should_panic(expected = "a bystander has shared three deaths")]
+fn a_bystander_shares_at_most_two_deaths_with_a_poison_message() {
+    play(3, |world, client| {
+        limit_attempts(world, client, 3);
+        [chat(), Subject::new("default", "poison")].iter().for_each(|it| send_to(world, client, it));
+        (0..3).for_each(|_| lose_a_worker(world, 2));
+        world.run_for(seconds(1));
+        assert!(paused(world, client, &chat()).attempts <= 2, "a bystander has shared three deaths");
     });
 }
 

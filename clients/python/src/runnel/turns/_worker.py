@@ -144,15 +144,22 @@ class Worker:
             await self._loan.suspend(delay)
 
     async def _keep_alive(self) -> None:
+        """Waits for no answer. One that is held up would silence this worker, which would pass for frozen."""
         renewed = time.monotonic()
+        failure: asyncio.Future[BaseException] = asyncio.get_running_loop().create_future()
+
+        def note_failure(extension: asyncio.Future[None]) -> None:
+            if not extension.cancelled() and (error := extension.exception()) and not failure.done():
+                failure.set_result(error)
+
         while True:
             slept_at = time.monotonic()
-            await asyncio.sleep(self._deadline / 4)
+            await asyncio.wait([failure], timeout=self._deadline / 4)
+            if failure.done():
+                raise failure.result()
             # A freeze has lost the loan, and the broker would take a late call to show that there was none.
             if time.monotonic() - slept_at < self._deadline:
-                await self._loan.extend()
-            else:
-                self._loan._note_freeze()
+                self._loan.extend().add_done_callback(note_failure)
             if time.monotonic() - renewed > OUTPUT_RENEWAL_SECONDS:
                 renewed = time.monotonic()
                 self._has_news.set()

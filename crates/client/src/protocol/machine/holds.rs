@@ -181,6 +181,7 @@ impl Machine {
 
     pub(super) fn handle_interrupt(&mut self, now: Instant, interrupt: wire::Interrupt) {
         let Some(id) = self.hold_by_token(ShardId(interrupt.shard), Token(interrupt.token)) else { return };
+        self.note_neglect(now, id);
         match interrupt.lost {
             Some(reason) => self.lose(id, reason),
             None => self.restart(now, id),
@@ -254,7 +255,7 @@ impl Machine {
         match wire.and_then(|wire| self.admit(Call::new(wire, Some(caller)))) {
             Ok(call) => {
                 if let Some(terms) = self.loans.get_mut(&id).filter(|_| call.is_renewal()) {
-                    terms.begin_renewal();
+                    terms.begin_renewal(now);
                 }
                 self.enqueue(now, shard, call);
                 true
@@ -298,6 +299,7 @@ impl Machine {
     }
 
     fn forget(&mut self, now: Instant, id: HoldId) {
+        self.note_neglect(now, id);
         if self.lost(id).is_none() {
             self.unlist(id);
         }

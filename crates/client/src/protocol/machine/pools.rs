@@ -186,11 +186,13 @@ impl Machine {
                 return self.tell_of_room(now, id);
             };
             let member = self.member(id);
-            let (channel, deadline) =
-                (member.pool.channel(borrow.wire.channel.clone()), member.pool.deadline);
+            let (channel, terms) = (
+                member.pool.channel(borrow.wire.channel.clone()),
+                Terms::new(now, id, &member.pool, isolation),
+            );
             member.loans += 1;
             member.waiting.push_back((hold, Lent { channel, held, asked }));
-            self.loans.insert(hold, Terms::new(now, id, deadline, isolation));
+            self.loans.insert(hold, terms);
             self.announce_member(id);
         }
         self.tell_of_room(now, id);
@@ -204,6 +206,16 @@ impl Machine {
             && let Some(terms) = self.loans.get_mut(&hold)
         {
             terms.end_renewal(now);
+        }
+    }
+
+    /// Call before a hold ends or its shard is opened. If the client has been frozen, no `Open` may take that death back.
+    pub(super) fn note_neglect(&mut self, now: Instant, id: HoldId) {
+        if self.loans.get(&id).is_some_and(|terms| terms.is_neglected(now)) && self.lost(id).is_none() {
+            let hold = &self.holds[id.0 as usize];
+            let (shard, token) = (hold.shard, hold.token);
+            let session = self.session(shard);
+            session.neglected = session.neglected.max(token.0);
         }
     }
 

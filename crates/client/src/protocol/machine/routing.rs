@@ -14,6 +14,7 @@ use crate::channel::Channel;
 use crate::protocol::agenda::{ConnectionId, Timer};
 use crate::protocol::call::Call;
 use crate::protocol::connection::Haste;
+use crate::protocol::member::Terms;
 use crate::protocol::session::{Session, State};
 
 /// The pause after a node refuses to open a shard. It doubles with each refusal, up to the longest.
@@ -149,6 +150,10 @@ impl Machine {
         if self.session(shard).is_needed()
             && let Some(id) = self.likeliest(shard)
         {
+            let is_neglected = |(&loan, terms): (_, &Terms)| terms.is_neglected(now).then_some(loan);
+            for loan in self.loans.iter().filter_map(is_neglected).collect::<Vec<_>>() {
+                self.note_neglect(now, loan);
+            }
             let open = self.session(shard).start_opening(shard, id);
             let connection = self.connections.get_mut(id).expect("it has just been named");
             connection.send(request::Kind::Open(open), &mut self.agenda);

@@ -1,0 +1,19 @@
+# A cut during a last attempt parked the turn for good
+
+**How it showed.** A turn had lost three servers, and the fourth was cut off for 5 s. The turn was parked, and stayed so when the server was back. The same followed a slow reconnect in any pool.
+A failure of the network must never count.
+
+**Cause.** Since [560](560-a-message-that-froze-the-fleet.md) a cut counts until the server shows that it is alive, and an acquittal left a parked channel alone.
+
+**Fix.** An acquittal ends a parking that a death has caused. A death parks only when it is one too many, so with any death taken back the channel would not have been parked.
+The contract parks a channel "after `max_attempts`" until an operator acts. This channel has not had that many.
+
+An operator's suspension is untouched, and after a `skip` or a `resume` there is nothing to take back ([642](642-a-stale-verdict-outlasted-a-resume.md)).
+A parking by `fail` stays, since its caller has been told of it.
+
+560 rejected this because servers that wake would set a poison message loose. [631](631-a-woken-server-took-its-freeze-back.md) and [641](641-an-open-left-before-the-freeze-was-noticed.md) prevent that.
+
+**Tests.** `worker_deaths::a_cut_during_a_last_attempt_leaves_nothing_parked`, for cuts of 4.3, 10 and 70 s, and `a_holder_gets_the_message_when_a_slow_worker_s_return_ends_its_parking`, with the mutants `acquittal-ends-no-parking` and `acquittal-wakes-no-holder`.
+`a_cut_during_a_last_attempt_parks_nothing` is no longer expected to fail. The simulator's model has the new rule.
+
+**Cost.** `Acquit` does more, in version 4 of the formats. During the cut, watchers see `parked`, because the leader cannot yet tell it from a freeze. A server that is away for longer than its session lasts, 10 minutes, takes nothing back.
