@@ -6,7 +6,10 @@ A failure of the network must never count.
 **Cause.** Since [560](560-a-message-that-froze-the-fleet.md) a cut counts until the server shows that it is alive, and an acquittal left a parked channel alone.
 
 **Fix.** An acquittal ends a parking that a death has caused. A death parks only when it is one too many, so with any death taken back the channel would not have been parked.
-The contract parks a channel "after `max_attempts`" until an operator acts. This channel has not had that many.
+
+This bends the contract, which parks a channel after `max_attempts` "until an operator resumes it or skips the message" (C24 in [the list](../audit/PROMISES.md)). The channel turns out not to have had that many attempts,
+but a client can see it parked, and then not parked, with no operator. The other way is to back off, and to park only once the death is confirmed. That has not been built. A frozen server confirms nothing, so
+it needs a timer, which delays every real parking and still lets a longer cut park for good. `a_channel_that_was_seen_parked_stays_so_until_an_operator_acts` is expected to fail.
 
 An operator's suspension is untouched, and after a `skip` or a `resume` there is nothing to take back ([642](642-a-stale-verdict-outlasted-a-resume.md)).
 A parking by `fail` stays, since its caller has been told of it.

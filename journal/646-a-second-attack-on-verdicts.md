@@ -5,6 +5,7 @@ Someone who had not written entries 560 to 564 tried to break them. Entries 640 
 | Tried | How | What happened |
 |---|---|---|
 | A relay that freezes under a last attempt | `a_frozen_relay_costs_a_last_attempt_nothing` | No attempt stays counted. |
+| 2,300 new seeds with pools, streams and relays | From 640,000 above each family's first | All passed, with the fixes of 640 to 644. |
 | A stranger's `hung_up_of` | Reading | It gets one guess at 64 random bits for each connection, and the same answer whether it hits or not. The ids' table has one entry for each open connection. |
 | A leader's pause, overload or failover | Reading, and the existing scripts | None gives a verdict. A leader that is slow to read one socket can, and the `extend` in that socket takes it back. |
 | Replicas that differ in their verdicts | Reading | Only applied entries add, evict or drop them, and checkpoints and transfers carry the whole summary. |

@@ -409,6 +409,22 @@ fn a_cut_during_a_last_attempt_leaves_nothing_parked() {
     }
 }
 
+/// This bug is open, and is among the README's known issues.
+#[test]
+#[should_panic(expected = "a parking ended without an operator")]
+fn a_channel_that_was_seen_parked_stays_so_until_an_operator_acts() {
+    play(1, |world, client| {
+        reach_last_attempt(world, client);
+        let (server, loan) = busy_server(world);
+        world.cut_client(server, A);
+        keep_alive(world, loan, seconds(5));
+        let was_parked = paused(world, client, &chat()).parked;
+        world.heal();
+        world.run_for(seconds(2));
+        assert!(!was_parked || paused(world, client, &chat()).parked, "a parking ended without an operator");
+    });
+}
+
 #[test]
 fn a_frozen_relay_costs_a_last_attempt_nothing() {
     play(3, |world, client| {
