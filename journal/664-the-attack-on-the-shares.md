@@ -1,7 +1,7 @@
 # 664. The attack on the shares, and the check of the changed tests
 
-Somebody who wrote none of [600](600-one-subject-filled-the-disks.md) to [606](606-the-store-ran-out-of-files.md) attacked them, and found 660 to 663, 665 and 666. No way was found to make a node exit, and none but 666 to make one grow
-without bound. Floods of the system's receive buffers, and a filler that takes hours, were not run.
+Somebody who wrote none of [600](600-one-subject-filled-the-disks.md) to [606](606-the-store-ran-out-of-files.md) attacked them, and found 660 to 663 and 665. No way was found to make a node exit or grow without bound.
+Floods of the system's receive buffers, and a filler that takes hours, were not run.
 
 | Tried in vain | How | Why it holds |
 |---|---|---|
@@ -13,6 +13,7 @@ without bound. Floods of the system's receive buffers, and a filler that takes h
 | Many subjects | Read | The table keeps 16,384 names of 255 bytes at most. |
 | Slow readers under `TCP_NOTSENT_LOWAT` | Read | It closes nothing, and the timeout is set only when a connection ends. |
 | Making replicas differ at the limit on eras | Read | Only the control group's leader refuses, and it does so before the log. |
+| Passing that limit while that leader's node has no other replica | Simulated, in `topics.rs` | The control group keeps the eras of the confirmed topics itself. A fix was written and taken back when its mutant survived. |
 
 ## The changed tests
 

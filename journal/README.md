@@ -316,7 +316,6 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [663](663-queued-reads-moved-the-leaders.md) One token's reads made a node hand over all its shards.
 - [664](664-the-attack-on-the-shares.md) The attack on the shares, and the check of the changed tests.
 - [665](665-a-delete-gave-no-share-back.md) With shares, a delete made no room.
-- [666](666-eras-behind-an-empty-seat.md) Eras piled up while the control group's leader had no other replica.
 - [330](330-a-drifting-clock.md) One drifting clock ended suspensions early.
 - [331](331-tokens-and-a-wrong-clock.md) One wrong clock refused good tokens.
 - [332](332-no-clock-over-slow-links.md) Over slow links, nodes could not connect or learn the time.

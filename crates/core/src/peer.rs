@@ -154,9 +154,6 @@ pub struct Beat {
     /// For the control group: the shards that the sender leads, and those for which it has long had no room.
     #[prost(message, repeated, tag = "70")]
     pub shard_rooms: Vec<ShardRoom>,
-    /// For the control group: the ids of the topics that have too many eras in one of the sender's replicas.
-    #[prost(uint32, repeated, tag = "660")]
-    pub crowded_topics: Vec<u32>,
     /// For the control group: which topics are in force in the shards that the sender leads.
     #[prost(message, repeated, tag = "31")]
     pub topics_in_force: Vec<TopicsInForce>,

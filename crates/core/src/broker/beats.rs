@@ -156,7 +156,6 @@ impl Broker {
         let has_newer_topics = peer.topics_in_force != beat.topics_in_force;
         peer.topics_in_force = take(&mut beat.topics_in_force);
         peer.shard_rooms.clone_from(&beat.shard_rooms);
-        peer.crowded_topics = take(&mut beat.crowded_topics);
         peer.run = if beat.health.serving { beat.mark.run } else { peer.run };
         self.host.peers.check_topics |= has_newer_topics;
         if is_back || beat.is_probe {
@@ -332,7 +331,6 @@ impl Broker {
             witnessed_version: self.witnessing.witnessed_version(),
             durable_version: self.witnessing.durable_version,
             shard_rooms: if has_seat { self.shard_rooms() } else { Vec::new() },
-            crowded_topics: host.crowded_topics.iter().copied().filter(|_| has_seat).collect(),
             topics_in_force: if has_seat { self.topics_in_force().collect() } else { Vec::new() },
             moved: if has_seat { self.finished_moves() } else { Vec::new() },
             sent: Moment { process: self.process, micros: host.now.as_micros() as u64 },

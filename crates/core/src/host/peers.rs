@@ -39,7 +39,6 @@ pub struct Peer {
     pub witnessed_version: u64,
     pub moved: Vec<Moved>,
     pub shard_rooms: Vec<ShardRoom>,
-    pub crowded_topics: Vec<u32>,
     pub topics_in_force: Vec<TopicsInForce>,
     pub sums: Vec<Usage>,
     pub asks_about: Vec<u32>,

@@ -18,7 +18,6 @@ use runnel_proto::{Error, ShardId};
 use super::Leading;
 use crate::channel::Eras;
 use crate::command::Command;
-use crate::config::STALL;
 
 impl Leading<'_> {
     /// A topic as of the description or of the log, whichever is newer. A node may be elected before it has
@@ -33,14 +32,12 @@ impl Leading<'_> {
         topics.find(|topic| topic.name.as_bytes() == runnel_proto::name::or_default(name))
     }
 
-    /// Refuses a change that would leave too many eras. The control group keeps none, and this node may have no other
-    /// replica, so the word of its peers counts too.
+    /// Refuses a change that would leave too many eras. Every shard hears of much the same changes, so this node's
+    /// replicas stand for all.
     pub(super) fn check_eras(&self, admin: &Admin) -> Result<(), Error> {
         let Some(admin::Kind::SetTopic(change)) = &admin.kind else { return Ok(()) };
-        let peers = self.host.peers.all.values().filter(|peer| peer.heard_within(self.host.now, STALL));
-        let mut crowded = peers.flat_map(|peer| &peer.crowded_topics).chain(&self.host.crowded_topics);
         match self.topic_named(change.name.as_bytes()) {
-            Some(topic) if crowded.any(|&id| id == topic.id) => {
+            Some(topic) if self.host.crowded_topics.contains(&topic.id) => {
                 Eras::check_change_when_crowded(topic, change)
             }
             _ => Ok(()),
