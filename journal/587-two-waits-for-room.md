@@ -3,7 +3,7 @@
 Neither loses data or gives a wrong answer.
 
 **`log-only-limit`.** One node is down, and every commit must be synced on the full one. Commits of different channels are different facts, so no form of log holds
-any number of them in bounded room. These ways around the limit were considered, and none was built.
+any number of them in bounded room. These ways around the limit were considered, and none was built. [691](691-the-limit-of-log-only-replicas.md) tried the third.
 
 | Option | What is wrong with it |
 |---|---|

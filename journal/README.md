@@ -361,7 +361,9 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [622](622-a-page-s-large-message-and-cut-receipt.md) A page could not send a large message over a slow link, and took a receipt that was cut short for a refusal.
 - [623](623-adapters-in-a-topic-with-other-settings.md) The adapters gave partial data after a topic's history had been shortened, and failed in a topic with small messages.
 - [624](624-a-silent-handler-s-output-expired.md) A turn whose handler was silent for longer than the output topic's `idle` was started again for ever.
-- [614](614-sends-fill-a-log-only-replica.md) Open: sends that were under way when a node died use up the room of log-only replicas.
+- [614](614-sends-fill-a-log-only-replica.md) Sends that were under way when a node died used up the room of log-only replicas. See 690.
+- [690](690-room-for-log-only-replicas.md) Log-only replicas get the reserve, and sends leave some of it for calls. Open: a burst that does not fit stops its own shard.
+- [691](691-the-limit-of-log-only-replicas.md) Open: without its limit in memory, a log-only replica would still stop at the end of its disk.
 - [625](625-a-deeply-nested-task.md) One deeply nested A2A task made itself and its owner's list unreadable.
 - [626](626-a-skipped-turn-stayed-queued.md) A turn that was skipped before it had started stayed queued, and kept its conversation busy.
 - [627](627-a-deposed-leader-refused-a-ttl.md) A deposed leader refused a ttl by an `idle` that had been made longer.

@@ -22,6 +22,8 @@ use crate::storage::{Room, RoomWanted};
 const ROOM_PATIENCE: Duration = Duration::from_secs(10);
 /// After a copy is discarded, reclaiming gets this long to make room before the next one is.
 const DISCARD_GAP: Duration = Duration::from_secs(2);
+/// A log-only replica's backlog is small if it is less than its shard's part of the headroom, divided by this.
+const SMALL_BACKLOG_DIVISOR: u64 = 32;
 
 /// What the broker remembers between two ticks about making room.
 #[derive(Default)]
@@ -81,14 +83,21 @@ impl Broker {
         };
     }
 
+    fn log_only_bytes(&self) -> u64 {
+        self.replicas.iter().map(Replica::log_only_bytes).sum()
+    }
+
     /// How much the log-only replicas may take together. Their entries stay in memory, and checkpoints write them
-    /// again before the segments with their old places can go.
+    /// again before the segments with their old places can go. So they must fit twice, in the room that they already
+    /// have and the room for carrying. Taking an entry therefore does not lower the limit.
     fn log_only_limit(&self) -> u64 {
-        self.host.config.backlog_bytes.min(self.host.room.for_needed_entries() / 2)
+        let room = &self.host.room;
+        let free = room.for_carrying().saturating_sub(room.stuck_bytes);
+        self.host.config.backlog_bytes.min(free.saturating_add(self.log_only_bytes()) / 2)
     }
 
     fn room_for_log_only(&self) -> u64 {
-        self.log_only_limit().saturating_sub(self.replicas.iter().map(Replica::log_only_bytes).sum())
+        self.log_only_limit().saturating_sub(self.log_only_bytes())
     }
 
     pub(super) fn tick_room(&mut self, tally: &Tally) {
@@ -127,9 +136,9 @@ impl Broker {
     /// Lets only those followers take entries whose whole backlog fits. The shards that cannot
     /// do without this node come first, and then the smallest backlogs.
     fn pause_followers(&mut self) {
-        let (mut followers, mut for_log_only) = (Vec::new(), self.room_for_log_only());
+        self.pause_log_only_replicas();
+        let (mut followers, needs_log_only) = (Vec::new(), self.needs_log_only());
         for replica in self.replicas.all.iter_mut().flatten() {
-            replica.demand.is_paused = false;
             if replica.leads() {
                 // It lacks nothing when it next follows.
                 replica.demand.catch_up.log_bytes = Some(0);
@@ -138,23 +147,67 @@ impl Broker {
             // size, as after a start, is begun only with room to spare.
             let is_judged =
                 self.host.room.above_threshold() == 0 || replica.demand.catch_up.log_bytes.is_some();
-            if is_judged && !replica.leads() {
-                followers.push((replica.is_log_only(), replica.awaits_transfer(), &mut replica.demand));
+            if is_judged && !replica.leads() && !replica.demand.is_paused {
+                let (room, is_log_only) = (&self.host.room, replica.is_log_only());
+                let for_needed = room.for_needed_entries();
+                let limit = if !replica.demand.catch_up.is_needed {
+                    room.above_reserve()
+                } else if is_log_only {
+                    // Other followers may have used all the room for needed entries, and this is the last resort.
+                    for_needed.max(room.headroom() / 4 * 3)
+                } else if needs_log_only && replica.could_become_log_only(&self.host) {
+                    // One shard that caught up in the reserve would leave too little for the logs of many.
+                    room.above_reserve().max(for_needed / 16)
+                } else {
+                    for_needed
+                };
+                followers.push((limit, is_log_only || !replica.awaits_transfer(), &mut replica.demand));
             }
         }
         followers.sort_by_key(|(.., demand)| {
             (!(demand.catch_up.is_needed || demand.catch_up.is_relied_on), demand.catch_up.log_bytes)
         });
-        let (room, mut granted) = (&self.host.room, 0);
-        for (is_log_only, awaits_transfer, demand) in followers {
-            let limit =
-                if demand.catch_up.is_needed { room.for_needed_entries() } else { room.above_reserve() };
+        let mut granted = 0;
+        for (limit, can_be_sent, demand) in followers {
             let backlog = demand.catch_up.log_bytes.filter(|&bytes| bytes.saturating_add(granted) < limit);
-            let backlog = backlog.filter(|&bytes| !is_log_only || bytes < for_log_only);
             demand.is_paused = backlog.is_none();
             // A backlog that no leader can send must not keep room from the others.
-            granted += backlog.filter(|_| is_log_only || !awaits_transfer).unwrap_or(0);
-            for_log_only -= backlog.filter(|_| is_log_only).unwrap_or(0);
+            granted += backlog.filter(|_| can_be_sent).unwrap_or(0);
+        }
+    }
+
+    /// Whether some replica is log-only or will have to be, because the shards that lack a member cannot all catch up.
+    fn needs_log_only(&self) -> bool {
+        let followers = self.replicas.iter().filter(|it| !it.leads() && it.lacks_a_member(&self.host));
+        let backlogs = followers.filter_map(|it| it.demand.catch_up.log_bytes).fold(0, u64::saturating_add);
+        backlogs >= self.host.room.for_needed_entries() || self.replicas.iter().any(Replica::is_log_only)
+    }
+
+    /// Pauses the log-only replicas whose backlogs do not fit in their common limit, and lets all other replicas go on.
+    ///
+    /// A replica's first backlog has the sends that were under way when the other voter failed. Nobody rationed those,
+    /// so they must leave room for all shards' commits and deletes. The smallest backlogs come first.
+    fn pause_log_only_replicas(&mut self) {
+        let (mut left, for_calls) = (self.room_for_log_only(), self.log_only_limit() / 16 * 3);
+        // An election or a delete fits even if the limit has fallen below what the replicas have, as it does while
+        // their entries are on the disk twice.
+        let in_memory = self.host.config.backlog_bytes.saturating_sub(self.log_only_bytes());
+        let shards = self.replicas.iter().count().max(1) as u64;
+        let small = in_memory.min(self.host.room.headroom()) / SMALL_BACKLOG_DIVISOR / shards;
+        let mut backlogs = Vec::new();
+        for replica in self.replicas.all.iter_mut().flatten() {
+            replica.demand.is_paused = false;
+            if let Some(bytes) = replica.demand.catch_up.log_bytes.filter(|_| replica.is_log_only()) {
+                backlogs.push((replica.log_only_bytes() == 0, bytes, &mut replica.demand));
+            }
+        }
+        backlogs.sort_by_key(|(is_first, bytes, demand)| (!demand.catch_up.is_needed, *is_first, *bytes));
+        for (is_first, bytes, demand) in backlogs {
+            let room = if is_first { left.saturating_sub(for_calls) } else { left };
+            demand.is_paused = bytes >= room.max(small);
+            if !demand.is_paused {
+                left = left.saturating_sub(bytes);
+            }
         }
     }
 

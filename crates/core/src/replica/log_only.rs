@@ -21,10 +21,11 @@ use std::time::Duration;
 use raft::eraftpb::Message;
 
 use super::Replica;
-use crate::config::CALL_BYTES;
+use crate::config::{BEAT, CALL_BYTES};
 use crate::consensus::EntryLog;
 use crate::host::Host;
 use crate::ids::ReplicaId;
+use crate::notes::LogEnd;
 use crate::peer::{Kind, RaftMessage};
 use crate::state::State;
 
@@ -46,6 +47,22 @@ impl Replica {
         }
     }
 
+    /// Whether another member's node is silent. A follower knows that before a new leader tells it that it is needed.
+    pub fn lacks_a_member(&self, host: &Host) -> bool {
+        let is_heard = |node| host.peers.all.get(&node).is_some_and(|it| it.heard_within(host.now, 3 * BEAT));
+        self.member_nodes().any(|node| node != host.node && !is_heard(node))
+    }
+
+    /// Whether this follower would become log-only if it stayed paused and its shard stopped.
+    pub fn could_become_log_only(&self, host: &Host) -> bool {
+        self.has_vote() && self.lacks_a_member(host) && self.log_only_base().is_some()
+    }
+
+    /// The entry after which an empty log could begin: all other voters have it, and the leader's log reaches back to it.
+    fn log_only_base(&self) -> Option<LogEnd> {
+        self.redundant_through().filter(|base| base.index >= self.demand.catch_up.log_base)
+    }
+
     /// Begins an empty log after the newest entry that all other voters have, if the shard cannot go on otherwise. A
     /// log-only replica also does that to let go of entries which the shard no longer needs from it.
     pub(super) fn tend_log_only(&mut self, host: &mut Host) {
@@ -56,9 +73,7 @@ impl Replica {
             let has_stopped = self.demand.stopped_since.is_some_and(|at| host.now >= at + STOPPED_PATIENCE);
             has_stopped && self.demand.waiting_since.is_some() && self.has_vote()
         };
-        let Some(base) = self.redundant_through().filter(|base| base.index >= catch_up.log_base) else {
-            return;
-        };
+        let Some(base) = self.log_only_base() else { return };
         if !is_due || self.is_receiving() {
             return;
         }

@@ -3,9 +3,9 @@
 
 use std::time::Duration;
 
-use runnel_client::protocol::Operation;
-use runnel_client::{Code, NodeId, Position};
-use runnel_sim::{ClientId, Crowd, HoldId, World};
+use runnel_client::protocol::{HoldOperation, Operation};
+use runnel_client::{Code, NodeId, Position, ShardId};
+use runnel_sim::{ClientId, Crowd, HoldId, Subject, World};
 
 use crate::cast::*;
 use crate::disk_space::{DISK, RESERVE, play_crowded};
@@ -167,6 +167,111 @@ fn a_new_node_takes_the_place_of_a_dead_one_beside_a_log_only_replica() {
         world.joined("");
         crowd.assert_all_serve(world);
         reader.assert_commits_are_kept(world);
+    });
+}
+
+/// Leaves C behind in four shards, and kills B while sends of so many KiB are under way in each. Requires that the shards
+/// with at most `largest_served` KiB take attaches and deletes 10 s later, and again after their entries have been carried.
+fn die_in_a_burst(backlog_bytes: u64, kibs: [usize; 4], largest_served: usize) {
+    play_crowded(
+        (3, 4),
+        |it| it,
+        |world, crowd| {
+            world.leave_free(C, RESERVE);
+            crowd.send(world, backlog_bytes);
+            let client = world.add_client();
+            let channels = ["early", "late"].map(|prefix| world.one_in_each_shard(prefix));
+            for channel in channels.iter().flatten() {
+                let send = world.send(client, channel, 10);
+                world.outcome(send).unwrap();
+            }
+            // B must lead nothing, or the sends to its shards would die with it.
+            world.kill(B);
+            world.start(B);
+            world.run_for(seconds(2));
+            assert!((1..=4).all(|shard| world.leader(ShardId(shard)) == Some(A)));
+            world.leave_free(C, RESERVE);
+            world.cut(A, B);
+            for (channel, kib) in channels[0].iter().zip(kibs).filter(|&(_, kib)| kib > 0) {
+                world.send(client, channel, kib << 10);
+            }
+            world.run_for(Duration::from_millis(20));
+            world.kill(B);
+            world.mend(A, B);
+
+            let client = world.add_client();
+            world.set_deadline(client, seconds(3));
+            for (channels, pause) in channels.iter().zip([seconds(10), seconds(60)]) {
+                world.run_for(pause);
+                for (channel, _) in channels.iter().zip(kibs).filter(|&(_, kib)| kib <= largest_served) {
+                    attach_and_delete(world, client, channel);
+                }
+            }
+            world.start(B);
+        },
+    );
+}
+
+/// An attach needs the same allowance as a commit. There is none for the moment in which a checkpoint has written the
+/// entries a second time, so it is tried for a second.
+fn attach_and_delete(world: &mut World, client: ClientId, subject: &Subject) {
+    let mut tries = 0;
+    loop {
+        let (attach, _) = world.attach(client, subject, GROUP);
+        match world.outcome(attach) {
+            Ok(_) => break,
+            Err(refusal) if refusal.code() == Code::Overloaded && tries < 4 => tries += 1,
+            Err(failure) => panic!("an attach ended as {failure:?}"),
+        }
+        world.run_for(Duration::from_millis(250));
+    }
+    let delete = world.call(client, subject, None, |channel| Operation::Delete { channel, force: true });
+    world.outcome(delete).unwrap();
+}
+
+#[test]
+fn calls_go_on_after_a_death_in_a_burst_of_sends() {
+    // This is as much as 40 MiB would be beside the real reserve.
+    die_in_a_burst(DISK / 2, [20; 4], 20);
+}
+
+#[test]
+fn a_shard_that_could_catch_up_leaves_room_for_the_logs_of_those_that_cannot() {
+    for backlog_kib in [300, 400, 500] {
+        die_in_a_burst(backlog_kib << 10, [20; 4], 20);
+    }
+}
+
+#[test]
+fn sends_that_do_not_fit_stop_only_their_own_shard() {
+    for largest in [40, 45, 50, 55, 100] {
+        die_in_a_burst(DISK / 2, [0, 25, 30, largest], 30);
+    }
+}
+
+/// This bug is open, and is among the README's known issues.
+#[test]
+#[should_panic(expected = "no leader answered by the deadline")]
+fn calls_go_on_after_a_death_in_a_burst_that_does_not_fit() {
+    die_in_a_burst(DISK / 2, [0, 25, 30, 100], 100);
+}
+
+/// This bug is open, and is among the README's known issues. C's disk has room, since it has discarded its copy.
+#[test]
+#[should_panic(expected = "no commit was taken for 20 s")]
+fn commits_go_on_beyond_the_limit_of_a_log_only_replica() {
+    play(|world, crowd| {
+        let reader = until_log_only(world, crowd, B);
+        let (position, mut taken_at) = (reader.committed.unwrap(), world.now());
+        for _ in 0..3_000 {
+            let commit = world.call_hold(reader.hold, HoldOperation::Commit(position));
+            if world.outcome(commit).is_ok() {
+                taken_at = world.now();
+            }
+            assert!(world.now() < taken_at + seconds(20), "no commit was taken for 20 s");
+            world.run_for(Duration::from_millis(100));
+        }
+        world.start(B);
     });
 }
 
