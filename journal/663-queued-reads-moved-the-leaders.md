@@ -4,7 +4,10 @@
 
 **Cause.** A node hands over its shards when a read has been under way for 3 s, because its disk may hang. That included the time in the queue, which a caller can make as long as it likes for its own reads.
 
-**Fix.** The 3 s begin again whenever 32 of the watched reads have finished. Status goes by the same rule, so it no longer blames the disk. The case now has no election.
+**Fix.** The 3 s begin again whenever 32 of the watched reads have finished. Status goes by the same rule, so it no longer blames the disk.
+
+Of ten runs since, nine passed, seven of those with no election. In the other, on an overloaded machine, the node had already lost its shards at the first look, and got them back during the reads. Its logs were
+not kept, and the cause was not found. The burst still delays a bystander by 0.5 to 0.9 s, so a starved node may have been taken for dead.
 
 **Test.** `host::jobs::tests::a_long_queue_of_reads_is_no_stall_and_hides_no_read_that_hangs`, with the mutant `bounds-queued-reads-are-a-stall`.
 
