@@ -56,7 +56,8 @@ pub struct LogWriter {
     file: Option<Arc<dyn File>>,
     /// The offset in `file` up to which the filler is durable.
     filled_to: usize,
-    last_batch_bytes: usize,
+    /// What the last batch wrote, with its filler. Otherwise the filler itself would keep a disk looking slow.
+    last_written_bytes: usize,
     are_syncs_slow: bool,
 }
 
@@ -69,15 +70,15 @@ impl LogWriter {
             end,
             file: None,
             filled_to: 0,
-            last_batch_bytes: 0,
+            last_written_bytes: 0,
             are_syncs_slow: false,
         }
     }
 
     /// Tells the writer, which has no clock, how long the last [`LogWriter::write`] took.
     pub fn record_duration(&mut self, took: Duration) {
-        self.are_syncs_slow =
-            took >= SLOW_BATCH && (self.last_batch_bytes as f64) < SLOW_BYTES_PER_SECOND * took.as_secs_f64();
+        self.are_syncs_slow = took >= SLOW_BATCH
+            && (self.last_written_bytes as f64) < SLOW_BYTES_PER_SECOND * took.as_secs_f64();
     }
 
     /// Writes and syncs a batch, and gives [`Done::Synced`]. A caller that only lends the batch can reuse its memory.
@@ -91,13 +92,14 @@ impl LogWriter {
         bytes.resize(batch_bytes, 0);
         let end = Address(address.0 + batch_bytes as u64);
 
+        self.last_written_bytes = batch_bytes;
         match self.file.clone().filter(|_| self.end == Some(address)) {
             None => self.begin_segment(address, bytes)?,
             Some(file) if (offset_of(end) as usize) < self.filled_to => self.store(&*file, address, bytes)?,
             Some(file) => self.store_header_last(&*file, address, bytes)?,
         }
 
-        (self.number, self.end, self.last_batch_bytes) = (number + 1, Some(end), batch_bytes);
+        (self.number, self.end) = (number + 1, Some(end));
         self.parts.counters.log_bytes.add(batch_bytes);
         self.parts.counters.log_syncs.add(1);
         self.parts.segments.extend_to(end);
@@ -155,14 +157,16 @@ impl LogWriter {
             file.uncache_from(written_end as u64);
         }
         self.filled_to = filled_to + added;
+        self.last_written_bytes += added;
         Ok(())
     }
 
     /// How much filler to add with a batch of `length` bytes, which leaves `left` of it.
     fn filler_wanted(&self, length: usize, left: usize) -> usize {
         if self.are_syncs_slow {
-            let ahead = (REFILL_BYTES + BATCHES_OF_FILLER * length).min(MAX_FILLER_BYTES);
-            ahead.saturating_sub(left).next_multiple_of(PAGE_BYTES)
+            let ahead = (REFILL_BYTES + BATCHES_OF_FILLER * length).min(MAX_FILLER_BYTES - REFILL_BYTES);
+            // A little with every batch would make every sync lengthen the file.
+            ahead.saturating_sub(left).next_multiple_of(REFILL_BYTES)
         } else if length <= SMALL_BATCH_BYTES && left < LOW_FILLER_BYTES {
             REFILL_BYTES
         } else {

@@ -1,5 +1,8 @@
 //! Recovery gives back all that was synced, in order, or says that the disk is damaged.
 
+use std::collections::BTreeSet;
+use std::time::Duration;
+
 use proptest::prelude::*;
 use runnel_core::message::Address;
 use runnel_core::storage::{Checkpoint, Done, EntryHeader, Job, Log, Logged, Mark};
@@ -356,4 +359,86 @@ fn filler_never_takes_the_room_that_a_disk_must_keep_free() {
         Written::default().write(&mut drive.open(options).unwrap(), &mut random(0), 3).unwrap();
         assert!(segments(&drive)[0].1 < 64 << 10);
     }
+}
+
+const SLOW: Duration = Duration::from_secs(1);
+
+impl Written {
+    /// Writes a batch with one entry of `length` bytes.
+    fn write_one(&mut self, opened: &mut Opened, length: usize) -> Result<(), Error> {
+        let bytes = vec![self.batches.len() as u8; length];
+        self.batches.push(vec![(opened.buffer.append_entry(EntryHeader::default(), &bytes), bytes)]);
+        let batch = opened.buffer.seal(Mark { run: 1, writes: self.batches.len() as u64 }).unwrap();
+        opened.writer.write(batch)?;
+        self.synced = self.batches.len();
+        Ok(())
+    }
+}
+
+#[test]
+fn crashes_and_full_disks_while_syncs_are_slow_are_never_damage_and_leave_the_last_batch_guarded() {
+    let mut torn = 0;
+    for seed in 0..240 {
+        let (drive, mut written, random) = (Drive::new(seed), Written::default(), &mut random(seed));
+        let options = Options { segment_bytes: 3 << 20, min_free_bytes: (random() % 2) << 20, ..TINY };
+        drive.set_capacity([u64::MAX, random() % (4 << 20)][random() as usize % 2]);
+        drive.fail_after(Some(seed % 60));
+        let result = drive.open(options).and_then(|mut opened| {
+            (0..40).try_for_each(|_| {
+                opened.writer.record_duration([SLOW, SLOW, Duration::ZERO][random() as usize % 3]);
+                written.write_one(&mut opened, [20, 70_000, 200_000, 900_000][random() as usize % 4])
+            })
+        });
+        assert!(matches!(result, Err(Error::Io(_))), "seed {seed}: {result:?}");
+        drive.set_capacity(u64::MAX);
+        drive.crash(&mut *random);
+
+        let opened = drive.open(options).unwrap();
+        torn += counter(&opened.store, "torn_tails");
+        let count = written.check(&opened);
+        assert!(count >= written.synced, "seed {seed}");
+        let Some((address, bytes)) = written.batches[..count].last().map(|batch| &batch[0]) else { continue };
+        let (file, start) = (format!("{:010}.log", address.0 >> 32), u64::from(address.0 as u32));
+        for offset in [start, start + random() % bytes.len() as u64, start + bytes.len() as u64 - 1] {
+            let copy = drive.clone();
+            copy.flip_bit(&file, offset * 8);
+            assert!(matches!(copy.open(options), Err(Error::Damaged(_))), "seed {seed}");
+        }
+    }
+    assert!(torn > 0);
+}
+
+#[test]
+fn one_slow_batch_does_not_halve_the_bandwidth_of_a_disk_for_good() {
+    const BATCH_BYTES: u64 = 1 << 20;
+    const BYTES_PER_SECOND: f64 = (12 << 20) as f64;
+    let (drive, mut written) = (Drive::new(0), Written::default());
+    let mut opened = drive.open(Options { segment_bytes: 64 << 20, ..TINY }).unwrap();
+    written.write_one(&mut opened, BATCH_BYTES as usize).unwrap();
+    opened.writer.record_duration(SLOW);
+    let mut filler = 0;
+    for batch in 1..=20 {
+        let before = segments(&drive)[0].1;
+        written.write_one(&mut opened, BATCH_BYTES as usize).unwrap();
+        let (length, end) = (segments(&drive)[0].1, (batch + 1) * (BATCH_BYTES + 512));
+        let added = length.saturating_sub(before.max(end));
+        opened
+            .writer
+            .record_duration(Duration::from_secs_f64((BATCH_BYTES + added) as f64 / BYTES_PER_SECOND));
+        filler += added;
+    }
+    assert!(filler < 6 * BATCH_BYTES, "{filler} bytes of filler were written");
+}
+
+#[test]
+fn small_batches_seldom_lengthen_the_file_although_syncs_are_slow() {
+    let (drive, mut written) = (Drive::new(0), Written::default());
+    let mut opened = drive.open(Options { segment_bytes: 64 << 20, ..TINY }).unwrap();
+    let mut lengths = BTreeSet::new();
+    for _ in 0..100 {
+        written.write_one(&mut opened, 4_000).unwrap();
+        opened.writer.record_duration(SLOW);
+        lengths.insert(segments(&drive)[0].1);
+    }
+    assert!(lengths.len() <= 2, "{} syncs had to write the file system's records too", lengths.len());
 }
