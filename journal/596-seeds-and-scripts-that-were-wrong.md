@@ -1,6 +1,6 @@
 # Seeds and scripts whose failures were not the broker's
 
-Each of these was run again at the commit at which it had failed, or with more seeds.
+Each of these was run again at the commit at which it had failed, or with more seeds. [673](673-the-attack-on-slow-and-full-disks.md) has since made the first two changes stricter.
 
 | Failure | What happened | What changed |
 |---|---|---|

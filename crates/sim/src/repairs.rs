@@ -54,6 +54,7 @@ impl World {
         self.run_for(chance.span(micros(100)..millis(12_000)));
 
         let damage = chance.pick(&[Damage::Flip, Damage::BadSector, Damage::Index]);
+        let earlier_places = self.places_of(damaged, &body);
         let is_harmed = match damage {
             Damage::Index => self.damage(damaged, damage),
             _ => self.damage_body(damaged, &body, damage),
@@ -62,8 +63,12 @@ impl World {
             let before = (self.starts(damaged), self.gauge(damaged, "damaged_replicas"));
             let (transfers, end) = (self.gauge(damaged, "transfers"), self.now() + FOUND_WITHIN);
             self.run_until("the damage is found", FOUND_WITHIN, |world| {
-                // A transfer that was due anyway may have replaced the damaged copy, which nobody then reads.
-                let is_replaced = world.now() >= end && world.gauge(damaged, "transfers") != transfers;
+                // A transfer that was due anyway may have replaced the damaged message, which nobody then reads.
+                // One of another shard is no excuse, so the node must have the message intact in a new place.
+                let is_replaced = world.now() >= end
+                    && damage != Damage::Index
+                    && world.gauge(damaged, "transfers") != transfers
+                    && world.places_of(damaged, &body).iter().any(|place| !earlier_places.contains(place));
                 is_replaced || (world.starts(damaged), world.gauge(damaged, "damaged_replicas")) != before
             });
             for other in self.node_ids().into_iter().filter(|&other| other != absent) {

@@ -131,9 +131,10 @@ impl Judge {
     /// Judges promise 11 for a shard whose last probe was delivered at `served_at`. An error is a violation.
     pub fn judge_service(&mut self, id: u32, served_at: Moment) -> Result<(), String> {
         let (now, shard) = (self.now, self.shards.get_mut(&id).expect("the cluster has the shard"));
-        // The faults may have let it serve between two observations.
-        if served_at > shard.served_at {
-            shard.maybe_able_at = shard.maybe_able_at.max(served_at);
+        // One fault may have ended and another begun between two observations. A probe that is delivered just then shows
+        // that the shard had a majority. At any other time it shows nothing, or a shard without one could excuse itself.
+        if served_at > shard.served_at && served_at < self.changed_at + PROMPT.0 {
+            shard.maybe_able_at = shard.maybe_able_at.max(served_at.min(self.changed_at));
         }
         shard.served_at = shard.served_at.max(served_at);
         if now >= shard.served_at + PROMPT.0 {

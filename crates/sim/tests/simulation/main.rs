@@ -11,6 +11,7 @@ mod found_here;
 mod found_in_moves;
 mod index_room;
 mod invitations;
+mod judge;
 mod known_elsewhere;
 mod leader_lease;
 mod leaps;

@@ -175,6 +175,16 @@ impl MemoryDisk {
         })
     }
 
+    pub fn find_all(&self, wanted: &[u8]) -> Vec<(String, u64)> {
+        let mut places = Vec::new();
+        for (name, file) in self.state.lock().names.iter().filter(|(name, _)| !is_spare(name)) {
+            let file = file.lock();
+            let found = (0..).zip(file.visible.windows(wanted.len())).filter(|(_, bytes)| *bytes == wanted);
+            places.extend(found.map(|(offset, _)| (name.clone(), offset)));
+        }
+        places
+    }
+
     pub fn lose(&self, name: &str) {
         let state = &mut *self.state.lock();
         let file = state.find(name).expect("the file to lose exists");

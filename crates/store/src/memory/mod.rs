@@ -127,6 +127,11 @@ impl Drive {
         self.disk.find(bytes)
     }
 
+    /// Every file and offset at which some bytes are, except in spares.
+    pub fn find_all(&self, bytes: &[u8]) -> Vec<(String, u64)> {
+        self.disk.find_all(bytes)
+    }
+
     /// Cuts a file short.
     pub fn truncate(&self, file: &str, length: u64) {
         self.disk.alter(file, |bytes| bytes.truncate(length as usize));

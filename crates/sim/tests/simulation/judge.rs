@@ -1,0 +1,41 @@
+//! The judge of promise 12 must object to a status that calls a shard healthy while no two of its nodes reach each other.
+
+use std::time::Duration;
+
+use runnel_check::availability::{Conditions, Judge, Machine};
+use runnel_client::diagnosis::Diagnosis;
+use runnel_sim::{Setup, World};
+
+use crate::cast::*;
+
+/// The second in which the judge objects, if the cuts are turned round in the second `turned_at`.
+fn objects_at(turned_at: u64, is_probe_delivered: impl Fn(u64) -> bool) -> Option<u64> {
+    let mut world = World::ready(Setup::plain(3, 0));
+    let client = world.add_client();
+    world.sent(client);
+    let healthy = Diagnosis::new(world.cluster(), &[A, B, C].map(|node| world.status(node).unwrap()));
+    let machine = Machine { runs: true, is_near_client: true, ..Machine::default() };
+    let whole =
+        Conditions { machines: [A, B, C].map(|node| (node, machine)).into(), ..Conditions::default() };
+    let (mut judge, mut served_at) = (Judge::new(whole.clone(), world.cluster(), Duration::ZERO), seconds(0));
+    (1..30).find(|&second| {
+        let cuts = if second < turned_at { [(A, B), (B, C), (C, A)] } else { [(B, A), (C, B), (A, C)] };
+        judge.observe(Conditions { cuts: cuts.into(), ..whole.clone() }, world.cluster(), seconds(second));
+        if is_probe_delivered(second) {
+            served_at = seconds(second);
+        }
+        judge.judge_service(SHARD.0, served_at).unwrap();
+        judge.judge_status(&healthy, seconds(second)).is_err()
+    })
+}
+
+#[test]
+fn a_shard_that_delivers_probes_without_a_majority_does_not_pass_for_one_that_has_a_majority() {
+    assert_eq!(objects_at(u64::MAX, |second| second > 1), Some(10));
+}
+
+#[test]
+fn a_shard_may_have_had_a_majority_between_two_faults_only_if_it_delivered_a_probe_then() {
+    assert_eq!(objects_at(5, |_| false), Some(10));
+    assert_eq!(objects_at(5, |second| second == 5), Some(15));
+}
