@@ -19,4 +19,4 @@ heartbeats now carry. The simulator showed that the limit alone is not enough: o
 **Cost.** Without headroom a new session can be replaced after ten seconds or more, and a delete that is then under way ends as unknown. Near the end of the room, a shard takes
 about one call of each kind a second. Each session takes 72 bytes off the headroom. Heartbeats have one more field, which is safe to ignore.
 
-**Not covered.** A change of a topic is rationed in the control group, but every shard then logs all topics. And each new leader may admit 512 more sessions.
+**Not covered.** Each new leader may admit 512 more sessions. Changes of topics are counted since [672](672-changes-of-topics-took-the-last-room.md).

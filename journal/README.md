@@ -397,3 +397,8 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [654](654-a-skipped-turn-changed-its-end.md) A skipped turn that was shown as failed became stopped or interrupted. A narrow race is open.
 - [655](655-watchers-of-many-tiny-turns.md) Each watcher's snapshot copied every finished turn.
 - [656](656-attacks-on-the-fixes-to-turns.md) What else was tried against the fixes in 572 and 620 to 628.
+- [670](670-filler-that-kept-a-disk-slow.md) The filler for slow disks could halve a disk's bandwidth, and lengthened the file with every sync.
+- [671](671-an-operator-behind-a-fleet.md) On full disks, an operator without a token of their own waited for a session behind a whole fleet.
+- [672](672-changes-of-topics-took-the-last-room.md) Changes of topics took the last room.
+- [673](673-the-attack-on-slow-and-full-disks.md) What else was tried against 580 to 597, and two checks that had become too loose.
+- [674](674-slow-links-twice-in-a-row.md) Open: a leader whose links become very slow just after all links were is replaced too late.

@@ -295,8 +295,17 @@ export class Session implements Source {
     this.#close();
     this.connection = this.isNeeded() ? this.#likeliest() : undefined;
     if (!this.connection) return;
-    const open = { shard: this.shard, term: this.#term, attempt: ++this.#attempt, holds: this.holds.size };
-    this.connection.send({ $case: "open", value: { ...open, frozenUpTo: this.neglect.highestToken() } });
+    const open = {
+      shard: this.shard,
+      term: this.#term,
+      attempt: ++this.#attempt,
+      holds: this.holds.size,
+      frozenUpTo: this.neglect.highestToken(),
+      makesRoom: [...this.calls.values()].some(({ wire }) =>
+        ["delete", "admin"].includes(wire.kind?.$case ?? ""),
+      ),
+    };
+    this.connection.send({ $case: "open", value: open });
     this.#awaitOpened(OPEN_PATIENCE_SWEEPS);
   }
 

@@ -278,6 +278,9 @@ class Session:
             self.connection = connection
             request = pb.Open(shard=self.shard, term=self._term, attempt=self._attempt, holds=len(self.holds))
             request.frozen_up_to = self.neglect.highest_token()
+            request.makes_room = any(
+                call.wire.WhichOneof("kind") in ("delete", "admin") for call in self.calls.values()
+            )
             connection.send(pb.Request(open=request))
             self._await_opened(OPEN_PATIENCE_SWEEPS)
 

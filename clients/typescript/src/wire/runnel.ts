@@ -449,6 +449,7 @@ export interface Open {
   attempt: bigint;
   holds: number;
   frozenUpTo: bigint;
+  makesRoom: boolean;
 }
 
 export interface Opened {
@@ -2185,7 +2186,7 @@ export const Placed: MessageFns<Placed> = {
 };
 
 function createBaseOpen(): Open {
-  return { shard: 0, term: 0n, attempt: 0n, holds: 0, frozenUpTo: 0n };
+  return { shard: 0, term: 0n, attempt: 0n, holds: 0, frozenUpTo: 0n, makesRoom: false };
 }
 
 export const Open: MessageFns<Open> = {
@@ -2213,6 +2214,9 @@ export const Open: MessageFns<Open> = {
         throw new globalThis.Error("value provided for field message.frozenUpTo of type uint64 too large");
       }
       writer.uint32(1440).uint64(message.frozenUpTo);
+    }
+    if (message.makesRoom !== false) {
+      writer.uint32(1520).bool(message.makesRoom);
     }
     return writer;
   },
@@ -2268,6 +2272,14 @@ export const Open: MessageFns<Open> = {
             }
 
             message.frozenUpTo = reader.uint64() as bigint;
+            continue;
+          }
+          case 190: {
+            if (tag !== 1520) {
+              break;
+            }
+
+            message.makesRoom = reader.bool();
             continue;
           }
         }

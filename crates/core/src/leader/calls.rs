@@ -193,7 +193,12 @@ impl Leading<'_> {
                 if self.leader.ration.is_disk_full() && control::adds_state(admin) {
                     return self.shed(Code::DiskFull);
                 }
+                let for_topics = self.bytes_to_change_topics(admin);
+                if !self.leader.ration.allows_topics(for_topics) {
+                    return Err(self.refuse_without_headroom());
+                }
                 self.log(asker, call, Action::Admin(&admin.encode_to_vec()))?;
+                self.leader.ration.charge_topics(for_topics);
                 self.await_outcome(asker, call, Condition::of_admin(admin), None);
                 return Ok(());
             }
@@ -320,7 +325,12 @@ impl Leading<'_> {
         let (binding, sessions) = (&self.leader.bindings.by_session[&asker.session], &self.state.sessions);
         let what = (&call.topic, &call.channel, &call.group, call.kind.as_ref().map(std::mem::discriminant));
         let hash = foldhash::fast::FixedState::default().hash_one(what);
-        let caller = Caller { connection: asker.connection, subject: binding.subject, call: Some(hash) };
+        let caller = Caller {
+            connection: asker.connection,
+            subject: binding.subject,
+            call: Some(hash),
+            makes_room: false,
+        };
         let oldest_awaited = call.number.saturating_sub(call.awaited.into());
         let outcomes = match call.kind.as_ref().is_some_and(changes_something) {
             true => sessions.outcomes_from(asker.session, oldest_awaited) + binding.unapplied,

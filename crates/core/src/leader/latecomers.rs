@@ -1,7 +1,7 @@
 //! The sessions that begin while the disks have room only for deletes.
 //!
-//! An operator needs a session in order to delete, so no shortage may refuse them all, and without tokens nothing tells an
-//! operator from a flood. But sessions are stored. So a shard keeps only so many of these *latecomers*, and one more takes
+//! An operator needs a session in order to delete, so no shortage may refuse them all, and without tokens only a client's
+//! word tells an operator from a flood. But sessions are stored. So a shard keeps only so many of these *latecomers*, and one more takes
 //! the place of an old one. A latecomer has no holds, because attaches are refused. All that it can lose is the outcome
 //! of a delete that is under way, which then ends as unknown. Once there is headroom, it is a session like any other.
 
@@ -27,6 +27,7 @@ impl Leading<'_> {
         connection: ConnectionId,
         client: ClientId,
         subject: SubjectId,
+        makes_room: bool,
     ) -> bool {
         let grants = self.host.clients.all.get(&connection).and_then(|it| it.grants.as_deref());
         let may_delete = grants.is_none_or(|it| it.all.iter().any(|grant| grant.action == Action::Admin));
@@ -39,7 +40,7 @@ impl Leading<'_> {
         }
         // A replaced session leaves a tombstone in the index, so each share allows only one in a heartbeat.
         let bytes = if must_replace { OWN_SHARE_BYTES } else { client.len() as u64 };
-        if !self.leader.ration.admit(Caller { connection, subject, call: None }, need, bytes) {
+        if !self.leader.ration.admit(Caller { connection, subject, call: None, makes_room }, need, bytes) {
             return false;
         }
         if must_replace {

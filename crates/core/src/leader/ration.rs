@@ -31,6 +31,11 @@ const LAST_ROOM_DIVISOR: u64 = 32;
 const DELETES_PRECEDENCE: u64 = 8;
 /// An own share gets at least this much in each heartbeat, which is about one call a second.
 const LEAST_REFILL_BYTES: u64 = 16;
+/// In one [`TOPICS_PERIOD`], changes of topics may use each shard's part of the last room divided by this. Every shard
+/// logs all topics for each change, and the log's notes and the next checkpoint write them again.
+const TOPICS_DIVISOR: u64 = 8;
+/// By then the nodes have reported the room that the earlier changes took.
+const TOPICS_PERIOD: Duration = Duration::from_secs(1);
 /// A large call keeps its share closed for at most so many heartbeats.
 const MAX_OVERDRAFT_BEATS: u64 = 20;
 /// A queue that is this long gives places only to connections. A share remembers at least as many refusals.
@@ -82,6 +87,30 @@ pub struct Caller {
     pub subject: SubjectId,
     /// A hash by which the call is known when it is made again, or `None` for the beginning of a session.
     pub call: Option<u64>,
+    /// It begins a session for which a delete is waiting.
+    pub makes_room: bool,
+}
+
+/// Those who wait behind each other in a queue. Different lines take turns.
+#[derive(PartialEq, Eq, Hash)]
+enum Line {
+    Subject(SubjectId),
+    /// The calls of a connection without a token.
+    Connection(ConnectionId),
+    /// A subject's new sessions that are to delete. Any number of its other clients may be waiting for sessions.
+    ToMakeRoom(SubjectId),
+}
+
+impl Caller {
+    fn line(self) -> Line {
+        if self.makes_room {
+            Line::ToMakeRoom(self.subject)
+        } else if self.subject == SubjectId::NO_TOKEN && self.call.is_some() {
+            Line::Connection(self.connection)
+        } else {
+            Line::Subject(self.subject)
+        }
+    }
 }
 
 /// A connection's place in a queue. It is for one call that is being repeated, or with `None` for any call.
@@ -104,9 +133,9 @@ struct Share {
     /// The places by round, each with the size of its call, and the round of each place.
     queue: BTreeMap<(u64, Place), u64>,
     rounds: Map<Place, u64>,
-    /// The round that is being served, and the last of each subject, or connection without a token, that waits.
+    /// The round that is being served, and the last of each line.
     round: u64,
-    last_rounds: Map<(SubjectId, Option<ConnectionId>), u64>,
+    last_rounds: Map<Line, u64>,
     /// The bytes that have been set aside for a place, and until when.
     passes: Map<Place, (u64, Instant)>,
     /// The latest calls that were refused, and those before them.
@@ -163,7 +192,8 @@ impl Share {
         self.left = self.left.saturating_sub(bytes);
     }
 
-    fn enqueue(&mut self, Caller { connection, subject, call }: Caller, bytes: u64) {
+    fn enqueue(&mut self, caller: Caller, bytes: u64) {
+        let Caller { connection, call, .. } = caller;
         let is_repeated = self.refused.iter().any(|refused| refused.contains(&(connection, call)));
         if self.refused[0].len() >= MAX_CALLS_QUEUED {
             self.refused[1] = std::mem::take(&mut self.refused[0]);
@@ -171,8 +201,7 @@ impl Share {
         self.refused[0].insert((connection, call));
         let place = (connection, call.filter(|_| is_repeated && self.queue.len() < MAX_CALLS_QUEUED));
         if !self.rounds.contains_key(&place) {
-            let flow = (subject, (subject == SubjectId::NO_TOKEN).then_some(connection));
-            let last = self.last_rounds.entry(flow).or_default();
+            let last = self.last_rounds.entry(caller.line()).or_default();
             *last = self.round.max(*last) + 1;
             self.rounds.insert(place, *last);
             self.queue.insert((*last, place), bytes);
@@ -204,6 +233,8 @@ pub struct Ration {
     for_reads: Share,
     /// For the leader's own commands, such as recalls. It begins as large as the allowance, and no call can use it up.
     for_upkeep: u64,
+    /// For changes of topics in the control group, and when that is renewed. Deleting a topic needs none of it.
+    for_topics: (u64, Instant),
     renews_at: Instant,
     /// Until when calls wait for the shortage to end, before any is refused for it.
     calls_wait_until: Option<Instant>,
@@ -232,6 +263,9 @@ impl Ration {
         self.calls_wait_until.take_if(|until| now >= *until);
         (self.is_for_deletes, self.for_upkeep, self.renews_at) = (bytes == 0, bytes, now + BEAT);
         self.allowance.get_or_insert_default().renew(bytes, now, &is_connected);
+        if now >= self.for_topics.1 {
+            self.for_topics = (last * LAST_ROOM_DIVISOR / TOPICS_DIVISOR, now + TOPICS_PERIOD);
+        }
         let less = last / DELETES_PRECEDENCE;
         for (share, bytes) in [
             (&mut self.for_deletes, last),
@@ -280,6 +314,15 @@ impl Ration {
         self.for_upkeep = self.for_upkeep.saturating_sub(CALL_BYTES + bytes);
     }
 
+    /// Whether every shard has room to log topics of so many `bytes` once more.
+    pub fn allows_topics(&self, bytes: u64) -> bool {
+        !self.is_in_force() || bytes <= self.for_topics.0
+    }
+
+    pub fn charge_topics(&mut self, bytes: u64) {
+        self.for_topics.0 = self.for_topics.0.saturating_sub(bytes);
+    }
+
     /// Says whether a call of so many `bytes` may be logged, and counts it if so. If not, its connection gets a turn.
     pub fn admit(&mut self, caller: Caller, need: Need, bytes: u64) -> bool {
         let Some(allowance) = &mut self.allowance else { return true };
@@ -316,7 +359,7 @@ mod tests {
     }
 
     fn caller(connection: u64) -> Caller {
-        Caller { connection: ConnectionId(connection), subject: SubjectId(1), call: None }
+        Caller { connection: ConnectionId(connection), subject: SubjectId(1), call: None, makes_room: false }
     }
 
     /// The heartbeat in which `victim` is admitted. It always asks last, after 300 connections of another subject or of its own.

@@ -163,7 +163,7 @@ impl Leading<'_> {
             if !self.leader.bindings.budget.admits_session(self.state.sessions.ledger(), subject) {
                 return self.refuse_session(connection);
             }
-            if !self.find_room_for_session(connection, client, subject) {
+            if !self.find_room_for_session(connection, client, subject, open.makes_room) {
                 return self.close(connection);
             }
             self.leader.bindings.budget.proposed.add(subject, Usage::SESSION);

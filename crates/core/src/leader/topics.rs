@@ -108,6 +108,14 @@ impl Leading<'_> {
         self.leader.proposed_topics_version.max(self.state.summary.topics_version)
     }
 
+    /// What each shard must log if a call changes a topic. It is 0 for a deletion, which no shortage may hold back.
+    pub(super) fn bytes_to_change_topics(&self, call: &Admin) -> u64 {
+        match call.kind {
+            Some(admin::Kind::SetTopic(_)) => topics_of(&self.host.cluster).encoded_len() as u64,
+            _ => 0,
+        }
+    }
+
     fn log_topics(&mut self, topics: &Cluster) {
         self.leader.batches.push(Command::Topics(&topics.encode_to_vec()), self.host.now);
         (self.leader.proposed_topics_version, self.leader.active_at) = (topics.version, self.host.now);

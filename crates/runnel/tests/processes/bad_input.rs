@@ -150,7 +150,7 @@ async fn a_connection_that_makes_no_sense_is_told_why_and_closed() {
         term: 0,
         attempt: 1,
         holds: 0,
-        frozen_up_to: 0,
+        ..Default::default()
     }));
     without_hello.expect_fatal(Code::BadRequest);
     let greeting = |hello| Socket::greet(cluster.address(NODE), hello);
@@ -214,7 +214,7 @@ async fn garbage_and_half_sent_frames_harm_nothing() {
             term: 0,
             attempt: 1,
             holds: 0,
-            frozen_up_to: 0,
+            ..Default::default()
         }));
         socket.expect(|event| matches!(event, event::Kind::Opened(_) | event::Kind::Closed(_)).then_some(()));
         socket.write(&bytes);

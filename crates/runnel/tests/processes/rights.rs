@@ -207,7 +207,7 @@ async fn without_a_good_token_nothing_is_heard_but_the_refusal() {
                     term: 0,
                     attempt: 1,
                     holds: 0,
-                    frozen_up_to: 0,
+                    ..Default::default()
                 }));
             }
             socket.request(request.clone());

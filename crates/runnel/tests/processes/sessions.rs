@@ -57,7 +57,7 @@ fn opens(guarded: &Guarded, hello: &Hello) -> bool {
         term: 0,
         attempt: 1,
         holds: 0,
-        frozen_up_to: 0,
+        ..Default::default()
     }));
     socket.expect(|event| match event {
         event::Kind::Opened(_) => Some(true),

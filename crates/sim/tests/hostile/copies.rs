@@ -90,7 +90,7 @@ fn opening_tells_of_the_last_call_even_if_that_changed_nothing() {
     let last_call = |node: &mut Node| {
         node.request(
             ORIGINAL,
-            request::Kind::Open(Open { shard: SHARD, term: 0, attempt: 2, holds: 0, frozen_up_to: 0 }),
+            request::Kind::Open(Open { shard: SHARD, term: 0, attempt: 2, holds: 0, ..Default::default() }),
         );
         node.run(10).into_iter().find_map(|event| match event {
             event::Kind::Opened(opened) => Some(opened.last_call),

@@ -165,7 +165,7 @@ impl Node {
         for shard in [0, SHARD] {
             self.request(
                 connection,
-                request::Kind::Open(Open { shard, term: 0, attempt: 1, holds: 0, frozen_up_to: 0 }),
+                request::Kind::Open(Open { shard, term: 0, attempt: 1, holds: 0, ..Default::default() }),
             );
         }
         self.run(ANSWER_TURNS);

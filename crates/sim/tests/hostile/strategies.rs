@@ -178,7 +178,7 @@ pub fn request() -> impl Strategy<Value = request::Kind> {
     });
     let open = (small_number(), prop_oneof![Just(0), number()], number(), small_number()).prop_map(
         |(shard, term, attempt, holds)| {
-            Kind::Open(wire::Open { shard, term, attempt, holds, frozen_up_to: 0 })
+            Kind::Open(wire::Open { shard, term, attempt, holds, ..Default::default() })
         },
     );
     let deferred = small_number().prop_map(|holds| Kind::Deferred(wire::Deferred { shard: SHARD, holds }));

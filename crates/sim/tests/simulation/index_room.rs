@@ -14,7 +14,11 @@ use crate::disk_space::{DISK, RESERVE};
 const TOPIC: &str = "feeds";
 
 fn start() -> (World, ClientId) {
-    let mut world = World::ready(Setup { shards: 2, ..Setup::small_disks(3, 0) });
+    start_with_shards(2)
+}
+
+fn start_with_shards(shards: u32) -> (World, ClientId) {
+    let mut world = World::ready(Setup { shards, ..Setup::small_disks(3, 0) });
     let client = world.add_client();
     let topic = TopicChange { name: TOPIC.into(), ..TopicChange::default() };
     assert_eq!(world.ask(client, Operation::CreateTopic(topic)), Ok(()));
@@ -283,4 +287,97 @@ fn on_full_disks_each_of_hundreds_of_consumers_gets_its_turn() {
         }
     }
     assert_eq!(is_served.iter().filter(|&&is_served| !is_served).count(), 0, "so many were never served");
+}
+
+#[test]
+fn the_ends_of_loans_that_wait_for_room_do_no_harm_after_their_channels_have_been_deleted() {
+    for (dies, keeps_topic) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (mut world, client) = start();
+        let channels = channels(20, 20);
+        send_to_each(&mut world, client, &channels);
+        let [frozen, heir] = [(); 2].map(|()| world.add_client());
+        let terms = Terms { room: 20, deadline: seconds(8), ..Terms::new(TOPIC, GROUP) };
+        let worker = world.join_pool(frozen, terms.clone());
+        world.run_until("all are lent", seconds(2), |world| world.worker(worker).loans.len() == 20);
+        take_all_headroom(&mut world);
+        if dies {
+            world.kill_client(frozen);
+        }
+        world.run_for(seconds(8));
+        if !dies {
+            world.leave_pool(worker);
+        }
+        if keeps_topic {
+            for channel in &channels {
+                let delete = |channel| Operation::Delete { channel, force: true };
+                let delete = world.call(client, channel, None, delete);
+                world.outcome(delete).unwrap();
+                world.run_for(seconds(1));
+            }
+        } else {
+            assert_eq!(world.ask(client, Operation::DeleteTopic(TOPIC.into())), Ok(()));
+            let topic = TopicChange { name: TOPIC.into(), ..TopicChange::default() };
+            world.node_ids().into_iter().for_each(|node| world.resize_disk(node, DISK));
+            world.run_for(seconds(1));
+            assert_eq!(world.ask(client, Operation::CreateTopic(topic)), Ok(()));
+        }
+        world.node_ids().into_iter().for_each(|node| world.resize_disk(node, DISK));
+        world.run_for(seconds(2));
+        send_to_each(&mut world, client, &channels);
+        let heir = world.join_pool(heir, terms);
+        world.run_until("all are lent again", seconds(10), |world| world.worker(heir).loans.len() == 20);
+    }
+}
+
+#[test]
+fn without_headroom_a_fleet_that_waits_for_sessions_does_not_keep_an_operator_out() {
+    let (mut world, client) = start();
+    let channels = channels(1, 4);
+    send_to_each(&mut world, client, &channels);
+    take_all_headroom(&mut world);
+    let inspect = |world: &mut World, server| world.call(server, &channels[0], None, Operation::Inspect);
+    let mut fleet = Vec::new();
+    let mut work_for_a_second = |world: &mut World, new_servers: usize| {
+        for _ in 0..new_servers {
+            let server = world.add_client();
+            fleet.push((server, inspect(world, server)));
+        }
+        world.run_for(seconds(1));
+        for (server, call) in &mut fleet {
+            if world.has_ended(*call) {
+                *call = inspect(world, *server);
+            }
+        }
+    };
+    (0..10).for_each(|_| work_for_a_second(&mut world, 60));
+    let (operator, end) = (world.add_client(), world.now() + seconds(10));
+    let delete =
+        world.call(operator, &channels[0], None, |channel| Operation::Delete { channel, force: true });
+    while !world.has_ended(delete) {
+        assert!(world.now() < end, "the operator has no session");
+        work_for_a_second(&mut world, 0);
+    }
+    world.outcome(delete).unwrap();
+}
+
+#[test]
+fn without_headroom_a_flood_of_changes_of_topics_leaves_room_for_a_delete() {
+    // These disks are a 512th of real ones, and so ten topics are about the most that a real cluster can have.
+    for (shards, topics) in [(2, 0), (12, 0), (12, 10), (24, 10)] {
+        let (mut world, client) = start_with_shards(shards);
+        for number in 0..topics {
+            let topic = TopicChange { name: format!("{number:060}"), ..TopicChange::default() };
+            assert_eq!(world.ask(client, Operation::CreateTopic(topic)), Ok(()));
+        }
+        take_all_headroom(&mut world);
+        let mut changes = 0;
+        for history in 1..2_000 {
+            let change = TopicChange { name: TOPIC.into(), history: Some(history), ..TopicChange::default() };
+            changes += u64::from(world.ask(client, Operation::SetTopic(change)).is_ok());
+            world.run_for(seconds(1) / 100);
+        }
+        assert!(changes > 0 || topics > 0, "an operator can't even shorten a history");
+        world.run_for(seconds(5));
+        assert_eq!(world.ask(client, Operation::DeleteTopic(TOPIC.into())), Ok(()));
+    }
 }

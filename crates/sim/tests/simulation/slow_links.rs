@@ -269,3 +269,27 @@ fn the_metrics_count_a_shard_whose_nodes_all_hear_each_other_and_lack_witnesses(
         watch.run_for(world, seconds(60));
     });
 }
+
+/// This bug is open, and is among the README's known issues.
+#[test]
+#[should_panic(expected = "has a majority, and does not serve")]
+fn a_leader_whose_links_become_very_slow_just_after_all_links_were_is_replaced_in_time() {
+    let slow_links_of = |world: &mut World, node: NodeId, millis| {
+        for other in world.node_ids().into_iter().filter(|&other| other != node) {
+            world.slow_link(node, other, Duration::from_millis(millis));
+            world.slow_link(other, node, Duration::from_millis(millis));
+        }
+    };
+    // About one seed in twenty shows it.
+    for seed in 0..400 {
+        println!("seed {seed}");
+        let world = &mut World::ready(Setup { shards: 5, ..Setup::plain(7, seed) });
+        let mut watch = AvailabilityWatch::new(world);
+        world.node_ids().into_iter().for_each(|node| slow_links_of(world, node, 1_450));
+        watch.run_for(world, seconds(22));
+        world.node_ids().into_iter().for_each(|node| slow_links_of(world, node, 0));
+        watch.run_for(world, Duration::from_millis(500 + 250 * (seed % 8)));
+        slow_links_of(world, NodeId(1 + seed as u32 % 5), 1_600);
+        watch.run_for(world, seconds(12));
+    }
+}

@@ -243,7 +243,7 @@ fn open_on(socket: &mut Socket, shard: ShardId) -> Option<u64> {
         term: 0,
         attempt: 1,
         holds: 0,
-        frozen_up_to: 0,
+        ..Default::default()
     }));
     socket.expect(|event| match event {
         event::Kind::Opened(opened) => Some(Some(opened.session)),
