@@ -350,6 +350,11 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [553](553-two-clocks-that-nothing-tells-apart.md) Open: things end late if a node's two clocks drift together while the third node is down. No fix is possible.
 - [554](554-a-runaway-time-passed-on.md) A node whose two clocks had run away passed its time to a peer that restarted.
 - [555](555-serving-between-two-clocks-after-a-reboot.md) Two nodes that rebooted with clocks some seconds apart never served. Larger differences are open.
+- [680](680-a-jump-renewed-a-lease-for-an-hour.md) A jump of both clocks of a leader renewed a lease for an hour.
+- [681](681-slow-links-hid-a-clock-that-lost.md) Over slow links, a clock that had lost time ended suspensions early.
+- [682](682-three-ways-round-the-check-of-the-time.md) A short jump, a restart beside a drifting node and a late seal each made things end early.
+- [683](683-what-slow-links-cannot-tell.md) Open: over slow links, times can be out by as much as a link's delay. No fix is possible.
+- [684](684-the-attack-on-the-fixes-to-clocks.md) What else was tried against the fixes to clocks, and whether their tests stayed as strict.
 - [440](440-what-the-fixes-cost.md) What the fixes cost in speed, as far as that has been measured.
 - [441](441-a-deposed-leader-took-a-holder-back.md) A deposed leader told a displaced holder that its token was still good.
 - [610](610-two-runs-without-a-verdict.md) Two faults of the check gave no verdict, and fault tests could miss a node's crash.

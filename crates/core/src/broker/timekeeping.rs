@@ -67,7 +67,7 @@ impl Broker {
         let link_delay = round_trips.map(|extremes| extremes.shortest).filter(|&delay| delay < STALE);
         let is_timely = now < since + STALE.min(TIMELY + link_delay.unwrap_or_default());
         // A late reading is only blurred. It can keep narrow bounds checked, but could not bring wide ones together.
-        if is_timely || now < since + STALE && self.host.clock.is_checked(now) {
+        if is_timely || now < since + STALE && self.host.clock.is_confirmed(now) {
             // A peer that is only starting has kept time through its restart, if it has bounds that are not this node's.
             let has_kept_time = beat.health.serving
                 || beat.earliest != 0 && self.host.clock.rules_out(beat.earliest, beat.latest, since);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use runnel_client::protocol::{HoldOperation, Operation, Suspension};
-use runnel_client::{Append, ChannelInfo, Form, Reply, Start, TopicChange};
+use runnel_client::{Append, ChannelInfo, Form, NodeId, Reply, Start, TopicChange};
 use runnel_sim::{ClientId, DRIFTING, EPOCH, Setup, Subject, World, simulate_all};
 
 use crate::cast::*;
@@ -24,6 +24,14 @@ fn assert_time_stays_right(world: &mut World, client: ClientId, span: Duration) 
         assert_log_error(world, client, 0);
         world.run_for(Duration::from_millis(200));
     }
+}
+
+/// Sends a message, and says by how many milliseconds its time is after the true time.
+fn new_message_ahead_by(world: &mut World, client: ClientId) -> i64 {
+    world.sent(client);
+    let read = world.call(client, &chat(), None, |chat| Operation::Read(chat, Start::Last(1), 1));
+    let Ok(Reply::Page(page)) = world.outcome(read) else { panic!("a read has failed") };
+    page.messages[0].time as i64 - (EPOCH + world.now()).as_millis() as i64
 }
 
 #[test]
@@ -409,10 +417,7 @@ fn nothing_ends_early_although_a_clock_drifts_after_all_have_leapt_during_an_out
             }
             world.drift_clock(node, percent, with_monotonic);
             world.run_for(seconds(40));
-            world.sent(client);
-            let read = world.call(client, &chat(), None, |chat| Operation::Read(chat, Start::Last(1), 1));
-            let Ok(Reply::Page(page)) = world.outcome(read) else { panic!("a read has failed") };
-            let ahead = page.messages[0].time as i64 - (EPOCH + world.now()).as_millis() as i64;
+            let ahead = new_message_ahead_by(&mut world, client);
             assert!(ahead <= 400, "the log's time is ahead by {ahead} ms");
             assert_nothing_ends_early(&mut world, client, |world| step_clocks(world, &[A, B, C], 0));
         }
@@ -456,6 +461,79 @@ fn nothing_ends_early_that_began_over_very_slow_links() {
     world.slow_links(None, Duration::from_millis(700));
     world.run_for(seconds(20));
     assert_nothing_ends_early(&mut world, client, World::heal);
+}
+
+/// Makes every link take so many milliseconds each way. Gives the node that leads then.
+fn over_slow_links(millis: u64) -> (World, ClientId, NodeId) {
+    let mut world = World::ready(Setup::plain(3, 0));
+    let client = world.add_client();
+    world.run_for(seconds(2));
+    world.slow_links(None, Duration::from_millis(millis));
+    world.run_for(seconds(20));
+    let leader = world.leader(SHARD).unwrap();
+    (world, client, leader)
+}
+
+/// Suspends the channel for a span, and says by how many milliseconds its resume time is late.
+fn suspension_error(world: &mut World, client: ClientId) -> i64 {
+    world.sent(client);
+    let ends = (EPOCH + world.now() + seconds(30)).as_millis() as i64;
+    let suspend =
+        world.call(client, &chat(), None, |it| Operation::Suspend(it, Suspension::For(seconds(30))));
+    world.outcome(suspend).unwrap();
+    world.inspect(client, &chat()).unwrap().groups[0].paused.unwrap().suspended_until as i64 - ends
+}
+
+#[test]
+fn a_clock_that_has_lost_less_than_slow_links_can_show_shortens_no_suspension() {
+    for (millis, with_monotonic) in [(700, false), (700, true), (1_000, false), (1_000, true)] {
+        let (mut world, client, leader) = over_slow_links(millis);
+        world.drift_clock(leader, -8, with_monotonic);
+        world.run_for(Duration::from_millis(14 * millis));
+        world.drift_clock(leader, 0, false);
+        let error = suspension_error(&mut world, client);
+        assert!(error >= -400, "a suspension is early by {} ms", -error);
+    }
+}
+
+/// This bug is among the README's known issues. Journal 683 shows that it cannot be fixed.
+#[test]
+#[should_panic(expected = "a suspension is late by")]
+fn a_clock_that_gains_over_slow_links_lengthens_no_suspension() {
+    let (mut world, client, leader) = over_slow_links(465);
+    world.drift_clock(leader, 8, false);
+    world.run_for(seconds(40));
+    let error = suspension_error(&mut world, client);
+    assert!(error <= 400, "a suspension is late by {error} ms");
+}
+
+/// This bug is among the README's known issues. Journal 683 shows that it cannot be fixed.
+#[test]
+#[should_panic(expected = "the message is left out")]
+fn a_read_since_a_time_has_what_was_sent_after_it_over_very_slow_links() {
+    let (mut world, client, _) = over_slow_links(1_000);
+    world.sent(client);
+    let since = (EPOCH + world.now()).as_millis() as u64;
+    world.run_for(Duration::from_millis(400));
+    let message = world.sent(client);
+    let read = world.call(client, &chat(), None, |chat| Operation::Read(chat, Start::Since(since), 9));
+    let Ok(Reply::Page(page)) = world.outcome(read) else { panic!("a read has failed") };
+    assert!(page.messages.iter().any(|it| it.position == message), "the message is left out");
+}
+
+#[test]
+fn a_leader_whose_two_clocks_jump_less_than_a_second_together_stamps_nothing_with_that_time() {
+    for millis in [500, 700, 950] {
+        play(3, |world, client| {
+            world.sent(client);
+            world.step_both_clocks(A, Duration::from_millis(millis));
+            for _ in 0..30 {
+                let ahead = new_message_ahead_by(world, client);
+                assert!(ahead <= 400, "the log's time is ahead by {ahead} ms");
+                world.run_for(Duration::from_millis(10));
+            }
+        });
+    }
 }
 
 #[test]

@@ -404,3 +404,19 @@ fn max_channels_bounds_the_holds_on_names_that_have_no_channel() {
         world.close_client(client);
     });
 }
+
+/// The jump also ends the follow's wait, which the model would not accept, so the run is not judged.
+#[test]
+fn a_lease_lapses_in_time_although_both_clocks_of_its_leader_jump_an_hour() {
+    let mut world = World::ready(Setup::plain(3, 0));
+    let client = world.add_client();
+    let topic = runnel_client::TopicChange { name: "feeds".into(), ..Default::default() };
+    let create = world.administer(client, Operation::CreateTopic(topic));
+    world.outcome(create).unwrap();
+    let (first, token) = (sent(&mut world, client), leased(&mut world, client));
+    follow_for(&mut world, client, token, after(first, 3_000, true));
+    world.run_for(Duration::from_millis(500));
+    world.step_both_clocks(A, seconds(3_600));
+    world.run_for(seconds(40));
+    assert_eq!(world.inspect(client, &feed()).unwrap().groups[0].holder, None);
+}

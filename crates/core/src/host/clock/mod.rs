@@ -39,6 +39,8 @@ const JUMP: Micros = 100_000;
 const BLUR: Micros = 100_000;
 /// In a longer gap between readings, drift could hide a jump or carry the bounds too far apart.
 const UNWATCHED: Micros = 1_000_000;
+/// After a longer gap between readings, the log's time waits for a vote, because both of this node's clocks may have jumped.
+const STALL: Micros = 450_000;
 /// How long a peer's reading keeps its vote. This node's monotonic clock carries it forward, and that drifts.
 const READING_LIFETIME: Micros = 350_000;
 /// How long calls wait when two clocks are suddenly more than twice [`NEAR`] apart. It covers a handover.
@@ -119,6 +121,10 @@ pub struct Clock {
     /// The size of the wall clock's last jump, and when it came.
     last_jump: (Micros, Micros),
     pace: Pace,
+    /// Whether there has been a [`STALL`] since the last vote.
+    has_stalled: bool,
+    /// The latest bound when the bounds were last [settled](Clock::is_settled), and so when a call was last taken.
+    settled_latest: LogTime,
 }
 
 impl Clock {
@@ -178,7 +184,13 @@ impl Clock {
     /// Whether the bounds are as narrow as they are soon going to be, so that spans may be counted from them.
     #[inline]
     pub fn is_settled(&self, now: Instant) -> bool {
-        self.is_checked(now) && !self.awaits_third(now)
+        self.is_confirmed(now) && !self.awaits_third(now)
+    }
+
+    /// Whether the bounds are checked, and the node has not stalled since.
+    #[inline]
+    pub fn is_confirmed(&self, now: Instant) -> bool {
+        self.is_checked(now) && !self.has_stalled
     }
 
     #[inline]
@@ -192,12 +204,12 @@ impl Clock {
         self.bounds.map_or(0, |bounds| time(bounds.at(micros(now)).least, micros(now)))
     }
 
-    /// The earliest bound while that is checked, and otherwise what it was at the last vote. Nothing has compared the
+    /// The earliest bound while that [is confirmed](Clock::is_confirmed), and otherwise what it was at the last vote. Nothing has compared the
     /// monotonic clock with another since then, and a time that is in the log can never be taken back.
     #[inline]
     pub fn confirmed(&self, now: Instant) -> LogTime {
         match self.bounds {
-            Some(bounds) if !self.is_checked(now) => time(bounds.interval.least, bounds.updated_at),
+            Some(bounds) if !self.is_confirmed(now) => time(bounds.interval.least, bounds.updated_at),
             _ => self.earliest(now),
         }
     }
@@ -207,9 +219,7 @@ impl Clock {
     #[inline]
     pub fn doubt(&self, time: LogTime, now: Instant) -> u64 {
         // Calls wait while the bounds are not settled, so those in an entry were taken before.
-        let Some(bounds) = self.bounds.filter(|_| !self.awaits_third(now)) else { return 0 };
-        let at = if self.is_checked(now) { micros(now) } else { bounds.updated_at };
-        let latest = reading::time(bounds.at(at).most, at);
+        let latest = if self.is_settled(now) { self.latest(now) } else { self.settled_latest };
         let doubt = latest.saturating_sub(time);
         if doubt > NEAR as u64 / 1_000 { doubt } else { 0 }
     }
@@ -300,6 +310,7 @@ impl Clock {
         } else if trust == Trust::Right && gap > UNWATCHED {
             trust = Trust::Unknown;
         }
+        self.has_stalled |= gap > STALL;
         if self.own.at == 0 && !self.has_bounds() {
             self.pace = Pace::new(offset, now);
         }
@@ -316,8 +327,11 @@ impl Clock {
     /// Sets a starting node's clock from the bounds that a running peer had at some moment between `since` and now.
     pub fn start_from(&mut self, earliest: LogTime, latest: LogTime, since: Instant) {
         if !self.is_set {
-            self.bounds = None;
+            let own = self.bounds.take().filter(|_| self.can_reckon()).map(|_| self.reckoning);
             self.start_provisionally_from(earliest, latest, since);
+            // A reckoning that only copies the peer's bounds would give a peer that drifts a second vote.
+            let theirs = self.reckoning;
+            self.reckoning = own.filter(|it| it.widened(JUMP).agrees_with(theirs)).unwrap_or(theirs);
             self.is_set = true;
         }
     }
@@ -339,6 +353,10 @@ impl Clock {
             self.reckoning = self.own.interval;
         } else if let Some(bounds) = self.bounds.filter(|_| !self.reckons()) {
             self.reckoning = bounds.at(self.own.at);
+        }
+        let now = Duration::from_micros(self.own.at.max(0) as u64);
+        if self.is_settled(now) {
+            self.settled_latest = self.latest(now);
         }
     }
 
@@ -533,7 +551,9 @@ impl Clock {
         self.has_drifted |= self.reckons() && !self.reckoning.agrees_with(Interval { least, most });
         // A reading that was long on its way says little. If this node's clock fits it, that need not lengthen suspensions.
         let fitting = self.sound_vote().map(|own| own.most.max(least) + NEAR);
-        self.narrow_with_own(least, most, fitting.map_or(latest, |fitting| fitting.min(latest)));
+        // But this node's clock may have lost as much as a link's delay, unseen. Over even links the time is in the middle.
+        let floor = least.midpoint(latest) - NEAR;
+        self.narrow_with_own(least, most, fitting.map_or(latest, |it| it.min(latest)), floor);
     }
 
     /// Handles two votes that disagree when nothing says which is right. The bounds then take in both.
@@ -559,19 +579,20 @@ impl Clock {
             *self.dispute.insert(dispute.unwrap_or(Dispute { awaits_third_until: self.own.at + wait }));
         let has_waited = self.own.at >= dispute.awaits_third_until;
         if can_serve || has_waited && one.agrees_with(other.widened(WIDEST_AT_START)) {
-            self.narrow_with_own(least, most, one.most.max(other.most));
+            self.narrow_with_own(least, most, one.most.max(other.most), least);
         }
     }
 
     /// Narrows the bounds to `least..=latest`. Network delay blurs the winning vote over `least..=most`, so this node's
-    /// own vote, if it is right, picks the point within that range.
-    fn narrow_with_own(&mut self, least: Micros, most: Micros, latest: Micros) {
+    /// own vote, if it is right, picks the point within that range. The latest bound is not put below `floor`.
+    fn narrow_with_own(&mut self, least: Micros, most: Micros, latest: Micros, floor: Micros) {
         let most = most.min(least + BLUR);
-        match self.sound_vote().filter(|_| self.own.trust != Trust::Unknown) {
-            Some(own) if latest - own.most <= NEAR => self.narrow(own.least.clamp(least, most), own.most),
-            Some(own) => self.narrow(own.least.clamp(least, most), latest),
-            None => self.narrow(least, latest),
-        }
+        let (earliest, latest) = match self.sound_vote().filter(|_| self.own.trust != Trust::Unknown) {
+            Some(own) if latest - own.most <= NEAR => (own.least.clamp(least, most), own.most),
+            Some(own) => (own.least.clamp(least, most), latest),
+            None => (least, latest),
+        };
+        self.narrow(earliest, latest.max(floor));
     }
 
     /// Moves the bounds to `least..=most`, except that the earliest bound never goes back.
@@ -584,7 +605,7 @@ impl Clock {
     fn set_bounds(&mut self, interval: Interval) {
         let (updated_at, wall_offset) = (self.own.at, self.wall_offset());
         self.bounds = Some(Bounds { interval, updated_at, wall_offset, is_backed: false });
-        self.is_set = true;
+        (self.is_set, self.has_stalled) = (true, false);
     }
 }
 

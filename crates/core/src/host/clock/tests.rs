@@ -326,3 +326,43 @@ fn a_peers_bounds_expose_a_step_that_a_pause_has_hidden() {
     node.run(100, 2_000, &[QUARANTINED]);
     assert!(node.is_within(110), "{:?}", node.errors());
 }
+
+#[test]
+fn an_entry_that_is_sealed_after_the_check_has_run_out_counts_spans_from_when_its_calls_were_taken() {
+    let mut node = Node::new(100);
+    node.run(1_000, 0, &[]);
+    assert!(node.clock.is_settled(node.now()));
+    let taken_at = DAY + node.elapsed;
+    node.run(STEP, 0, &[]);
+    let time = node.clock.confirmed(node.now());
+    assert!(time + node.clock.doubt(time, node.now()) >= taken_at);
+}
+
+#[test]
+fn a_node_that_restarts_in_quarantine_does_not_vote_with_the_time_of_the_peer_that_it_starts_from() {
+    let mut node = Node::new(100);
+    node.run(1_000, HOUR, &[(0, Trust::Right); 2]);
+    let boot = Boot { id: 7, uptime_at_zero: Duration::ZERO };
+    node.clock = Clock::restore(node.clock.save(boot), Some(boot), node.now());
+    node.run(STEP, HOUR, &[]);
+    let time = DAY + node.elapsed;
+    node.clock.start_from(time + 100, time + 350, node.now());
+    assert!(node.clock.reckoning().unwrap().latest < time + 50);
+}
+
+/// This bug is among the README's known issues. Journal 683 shows that it can only be exchanged for another.
+#[test]
+#[should_panic(expected = "spans begin early by")]
+fn a_clock_that_loses_behind_links_that_are_slow_one_way_shortens_no_suspension() {
+    let mut node = Node::new(100);
+    node.run(1_000, 0, &[(0, Trust::Right); 2]);
+    for step in 0..320 {
+        node.elapsed += STEP;
+        let (now, time) = (node.now(), DAY + node.elapsed);
+        node.clock.read_wall(time - 2 * step, now);
+        let late = Reading::new(time - 700, Trust::Right, now - Duration::from_millis(700), now);
+        node.clock.check([late; 2].into_iter(), 3);
+    }
+    let (_, latest) = node.errors();
+    assert!(latest >= -400, "spans begin early by {} ms", -latest);
+}

@@ -22,7 +22,7 @@ use super::queries::Query;
 use super::recent::Recent;
 use crate::channel::{Cursor, Key, Record, lease_slack};
 use crate::command::Command;
-use crate::config::Instant;
+use crate::config::{Instant, TICK};
 use crate::ids::{ConnectionId, GroupId};
 use crate::state::SlotId;
 use parking::{Concern, Parking, Spot};
@@ -153,6 +153,11 @@ impl Leading<'_> {
             follow.asked.start = Some(Start::After(view.after));
         }
         let waits = matches!(view.next, Next::Nothing | Next::NoChannel | Next::Paused(_));
+        // A renewal is never taken back, so it must not be counted from a clock that may just have jumped.
+        if view.cursor.is_some() && !self.host.clock.is_settled(now) {
+            return self
+                .park(id, Spot { slot, concern: view.concern(), deadline: now + TICK, opens_at: None });
+        }
         if let Some(cursor) = view.cursor
             && self.renew_lease(id, &cursor, if waits { deadline } else { now })
         {
