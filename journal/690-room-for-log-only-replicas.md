@@ -17,6 +17,6 @@ Checkpoints write more entries again. Until their old places are reclaimed, comm
 
 **Still open.** The case passed three of four runs, or ten of eleven deaths, with a debug build on a shared machine. In the other, one shard of three stopped, and the other two went on.
 Most likely the 40 MiB burst and the sends of the heartbeat before it were more than the 45 MiB that fit. Nothing can commit after those entries until they are on a second disk, not even a delete.
-`calls_go_on_after_a_death_in_a_burst_that_does_not_fit` shows that every time, so it takes the case's place as the expected failure.
+`calls_go_on_after_a_death_in_a_burst_that_does_not_fit` shows that every time. Both it and the case are expected failures.
 
 Taking entries that fit only once would raise the bound by a few MiB, up to the limit in memory. But no later segment of the log could then be reclaimed, and a long outage would fill the disk.

@@ -11,4 +11,4 @@ It answered 229,138 commits in the 120 s of `log-only-limit`, and had then used 
 
 **The case no longer shows it reliably.** [690](690-room-for-log-only-replicas.md) raised the limit in the reserve from 21 to 56 MiB. Two runs then passed, with about 143,000 commits each, only because their 120 s ended first.
 A faster machine may still reach the limit. A third run failed for another reason: the disk was full to its last MiB, most likely because the case's filler took the reserve as the node released it.
-The case is unchanged. `commits_go_on_beyond_the_limit_of_a_log_only_replica` reaches the limit every time, and takes its place as the expected failure.
+The case is unchanged. `commits_go_on_beyond_the_limit_of_a_log_only_replica` reaches the limit every time. Both are expected failures.
