@@ -1,6 +1,7 @@
 //! Clients that reach a node only through another: behind a load balancer, or cut off from a leader.
 
 use std::net::{SocketAddr, TcpListener};
+use std::time::SystemTime;
 
 use futures_util::future::try_join_all;
 use runnel_client::{Builder, Client, Code, NodeId, ReplicaRole};
@@ -9,7 +10,7 @@ use runnel_proto::wire::{Attach, Hello, Loan, call, event, request};
 use runnel_tls::NODE_NAME;
 
 use crate::harness::balancer::{self, CLIENT_IP};
-use crate::harness::guarded::{Guarded, hello_with, talk};
+use crate::harness::guarded::{Guarded, LONG, hello_with, talk};
 use crate::harness::isolation::{Namespaces, isolated};
 use crate::harness::program::{Running, run, runnel};
 use crate::harness::wire::{Socket, hello};
@@ -293,6 +294,27 @@ async fn a_second_relay_does_not_take_the_first_one_s_failure_for_a_worker_s_dea
     };
     until("a death is counted", async || attempts_after_a_close(true).await == 1).await;
     assert_eq!(attempts_after_a_close(false).await, 0);
+}
+
+/// A known issue. The test plays the first of two relays, whose report repeats the connection's `Hello`.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the report of a death is refused with TokenExpired")]
+async fn a_second_relay_passes_on_a_death_in_a_frame_although_the_token_has_expired() {
+    let guarded = Guarded::start(3, &[]);
+    let good = guarded.token("agent", &talk("mine/"));
+    let expired = guarded.signer.sign("agent", SystemTime::now() - LONG, &talk("mine/")).unwrap();
+    for (relay_id, token) in [(1, &good), (2, &expired)] {
+        let hello = Hello { relay_to: 2, relay_hops: 1, ..hello_with(&good) };
+        let mut relayed = guarded.greet(&Hello { relay_id, ..hello.clone() });
+        assert_eq!(welcomer(&mut relayed), 2);
+        let report = Hello { hung_up_of: relay_id, access_token: token.clone(), ..hello };
+        let code = guarded.greet(&report).expect(|event| match event {
+            event::Kind::Fatal(error) => Some(error.code()),
+            _ => None,
+        });
+        assert_eq!(code, Code::Unavailable, "the report of a death is refused with {code:?}");
+        relayed.expect_fatal(Code::Unavailable);
+    }
 }
 
 /// A client that does not read leaves its backlog with the target, which stops delivering.

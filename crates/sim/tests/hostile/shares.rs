@@ -201,6 +201,20 @@ fn a_subject_is_not_refused_on_a_well_filled_disk_that_gets_no_fuller() {
     }
 }
 
+/// A known issue: the minute under way counts in full, whatever has been reclaimed in it.
+#[test]
+#[should_panic(expected = "refused with DiskFull although the disk is no fuller")]
+fn a_fast_subject_is_not_refused_on_a_well_filled_disk_that_gets_no_fuller() {
+    let mut node = node_with_writers();
+    for step in 0..60 {
+        report_room(&mut node, 11 << 19);
+        if let Some(code) = refusal(node.call(ALICE, "", "chat", Kind::Send(message(500 << 10)))) {
+            assert!(step > 0, "the disk is too full for this test");
+            panic!("send {step} is refused with {code:?} although the disk is no fuller");
+        }
+    }
+}
+
 #[test]
 fn the_store_looks_for_deleted_data_once_there_are_shares_and_hurries_while_a_subject_is_refused() {
     let mut node = node_with_writers();

@@ -381,3 +381,28 @@ fn without_headroom_a_flood_of_changes_of_topics_leaves_room_for_a_delete() {
         assert_eq!(world.ask(client, Operation::DeleteTopic(TOPIC.into())), Ok(()));
     }
 }
+
+/// A known issue: only the control group's own disks ration a change, although every shard logs it.
+#[test]
+#[should_panic(expected = "a healthy disk has failed: disk error: no storage space")]
+fn a_flood_of_changes_of_topics_leaves_room_on_full_nodes_outside_the_control_group() {
+    let mut world = World::ready(Setup { shards: 24, ..Setup::small_disks(7, 0) });
+    let client = world.add_client();
+    for name in (0..10).map(|number| format!("{number:060}")).chain([TOPIC.into()]) {
+        let topic = TopicChange { name, ..TopicChange::default() };
+        assert_eq!(world.ask(client, Operation::CreateTopic(topic)), Ok(()));
+    }
+    let mut full = world.node_ids();
+    full.retain(|&node| world.status(node).unwrap().replicas.iter().all(|replica| replica.shard != 0));
+    for _ in 0..20 {
+        full.iter().for_each(|&node| world.leave_free(node, world.free_bytes(node).min(RESERVE / 5)));
+        world.run_for(seconds(1) / 5);
+    }
+    for history in 1..500 {
+        let change = TopicChange { name: TOPIC.into(), history: Some(history), ..TopicChange::default() };
+        _ = world.ask(client, Operation::SetTopic(change));
+        world.run_for(seconds(1) / 100);
+    }
+    world.run_for(seconds(5));
+    assert_eq!(world.ask(client, Operation::DeleteTopic(TOPIC.into())), Ok(()));
+}

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use runnel_client::protocol::{HoldOperation, Operation};
-use runnel_client::{Paused, TopicChange};
+use runnel_client::{Paused, ShardId, TopicChange};
 use runnel_proto::Code;
-use runnel_sim::{ClientId, HoldId, Subject, Terms, WorkerId, World};
+use runnel_sim::{ClientId, HoldId, Setup, Subject, Terms, WorkerId, World};
 
 use crate::cast::*;
 
@@ -73,7 +73,7 @@ fn a_dead_worker_s_channel_is_lent_within_a_second_and_a_commit_clears_the_attem
 #[test]
 fn a_message_that_kills_workers_is_parked_and_those_that_shared_its_workers_are_not() {
     for (max_attempts, expected_deaths) in [(1, 3), (2, 3), (3, 4)] {
-        let setup = |seed| runnel_sim::Setup::plain(3, seed);
+        let setup = |seed| Setup::plain(3, seed);
         play_so_often(5, setup, |world, client| {
             limit_attempts(world, client, max_attempts);
             let others = ["a", "b", "c"].map(|name| Subject::new("default", name));
@@ -350,6 +350,39 @@ fn a_relay_s_silence_is_not_a_worker_s_freeze() {
     }
 }
 
+/// A known issue: only its heartbeats tell a leader that a relay has stopped, and not every node sends it any.
+#[test]
+#[should_panic(expected = "a distant relay has cost an attempt")]
+fn a_distant_relay_s_silence_is_not_a_worker_s_freeze() {
+    for (is_near, kind) in [(true, "near"), (false, "distant")] {
+        let mut world = World::ready(Setup { shards: 12, ..Setup::plain(12, 0) });
+        world.run_for(seconds(10));
+        // The control group, which is shard 0, exchanges heartbeats with every node.
+        let shards = |node| Vec::from_iter(world.status(node).unwrap().replicas.iter().map(|it| it.shard));
+        let leaders = (1..=12).map(|shard| world.leader(ShardId(shard)).unwrap());
+        let mut channels = world.one_in_each_shard("chat").into_iter().zip(leaders);
+        let (channel, leader) = channels.find(|&(_, leader)| !shards(leader).contains(&0)).unwrap();
+        let shares_a_shard = |node| shards(node).iter().any(|shard| shards(leader).contains(shard));
+        let fits =
+            |&node: &_| node != leader && !shards(node).contains(&0) && shares_a_shard(node) == is_near;
+        let relay = world.node_ids().into_iter().rfind(fits).unwrap();
+
+        let [client, server] = [(); 2].map(|()| world.add_client());
+        send_to(&mut world, client, &channel);
+        let others = world.node_ids().into_iter().filter(|&node| node != relay);
+        others.for_each(|node| world.cut_client(server, node));
+        let terms = Terms { deadline: seconds(4), keeps_alive: true, ..Terms::new("default", GROUP) };
+        let worker = world.join_pool(server, terms);
+        let loan = await_loans(&mut world, worker, 1, seconds(10));
+        let extend = world.call_hold(loan, HoldOperation::Extend(seconds(4)));
+        world.outcome(extend).unwrap();
+        world.pause(relay);
+        world.call_hold(loan, HoldOperation::Extend(seconds(4)));
+        world.run_for(seconds(5));
+        assert_eq!(paused(&mut world, client, &channel).attempts, 0, "a {kind} relay has cost an attempt");
+    }
+}
+
 #[test]
 fn a_cut_during_a_last_attempt_parks_nothing() {
     play(1, |world, client| {
@@ -368,8 +401,8 @@ fn a_cut_during_a_last_attempt_parks_nothing() {
 }
 
 /// One node, whose answers are compared with a model of its log.
-fn modelled(seed: u64) -> runnel_sim::Setup {
-    let mut setup = runnel_sim::Setup::plain(1, seed);
+fn modelled(seed: u64) -> Setup {
+    let mut setup = Setup::plain(1, seed);
     setup.has_model = true;
     setup
 }
@@ -745,7 +778,7 @@ fn a_graceful_stop_counts_no_attempt_at_any_moment_of_a_borrow() {
     for delay in (0..40).map(|step| Duration::from_micros(step * 500)) {
         play_so_often(
             3,
-            |seed| runnel_sim::Setup::plain(3, seed),
+            |seed| Setup::plain(3, seed),
             |world, client| {
                 let (member, _) = hire(world);
                 world.run_for(seconds(1));
@@ -764,7 +797,7 @@ fn a_worker_that_dies_at_any_moment_of_a_borrow_is_replaced_within_a_second() {
     for delay in (0..40).map(|step| Duration::from_micros(step * 500)) {
         play_so_often(
             3,
-            |seed| runnel_sim::Setup::plain(3, seed),
+            |seed| Setup::plain(3, seed),
             |world, client| {
                 let (member, _) = hire(world);
                 world.run_for(seconds(1));
