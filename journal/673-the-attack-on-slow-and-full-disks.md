@@ -10,7 +10,7 @@ This is a second reader's check of 580 to 597. It found [670](670-filler-that-ke
 | A seed with repairs went on if the node had any transfer. | Too loose: one of another shard excused damage that nobody found, even in the index. The damaged message must now be intact in a new place. Seed 13451515 at b01cabf passes with that. |
 | `a_single_node_commits_nothing_alone_…` sends no message first. | As strict. Its assertions are the same, and it still kills its mutant. |
 | `setting_aside_leaves_a_blank_folder_…` writes a note. | Justified. It had required the very deletion that was the bug of [580](580-set-aside-data-of-unknown-origin.md), and a new test requires the opposite. |
-| `delete-without-headroom` is unchanged, but the command now repeats a refused delete. | Looser in effect: its one try may now include 10 s of refusals. It also held, in one run, with the command of c64e799, which does not repeat. No check that a first call gets through was added, since [584](584-the-ration-had-no-queue.md) gave that up. |
+| `delete-without-headroom` is unchanged, but the command now repeats a refused delete. | Looser in effect: its one try may now include 10 s of refusals. It also held, in one run, with the command of c64e799, which does not repeat. The case [now calls once](726-a-second-reading-of-changed-tests.md), through the library. |
 
 ## Tried in vain
 

@@ -407,3 +407,5 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [672](672-changes-of-topics-took-the-last-room.md) Changes of topics took the last room.
 - [673](673-the-attack-on-slow-and-full-disks.md) What else was tried against 580 to 597, and two checks that had become too loose.
 - [674](674-slow-links-twice-in-a-row.md) Open: a leader whose links become very slow just after all links were is replaced too late.
+- [725](725-a-commit-after-a-release.md) A handler's commit after its release passed over the message that it had given back.
+- [726](726-a-second-reading-of-changed-tests.md) Whether changed tests and checkers are as strict as before. Some are not quite.

@@ -1,5 +1,7 @@
 """Another program leaves the disks room only for deletes, a token floods every shard, and the operator makes room."""
 import os, shutil, time
+import runnel
+from runnel import blocking
 from verdict import judge, require, say
 from wire import TEXT, TURNED_AWAY, Http, Native, admin, crowd, disperse, pb, processes, secure_cluster, token
 
@@ -61,6 +63,15 @@ def flood(index):
             time.sleep(0.005)
 
 
+def try_once(delete):
+    """Uses the library, because the command repeats a refused delete and so would hide the refusal."""
+    try:
+        with blocking.Client(cluster.servers, tls=cluster.access["RUNNEL_TLS_CA"], token=cluster.access["RUNNEL_TOKEN"]) as client:
+            delete(client)
+    except runnel.Error as error:
+        return error
+
+
 cluster.cli("topic", "create", "bulk", check=True)
 filler, end, n = Http(1, admin()), time.time() + 120, 0
 while b"DISK_FULL" not in filler("POST", ["/v1/topics/chat/big", f"/v1/topics/bulk/b{n}"][n % 2], b"x" * (1 << 20), TEXT)[1]:
@@ -82,11 +93,12 @@ if "RESTART" in os.environ:
     time.sleep(5)
 
 tries = {}
-for words in (("topic", "delete", "bulk", "--yes"), ("channel", "delete", "--topic", "chat", "big", "--force")):
-    for tries[words[0]] in range(1, 7):
-        result = cluster.cli(*words, "--deadline", "10s")
-        say(f"The operator deletes a {words[0]}:", (result.stdout + result.stderr).strip()[:150], free_mib())
-        if result.returncode == 0:
+for what, delete in (("topic", lambda client: client.admin.delete_topic("bulk", timeout=10)),
+                     ("channel", lambda client: client.delete("big", topic="chat", force=True, timeout=10))):
+    for tries[what] in range(1, 7):
+        error = try_once(delete)
+        say(f"The operator deletes a {what}:", str(error or "done")[:150], free_mib())
+        if not error:
             break
 end = time.time() + 60
 while min(free_mib()) < 200 and time.time() < end:

@@ -351,3 +351,39 @@ async def test_a_server_of_turns_extends_while_answers_are_held_up_and_not_after
         await asyncio.sleep(0)
     assert loan.extend.call_count == extensions
     keeping_alive.cancel()
+
+
+@pytest.mark.parametrize("way", ["commit", "suspend"])
+async def test_a_handler_that_releases_its_loan_in_an_except_block_commits_nothing_afterwards(
+    way: str, client: runnel.Client, topic: str
+) -> None:
+    async def handle(loan: runnel.Loan) -> None:
+        pool.close()
+        _, second = await loan.next(), await loan.next()
+        try:
+            raise ConnectionError
+        except ConnectionError:
+            loan.release()
+        await (loan.commit(second) if way == "commit" else loan.suspend(1, commit=second))
+
+    await client.append("c", ["first", "second"], topic=topic)
+    pool = client.join(topic=topic, concurrency=1)
+    await pool.run(handle)
+    assert (await client.inspect("c", topic=topic)).groups["default"].unread == 2
+
+
+async def test_a_handler_that_raises_after_it_has_detached_fails_no_message_of_the_next_life(
+    client: runnel.Client, topic: str
+) -> None:
+    async def handle(loan: runnel.Loan) -> None:
+        pool.close()
+        await loan.next()
+        await loan.detach()
+        await client.delete("c", topic=topic, force=True)
+        await client.send("c", "harmless", topic=topic)
+        raise ValueError
+
+    await client.send("c", "bad", topic=topic)
+    pool = client.join(topic=topic, concurrency=1)
+    await pool.run(handle)
+    assert (await client.inspect("c", topic=topic)).groups["default"].paused.attempts == 0

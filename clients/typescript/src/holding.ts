@@ -28,6 +28,8 @@ export class Holding implements SessionHold {
   readonly changed = new Waiters();
   lost: HoldLost | undefined;
   isLetGo = false;
+  /** For a loan, whether the application has released it, although that may not have taken effect yet. */
+  isLeaving = false;
   /** For a loan, its latest deadline. */
   deadline: number;
   /** For a loan, what frees its room. */
@@ -86,6 +88,9 @@ export class Holding implements SessionHold {
     convert: (answer: AnswerTo<K>) => T,
     options: CallOptions,
   ): Promise<T> {
+    // A commit would pass over the message that the release was to give back.
+    if (this.isLeaving && (kind.$case === "commit" || (kind.$case === "suspend" && kind.value.commit)))
+      this.release();
     const call = new HoldCall(this, kind);
     if (this.deadline) call.wire.elapsed = this.#elapsed();
     const answer = this.#ask(call, convert, options);

@@ -46,6 +46,7 @@ export class Loan extends Hold {
    * `Pool.run` it waits for the event loop's next turn, so that `run` can fail the loan if the handler is throwing.
    */
   override release(): void {
+    this.holding.isLeaving = true;
     if (this.hasHandler && !this.lost) setImmediate(() => super.release());
     else super.release();
   }

@@ -121,6 +121,24 @@ for (const way of ["commits", "fails", "is overtaken"]) {
   });
 }
 
+for (const way of ["commit", "suspend"]) {
+  test(`a handler that has released its loan passes over nothing with a ${way}`, async () => {
+    const topic = `attempts-${randomUUID()}`;
+    await client.admin.createTopic(topic, { backoff: 50 });
+    await client.append("c", ["first", "second"], { topic });
+    const pool = client.join({ topic, concurrency: 1 });
+    async function handle(loan: Loan) {
+      pool.close();
+      await loan.next();
+      const second = await loan.next();
+      loan.release();
+      await (way === "commit" ? loan.commit(second) : loan.suspend(1_000, { commit: second }));
+    }
+    await pool.run(handle, { onError: () => {} });
+    equal((await client.inspect("c", { topic })).groups.get("default")!.unread, 2);
+  });
+}
+
 test("channels that two workers died with are lent one to a client", async () => {
   const topic = `attempts-${randomUUID()}`;
   await client.admin.createTopic(topic, { backoff: 50 });

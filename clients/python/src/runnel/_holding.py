@@ -34,7 +34,7 @@ class Holding:
     __slots__ = (
         *("engine", "session", "topic", "channel", "group", "held", "tape", "lost", "is_let_go", "deadline"),
         *("on_let_go", "_renewed", "_renewals", "finished", "_coming_end", "is_isolated", "_given_back"),
-        *("known_round", "is_last_attempt", "_committed"),
+        *("known_round", "is_last_attempt", "_committed", "is_leaving"),
         *("_round", "_taken", "_uncredited", "_messages", "_handed_back", "_reattach", "_waiters"),
     )
 
@@ -43,6 +43,8 @@ class Holding:
         self.topic, self.channel, self.group = attach.topic, attach.channel, attach.group
         self.lost: Error | None = None
         self.is_let_go = False
+        # For a loan: whether the application has released it, although that may not have taken effect yet.
+        self.is_leaving = False
         # For a loan: its latest deadline, and what frees its room.
         self.deadline = attach.attach.loan.deadline
         self.on_let_go: Callable[[], None] | None = None
@@ -78,6 +80,9 @@ class Holding:
         return pb.Call(topic=self.topic, channel=self.channel, group=self.group, token=self.held.token)
 
     def ask(self, wire: pb.Call, reply: Reply[T], timeout: float | None) -> asyncio.Future[T]:
+        # A commit would pass over the message that the release was to give back.
+        if self.is_leaving and (wire.HasField("commit") or wire.suspend.HasField("commit")):
+            self.release()
         if self.lost is not None:
             return self.engine.refuse(self.lost)
         if self.deadline:

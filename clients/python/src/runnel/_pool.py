@@ -44,13 +44,12 @@ class Loan(Hold):
     To commit and then suspend, use `suspend(..., commit=message)`, for a commit of its own may end the loan.
     """
 
-    __slots__ = ("_has_handler", "_is_released")
+    __slots__ = ("_has_handler",)
 
     def __init__(self, holding: Holding) -> None:
         super().__init__(holding)
         # Whether `Pool.run` has given the loan to a handler, and will let go of it when that ends.
         self._has_handler = False
-        self._is_released = False
 
     @property
     def attempt(self) -> int:
@@ -80,12 +79,12 @@ class Loan(Hold):
     async def next_event(self) -> Message | Held | Finished:
         """See `Hold.next_event`."""
         # The handler has caught its exception. Committing a later message would pass over the failed one.
-        if self._is_released:
+        if self._holding.is_leaving:
             self._holding.release()
         return await super().next_event()
 
     def _release(self, is_raising: bool) -> None:
-        self._is_released = True
+        self._holding.is_leaving = True
         if is_raising and self._has_handler and self._holding.lost is None:
             self._engine.loop.call_later(RELEASE_DELAY, self._holding.release)
         else:
