@@ -409,3 +409,6 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [674](674-slow-links-twice-in-a-row.md) Open: a leader whose links become very slow just after all links were is replaced too late.
 - [725](725-a-commit-after-a-release.md) A handler's commit after its release passed over the message that it had given back.
 - [726](726-a-second-reading-of-changed-tests.md) Whether changed tests and checkers are as strict as before. Some are not quite.
+- [720](720-a-paused-lease-missed-an-abandonment.md) A paused lease that had committed the last message was told late that its channel was abandoned.
+- [721](721-a-log-that-the-leader-has-reclaimed.md) Open: a log-only replica can begin at an entry that its leader has reclaimed.
+- [722](722-a-review-of-late-repairs.md) What else was tried against the fixes from 630 to 690.

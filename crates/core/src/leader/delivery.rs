@@ -128,6 +128,11 @@ impl Leading<'_> {
         } else if subject.record.is_closed() {
             // It may have committed the last message without having been sent it.
             self.changed(subject, None);
+        } else if subject.record.abandons_at().is_some()
+            && subject.record.cursor(group).is_some_and(|cursor| cursor.open_at() != 0)
+        {
+            // A lease's follow that waited for the end of the pause may now have to wait for the abandonment instead.
+            self.stir_follows(subject.slot, subject.record);
         }
     }
 

@@ -256,6 +256,52 @@ fn calls_go_on_after_a_death_in_a_burst_that_does_not_fit() {
     die_in_a_burst(DISK / 2, [0, 25, 30, 100], 100);
 }
 
+/// This bug is open, and is among the README's known issues. The burst fits, but makes A reclaim the segment with the
+/// last entries that it does not know B to have.
+#[test]
+#[should_panic(expected = "no leader answered by the deadline")]
+fn deletes_go_on_although_the_leader_has_reclaimed_its_last_committed_entries() {
+    for backlog_bytes in [DISK / 2, 100 << 10] {
+        play_crowded(
+            (3, 4),
+            |it| it,
+            |world, crowd| {
+                world.leave_free(C, RESERVE * 3 / 4);
+                crowd.send(world, backlog_bytes);
+                let client = world.add_client();
+                let channels = world.one_in_each_shard("late");
+                world.run_for(seconds(1));
+                for channel in channels.iter().rev() {
+                    let send = world.send(client, channel, 10);
+                    world.outcome(send).unwrap();
+                }
+                world.cut(A, B);
+                world.cut(B, A);
+                for channel in &channels {
+                    world.send(client, channel, 15 << 10);
+                }
+                world.run_for(Duration::from_millis(20));
+                world.kill(B);
+                world.run_for(seconds(1));
+                world.pause(C);
+                world.run_for(seconds(2));
+                world.unpause(C);
+                world.run_for(seconds(20));
+
+                let client = world.add_client();
+                for channel in &channels {
+                    let delete = world
+                        .call(client, channel, None, |channel| Operation::Delete { channel, force: true });
+                    world.outcome(delete).unwrap();
+                }
+                world.mend(A, B);
+                world.mend(B, A);
+                world.start(B);
+            },
+        );
+    }
+}
+
 /// This bug is open, and is among the README's known issues. C's disk has room, since it has discarded its copy.
 #[test]
 #[should_panic(expected = "no commit was taken for 20 s")]

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use runnel_client::protocol::{LeaseOperation, Operation, Suspension};
+use runnel_client::protocol::{HoldOperation, LeaseOperation, Operation, Suspension};
 use runnel_client::{
     Append, Code, Follow, FollowStart, Followed, Form, Outcome, Position, Producer, ReplicaRole, Reply,
     Token, Verdict,
@@ -419,4 +419,30 @@ fn a_lease_lapses_in_time_although_both_clocks_of_its_leader_jump_an_hour() {
     world.step_both_clocks(A, seconds(3_600));
     world.run_for(seconds(40));
     assert_eq!(world.inspect(client, &feed()).unwrap().groups[0].holder, None);
+}
+
+#[test]
+fn a_suspended_lease_that_commits_the_last_message_is_told_when_the_writer_falls_silent() {
+    play(|world, [holder, operator], _| {
+        let (answer, group) = (unborn(), GROUP.into());
+        begin_answer(world, operator);
+        let send = world.send(operator, &answer, 100);
+        let Ok(Reply::Sent(last)) = world.outcome(send) else { panic!("a send has failed") };
+        let lease = world.call(holder, &answer, Some(&group), |it| Operation::Lease(it, seconds(20)));
+        let Ok(Reply::Leased(held)) = world.outcome(lease) else { panic!("a lease is refused") };
+        let suspend =
+            world.call(operator, &answer, None, |it| Operation::Suspend(it, Suspension::For(seconds(60))));
+        world.outcome(suspend).unwrap();
+
+        let call = |world: &mut World, operation| {
+            world
+                .call(holder, &answer, Some(&group), |it| Operation::Leased(it, Token(held.token), operation))
+        };
+        let read = call(world, LeaseOperation::Follow(Follow { wait: 20_000, ..Follow::default() }));
+        world.run_for(Duration::from_millis(500));
+        let commit = call(world, LeaseOperation::Hold(HoldOperation::Commit(last)));
+        world.outcome(commit).unwrap();
+        world.run_until("the follow is answered", seconds(4), |world| world.has_ended(read));
+        assert!(followed(world.outcome(read)).form.unwrap().abandoned);
+    });
 }
