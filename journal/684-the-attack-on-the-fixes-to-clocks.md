@@ -22,3 +22,4 @@ its boot, beside a monotonic clock that gains 7.7%. The proof holds, but only fo
 - The model takes the doubt from the log, so it would accept any doubt. It still bounds the log's time on both sides, and the history checker and `assert_log_error` bound what is counted from the latest.
 - Of the mutants that were aimed anew, `clock-coasts-away-from-the-majority` and `clock-suspended-machines-outvote` follow their rules into the reckonings, and the rest have a more direct test or a changed line.
 - In the guarantees every change to the section on clocks promises more than before, except that messages may get early times between two clocks, which was true and unsaid.
+- `clock-leap-followed-at-once`, `clock-log-time-lags`, `clock-unchecked-once-it-has-stopped` and `clock-unconfirmed-time-logged` were planted again, and their tests fail.
