@@ -412,3 +412,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [720](720-a-paused-lease-missed-an-abandonment.md) A paused lease that had committed the last message was told late that its channel was abandoned.
 - [721](721-a-log-that-the-leader-has-reclaimed.md) Open: a log-only replica can begin at an entry that its leader has reclaimed.
 - [722](722-a-review-of-late-repairs.md) What else was tried against the fixes from 630 to 690.
+- [723](723-witnesses-replaced-too-soon.md) Open: a change of witnesses just after a start can end without a mark from after it.

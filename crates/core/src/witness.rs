@@ -543,4 +543,26 @@ mod tests {
         assert!(witnessing.lose_data());
         assert!(witnessing.mark.run > 4 * RUNS_PER_VERSION);
     }
+
+    /// This bug is open, and is among the README's known issues.
+    #[test]
+    #[should_panic(expected = "no mark from after the change has been recorded")]
+    fn a_change_that_comes_just_after_a_run_has_begun_waits_for_a_later_mark() {
+        let mut cluster = crate::control::found(1, vec![Member::default(); 3], 1);
+        let mut witnessing =
+            Witnessing::new(Mark { run: 1, writes: 9 }, true, Excuse::default(), BTreeMap::new());
+        witnessing.follow(&cluster, NodeId(1));
+        witnessing.begin(cluster.version);
+        let first = witnessing.mark;
+        witnessing.synced(first, Instant::ZERO);
+
+        (cluster.version, cluster.members[0].witnesses_version) = (5, 5);
+        witnessing.follow(&cluster, NodeId(1));
+        witnessing.durable_version = 5;
+        for witness in [NodeId(2), NodeId(3)] {
+            witnessing.informed(witness, 5);
+            witnessing.testimony(witness, first, first, Some(Answer::Sound)).unwrap();
+        }
+        assert_eq!(witnessing.witnessed_version(), 0, "no mark from after the change has been recorded");
+    }
 }
