@@ -1,6 +1,6 @@
 # What the fixes of the known bugs cost
 
-Each entry under "Bugs" gives its own cost in availability and formats. This one has the only measurement of speed so far.
+Each entry under "Bugs" gives its own cost in availability and formats. This one has the measurements of speed.
 
 `runnel bench scenarios/dense.toml --set measure=45s` ran alternately on `b01cabf` and `b757f89`, three times each, on one virtual machine with 32 AMD EPYC cores.
 In the first pair the host took CPU time away, and more from `b01cabf`. No run had a violation, a failed send or an election.
@@ -14,3 +14,6 @@ In the first pair the host took CPU time away, and more from `b01cabf`. No run h
 
 In the two undisturbed pairs the median rose by 0.4 and 1.2 ms. The second sync of a large batch ([300](300-damage-to-the-last-batch.md)) could explain that, but three runs do not show it.
 This machine is slower than the one behind the README's figures, which have not been measured again.
+
+`dense-tls` and then `tidewell`, with the same setting, ran alternately on `b01cabf` and `5da7773`, three times each, on such a machine. Every run delivered 60,000 messages a second with no violation.
+Nodes and load generator together used 3,415, 3,413 and 3,383 s of CPU time before, and 3,465, 3,388 and 3,361 s after. The waits of those runs were not kept.
