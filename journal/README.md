@@ -217,6 +217,7 @@ When you add an entry, add one line for it under its subject.
 - [233](233-a-paused-leader-and-a-late-commit.md) A paused leader accepts a loan's calls for at most 1 s after its deadline.
 - [450](450-the-promises-checked-again.md) The promises were checked again with seven new kinds of load and fault, which found three more bugs.
 - [615](615-the-third-check.md) The parts of the promises that had no check, and the documents' exceptions, were checked, which found five more bugs.
+- [710](710-the-fourth-check.md) The whole check ran again. Of 128 promises, 91 held, 33 are broken and 4 were not checked. Open: a status behind a balancer gave no report.
 - [530](530-sixth-review-of-changed-tests.md) The sixth review of changed tests, which found two checks that had become weaker, and a reading of the last fixes.
 
 ## Bugs
