@@ -415,3 +415,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [722](722-a-review-of-late-repairs.md) What else was tried against the fixes from 630 to 690.
 - [723](723-witnesses-replaced-too-soon.md) Open: a change of witnesses just after a start can end without a mark from after it.
 - [711](711-a-slow-holder-passed-for-a-stuck-cluster.md) The check of promises took its own slow holder for a stuck cluster.
+- [712](712-status-through-a-slow-balancer.md) Open: behind a slow load balancer, status says that no node answers.
