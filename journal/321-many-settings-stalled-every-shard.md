@@ -14,4 +14,4 @@ the top is compared, so a change takes constant time on average. The eras are no
 **Cost.** A recount is slower in a topic with more than 16 eras. No format has changed.
 
 **What is left.** An `idle` that gets longer again and again, and each new group that outlasts the next change, still leave an era of up to 200 bytes each. A checkpoint stores them all, and
-a record that has missed them goes through them once. They cannot be merged exactly: whether an era expired a channel depends on whether its suspension had ended by then. [602](602-eras-piled-up.md) limits their number.
+a record that has missed them goes through them once. They cannot be merged exactly: whether an era expired a channel depends on whether its suspension had ended by then.

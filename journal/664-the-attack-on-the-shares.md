@@ -20,5 +20,5 @@ Floods of the system's receive buffers, and a filler that takes hours, were not 
 - **`records-grow-when-full` had become weaker.** Its attacker still made the channels, met its share on all three nodes, and the case counted those refusals as channels. An operator now makes them, in the short form too, and both
   require that all were made. The attacker's token still does the growing. The long form then passed, with all 1.5 million closes answered and no exit.
 - **`invisible-leases` is stricter than before,** since it now requires that the names go.
-- **The test of eras is as strict.** It asks the leader's own rule which changes to make, and the two hostile tests show that the leader applies that rule.
+- **The test of eras was as strict.** The limit and its tests have since been [undone](602-eras-piled-up.md).
 - **`--end-leases` should stay.** If `--force` did it, a script that force-deletes a conversation with unread messages would end its hold, which must outlast the channel by promise 8.

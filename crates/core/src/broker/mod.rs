@@ -305,9 +305,6 @@ impl Broker {
         let now = self.host.now;
         self.host.counters.ticks += 1;
         self.tick_room(tally);
-        let topics = self.replicas.iter().flat_map(|replica| &replica.state.summary.topics);
-        self.host.crowded_topics =
-            topics.filter(|eras| eras.is_crowded()).map(|eras| eras.topic().id).collect();
         self.tick_peers();
         if now >= self.clients_checked_at + CLIENT_CHECK && now >= self.host.dazed_until {
             self.clients_checked_at = now;

@@ -9,7 +9,6 @@ mod room;
 mod timing;
 mod writers;
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use runnel_proto::wire::{Cluster, Timings};
@@ -69,8 +68,6 @@ pub struct Host {
     pub health: Health,
     pub room: DiskRoom,
     pub writers: Writers,
-    /// The ids of the topics that have too many eras in one of this node's replicas.
-    pub crowded_topics: BTreeSet<u32>,
     pub load: Load,
     /// The part of that which passes without any other node's help. Only this may hold up a follower:
     /// two nodes that each waited for the other to take its entries would wait for ever.
@@ -126,7 +123,6 @@ impl Host {
             health: Health { room_for_moves: u64::MAX, ..Health::default() },
             room: DiskRoom::default(),
             writers: Writers::default(),
-            crowded_topics: BTreeSet::new(),
             load: Load::Normal,
             disk_load: Load::Normal,
             is_behind: false,

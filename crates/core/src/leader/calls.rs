@@ -189,7 +189,6 @@ impl Leading<'_> {
             call::Kind::Admin(admin) => {
                 self.check_control()?;
                 control::check(&self.host.cluster, admin)?;
-                self.check_eras(admin)?;
                 if self.leader.ration.is_disk_full() && control::adds_state(admin) {
                     return self.shed(Code::DiskFull);
                 }

@@ -12,11 +12,10 @@
 //! since "the topic exists" is how a retry learns that the first try took effect. `describe` shows the confirmed topics.
 
 use prost::Message;
+use runnel_proto::ShardId;
 use runnel_proto::wire::{Admin, Cluster, Topic, admin};
-use runnel_proto::{Error, ShardId};
 
 use super::Leading;
-use crate::channel::Eras;
 use crate::command::Command;
 
 impl Leading<'_> {
@@ -30,18 +29,6 @@ impl Leading<'_> {
         }
         let mut topics = summary.topics.iter().map(|eras| eras.topic());
         topics.find(|topic| topic.name.as_bytes() == runnel_proto::name::or_default(name))
-    }
-
-    /// Refuses a change that would leave too many eras. Every shard hears of much the same changes, so this node's
-    /// replicas stand for all.
-    pub(super) fn check_eras(&self, admin: &Admin) -> Result<(), Error> {
-        let Some(admin::Kind::SetTopic(change)) = &admin.kind else { return Ok(()) };
-        match self.topic_named(change.name.as_bytes()) {
-            Some(topic) if self.host.crowded_topics.contains(&topic.id) => {
-                Eras::check_change_when_crowded(topic, change)
-            }
-            _ => Ok(()),
-        }
     }
 
     /// Settings reach the state machine only through its log, ahead of any call that relies on them.

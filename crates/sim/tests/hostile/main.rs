@@ -7,7 +7,6 @@ mod frames;
 mod joiners;
 mod node;
 mod requests;
-mod settings;
 mod shares;
 mod strategies;
 mod verdicts;

@@ -133,26 +133,3 @@ fn a_deposed_leader_does_not_refuse_a_ttl_that_a_longer_idle_allows() {
         world.outcome(append).unwrap();
     });
 }
-
-#[test]
-fn eras_are_limited_although_the_control_groups_leader_has_no_other_replica() {
-    let mut world = World::ready(Setup { shards: 1, ..Setup::plain(9, 0) });
-    let client = world.add_client();
-    assert_eq!(world.ask(client, Operation::CreateTopic(jobs())), Ok(()));
-    // The control group and the shard begin on the same nodes, and part when those are drained.
-    for _ in 0..5 {
-        let leader = world.leader(runnel_client::ShardId::CONTROL).unwrap();
-        if world.status(leader).unwrap().replicas.len() > 1 {
-            assert_eq!(world.ask(client, Operation::DrainNode(leader)), Ok(()));
-            world.run_for(seconds(60));
-        }
-    }
-    let leader = world.leader(runnel_client::ShardId::CONTROL).unwrap();
-    assert_eq!(world.status(leader).unwrap().replicas.len(), 1, "{:?}", world.cluster().shards);
-
-    let refused = (1..1_000).find_map(|days| {
-        let longer = TopicChange { idle: Some(days * 86_400_000), ..jobs() };
-        Some((days, world.ask(client, Operation::SetTopic(longer)).err()?))
-    });
-    assert!(matches!(refused, Some((495.., Code::LimitReached))), "eras pile up: {refused:?}");
-}
