@@ -59,6 +59,9 @@ export interface Terms extends wire.Loan {
   readonly keepsAlive: boolean;
 }
 
+// This option gains that a message which freezes workers is parked. Without it, one froze 13 servers in 50 s
+// (journal 560). It is off because an ordinary worker may be silent while its handler is merely slow. Turn it
+// on only in code that extends every loan by itself.
 /** An option of `join` for turns alone. The caller promises to extend its loans, so an overrun shows a frozen process. */
 export const KEEPS_ALIVE = Symbol("keepsAlive");
 

@@ -99,8 +99,14 @@ export interface FollowOptions extends CallOptions {
   wait?: number | undefined;
   /** The answer ends with the message that reaches this. The default and the most is 1 MiB. */
   maxBytes?: number | undefined;
+  // `goesOn` saves a log entry for each answer that has messages. The time saved was not measured. It is off
+  // because such an answer need not reach all that was acknowledged before the call. Turn it on for each call
+  // after a reader's first (journal 152).
   /** It carries on from an earlier answer. That is cheaper, and does not put off an expiry. */
   goesOn?: boolean | undefined;
+  // `awaitCreation` lets a reader start before the writer. The gain was not measured, and no journal entry is
+  // about it. It is off because a misspelt name would wait instead of being refused. Turn it on when the
+  // writer may not have begun.
   /**
    * Until `after` is a position in the channel, the wait is for the channel to exist. If it still does not, the
    * answer has no `end`, where the call would otherwise be refused. A lease always waits for its channel.

@@ -73,6 +73,9 @@ impl Pool {
         Pool { turn: messages, ..self }
     }
 
+    // It gains that a message which freezes workers is parked. Without it, one froze 13 servers in 50 s
+    // (journal 560). It is off because an ordinary worker may be silent while its handler is merely slow.
+    // Turn it on only in code that extends every loan by itself.
     /// Promises to extend each loan at least twice in a deadline, as a server of turns does. If the client falls silent
     /// and a loan overruns, that counts as the worker's death.
     #[doc(hidden)]

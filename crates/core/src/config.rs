@@ -121,6 +121,8 @@ pub struct Config {
     /// A shorter time would let more brief outages leave the node dependent on the other half.
     pub excuse_after: Duration,
     /// Clients must show an access token, or a node's certificate.
+    /// It is on when the node has `--token-keys`, whose comment in `serve.rs` says when to give that (journal
+    /// 123).
     pub needs_tokens: bool,
     /// What each of them may ask.
     pub per_connection: PerConnection,

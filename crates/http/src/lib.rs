@@ -52,6 +52,7 @@ pub struct Config {
     /// With these, streams need a token, and the console and the metrics an admin's.
     pub token_keys: Option<Arc<Verifier>>,
     /// The metrics need none even then.
+    /// The comment on `--open-metrics` in `serve.rs` says what that gains, and when it is safe (journal 127).
     pub open_metrics: bool,
     /// The most connections, if the limit on open files allows them.
     pub max_connections: usize,

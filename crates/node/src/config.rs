@@ -42,6 +42,7 @@ pub struct Config {
     /// With these it speaks only TLS, and takes only those who have the like for nodes.
     pub tls: Option<Arc<Credentials>>,
     /// It may listen beyond loopback without authentication.
+    /// The comment on `--insecure` in `serve.rs` says what that gains, and when it is safe.
     pub insecure: bool,
     /// What connections may take up.
     pub limits: Limits,

@@ -40,6 +40,8 @@ pub struct Args {
     /// How many nodes to start
     #[arg(long, value_name = "N", default_value_t = 3, value_parser = clap::value_parser!(u16).range(1..=250))]
     nodes: u16,
+    // This keeps conversations across runs, which has no figure and no journal entry. It is off so that a
+    // trial leaves nothing behind. Turn it on to develop against the same data for days.
     /// Keep the data in this folder, across runs with the same --nodes and --port. Without it the data
     /// is removed in the end
     #[arg(long, value_name = "DIR")]
@@ -47,9 +49,14 @@ pub struct Args {
     /// The first node's port on 127.0.0.1. The others follow it. With 0, every node gets a free loopback address
     #[arg(long, default_value_t = DEFAULT_PORT, value_parser = clap::value_parser!(u16).range(0..=65_000))]
     port: u16,
+    // This gains only something to look at, which has no figure and no journal entry. It is off because it
+    // writes messages that nobody asked for. Turn it on to try the console.
     /// Add gentle traffic in a topic of its own, so that the console has something to show
     #[arg(long)]
     demo: bool,
+    // This ends the cluster even if its test runner dies without a teardown. The gain was not measured. It is
+    // off because the cluster would stop at once if started without standard input. Turn it on in fixtures
+    // (journal 270).
     /// For a program that starts the cluster: print one line of JSON when it is ready, and stop when standard input closes
     #[arg(long)]
     supervised: bool,

@@ -72,6 +72,9 @@ pub struct Settings {
     /// How much a second the node takes of shards that are moved to it [default: 64MiB]
     #[arg(long, env = "RUNNEL_MOVE_RATE", value_name = "SIZE")]
     pub move_rate: Option<ByteSize>,
+    // This gains HTTP for browsers, probes and Prometheus. The gain was not measured, and an idle reader
+    // costs 5.5 KiB (journal 156). It is off because it opens a second port to attack (journals 127 and 160).
+    // Turn it on if browsers read from the nodes, or if you monitor them.
     /// Serve streams, metrics, probes and the console here, such as 127.0.0.1:7480
     #[arg(long, env = "RUNNEL_HTTP", value_name = "HOST:PORT")]
     pub http: Option<String>,
@@ -81,12 +84,19 @@ pub struct Settings {
     /// The origins whose pages may use streams, or * [default: loopback ones; with --token-keys, all]
     #[arg(long, env = "RUNNEL_HTTP_ORIGINS", value_name = "A,B", value_delimiter = ',')]
     pub http_origins: Vec<String>,
+    // This spares Prometheus an admin's token, which is more than it needs. The gain was not measured. It is
+    // off because the metrics tell topics and their traffic. Turn it on if only trusted machines reach the
+    // HTTP port (journal 127).
     /// Let anyone read the metrics, where they would need an admin token
     #[arg(long, env = "RUNNEL_OPEN_METRICS")]
     pub open_metrics: bool,
     /// How the log on standard error is written [default: text]
     #[arg(long, env = "RUNNEL_LOG_FORMAT", value_name = "FORMAT")]
     pub log_format: Option<LogFormat>,
+    // This gains encryption, and lets nodes prove who they are. The gain was not measured. The cost was
+    // within the noise in journal 120, and 9 to 18% more CPU in docs/performance.md. It is off because it
+    // needs certificates that only the operator can supply. Turn it on for every node that listens beyond
+    // loopback.
     /// Speak only TLS, with the folder that `runnel certs` has made for this node
     #[arg(long, env = "RUNNEL_TLS", value_name = "DIR", help_heading = "Security", value_parser = any_path)]
     pub tls: Option<PathBuf>,
@@ -102,9 +112,17 @@ pub struct Settings {
     /// The name that makes a certificate a node's [default: runnel-node.invalid]
     #[arg(long, env = "RUNNEL_TLS_NODE_NAME", value_name = "NAME", help_heading = "Security")]
     pub tls_node_name: Option<String>,
+    // This lets a cluster span machines without certificates or keys. It saves the 9 to 18% of CPU that TLS
+    // costs in docs/performance.md, and the saving on tokens was not measured. It is off because anyone who
+    // reaches the port can then read, delete or pose as a node. Turn it on only in a network where you trust
+    // every machine. No journal entry is about this flag: 120 has the cost of TLS, and 160 an attack on such
+    // nodes.
     /// Listen beyond loopback without TLS and tokens
     #[arg(long, env = "RUNNEL_INSECURE", help_heading = "Security", value_parser = FalseyValueParser::new())]
     pub insecure: bool,
+    // This limits each client to the rights in its token. The gain was not measured. Verifying a token costs
+    // 45 to 117 µs, and checking a send 13 to 403 ns (journal 123). It is off because it needs keys that only
+    // the operator can supply. Turn it on for every node that listens beyond loopback.
     /// Let in only clients with an access token that one of these keys has signed. Read again when it changes
     #[arg(long, env = "RUNNEL_TOKEN_KEYS", value_name = "FILE", value_parser = any_path, help_heading = "Security")]
     pub token_keys: Option<PathBuf>,

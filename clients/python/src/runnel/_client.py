@@ -257,6 +257,9 @@ class Client:
         keeps_alive: bool,
     ) -> Pool:
         """With `keeps_alive` the caller promises to extend its loans, so an overrun shows a freeze."""
+        # `keeps_alive` gains that a message which freezes workers is parked. Without it, one froze 13
+        # servers in 50 s (journal 560). It is off because an ordinary worker may be silent while its
+        # handler is merely slow. Turn it on only in code that extends every loan by itself.
         limits.integer("concurrency", concurrency, 1, limits.MAX_UINT32)
         limits.integer("turn", turn, 1, limits.MAX_UINT32)
         wire = limits.call_in(topic, group)
@@ -376,6 +379,12 @@ class Client:
                 If it still does not, the answer's `end` is None, where the call would otherwise be refused.
         """
         wire = limits.call_on(channel, topic)
+        # `goes_on` saves a log entry for each answer that has messages. The time saved was not measured. It
+        # is off because such an answer need not reach all that was acknowledged before the call. Turn it on
+        # for each call after a reader's first (journal 152).
+        # `await_creation` lets a reader start before the writer. The gain was not measured, and no journal
+        # entry is about it. It is off because a misspelt name would wait instead of being refused. Turn it on
+        # when the writer may not have begun.
         wire.follow.goes_on = limits.flag("goes_on", goes_on)
         wire.follow.await_creation = limits.flag("await_creation", await_creation)
         return streams.follow(self._engine, wire, after, wait, max_bytes, timeout)

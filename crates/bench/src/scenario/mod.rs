@@ -30,6 +30,9 @@ pub struct Scenario {
     pub heal_after: Option<Duration>,
     /// A cluster of the run's own speaks TLS.
     #[serde(default)]
+    /// That shows what TLS costs: 9 to 18% more CPU in docs/performance.md, and less than the noise in
+    /// journal 120. It is off because the targets are for plain runs. Turn it on to measure a secured
+    /// cluster.
     pub tls: bool,
     /// Further arguments of `runnel serve`, for experiments.
     #[serde(default)]
@@ -39,6 +42,8 @@ pub struct Scenario {
     pub consoles: usize,
     /// Promises 11 and 12 are judged while the faults last, with one more client that probes every shard.
     #[serde(default)]
+    /// Such judging found five defects (journal 257). It is off because the probes add load to a measurement,
+    /// by an amount that was not measured. Turn it on in a scenario that tests faults rather than speed.
     pub judges_availability: bool,
     /// Simulated agent servers, each with its own client.
     pub agents: usize,

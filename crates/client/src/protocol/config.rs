@@ -38,6 +38,7 @@ pub struct Config {
     /// With this many bytes in unanswered sends, new sends are refused with `OVERLOADED`.
     pub max_queued_bytes: usize,
     /// Whether each send stands alone: it fails no other send, and does not wait out an overload.
+    /// `Builder::independent_sends` says why it is off, and when to turn it on (journal 174).
     pub independent_sends: bool,
 }
 

@@ -146,6 +146,9 @@ impl Builder {
     /// Makes each send stand alone, for a gateway whose sends come from unrelated users. A refused send then
     /// fails no later one, and an overloaded node's refusal is reported at once instead of being waited out.
     /// Pipelined sends can leave holes, unless they are appends with a producer.
+    ///
+    /// The gain was not measured. It is off because of those holes: without the usual rule, 66 of 400 pipelined
+    /// sends to an overloaded node were stored after one (journal 174). Turn it on only in such a gateway.
     pub fn independent_sends(mut self) -> Builder {
         self.config.independent_sends = true;
         self

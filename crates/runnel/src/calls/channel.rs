@@ -47,9 +47,14 @@ pub enum Command {
     Delete {
         #[command(flatten)]
         named: Named,
+        // This frees a channel that nobody will finish reading, which has no figure. It is off because it
+        // destroys acknowledged messages. Turn it on when they are unwanted. Journal 603 says why it leaves
+        // leases alone.
         /// Even if it has unread messages
         #[arg(long)]
         force: bool,
+        // This frees a name that only a lease keeps in use. The gain was not measured. It is off because a
+        // hold must outlast its channel. Turn it on when unwanted leases use up `max_channels` (journal 603).
         /// Also end its leases, which otherwise outlast it and keep its name in use
         #[arg(long)]
         end_leases: bool,

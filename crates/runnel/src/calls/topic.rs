@@ -58,6 +58,9 @@ pub struct Settings {
     /// A message that has been read stays replayable this long, such as 1h or forever
     #[arg(long, value_name = "DURATION", value_parser = units::parse_duration)]
     history: Option<u64>,
+    // A limit stops a message that kills its workers. Without one that counted deaths, a message killed 13
+    // workers in 40 s, and with 3 it kills four (journal 277). It is off, except for turns, because a parked
+    // channel waits for an operator. Set it for pools whose messages may be poison.
     /// A channel is parked after this many failures in a row. 0 means no limit
     #[arg(long, value_name = "N")]
     max_attempts: Option<u32>,
@@ -70,6 +73,9 @@ pub struct Settings {
     /// The largest message, body and headers together, such as 64KiB
     #[arg(long, value_name = "SIZE", value_parser = units::parse_size)]
     max_message_bytes: Option<u32>,
+    // This limit and the three after it keep one channel or topic from filling the disks. Their gain was not
+    // measured. They are off because they refuse sends, and no size suits every application. Set them where
+    // senders are not trusted, or consumers may stay away (journals 124, 324 and 600).
     /// Sends are refused while a channel has this many unread messages. 0 means no limit
     #[arg(long, value_name = "N")]
     max_unread_messages: Option<u64>,
