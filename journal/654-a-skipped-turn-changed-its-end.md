@@ -11,6 +11,4 @@ Of two skipped turns, the second stayed `queued` and kept the conversation busy.
 
 **Cost.** A stop reads its conversation before it is stored, and makes an inspect if the oldest turn is queued. With 20,000 turns, a Python stop took 0.6 s on a busy machine.
 
-**Still open.** A skip that comes between that inspect and the append can be seen as `failed` just before the stop wins. An append can require the channel's last position, but a skip does not change that,
-and a lease does not fence an operator. Closing the race needs a condition on the committed position, which is a change to the client protocol.
-`test_a_turn_that_is_skipped_during_its_stop_has_one_final_status` is expected to fail.
+A skip could still come between that inspect and the append. [Entry 760](760-a-skip-during-a-stop.md) closes that race.

@@ -400,7 +400,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [651](651-a-handler-detached-and-then-raised.md) A pool handler that detached and then raised counted no attempt.
 - [652](652-a-stop-relied-on-a-living-worker.md) A stop just before a postponed turn's suspension was lost if the worker then died.
 - [653](653-a-conversation-lost-its-start.md) After a topic's `history` had been shortened, part of a conversation passed for the whole.
-- [654](654-a-skipped-turn-changed-its-end.md) A skipped turn that was shown as failed became stopped or interrupted. A narrow race is open.
+- [654](654-a-skipped-turn-changed-its-end.md) A skipped turn that was shown as failed became stopped or interrupted.
 - [655](655-watchers-of-many-tiny-turns.md) Each watcher's snapshot copied every finished turn.
 - [656](656-attacks-on-the-fixes-to-turns.md) What else was tried against the fixes in 572 and 620 to 628.
 - [670](670-filler-that-kept-a-disk-slow.md) The filler for slow disks could halve a disk's bandwidth, and lengthened the file with every sync.
@@ -416,3 +416,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [723](723-witnesses-replaced-too-soon.md) Open: a change of witnesses just after a start can end without a mark from after it.
 - [711](711-a-slow-holder-passed-for-a-stuck-cluster.md) The check of promises took its own slow holder for a stuck cluster.
 - [712](712-status-through-a-slow-balancer.md) Open: behind a slow load balancer, status says that no node answers.
+- [760](760-a-skip-during-a-stop.md) A turn that was skipped during its stop, or just before its start, did not stay failed.

@@ -787,9 +787,9 @@ async def test_several_skipped_turns_keep_nothing_busy(
     await turns.send("c", "?", when_busy="reject")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see the README's known issues")
+@pytest.mark.parametrize("way", ["stopped", "interrupted"])
 async def test_a_turn_that_is_skipped_during_its_stop_has_one_final_status(
-    client: runnel.Client, topic: str, turns: Turns, monkeypatch: pytest.MonkeyPatch
+    way: str, client: runnel.Client, topic: str, turns: Turns, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     append, seen = Transcript.append, set()
 
@@ -801,8 +801,52 @@ async def test_a_turn_that_is_skipped_during_its_stop_has_one_final_status(
 
     await turns.send("c", "poison")
     monkeypatch.setattr(Transcript, "append", skip_and_append)
-    await turns.stop("c")
+    await (turns.stop("c") if way == "stopped" else turns.send("c", "?", when_busy="interrupt"))
     assert seen - {"queued"} <= {(await turns.read("c"))[0]["status"]}
+
+
+async def test_a_turn_that_is_skipped_just_before_its_start_stays_failed(
+    client: runnel.Client,
+    topic: str,
+    turns: Turns,
+    spawn: Spawn,
+    device: Device,
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    append, has_tried = Transcript.append, asyncio.Event()
+
+    async def skip_and_append(transcript: Transcript, *arguments: Any, **conditions: Any) -> None:
+        await client.skip("c", transcript.position, topic=topic)
+        await append(transcript, *arguments, **conditions)
+
+    async def race(*arguments: Any, **conditions: Any) -> None:
+        monkeypatch.undo()
+        racing = asyncio.create_task(skip_and_append(*arguments, **conditions))
+        racing.add_done_callback(lambda _: has_tried.set())
+        await asyncio.shield(racing)
+
+    await turns.send("c", "poison", id="skipped")
+    monkeypatch.setattr(Transcript, "append", race)
+    spawn(turns.serve(echo))
+    await asyncio.wait_for(has_tried.wait(), PATIENCE)
+    await device.sees(await turns.send("c", "hello"), status="completed")
+    assert (device.turns["skipped"]["status"], device.turns["skipped"]["attempt"]) == ("failed", 0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see the README's known issues")
+async def test_a_skipped_turn_stays_failed_after_a_stop_that_cannot_read(
+    client: runnel.Client, topic: str, turns: Turns, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def forbid(_: Transcript) -> None:
+        raise runnel.Refused(runnel.Code.FORBIDDEN)
+
+    await turns.send("c", "poison")
+    await client.skip("c", (await client.read("c", topic=topic)).messages[0].position, topic=topic)
+    before = await turns.read("c")
+    with monkeypatch.context() as patch:
+        patch.setattr(Transcript, "catch_up", forbid)
+        await turns.stop("c")
+    assert await turns.read("c") == before
 
 
 async def test_a_conversation_that_has_lost_its_start_does_not_pass_for_whole(

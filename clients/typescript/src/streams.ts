@@ -32,6 +32,7 @@ export const APPEND_OPTIONS = [
   "order",
   "producer",
   "expectedLast",
+  "expectedUnread",
 ];
 export const FOLLOW_OPTIONS = [
   ...limits.CALL_OPTIONS,
@@ -78,6 +79,8 @@ export interface AppendOptions extends CallOptions {
   producer?: Producer | undefined;
   /** The last position that the channel must have. `Position.START` requires that it does not exist. */
   expectedLast?: Position | "any";
+  /** A message that the group `default` must not have committed or skipped. */
+  expectedUnread?: Position | undefined;
 }
 
 /** The answer to an append. If a condition was not met, it comes inside a `ConditionFailed`. */
@@ -146,7 +149,7 @@ export function append(
   messages: limits.Bytes | Iterable<Outgoing>,
   options: AppendOptions,
 ): Call<limits.CallOf<"append">> {
-  const { mode = "any", order = "", producer } = options;
+  const { mode = "any", order = "", producer, expectedUnread } = options;
   if (!Object.hasOwn(MODES, mode)) throw new Refused("BAD_REQUEST", "a mode is any, existing or new");
   const [sends, size] = sendsOf(isBytes(messages) ? [messages] : messages);
   const value = {
@@ -155,6 +158,7 @@ export function append(
     form: formOf(options),
     order: short("an order", order, 0),
     expectedLast: expectedLastOf(options),
+    expectedUnread: expectedUnread === undefined ? undefined : limits.position(expectedUnread),
     producer:
       producer === undefined
         ? undefined

@@ -672,6 +672,20 @@ for (const way of ["stopped", "interrupted"] as const) {
     await sees("first", { status: way });
   });
 
+  test(`a turn that is skipped while it is being ${way} has one final status`, async (t) => {
+    const { topic, turns } = await setUp(t);
+    const status = async () => (await turns.read("c"))[0]!.status;
+    await turns.send("c", "poison");
+    const append = t.mock.method(client, "append", async (...call: Parameters<typeof client.append>) => {
+      append.mock.restore();
+      await client.skip("c", (await client.inspect("c", { topic })).last!, { topic });
+      equal(await status(), "failed");
+      return client.append(...call);
+    });
+    await (way === "stopped" ? turns.stop("c") : turns.send("c", "?", { whenBusy: "interrupt" }));
+    equal(await status(), "failed");
+  });
+
   test(`skipped turns stay failed when a later one is ${way}`, async (t) => {
     const { topic, turns, device, sees } = await setUp(t);
     const statuses = async () => (await turns.read("c")).map(({ status }) => status);
@@ -686,6 +700,24 @@ for (const way of ["stopped", "interrupted"] as const) {
     deepEqual(await turns.read("c"), device.turns);
   });
 }
+
+test("a turn that is skipped just before its start stays failed", async (t) => {
+  const { topic, turns, serve, sees } = await setUp(t);
+  await turns.send("c", "poison", { id: "skipped" });
+  const append = client.append.bind(client);
+  let hasTried = false;
+  t.mock.method(client, "append", async (...[channel, records, options]: Parameters<typeof append>) => {
+    if (hasTried || !/"type":"start"/.test(String(records))) return append(channel, records, options);
+    await client.skip("c", (await client.inspect("c", { topic })).last!, { topic });
+    // Without its signal, the append is like one that was on its way when the loan ended.
+    return append(channel, records, { ...options, signal: undefined }).finally(() => (hasTried = true));
+  });
+  serve(echo);
+  await until(() => hasTried);
+  await sees(await turns.send("c", "hello"), { status: "completed" });
+  const [{ status, attempt }] = (await turns.read("c")) as [TurnState];
+  deepEqual([status, attempt], ["failed", 0]);
+});
 
 test("a conversation that has lost its start does not pass for whole", async (t) => {
   const { topic, turns, serve } = await setUp(t);

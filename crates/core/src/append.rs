@@ -1,10 +1,12 @@
 //! An append as it lies in the log, and its outcome as a session keeps it.
 //!
 //! ```text
-//! append  topic | channel | mode | form | order | flags | [id (16) | epoch | seq] | [life | seq] | count | (length | message)*
+//! append  topic | channel | mode | form | order | flags | [id (16) | epoch | seq] | [life | seq] | [group | life | seq]
+//!         | count | (length | message)*
 //! ```
 //!
-//! The flags say whether the two optional parts are there: the producer, and the expected last position.
+//! The flags say whether the optional parts are there: the producer, the expected last position and the message that
+//! must be unread.
 //!
 //! Each message is whole, with its own checksum and its channel's name, so nothing that reads, moves or
 //! transfers messages knows that they came together.
@@ -15,11 +17,12 @@ use runnel_proto::wire::{self, Appended};
 
 use crate::channel::{Key, Producer, Terms, decode_form, encode_form, is_accepted};
 use crate::codec::{Malformed, Put, Reader};
-use crate::ids::{LogTime, TopicId};
+use crate::ids::{GroupId, LogTime, TopicId};
 use crate::message::Stored;
 
 const HAS_PRODUCER: u8 = 1;
 const HAS_EXPECTED_LAST: u8 = 2;
+const HAS_EXPECTED_UNREAD: u8 = 4;
 
 /// An encoded append, taken apart.
 #[derive(Clone, Debug)]
@@ -32,8 +35,8 @@ pub struct Append<'a> {
 }
 
 impl<'a> Append<'a> {
-    /// Appends the encoding of a call that the leader took at `time`.
-    pub fn encode(out: &mut Vec<u8>, key: Key, time: LogTime, append: &wire::Append) {
+    /// Appends the encoding of a call that the leader took at `time`. Only `expected_unread` uses `group`.
+    pub fn encode(out: &mut Vec<u8>, key: Key, group: GroupId, time: LogTime, append: &wire::Append) {
         out.number(key.topic.0);
         out.string(key.name);
         out.push(append.mode() as u8);
@@ -41,9 +44,15 @@ impl<'a> Append<'a> {
         out.string(&append.order);
         let producer_flag = if append.producer.is_some() { HAS_PRODUCER } else { 0 };
         let expected_last_flag = if append.expected_last.is_some() { HAS_EXPECTED_LAST } else { 0 };
-        out.push(producer_flag | expected_last_flag);
+        let expected_unread_flag = if append.expected_unread.is_some() { HAS_EXPECTED_UNREAD } else { 0 };
+        out.push(producer_flag | expected_last_flag | expected_unread_flag);
         append.producer.iter().for_each(|producer| Producer::from(producer).encode(out));
         if let Some(Position { life, seq }) = append.expected_last {
+            out.number(life);
+            out.number(seq);
+        }
+        if let Some(Position { life, seq }) = append.expected_unread {
+            out.number(group.0);
             out.number(life);
             out.number(seq);
         }
@@ -67,7 +76,12 @@ impl<'a> Append<'a> {
             0 => None,
             _ => Some(Position::new(reader.number()?, reader.number()?)),
         };
-        let terms = Terms { mode, form, order, producer, expected_last, count: reader.number()? };
+        let expected_unread = match flags & HAS_EXPECTED_UNREAD {
+            0 => None,
+            _ => Some((GroupId(reader.number()?), Position::new(reader.number()?, reader.number()?))),
+        };
+        let terms =
+            Terms { mode, form, order, producer, expected_last, expected_unread, count: reader.number()? };
         Ok(Append { key, terms, messages: reader.0 })
     }
 
@@ -160,13 +174,14 @@ mod tests {
         fn an_append_round_trips_and_no_part_of_one_passes(
             mode in 0..3, bodies: Vec<Vec<u8>>, content_type: String, closed: bool, order: Vec<u8>,
             expiry: Option<(bool, u64)>, producer: Option<(Vec<u8>, u64, u64)>, cut: prop::sample::Index,
-            expected_last: Option<(u64, u64)>, abandon_after: Option<u64>,
+            expected_last: Option<(u64, u64)>, abandon_after: Option<u64>, unread: Option<(u64, u64)>,
         ) {
             let expiry = expiry.map(|(is_ttl, it)| if is_ttl { Expiry::Ttl(it) } else { Expiry::ExpiresAt(it) });
             let form = wire::Form { content_type, closed, expiry, abandon_after: abandon_after.unwrap_or(0), abandoned: false };
             let expected_last = expected_last.map(|(life, seq)| Position::new(life, seq));
             let call = wire::Append {
                 expected_last,
+                expected_unread: unread.map(|(life, seq)| Position::new(life, seq)),
                 mode,
                 messages: bodies.iter().map(|body| wire::Send { body: body.clone().into(), headers: vec![] }).collect(),
                 form: Some(form.clone()),
@@ -174,14 +189,16 @@ mod tests {
                 producer: producer.map(|(id, epoch, seq)| wire::Producer { id: id.into(), epoch, seq }),
             };
             let (key, mut bytes) = (Key { topic: TopicId(3), name: b"chat" }, Vec::new());
-            Append::encode(&mut bytes, key, 7, &call);
+            Append::encode(&mut bytes, key, GroupId(5), 7, &call);
             prop_assert_eq!(Append::check(&bytes), Ok(key));
             prop_assert!(Append::check(&bytes[..cut.index(bytes.len())]).is_err());
 
             let owner = bytes::Bytes::from(bytes);
             let append = Append::decode(&owner).unwrap();
             let (producer, count) = (call.producer.as_ref().map(Producer::from), bodies.len() as u64);
-            prop_assert_eq!(&append.terms, &Terms { mode: call.mode(), form, order: &order, producer, expected_last, count });
+            let expected_unread = call.expected_unread.map(|message| (GroupId(5), message));
+            let terms = Terms { mode: call.mode(), form, order: &order, producer, expected_last, expected_unread, count };
+            prop_assert_eq!(&append.terms, &terms);
             let body = |message| Stored::verify(message).unwrap().to_wire(Position::START, &owner).unwrap().body;
             prop_assert_eq!(append.messages().map(body).collect::<Vec<_>>(), bodies);
         }

@@ -143,6 +143,7 @@ class Client:
         order: bytes | str = b"",
         producer: Producer | None = None,
         expected_last: Position | Literal["any"] = "any",
+        expected_unread: Position | None = None,
         topic: str = DEFAULT,
         timeout: float | None = None,
     ) -> asyncio.Future[Appended]:
@@ -164,12 +165,15 @@ class Client:
             order: If given, it must sort above the last one that the channel has accepted.
             expected_last: The last position that the channel must have. `Position()` requires that it does
                 not exist.
+            expected_unread: A message that the group `default` must not have committed or skipped.
         """
         try:
             wire = limits.call_on(channel, topic)
             size = streams.put_messages(wire.append, messages)
             streams.put_form(wire.append.form, content_type, close, expires, abandon_after)
             streams.put_conditions(wire.append, mode, order, producer, expected_last)
+            if expected_unread is not None:
+                limits.put_position(wire.append.expected_unread, expected_unread)
         except Refused as error:
             return self._refuse_send(channel, topic, error)
         return self._engine.ask(streams.AppendCall(wire, streams.APPENDED, size), timeout)

@@ -239,6 +239,12 @@ export class Transcript<Content> {
     }
   }
 
+  /** The conditions for a record that must not follow any change of status, including a skip. */
+  asItStands(): AppendOptions {
+    const queued = this.current?.state.status === "queued" ? this.current : undefined;
+    return { expectedLast: this.position, expectedUnread: queued?.message.position };
+  }
+
   /** The turns, with the running attempt's text and any parking. Only unfinished ones are copied. */
   async snapshot(): Promise<TurnState<Content>[]> {
     await this.catchUpOutput();

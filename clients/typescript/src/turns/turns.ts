@@ -176,8 +176,10 @@ export class Turns<Content = unknown> {
         const why = `the conversation would pass its limit of ${this.#maxBytes} bytes; start a new one`;
         throw new Refused("MESSAGE_TOO_LARGE", why);
       }
+      const conditions =
+        whenBusy === "interrupt" ? transcript.asItStands() : { expectedLast: transcript.position };
       try {
-        return await transcript.append([message], { expectedLast: transcript.position });
+        return await transcript.append([message], conditions);
       } catch (error) {
         if (!hasCode(error, "WRONG_POSITION")) throw error;
       }
@@ -195,16 +197,30 @@ export class Turns<Content = unknown> {
     if (id !== undefined) limits.name("a turn's id", id, 1);
     const transcript = this.#transcript(conversation);
     await this.#inOrder(conversation, async () => {
+      await this.#addStop(transcript, id, encode({ type: "stop", id: id ?? null, key }));
+      await endNeedlessPause(transcript);
+    });
+  }
+
+  async #addStop(transcript: Transcript<Content>, id: string | undefined, record: string): Promise<void> {
+    for (;;) {
+      let conditions = {};
       try {
         await transcript.catchUp();
         await transcript.endSkipped();
+        // A skip changes the status only of a queued turn, and no turn is queued twice.
+        const named = id === undefined ? undefined : transcript.turns.get(id);
+        if (!named || named.status === "queued") conditions = transcript.asItStands();
       } catch (error) {
         // A stop is stored even if the conversation cannot be read, as with a token that may only send.
         if (!(error instanceof Refused)) throw error;
       }
-      await transcript.append([encode({ type: "stop", id: id ?? null, key })]);
-      await endNeedlessPause(transcript);
-    });
+      try {
+        return await transcript.append([record], conditions);
+      } catch (error) {
+        if (!hasCode(error, "WRONG_POSITION")) throw error;
+      }
+    }
   }
 
   /** The conversation's turns as they are now, oldest first. */

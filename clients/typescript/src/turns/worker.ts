@@ -12,6 +12,7 @@ import { Waiters } from "../aborts.js";
 import { HoldLost, ignore } from "../errors.js";
 import * as limits from "../limits.js";
 import type { Loan } from "../pool.js";
+import type { AppendOptions } from "../streams.js";
 import { Position } from "../values.js";
 import type { Status, TurnState } from "./browser.js";
 import { release } from "./outputs.js";
@@ -159,8 +160,11 @@ export class Worker<Content> {
   async #start(): Promise<Turn<Content> | undefined> {
     const { loan, transcript } = this;
     const options = { topic: this.#outputTopic, signal: loan.signal };
+    let refusedAt: Position | undefined;
     for (;;) {
       await transcript.catchUp();
+      // If no record has come, the turn has been skipped, which has also ended the loan.
+      if (refusedAt?.compare(transcript.position) === 0) return undefined;
       const { current } = transcript;
       if (!current || delayOf(current) || transcript.epoch > loan.token) return undefined;
       await this.#commit();
@@ -184,11 +188,12 @@ export class Worker<Content> {
           status
             ? { type: "end", id, text, status, resumed }
             : { type: "start", id, text, epoch: loan.token },
-          transcript.position,
+          status ? { expectedLast: transcript.position } : transcript.asItStands(),
         );
         return status ? undefined : this.#turnOf(current);
       } catch (error) {
         if (!hasCode(error, "WRONG_POSITION")) throw error;
+        refusedAt = transcript.position;
       }
     }
   }
@@ -317,9 +322,9 @@ export class Worker<Content> {
     }
   }
 
-  async #record(record: StartRecord | EndRecord, expectedLast: Position | "any" = "any"): Promise<void> {
+  async #record(record: StartRecord | EndRecord, conditions: AppendOptions = {}): Promise<void> {
     const producer = { id: PRODUCER, epoch: this.loan.token, seq: this.#nextSeq };
-    await this.transcript.append([JSON.stringify(record)], { mode: "existing", producer, expectedLast });
+    await this.transcript.append([JSON.stringify(record)], { mode: "existing", producer, ...conditions });
     this.#nextSeq++;
   }
 

@@ -630,6 +630,7 @@ export interface Append {
   order: Uint8Array;
   producer: Producer | undefined;
   expectedLast: Position | undefined;
+  expectedUnread: Position | undefined;
 }
 
 export const Append_Mode = { ANY: "ANY", EXISTING: "EXISTING", NEW: "NEW" } as const;
@@ -4318,6 +4319,7 @@ function createBaseAppend(): Append {
     order: new Uint8Array(0),
     producer: undefined,
     expectedLast: undefined,
+    expectedUnread: undefined,
   };
 }
 
@@ -4340,6 +4342,9 @@ export const Append: MessageFns<Append> = {
     }
     if (message.expectedLast !== undefined) {
       Position.encode(message.expectedLast, writer.uint32(482).fork()).join();
+    }
+    if (message.expectedUnread !== undefined) {
+      Position.encode(message.expectedUnread, writer.uint32(6082).fork()).join();
     }
     return writer;
   },
@@ -4403,6 +4408,14 @@ export const Append: MessageFns<Append> = {
             }
 
             message.expectedLast = Position.decode(reader, reader.uint32());
+            continue;
+          }
+          case 760: {
+            if (tag !== 6082) {
+              break;
+            }
+
+            message.expectedUnread = Position.decode(reader, reader.uint32());
             continue;
           }
         }

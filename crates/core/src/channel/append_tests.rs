@@ -154,6 +154,22 @@ fn a_channel_is_abandoned_when_its_writer_has_been_silent_for_longer_than_its_li
 }
 
 #[test]
+fn an_append_can_require_that_a_message_has_not_been_skipped() {
+    let mut channel = Channel::of(with_group());
+    let unread = |group, life, seq| Terms {
+        expected_unread: Some((GroupId(group), Position::new(life, seq))),
+        ..some(1)
+    };
+    assert_eq!(channel.verdict(unread(1, 0, 0)), WrongPosition);
+    assert_eq!([some(1), unread(1, 1, 1)].map(|terms| channel.verdict(terms)), [Created, Added]);
+    channel.record.skip(GroupId(1), Position::new(1, 1), channel.now).unwrap();
+    for terms in [unread(1, 1, 1), unread(1, 1, 3), unread(1, 2, 2), unread(2, 1, 2)] {
+        assert_eq!(channel.verdict(terms), WrongPosition);
+    }
+    assert_eq!(channel.verdict(unread(1, 1, 2)), Added);
+}
+
+#[test]
 fn an_expected_position_must_be_the_last_of_the_present_life() {
     let mut channel = Channel::of(streams());
     let at = |life, seq, terms| Terms { expected_last: Some(Position::new(life, seq)), ..terms };

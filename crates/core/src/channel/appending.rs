@@ -7,7 +7,7 @@ use runnel_proto::{Code, Position, Token};
 
 use super::form::{Extras, is_same_type};
 use super::{Producer, Record};
-use crate::ids::{LogTime, SessionId};
+use crate::ids::{GroupId, LogTime, SessionId};
 
 /// All of an append but its messages.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -22,6 +22,8 @@ pub struct Terms<'a> {
     pub producer: Option<Producer>,
     /// The last position that the channel must have. [`Position::START`] means that it must not exist.
     pub expected_last: Option<Position>,
+    /// A message of the channel that a group must not have committed.
+    pub expected_unread: Option<(GroupId, Position)>,
     /// How many messages it has.
     pub count: u64,
 }
@@ -38,7 +40,8 @@ impl Record {
         let Extras { form, order, .. } = self.extras.as_deref().unwrap_or(&plain);
         let is_same_type = is_same_type(&form.content_type, &terms.form.content_type);
         let last = if self.exists() { self.position(self.last) } else { Position::START };
-        let is_wrong_position = terms.expected_last.is_some_and(|expected| expected != last);
+        let is_wrong_position = terms.expected_last.is_some_and(|expected| expected != last)
+            || terms.expected_unread.is_some_and(|(group, message)| !self.is_unread(group, message));
         match terms.mode {
             Mode::Existing if !self.exists() => return Err(Code::NoSuchChannel),
             Mode::New if self.exists() && is_wrong_position => return Ok(Verdict::WrongPosition),
@@ -65,6 +68,10 @@ impl Record {
             None if self.exists() => Verdict::Added,
             None => Verdict::Created,
         })
+    }
+
+    fn is_unread(&self, group: GroupId, message: Position) -> bool {
+        self.holds(message) && self.cursor(group).is_some_and(|cursor| cursor.committed < message.seq)
     }
 
     /// Whether an append is that of a worker which has this channel on loan, and says so by its producer.

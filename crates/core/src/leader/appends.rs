@@ -13,7 +13,7 @@ use super::batch::MAX_COMMAND_BYTES;
 use crate::append::Append;
 use crate::channel::Key;
 use crate::command::Action;
-use crate::ids::TopicId;
+use crate::ids::{GroupId, TopicId};
 use crate::state::Subject;
 
 impl Leading<'_> {
@@ -21,6 +21,10 @@ impl Leading<'_> {
         let topic = self.topic_of_channel(call)?;
         check(append, topic)?;
         let key = Key { topic: TopicId(topic.id), name: &call.channel };
+        let group = match append.expected_unread {
+            Some(_) => GroupId(topic.group(&call.group).ok_or(Code::UnknownGroup)?.id),
+            None => GroupId::default(),
+        };
         // Like a commit, a close adds nothing, and lets its channel's readers come to an end.
         // If it would create the channel or lengthen its order, a nearly full disk refuses it when it is applied.
         if !(append.messages.is_empty() && append.form.as_ref().is_some_and(|form| form.closed)) {
@@ -28,7 +32,7 @@ impl Leading<'_> {
         }
         self.pace_append(asker.connection, call, append)?;
         let mut bytes = Vec::new();
-        Append::encode(&mut bytes, key, self.time(), append);
+        Append::encode(&mut bytes, key, group, self.time(), append);
         if bytes.len() > MAX_COMMAND_BYTES {
             let why = format!(
                 "each message is stored with the channel's name, and then an append may have {MAX_COMMAND_BYTES} bytes; this one has {}",

@@ -81,6 +81,7 @@ pub async fn append(streams: &Streams, asked: &Asked, body: Body) -> Result<Resp
         order,
         producer: producer.clone(),
         expected_last: required.last(),
+        expected_unread: None,
     };
     asked.caller.confirm()?;
     let client = streams.client()?;

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use runnel_core::channel::Terms;
+use runnel_core::ids::GroupId;
 use runnel_proto::wire::append::Mode;
 use runnel_proto::wire::appended::Verdict;
 use runnel_proto::wire::form::Expiry;
@@ -232,7 +233,13 @@ impl Channel {
         if terms.mode == Mode::Existing && !self.exists() {
             return Err(Code::NoSuchChannel);
         }
-        let has_moved = terms.expected_last.is_some_and(|last| last != self.end().unwrap_or_default());
+        let end = self.end().unwrap_or_default();
+        let is_unread = |(group, message): (GroupId, Position)| {
+            let is_after = |cursor: &Cursor| (cursor.committed + 1..=end.seq).contains(&message.seq);
+            message.life == end.life && self.cursors.get(&group.0).is_some_and(is_after)
+        };
+        let has_moved = terms.expected_last.is_some_and(|last| last != end)
+            || !terms.expected_unread.is_none_or(is_unread);
         if terms.mode == Mode::New && self.exists() {
             if has_moved {
                 return Ok(Verdict::WrongPosition);

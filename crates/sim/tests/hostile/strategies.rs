@@ -161,11 +161,13 @@ prop_compose! {
         order in prop_oneof![3 => Just(Bytes::new()), 1 => channel()],
         producer in option::weighted(0.4, (channel(), number(), prop_oneof![Just(0), number()])),
         expected_last in option::weighted(0.1, (number(), number())),
+        expected_unread in option::weighted(0.1, (number(), number())),
     ) -> request::Kind {
         let expected_last = expected_last.map(|(life, seq)| wire::Position { life, seq });
+        let expected_unread = expected_unread.map(|(life, seq)| wire::Position { life, seq });
         let form = Some(wire::Form { content_type: content_type.into(), closed, expiry, abandon_after, abandoned });
         let producer = producer.map(|(id, epoch, seq)| wire::Producer { id, epoch, seq });
-        let kind = Some(call::Kind::Append(Box::new(wire::Append { mode, messages, form, order, producer, expected_last })));
+        let kind = Some(call::Kind::Append(Box::new(wire::Append { mode, messages, form, order, producer, expected_last, expected_unread })));
         let (topic, channel) = (topic.into(), "chat".into());
         request::Kind::Call(wire::Call { shard: SHARD, topic, channel, kind, ..wire::Call::default() })
     }

@@ -170,9 +170,10 @@ fn an_append_and_the_record_that_it_makes() {
         order: "09".into(),
         producer: Some(wire::Producer { id: "p".into(), epoch: 5, seq: 0 }),
         expected_last: None,
+        expected_unread: None,
     };
     let (mut append, mut command) = (Vec::new(), Vec::new());
-    Append::encode(&mut append, Key { topic: TopicId(1), name: b"chat" }, 1_000, &call);
+    Append::encode(&mut append, Key { topic: TopicId(1), name: b"chat" }, GroupId(1), 1_000, &call);
     let origin = Origin {
         session: SessionId(2),
         number: 3,
@@ -187,8 +188,13 @@ fn an_append_and_the_record_that_it_makes() {
     );
     let conditional = wire::Append { expected_last: Some(Position::new(7, 300)), ..wire::Append::default() };
     let mut bytes = Vec::new();
-    Append::encode(&mut bytes, Key { topic: TopicId(1), name: b"chat" }, 1_000, &conditional);
+    Append::encode(&mut bytes, Key { topic: TopicId(1), name: b"chat" }, GroupId(1), 1_000, &conditional);
     assert_eq!(hex(&bytes), "010463686174000000000207ac0200");
+    let conditional =
+        wire::Append { expected_unread: Some(Position::new(7, 300)), ..wire::Append::default() };
+    bytes.clear();
+    Append::encode(&mut bytes, Key { topic: TopicId(1), name: b"chat" }, GroupId(1), 1_000, &conditional);
+    assert_eq!(hex(&bytes), "01046368617400000000040107ac0200");
 
     let (topic, location) = (wire::Topic::default(), Location { address: Address(7), length: 9 });
     let (mut plain, mut formed) = (Record::default(), Record::default());

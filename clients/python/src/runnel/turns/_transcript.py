@@ -248,6 +248,12 @@ class Transcript:
                     raise
             await self.catch_up()
 
+    def as_it_stands(self) -> dict[str, Position]:
+        """The conditions for a record that must not follow any change of status, including a skip."""
+        if self.current is None or self.current.state["status"] != "queued":
+            return {"expected_last": self.position}
+        return {"expected_last": self.position, "expected_unread": self.current.message.position}
+
     async def snapshot(self) -> list[TurnState]:
         """The turns, with the running attempt's text and any parking. Only unfinished ones are copied."""
         await self.catch_up_output()

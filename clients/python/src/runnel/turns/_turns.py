@@ -156,8 +156,11 @@ class Turns:
             if transcript.turns and transcript.size() + size > self._max_bytes:
                 why = f"the conversation would pass its limit of {self._max_bytes} bytes; start a new one"
                 raise Refused(Code.MESSAGE_TOO_LARGE, why)
+            conditions = transcript.as_it_stands()
+            if when_busy != "interrupt":
+                conditions = {"expected_last": transcript.position}
             try:
-                return await transcript.append([message], expected_last=transcript.position)
+                return await transcript.append([message], **conditions)
             except ConditionFailed as error:
                 if error.code != Code.WRONG_POSITION:
                     raise
@@ -177,12 +180,24 @@ class Turns:
             record["key"] = key
         transcript = self._transcript(conversation)
         async with self._locks.setdefault(conversation, asyncio.Lock()):
+            await self._add_stop(transcript, id, encode(record))
+            await end_needless_pause(transcript)
+
+    async def _add_stop(self, transcript: Transcript, id: str | None, record: bytes) -> None:
+        while True:
+            conditions = {}
             # A stop is stored even if the conversation cannot be read, as with a token that may only send.
             with contextlib.suppress(Refused):
                 await transcript.catch_up()
                 await transcript.end_skipped()
-            await transcript.append([encode(record)])
-            await end_needless_pause(transcript)
+                # A skip changes the status only of a queued turn, and no turn is queued twice.
+                if id not in transcript.turns or transcript.turns[id]["status"] == "queued":
+                    conditions = transcript.as_it_stands()
+            try:
+                return await transcript.append([record], **conditions)
+            except ConditionFailed as error:
+                if error.code != Code.WRONG_POSITION:
+                    raise
 
     async def read(self, conversation: str) -> list[TurnState]:
         """The conversation's turns as they are now, oldest first."""

@@ -16,7 +16,7 @@ import time
 from collections.abc import AsyncIterator, Callable, Coroutine
 from dataclasses import dataclass, field
 from datetime import datetime
-from typing import Any, Literal
+from typing import Any
 
 from .. import _limits as limits
 from .._errors import ConditionFailed, Error, HoldLost, Refused
@@ -166,9 +166,12 @@ class Worker:
 
     async def _start(self) -> Turn | None:
         """Takes the current turn over from any earlier worker. Returns it if the handler is to run."""
-        transcript = self._transcript
+        transcript, refused_at = self._transcript, None
         while True:
             await transcript.catch_up()
+            if transcript.position == refused_at:
+                # No record has come, so the turn has been skipped, which has also ended the loan.
+                return None
             current = transcript.current
             if current is None or _delay_of(current) or transcript.epoch > self._loan.token:
                 return None
@@ -192,10 +195,12 @@ class Worker:
                 self._outputs[self._output] = created.end
             try:
                 # The earlier worker may have finished the turn meanwhile, or a user may have stopped it.
-                await self._record(record, expected_last=transcript.position)
+                conditions = {"expected_last": transcript.position} if status else transcript.as_it_stands()
+                await self._record(record, **conditions)
             except ConditionFailed as error:
                 if error.code != Code.WRONG_POSITION:
                     raise
+                refused_at = transcript.position
             else:
                 return None if status else self._turn_of(current)
 
@@ -308,12 +313,12 @@ class Worker:
                 handler.cancel()
         raise HoldLost(Code.LOAN_ENDED)
 
-    async def _record(self, record: Record, expected_last: Position | Literal["any"] = "any") -> None:
+    async def _record(self, record: Record, **conditions: Position) -> None:
         await self._transcript.append(
             [encode(record)],
             mode="existing",
             producer=Producer(PRODUCER, self._loan.token, self._next_seq),
-            expected_last=expected_last,
+            **conditions,
         )
         self._next_seq += 1
 

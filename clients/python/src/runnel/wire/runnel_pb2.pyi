@@ -564,7 +564,7 @@ class Form(_message.Message):
     def __init__(self, content_type: _Optional[str] = ..., closed: bool = ..., ttl: _Optional[int] = ..., expires_at: _Optional[int] = ..., abandon_after: _Optional[int] = ..., abandoned: bool = ...) -> None: ...
 
 class Append(_message.Message):
-    __slots__ = ("mode", "messages", "form", "order", "producer", "expected_last")
+    __slots__ = ("mode", "messages", "form", "order", "producer", "expected_last", "expected_unread")
     class Mode(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         ANY: _ClassVar[Append.Mode]
@@ -579,13 +579,15 @@ class Append(_message.Message):
     ORDER_FIELD_NUMBER: _ClassVar[int]
     PRODUCER_FIELD_NUMBER: _ClassVar[int]
     EXPECTED_LAST_FIELD_NUMBER: _ClassVar[int]
+    EXPECTED_UNREAD_FIELD_NUMBER: _ClassVar[int]
     mode: Append.Mode
     messages: _containers.RepeatedCompositeFieldContainer[Send]
     form: Form
     order: bytes
     producer: Producer
     expected_last: Position
-    def __init__(self, mode: _Optional[_Union[Append.Mode, str]] = ..., messages: _Optional[_Iterable[_Union[Send, _Mapping]]] = ..., form: _Optional[_Union[Form, _Mapping]] = ..., order: _Optional[bytes] = ..., producer: _Optional[_Union[Producer, _Mapping]] = ..., expected_last: _Optional[_Union[Position, _Mapping]] = ...) -> None: ...
+    expected_unread: Position
+    def __init__(self, mode: _Optional[_Union[Append.Mode, str]] = ..., messages: _Optional[_Iterable[_Union[Send, _Mapping]]] = ..., form: _Optional[_Union[Form, _Mapping]] = ..., order: _Optional[bytes] = ..., producer: _Optional[_Union[Producer, _Mapping]] = ..., expected_last: _Optional[_Union[Position, _Mapping]] = ..., expected_unread: _Optional[_Union[Position, _Mapping]] = ...) -> None: ...
 
 class Producer(_message.Message):
     __slots__ = ("id", "epoch", "seq")
