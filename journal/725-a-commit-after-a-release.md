@@ -12,4 +12,4 @@ In Python that needed the release to be in an `except` block. In TypeScript any 
 **Cost.** None.
 
 **What else was tried.** An attempt that is [counted through a lease](651-a-handler-detached-and-then-raised.md) spares the message of a channel's next life, and that now has a test.
-[A stopper's lease](652-a-stop-relied-on-a-living-worker.md) was only read. If it comes late, it can end the next turn's suspension, which a worker then renews, or clear the attempts that this turn has just made. It commits nothing.
+[A stopper's lease](652-a-stop-relied-on-a-living-worker.md) was only read. If it comes late, it can end the next turn's suspension, which a worker then renews, or clear the attempts that this turn has just made. It commits nothing. [Entry 761](761-a-late-stop-resumed-the-next-turn.md) fixes that.

@@ -652,6 +652,56 @@ async def test_a_stop_that_comes_just_before_the_parking_lets_the_next_turn_run(
     await device.sees("first", status="interrupted", text="hang", attempt=1)
 
 
+@pytest.mark.parametrize("pause", ["attempts", "postponement"])
+async def test_a_late_stop_leaves_the_next_turn_s_pause_alone(
+    pause: str,
+    client: runnel.Client,
+    topic: str,
+    turns: Turns,
+    spawn: Spawn,
+    device: Device,
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    before = []
+
+    async def answer(turn: Turn) -> AsyncIterator[str]:
+        yield "begun"
+        if pause == "postponement":
+            raise Postpone(3600)
+        await asyncio.Event().wait()
+
+    async def paused() -> runnel.Paused:
+        return (await client.inspect("c", topic=topic)).groups["default"].paused
+
+    async def is_suspended() -> bool:
+        return (await paused()).suspended_until_ms > 0
+
+    async def fail() -> None:
+        async with client.attach("c", topic=topic) as hold:
+            await hold.next()
+            await hold.fail()
+            await hold.next()
+
+    async def lease_late(*arguments: Any, **options: Any) -> runnel.Lease:
+        monkeypatch.undo()
+        server = spawn(turns.serve(answer))
+        await (device.sees("next", text="begun") if pause == "attempts" else until(is_suspended))
+        server.cancel()
+        await asyncio.wait([server])
+        if pause == "attempts":
+            await fail()
+        before.append(await paused())
+        return await client.lease(*arguments, **options)
+
+    await client.admin.set_topic(topic, backoff=0.01)
+    for id in ("first", "next"):
+        await turns.send("c", "?", id=id)
+    await fail()
+    monkeypatch.setattr(client, "lease", lease_late)
+    await turns.stop("c", "first")
+    assert [await paused()] == before
+
+
 async def test_the_output_of_a_turn_that_never_started_is_released(
     client: runnel.Client, topic: str, turns: Turns, spawn: Spawn, monkeypatch: pytest.MonkeyPatch
 ) -> None:

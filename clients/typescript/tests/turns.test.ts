@@ -719,6 +719,41 @@ test("a turn that is skipped just before its start stays failed", async (t) => {
   deepEqual([status, attempt], ["failed", 0]);
 });
 
+for (const pause of ["attempts", "postponement"]) {
+  test(`a late stop leaves the next turn's ${pause} alone`, async (t) => {
+    const { topic, turns, serve, sees } = await setUp(t);
+    const paused = async () => (await client.inspect("c", { topic })).groups.get("default")!.paused;
+    async function* answer({ signal }: Turn<string>) {
+      yield "begun";
+      if (pause === "postponement") throw new Postpone(3_600_000);
+      await once(signal, "abort");
+    }
+    async function fail() {
+      const hold = await client.attach("c", { topic });
+      await hold.next();
+      await hold.fail();
+      await hold.next();
+      await hold.detach();
+    }
+    await client.admin.setTopic(topic, { backoff: 10 });
+    for (const id of ["first", "next"]) await turns.send("c", "?", { id });
+    await fail();
+    let before;
+    const lease = t.mock.method(client, "lease", async (...call: Parameters<typeof client.lease>) => {
+      lease.mock.restore();
+      const stop = serve(answer);
+      if (pause === "attempts") await sees("next", { text: "begun" });
+      else await until(async () => (await paused()).suspendedUntilMs > 0);
+      await stop();
+      if (pause === "attempts") await fail();
+      before = await paused();
+      return client.lease(...call);
+    });
+    await turns.stop("c", "first");
+    deepEqual(await paused(), before);
+  });
+}
+
 test("a conversation that has lost its start does not pass for whole", async (t) => {
   const { topic, turns, serve } = await setUp(t);
   serve(echo, { onError: () => {} });

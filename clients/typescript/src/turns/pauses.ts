@@ -6,7 +6,7 @@
 
 import { RunnelError } from "../errors.js";
 import { DEFAULT } from "../limits.js";
-import type { GroupInfo } from "../values.js";
+import type { GroupInfo, Held } from "../values.js";
 import type { Transcript, Unfinished } from "./transcript.js";
 
 /** If the caller dies before it detaches, workers wait this long for its lease to lapse. */
@@ -24,7 +24,13 @@ export async function endNeedlessPause(transcript: Transcript<unknown>): Promise
     await transcript.catchUp();
     if (!mayPause(group, transcript) || isNeeded(group, transcript.current)) return;
     const lease = await client.lease(conversation, { span: LEASE_MS, topic });
-    await lease.resume().finally(() => lease.detach());
+    try {
+      // The next turn may have paused the channel since the inspect. Now no worker can.
+      await transcript.catchUp();
+      if (!isNeeded(lease.held!, transcript.current)) await lease.resume();
+    } finally {
+      await lease.detach();
+    }
   } catch (error) {
     if (!(error instanceof RunnelError)) throw error;
     if (error.code === "SUSPENDED_BY_OPERATOR" || error.code === "NO_SUCH_CHANNEL") return;
@@ -43,11 +49,11 @@ function mayPause(group: GroupInfo, { stoppedWhilePostponed: stopped }: Transcri
 }
 
 /** Attempts count too: the worker may have died again, and the parking would then come after the stop. */
-function hasFailed({ paused }: GroupInfo): boolean {
+function hasFailed({ paused }: GroupInfo | Held): boolean {
   return paused.parked || paused.retryAtMs > 0 || paused.attempts > 0;
 }
 
-function isNeeded(group: GroupInfo, current: Unfinished<unknown> | undefined): boolean {
+function isNeeded(group: GroupInfo | Held, current: Unfinished<unknown> | undefined): boolean {
   if (!current || current.stopStatus) return false;
   // Failures count against the first unread message, which a running turn's has become since.
   if (hasFailed(group))

@@ -9,7 +9,7 @@ import logging
 
 from .._errors import Error
 from .._limits import DEFAULT
-from .._values import GroupInfo
+from .._values import GroupInfo, Held
 from ..wire.codes import Code
 from ._transcript import Transcript
 
@@ -34,7 +34,11 @@ async def end_needless_pause(transcript: Transcript) -> None:
             return
         lease = await client.lease(conversation, LEASE_SECONDS, topic=topic)
         try:
-            await lease.resume()
+            # The next turn may have paused the channel since the inspect. Now no worker can.
+            await transcript.catch_up()
+            assert lease.held is not None
+            if not _is_needed(lease.held, transcript):
+                await lease.resume()
         finally:
             await lease.detach()
     except Error as error:
@@ -51,12 +55,12 @@ def _may_pause(group: GroupInfo, transcript: Transcript) -> bool:
     return is_suspending or _has_failed(group) or group.paused.suspended_until_ms > 0
 
 
-def _has_failed(group: GroupInfo) -> bool:
+def _has_failed(group: GroupInfo | Held) -> bool:
     """Attempts count too: the worker may have died again, and the parking would then come after the stop."""
     return group.paused.parked or group.paused.retry_at_ms > 0 or group.paused.attempts > 0
 
 
-def _is_needed(group: GroupInfo, transcript: Transcript) -> bool:
+def _is_needed(group: GroupInfo | Held, transcript: Transcript) -> bool:
     current = transcript.current
     if current is None or current.stop_status:
         return False
