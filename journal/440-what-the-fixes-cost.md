@@ -17,3 +17,11 @@ This machine is slower than the one behind the README's figures, which have not 
 
 `dense-tls` and then `tidewell`, with the same setting, ran alternately on `b01cabf` and `5da7773`, three times each, on such a machine. Every run delivered 60,000 messages a second with no violation.
 Nodes and load generator together used 3,415, 3,413 and 3,383 s of CPU time before, and 3,465, 3,388 and 3,361 s after. The waits of those runs were not kept.
+
+`dense` ran again in the same way on `b01cabf` and `8eed9f5`. The later fixes cost nothing that three runs show.
+
+| | `b01cabf` | `8eed9f5` |
+|---|---|---|
+| Median, ms | 5.2, 3.1, 3.2 | 3.1, 3.2, 3.3 |
+| p99 in the worst 10 s, ms | 21.2, 18.3, 14.8 | 15.6, 13.8, 16.1 |
+| CPU for each message, µs | 99.5, 96.2, 96.1 | 94.5, 94.8, 94.7 |
