@@ -25,3 +25,13 @@ Nodes and load generator together used 3,415, 3,413 and 3,383 s of CPU time befo
 | Median, ms | 5.2, 3.1, 3.2 | 3.1, 3.2, 3.3 |
 | p99 in the worst 10 s, ms | 21.2, 18.3, 14.8 | 15.6, 13.8, 16.1 |
 | CPU for each message, µs | 99.5, 96.2, 96.1 | 94.5, 94.8, 94.7 |
+
+`dense-failover` and `tidewell-failover` ran in the same way on `b01cabf` and on the code of `d143c8d`. In 45 s only their first fault happens, which kills a leader.
+No run had a violation, a failed send or an undelivered message. A failover takes as long as before. The medians were higher in all six pairs, by 0.2 to 3.4 ms, and the host took more CPU time from two of the later commit's three runs.
+
+| | `dense-failover`, `b01cabf` | `d143c8d` | `tidewell-failover`, `b01cabf` | `d143c8d` |
+|---|---|---|---|---|
+| Longest stall after the kill, ms | 195, 115, 146 | 163, 147, 145 | 127, 125, 97 | 109, 56, 116 |
+| Slowest attach, ms | 190, 126, 137 | 153, 139, 130 | 127, 126, 97 | 109, 113, 116 |
+| Median, ms | 9.2, 4.1, 4.4 | 9.5, 7.5, 5.1 | 4.9, 4.8, 4.6 | 5.1, 5.0, 5.5 |
+| CPU for each message, µs | 91, 87, 87 | 86, 87, 85 | 288, 284, 284 | 284, 287, 280 |
