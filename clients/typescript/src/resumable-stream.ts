@@ -235,9 +235,13 @@ async function* readPieces(
   let answer = "messages" in start ? start : undefined;
   const abandonAfter =
     "messages" in start ? Number(header(start.messages[0], ABANDON_AFTER)) : start.abandonAfter;
+  // A follow's wait runs on while the shard is away, when no heartbeat can be stored. So the silence is counted in
+  // several follows, and an outage of any length passes for only one of them.
+  const wait = Math.ceil(abandonAfter / HEARTBEATS);
+  let emptyAnswers = 0;
   for (;;) {
     if (!answer) {
-      const options = { topic, after, wait: abandonAfter, goesOn: true, signal };
+      const options = { topic, after, wait, goesOn: true, signal };
       answer = await client.follow(name, options).catch(ignoreAbsence);
     }
     if (!answer) throw new StreamEndedError("deleted");
@@ -246,7 +250,8 @@ async function* readPieces(
     const error = header(answer.messages.at(-1), ERROR);
     if (error) throw new StreamEndedError(error as StreamEndedError["reason"]);
     if (answer.isFinished) return;
-    if (!answer.messages.length) {
+    emptyAnswers = answer.messages.length ? 0 : emptyAnswers + 1;
+    if (emptyAnswers >= HEARTBEATS) {
       // The expected position settles a race with a writer that is only late, and with other readers.
       const ending = { body: "", headers: { [ERROR]: "abandoned" } };
       await append(channel, [ending], { close: true, expectedLast: after }).catch(ignoreUnmetCondition);

@@ -190,3 +190,21 @@ test("a stream that has lost its start is not resumed from the middle", async (t
   await say(model, stream, "the rest");
   await rejects((await context.resumeExistingStream("id"))!.getReader().read(), { reason: "deleted" });
 });
+
+test("a reader does not take an outage of the brokers for the writer's silence", async (t) => {
+  const model = new Model();
+  await streams.createNewResumableStream("outage", model.make);
+  await using reader = await connect(cluster.servers, { timeout: PATIENCE_MS });
+  const resumed = await createResumableStreamContext({ client: reader }).resumeExistingStream("outage");
+  const follow = reader.follow.bind(reader);
+  let follows = 0;
+  t.mock.method(reader, "follow", async (...[channel, options]: Parameters<typeof follow>) => {
+    if (++follows === 2) model.finish("whole");
+    if (follows > 1) return follow(channel, options);
+    // An outage has used up the wait, so the follow is answered as soon as the shard is back.
+    return follow(channel, { ...options, wait: 0 });
+  });
+  let text = "";
+  for await (const piece of resumed!) text += piece;
+  equal(text, "whole");
+});
