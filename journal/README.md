@@ -419,3 +419,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [760](760-a-skip-during-a-stop.md) A turn that was skipped during its stop, or just before its start, did not stay failed.
 - [761](761-a-late-stop-resumed-the-next-turn.md) A stop that was held up cleared the next turn's attempts, or ended its suspension.
 - [762](762-an-outage-passed-for-a-writer-s-silence.md) Readers of a resumable stream closed a living writer's answer after an outage of the brokers.
+- [763](763-a-start-was-rounded-up.md) In Python, a read since a time left out a message that was sent just after it.

@@ -226,3 +226,13 @@ async def test_a_loan_can_be_extended_overrun_and_taken(client: Client) -> None:
                 with pytest.raises(HoldLost, match="DISPLACED"):
                     await anext(loan)
     assert await refusal(anext(client.join(topic="missing"))) == Code.UNKNOWN_TOPIC
+
+
+async def test_a_read_since_a_time_has_the_messages_of_that_millisecond(client: runnel.Client) -> None:
+    channel = "since-a-fraction"
+    await client.send(channel, "x")
+    [message] = (await client.read(channel)).messages
+    stamp = datetime.fromtimestamp(0, timezone.utc) + timedelta(milliseconds=message.time_ms)
+    for microseconds, count in [(0, 1), (1, 1), (999, 1), (1000, 0)]:
+        page = await client.read(channel, stamp + timedelta(microseconds=microseconds))
+        assert len(page.messages) == count

@@ -335,7 +335,7 @@ class Client:
         if start is not None and last is not None:
             raise Refused(Code.BAD_REQUEST, "a read takes `start` or `last`, not both")
         if isinstance(start, datetime):
-            read.since = limits.moment(start)
+            read.since = limits.moment(start, round_down=True)
         elif start is not None:
             # The field's name is a keyword in Python.
             limits.put_position(getattr(read, "from"), start)

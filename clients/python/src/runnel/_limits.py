@@ -8,7 +8,7 @@ from __future__ import annotations
 import math
 import re
 from collections.abc import Iterable, Mapping
-from datetime import datetime, timedelta
+from datetime import datetime, timedelta, timezone
 
 from ._errors import Refused
 from ._values import Message, Position
@@ -81,12 +81,16 @@ def millis(span: Duration) -> int:
     return math.ceil(round(value * 1000, 3))
 
 
-def moment(time: datetime) -> int:
-    """Converts a time to milliseconds since the Unix epoch. Any earlier time counts as the epoch."""
+def moment(time: datetime, *, round_down: bool = False) -> int:
+    """Converts a time to milliseconds since the Unix epoch. Any earlier time counts as the epoch.
+
+    An end is rounded up, so that nothing ends early. A start must be rounded down, as messages' times are.
+    """
     if time.utcoffset() is None:
         # Python would take it for local time, which shifts a `datetime.utcnow()` by hours.
         raise Refused(Code.BAD_REQUEST, "a datetime needs a time zone, as in datetime.now(timezone.utc)")
-    return millis(max(time.timestamp(), 0))
+    count, rest = divmod(time - datetime.fromtimestamp(0, timezone.utc), timedelta(milliseconds=1))
+    return max(count + (bool(rest) and not round_down), 0)
 
 
 def suspension(end: Duration | datetime) -> pb.Suspend:
