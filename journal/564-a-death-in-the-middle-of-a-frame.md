@@ -5,7 +5,7 @@
 **Cause.** The relay's `hung_up` cannot follow half a frame.
 
 **Fix.** The first relay gives each connection a random `relay_id`. If the client closes in a frame, the relay makes a second connection whose `Hello` names that id, and keeps the first open until it is answered.
-The id stands in for the client's access token, which may have expired. A second relay does check the token, so behind two relays such a death counts only while the connection's first token is good.
+The id stands in for the client's access token, which may have expired. A second relay still checked the token, until [750](750-a-report-behind-two-relays.md).
 
 To pad the frame could have stored a damaged message. To pass on only whole frames would have made the relay buffer megabytes for each client.
 

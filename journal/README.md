@@ -415,6 +415,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [722](722-a-review-of-late-repairs.md) What else was tried against the fixes from 630 to 690.
 - [723](723-witnesses-replaced-too-soon.md) Open: a change of witnesses just after a start can end without a mark from after it.
 - [711](711-a-slow-holder-passed-for-a-stuck-cluster.md) The check of promises took its own slow holder for a stuck cluster.
+- [750](750-a-report-behind-two-relays.md) Behind two relays, a death in a frame needed a token that had expired.
 - [712](712-status-through-a-slow-balancer.md) Open: behind a slow load balancer, status says that no node answers.
 - [760](760-a-skip-during-a-stop.md) A turn that was skipped during its stop, or just before its start, did not stay failed.
 - [761](761-a-late-stop-resumed-the-next-turn.md) A stop that was held up cleared the next turn's attempts, or ended its suspension.

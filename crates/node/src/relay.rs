@@ -8,11 +8,12 @@
 //!   certificate only if the client has shown one, so the target grants no right that the client lacks.
 //! - **It reaches nothing but the target.** The client's bytes are copied only after the target's own `Welcome`.
 //! - **It says when its client has hung up.** The target could not otherwise tell a pool worker's death from the relay's.
-//!   A second relay only passes that on, since its own client is the first relay.
+//!   A second relay only passes that on, since its own client is the first relay. A report on a connection of its
+//!   own needs no token, but must name the secret id of a connection that is being relayed, which is good for one report.
 //! - **It buffers almost nothing.** Each direction reads again only when its last read has been written. So a slow
 //!   reader pushes back on the writer through TCP, as it does without a relay.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::ops::ControlFlow::{Break, Continue};
@@ -20,6 +21,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use runnel_core::Relay;
 use runnel_proto::frame::{self, Boundaries, Caller};
 use runnel_proto::wire::{Empty, Event, Hello, Request, event, request};
@@ -65,7 +67,11 @@ pub struct Relays {
     dial_permits: BTreeMap<NodeId, Arc<Semaphore>>,
     sockets: Arc<Sockets>,
     counters: Arc<Counters>,
+    reportable: Reportable,
 }
+
+/// The target and `relay_id` of each connection that this node carries as a second relay, until its end is reported.
+type Reportable = Arc<Mutex<BTreeSet<(NodeId, u64)>>>;
 
 #[derive(Default)]
 struct Counters {
@@ -83,6 +89,7 @@ impl Relays {
             dial_permits: BTreeMap::new(),
             sockets,
             counters: Arc::default(),
+            reportable: Arc::default(),
         }
     }
 
@@ -108,6 +115,10 @@ impl Relays {
         relay: Relay,
         addresses: Vec<String>,
     ) -> io::Result<()> {
+        let reported = relay.hello.hung_up_of;
+        if reported != 0 && !self.reportable.lock().remove(&(relay.target, reported)) {
+            return Ok(());
+        }
         let runtime = match &mut self.runtime {
             Some(runtime) => runtime,
             none => none.insert(start_threads()?),
@@ -125,6 +136,7 @@ impl Relays {
         let new_permits = || Arc::new(Semaphore::new(MAX_DIALS_PER_TARGET));
         let permits = self.dial_permits.entry(relay.target).or_insert_with(new_permits).clone();
         let (place, counters) = (Place::take(self.sockets.clone()), self.counters.clone());
+        let reportable = self.reportable.clone();
         runtime.spawn(async move {
             let _counted = (place, share);
             let Ok(mut client) = End::new(client) else { return };
@@ -132,7 +144,11 @@ impl Relays {
             match dialler(Hello { relay_id, ..hello.clone() }).reach(addresses.clone(), &permits).await {
                 Ok(mut target) => {
                     counters.established.fetch_add(1, Relaxed);
-                    match copy_both_ways(&mut client, &mut target, &counters).await {
+                    let name = (relay.target, relay_id);
+                    reportable.lock().extend((!is_first_relay).then_some(name));
+                    let ending = copy_both_ways(&mut client, &mut target, &counters).await;
+                    reportable.lock().remove(&name);
+                    match ending {
                         Ending::HungUp => {
                             if is_first_relay {
                                 let hung_up = Request { kind: Some(request::Kind::HungUp(Empty {})) };

@@ -72,6 +72,19 @@ impl Broker {
         self.dismiss(id, Error::new(Code::Unavailable, "the client has closed its connection to the relay"));
     }
 
+    /// Takes a relay's report that a client has hung up in the middle of a frame, or has the driver pass it on. The driver
+    /// does so only for a connection that it is relaying, so a stranger cannot make it dial.
+    fn take_report(&mut self, id: ConnectionId, hello: &Hello, is_first_request: bool) {
+        if is_first_request && let Some(relay) = self.relay_for(id, hello) {
+            self.host.clients.all.get_mut(&id).expect("it has just sent this").relay = Some(Box::new(relay));
+            return;
+        }
+        if let Some(relayed) = self.host.clients.by_relay_id.remove(&hello.hung_up_of) {
+            self.end_relayed(relayed);
+        }
+        self.dismiss(id, Error::new(Code::Unavailable, "the relay's report has been taken"));
+    }
+
     fn note_departure(&mut self, id: ConnectionId) {
         for replica in self.replicas.all.iter_mut().flatten() {
             if let Some(mut leading) = replica.leading(&mut self.host) {
@@ -126,12 +139,9 @@ impl Broker {
         // The client's access token may have expired since its `Hello`, so the secret id has to do instead.
         if let Some(request::Kind::Hello(hello)) = &request.kind
             && hello.hung_up_of != 0
-            && hello.relay_to == self.host.node.0
         {
-            if let Some(relayed) = self.host.clients.by_relay_id.remove(&hello.hung_up_of) {
-                self.end_relayed(relayed);
-            }
-            return self.dismiss(id, Error::new(Code::Unavailable, "the relay's report has been taken"));
+            let is_first_request = !is_greeted && connection.verifying.is_none();
+            return self.take_report(id, hello, is_first_request);
         }
         if self.host.config.needs_tokens && !is_greeted {
             return self.challenge(id, request).unwrap_or_else(|error| self.dismiss(id, error));

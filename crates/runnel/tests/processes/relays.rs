@@ -296,9 +296,8 @@ async fn a_second_relay_does_not_take_the_first_one_s_failure_for_a_worker_s_dea
     assert_eq!(attempts_after_a_close(false).await, 0);
 }
 
-/// A known issue. The test plays the first of two relays, whose report repeats the connection's `Hello`.
+/// The test plays the first of two relays, whose report repeats the connection's `Hello`.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the report of a death is refused with TokenExpired")]
 async fn a_second_relay_passes_on_a_death_in_a_frame_although_the_token_has_expired() {
     let guarded = Guarded::start(3, &[]);
     let good = guarded.token("agent", &talk("mine/"));
@@ -314,6 +313,16 @@ async fn a_second_relay_passes_on_a_death_in_a_frame_although_the_token_has_expi
         });
         assert_eq!(code, Code::Unavailable, "the report of a death is refused with {code:?}");
         relayed.expect_fatal(Code::Unavailable);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stranger_s_report_makes_no_relay_dial() {
+    let guarded = Guarded::start(3, &[]);
+    for relay_hops in [0, 1] {
+        let stranger = guarded.greet(&Hello { relay_to: 2, relay_hops, hung_up_of: 7, ..hello() });
+        // A relay that had dialled would pass on the target's answer.
+        assert_eq!(stranger.drain_to_end(), []);
     }
 }
 
