@@ -1,4 +1,6 @@
-# Open: a worker whose machine vanishes costs no attempt
+# A worker whose machine vanished cost no attempt
+
+[752](752-a-vanished-worker.md) has since fixed this for direct connections.
 
 **How it showed.** The contract counts a pool worker's death as an attempt, and the documents except a machine that vanishes (G8 in [the list](../audit/PROMISES.md)).
 In `vanished-worker` a worker takes a job, and all of its packets are then dropped. At 897f395 the job was lent again at its deadline, as attempt 1. So `max_attempts` does not bound

@@ -12,3 +12,4 @@
 **What is left.** A leader that exchanges no heartbeats with the relay still counts the attempt, until the server is back. And any cut during a last attempt parks the turn, which `a_cut_during_a_last_attempt_parks_nothing` shows.
 At the deadline, the leader cannot tell a cut from a freeze. The late `extend` could end the parking, but the contract gives that to an operator. To wait longer before parking would only move the limit.
 [640](640-a-cut-parked-a-turn.md) has since let the acquittal end that parking.
+[751](751-a-parking-that-ended-by-itself.md) and [753](753-a-distant-relay-s-silence.md) have replaced that and the rule on heartbeats.

@@ -1,5 +1,7 @@
 # A cut during a last attempt parked the turn for good
 
+[751](751-a-parking-that-ended-by-itself.md) has since replaced this fix.
+
 **How it showed.** A turn had lost three servers, and the fourth was cut off for 5 s. The turn was parked, and stayed so when the server was back. The same followed a slow reconnect in any pool.
 A failure of the network must never count.
 

@@ -395,7 +395,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [595](595-an-excuse-for-a-witness-that-fell-silent-first.md) A node that heard no witness excused the one that fell silent first.
 - [596](596-seeds-and-scripts-that-were-wrong.md) Seeds and scripts whose failures were not the broker's.
 - [597](597-the-storm-test-on-a-starved-machine.md) The test of a storm of handshakes fails on a starved machine.
-- [616](616-a-vanished-worker.md) Open: a worker whose machine vanishes costs no attempt, outside turns.
+- [616](616-a-vanished-worker.md) A worker whose machine vanished cost no attempt, until 752.
 - [650](650-a-released-loan-went-on-delivering.md) A Python handler that released its loan in an `except` block was given the next message, and its commit passed over the failed one.
 - [651](651-a-handler-detached-and-then-raised.md) A pool handler that detached and then raised counted no attempt.
 - [652](652-a-stop-relied-on-a-living-worker.md) A stop just before a postponed turn's suspension was lost if the worker then died.
@@ -416,6 +416,10 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [723](723-witnesses-replaced-too-soon.md) Open: a change of witnesses just after a start can end without a mark from after it.
 - [711](711-a-slow-holder-passed-for-a-stuck-cluster.md) The check of promises took its own slow holder for a stuck cluster.
 - [750](750-a-report-behind-two-relays.md) Behind two relays, a death in a frame needed a token that had expired.
+- [751](751-a-parking-that-ended-by-itself.md) A channel was shown as parked, and then ran again with no operator.
+- [752](752-a-vanished-worker.md) TCP's acknowledgments tell a vanished machine from a blocked process.
+- [753](753-a-distant-relay-s-silence.md) A distant relay's silence was taken for a worker's freeze.
+- [754](754-what-isolation-cannot-do.md) Open: why no rule fixes the three known issues of isolation.
 - [712](712-status-through-a-slow-balancer.md) Open: behind a slow load balancer, status says that no node answers.
 - [760](760-a-skip-during-a-stop.md) A turn that was skipped during its stop, or just before its start, did not stay failed.
 - [761](761-a-late-stop-resumed-the-next-turn.md) A stop that was held up cleared the next turn's attempts, or ended its suspension.

@@ -58,6 +58,7 @@ export class Dialer {
       relayHops: 0,
       relayId: 0n,
       hungUpOf: 0n,
+      relayedBy: [],
     };
   }
 }

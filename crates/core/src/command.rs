@@ -12,7 +12,7 @@ use runnel_proto::{Position, Token};
 
 use crate::append::Append;
 use crate::census::Full;
-use crate::channel::Key;
+use crate::channel::{Evidence, Key};
 use crate::codec::{Malformed, Put, Reader};
 use crate::fingerprint::Fingerprint;
 use crate::ids::{GroupId, LogTime, ReplicaId, SessionId, SubjectId, TopicId};
@@ -40,7 +40,7 @@ pub enum Command<'a> {
     /// Ends a loan, if the group still has it. The record is written in any case, which is all that token 0 does.
     Recall(Key<'a>, GroupId, Token),
     /// Ends a loan whose worker has died, if the group still has it, and counts that as an attempt.
-    Abandon(Key<'a>, GroupId, Token),
+    Abandon(Key<'a>, GroupId, Token, Evidence),
     /// Takes back the attempt that a worker's death cost this message, because the worker has come back. The fencing
     /// token is the lost loan's, and keeps one death from being taken back twice.
     Acquit(Key<'a>, GroupId, Position, Token),
@@ -139,6 +139,7 @@ mod tag {
     pub const PREVIOUS: u8 = 50;
     pub const ABANDON: u8 = 180;
     pub const ACQUIT: u8 = 181;
+    pub const ABANDON_IN_DOUBT: u8 = 182;
 }
 
 impl<'a> Command<'a> {
@@ -171,8 +172,12 @@ impl<'a> Command<'a> {
                 out.push(tag::DESCRIBE);
                 out.string(cluster);
             }
-            Command::Recall(key, group, token) | Command::Abandon(key, group, token) => {
-                out.number(if matches!(self, Command::Recall(..)) { tag::RECALL } else { tag::ABANDON });
+            Command::Recall(key, group, token) | Command::Abandon(key, group, token, _) => {
+                out.number(match self {
+                    Command::Abandon(.., Evidence::Certain) => tag::ABANDON,
+                    Command::Abandon(.., Evidence::Doubtful) => tag::ABANDON_IN_DOUBT,
+                    _ => tag::RECALL,
+                });
                 out.number(key.topic.0);
                 out.string(key.name);
                 out.number(group.0);
@@ -248,10 +253,14 @@ impl<'a> Command<'a> {
             tag::FORGET => return Ok(Command::Forget(SessionId(reader.number()?))),
             tag::TOPICS => return Ok(Command::Topics(reader.string()?)),
             tag::DESCRIBE => return Ok(Command::Describe(reader.string()?)),
-            tag::RECALL | tag::ABANDON => {
+            tag::RECALL | tag::ABANDON | tag::ABANDON_IN_DOUBT => {
                 let key = Key { topic: TopicId(reader.number()?), name: reader.string()? };
-                let command = if tag == tag::RECALL { Command::Recall } else { Command::Abandon };
-                return Ok(command(key, GroupId(reader.number()?), Token(reader.number()?)));
+                let (group, token) = (GroupId(reader.number()?), Token(reader.number()?));
+                return Ok(match tag {
+                    tag::RECALL => Command::Recall(key, group, token),
+                    tag::ABANDON => Command::Abandon(key, group, token, Evidence::Certain),
+                    _ => Command::Abandon(key, group, token, Evidence::Doubtful),
+                });
             }
             tag::ACQUIT => {
                 let key = Key { topic: TopicId(reader.number()?), name: reader.string()? };
@@ -486,7 +495,8 @@ mod tests {
                 Command::Topics(&bytes),
                 Command::Describe(&bytes),
                 Command::Recall(key, GroupId(small), Token(a)),
-                Command::Abandon(key, GroupId(small), Token(a)),
+                Command::Abandon(key, GroupId(small), Token(a), Evidence::Certain),
+                Command::Abandon(key, GroupId(small), Token(a), Evidence::Doubtful),
                 Command::Acquit(key, GroupId(small), Position::new(a, b), Token(a)),
                 Command::Call(origin, Action::Change(key, GroupId(small), Token(0), Change::Skip(Position::new(b, c)))),
                 Command::Touch(key),

@@ -102,6 +102,9 @@ pub struct Verdict {
     /// The group's first unread message at the time.
     #[prost(message, required, tag = "6")]
     pub message: Position,
+    /// Whether the worker may only have been cut off.
+    #[prost(bool, tag = "7")]
+    pub is_doubtful: bool,
 }
 
 /// What has become of some messages, as far as can be told without their channels' records.
@@ -125,10 +128,10 @@ impl Summary {
         }
     }
 
-    /// Drops the verdict on a loan, and says whether there was one.
-    pub(crate) fn remove_verdict(&mut self, loan: Token) -> bool {
+    /// Drops the verdict on a loan, and gives it.
+    pub(crate) fn remove_verdict(&mut self, loan: Token) -> Option<Verdict> {
         let at = self.verdicts.iter().position(|verdict| verdict.token == loan.0);
-        at.map(|at| self.verdicts.remove(at)).is_some()
+        at.map(|at| self.verdicts.remove(at))
     }
 
     /// Drops the verdicts on the deaths that a `resume` has cleared, which would otherwise cancel later ones.

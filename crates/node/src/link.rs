@@ -30,6 +30,9 @@ const SYSTEM_UNSENT_BYTES: u32 = 32 << 10;
 /// How long the system tries to send what is left for a client whose connection has been closed.
 #[cfg(target_os = "linux")]
 const LAST_WORDS_PATIENCE: Duration = Duration::from_secs(10);
+/// By then the system shows that it owes a packet, even if its own firewall or routes kept it from sending one.
+#[cfg(target_os = "linux")]
+const RETRANSMISSION_PATIENCE: Duration = Duration::from_millis(800);
 
 /// What a queued piece costs beside its bytes.
 const PIECE_BYTES: usize = 96;
@@ -199,6 +202,29 @@ impl Link {
     pub fn limit_last_words(&self) {
         #[cfg(target_os = "linux")]
         let _ = socket2::SockRef::from(&self.outlet.stream).set_tcp_user_timeout(Some(LAST_WORDS_PATIENCE));
+    }
+
+    /// Whether the other machine has acknowledged anything within `span`, at whose start something was written to it.
+    /// One whose process has long left its buffer full is asked seldom, so it is enough that it owes no answer.
+    #[cfg(target_os = "linux")]
+    #[expect(unsafe_code, reason = "no library here reads `TCP_INFO`")]
+    pub fn is_acknowledged(&self, span: Duration) -> bool {
+        let mut size = size_of::<libc::tcp_info>() as libc::socklen_t;
+        // SAFETY: `tcp_info` has only integers, and the system writes no more than `size` bytes of it.
+        let (result, info) = unsafe {
+            let mut info: libc::tcp_info = std::mem::zeroed();
+            let (socket, to) = (self.outlet.as_raw_fd(), (&raw mut info).cast());
+            (libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, to, &mut size), info)
+        };
+        let owes_nothing = info.tcpi_unacked == 0 && info.tcpi_probes == 0;
+        result != 0
+            || Duration::from_millis(info.tcpi_last_ack_recv.into()) < span
+            || owes_nothing && span >= RETRANSMISSION_PATIENCE
+    }
+
+    #[cfg(not(target_os = "linux"))]
+    pub fn is_acknowledged(&self, _: Duration) -> bool {
+        true
     }
 
     pub fn release_buffer(&mut self) {

@@ -316,6 +316,10 @@ impl Network {
             total += self.read_from(key, READ_BYTES, broker).max(1);
         }
         self.take_postponed(broker);
+        broker.check_probes(|id, span| {
+            let connection = self.connections.get((id.0 & ((1 << KEY_BITS) - 1)) as usize);
+            connection.is_none_or(|connection| connection.link.is_acknowledged(span))
+        });
         if self.is_knocked_at {
             self.accept(broker);
         }

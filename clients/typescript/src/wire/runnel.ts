@@ -418,6 +418,7 @@ export interface Hello {
   relayHops: number;
   relayId: bigint;
   hungUpOf: bigint;
+  relayedBy: number[];
 }
 
 export interface Welcome {
@@ -1757,6 +1758,7 @@ function createBaseHello(): Hello {
     relayHops: 0,
     relayId: 0n,
     hungUpOf: 0n,
+    relayedBy: [],
   };
 }
 
@@ -1800,6 +1802,13 @@ export const Hello: MessageFns<Hello> = {
         throw new globalThis.Error("value provided for field message.hungUpOf of type fixed64 too large");
       }
       writer.uint32(1449).fixed64(message.hungUpOf);
+    }
+    if (message.relayedBy.length !== 0) {
+      writer.uint32(1458).fork();
+      for (const v of message.relayedBy) {
+        writer.uint32(v);
+      }
+      writer.join();
     }
     return writer;
   },
@@ -1888,6 +1897,24 @@ export const Hello: MessageFns<Hello> = {
 
             message.hungUpOf = reader.fixed64() as bigint;
             continue;
+          }
+          case 182: {
+            if (tag === 1456) {
+              message.relayedBy.push(reader.uint32());
+
+              continue;
+            }
+
+            if (tag === 1458) {
+              const end2 = reader.uint32() + reader.pos;
+              while (reader.pos < end2) {
+                message.relayedBy.push(reader.uint32());
+              }
+
+              continue;
+            }
+
+            break;
           }
         }
         if ((tag & 7) === 4 || tag === 0) {

@@ -96,16 +96,19 @@ impl<'d, 'a> Deaths<'d, 'a> {
     }
 
     /// Parking lasts until a resume or a delete. So it did not outlast the death if the channel was seen unparked before those.
+    /// A back-off shows nothing, because a long one comes before the parking if a death is doubtful.
     fn parked_until(&self, death: &Death) -> Span {
         let lifts = || self.steps().filter(|step| is_lift(step) && step.may_have_effect());
         let may_lift = lifts().filter(|lift| lift.span.end >= death.span.start).map(|lift| lift.span.start);
         let may_lift_at = may_lift.fold(FOREVER, Micros::min);
         let shows_unparked = |step: &Step| match step.operation() {
             Operation::Attach { outcome: Outcome::Ok(answer), .. } => answer.member.is_some(),
-            Operation::Inspect { outcome: Outcome::Ok(info) } => info
-                .groups
-                .iter()
-                .any(|it| *it.name == *self.group.name && it.unread > 0 && !it.paused.parked),
+            Operation::Inspect { outcome: Outcome::Ok(info) } => info.groups.iter().any(|it| {
+                *it.name == *self.group.name
+                    && it.unread > 0
+                    && !it.paused.parked
+                    && it.paused.retry_at_ms == 0
+            }),
             _ => false,
         };
         let mut meanwhile =

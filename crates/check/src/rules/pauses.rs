@@ -121,7 +121,9 @@ fn check_attempts<'a>(
         (false, true) => {
             let is_fail = matches!(step.operation(), Operation::Fail { .. });
             let is_last_chance = paused.attempts <= retry.max_attempts.max(2) || possible().next().is_some();
-            !is_fail && is_last_chance && deaths.most_counted(step.span) > 0
+            // If a death is doubtful, the channel is held back in place of that attempt, and parked later.
+            let awaits_parking = paused.attempts == retry.max_attempts.max(2) + 1 && paused.retry_at_ms != 0;
+            !is_fail && (is_last_chance || awaits_parking) && deaths.most_counted(step.span) > 0
         }
         _ => true,
     };

@@ -284,7 +284,8 @@ impl Broker {
             return;
         }
         let now = self.host.now;
-        let is_listening = |peer: &Peer| peer.needed || peer.needs_beats && peer.heard_within(now, FORGOTTEN);
+        let is_listening =
+            |peer: &Peer| peer.is_needed(now) || peer.needs_beats && peer.heard_within(now, FORGOTTEN);
         let due = self.host.peers.all.iter().filter(|(_, peer)| peer.beat_due <= now && is_listening(peer));
         for node in due.map(|(node, _)| *node).collect::<Vec<_>>() {
             let (beat, awaits_move) = (self.beat_for(node), self.awaits_move(node));
@@ -327,7 +328,7 @@ impl Broker {
         Beat {
             usage,
             sums,
-            needed: peer.needed,
+            needed: peer.is_needed(host.now),
             witnessed_version: self.witnessing.witnessed_version(),
             durable_version: self.witnessing.durable_version,
             shard_rooms: if has_seat { self.shard_rooms() } else { Vec::new() },

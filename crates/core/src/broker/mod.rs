@@ -32,13 +32,13 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use runnel_proto::wire::Cluster;
-use runnel_proto::{Code, Error, NodeId, ShardId};
+use runnel_proto::{NodeId, ShardId};
 
 pub use guard::{Credential, Verified};
 pub use recovery::{Start, StartError};
 pub use relay::Relay;
 
-use crate::config::{CLIENT_SILENCE, Instant};
+use crate::config::Instant;
 use crate::counters::Counters;
 use crate::host::{Host, Load, Turn};
 use crate::ids::ConnectionId;
@@ -309,18 +309,7 @@ impl Broker {
         if now >= self.clients_checked_at + CLIENT_CHECK && now >= self.host.dazed_until {
             self.clients_checked_at = now;
             self.host.health.clients = self.host.clients.heard_lately(now);
-            let silent = self
-                .host
-                .clients
-                .all
-                .iter()
-                .filter(|(_, connection)| now >= connection.heard_at + CLIENT_SILENCE);
-            for connection in silent.map(|(id, _)| *id).collect::<Vec<_>>() {
-                self.dismiss(
-                    connection,
-                    Error::new(Code::Unavailable, "the connection was silent for a minute"),
-                );
-            }
+            self.close_silent_connections();
         }
         if !self.host.health.serving {
             return;

@@ -15,7 +15,7 @@ use crate::ids::ConnectionId;
 
 /// A connection passes through at most this many relays. Two are enough for promise 11: the client's node reaches a
 /// majority of the shard's replicas, and one of those is the leader or reaches it.
-const MAX_HOPS: u32 = 2;
+pub(super) const MAX_HOPS: u32 = 2;
 /// How many other nodes a first relay asks, if it cannot reach the target itself.
 const SECOND_RELAYS: usize = 2;
 
@@ -45,7 +45,9 @@ impl Broker {
         let relay_hops = hello.relay_hops + 1;
         let second_relays = if relay_hops < MAX_HOPS { self.second_relays(id, target) } else { Vec::new() };
         // The cluster id makes a node of another cluster refuse, if it has taken over the target's address.
-        let hello = Hello { relay_hops, cluster_id: cluster.id, ..hello.clone() };
+        let mut hello = Hello { relay_hops, cluster_id: cluster.id, ..hello.clone() };
+        hello.relayed_by.truncate(relay_hops as usize - 1);
+        hello.relayed_by.push(self.host.node.0);
         Some(Relay { target, second_relays, hello, early: Vec::new() })
     }
 

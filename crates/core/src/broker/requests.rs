@@ -9,8 +9,11 @@ use runnel_proto::wire::{
 };
 use runnel_proto::{Code, Error, NodeId, ShardId};
 
+use super::relay::MAX_HOPS;
 use super::{Broker, guard};
+use crate::channel::Evidence;
 use crate::command::ClientId;
+use crate::config::CLIENT_SILENCE;
 use crate::host::Connection;
 use crate::ids::{ConnectionId, SubjectId};
 use crate::leader::Leading;
@@ -19,6 +22,8 @@ use crate::storage::Job;
 
 /// Of a status or a renewal, in a connection's questions.
 const HEAVY_QUESTION: u32 = 10;
+/// A connection with holds is probed this long before it would be closed for its silence.
+const PROBE_BEFORE_CLOSING: Duration = Duration::from_secs(3);
 
 impl Broker {
     /// A client has connected, and sent its preamble.
@@ -61,14 +66,14 @@ impl Broker {
             .get(&id)
             .is_some_and(|connection| !connection.is_relayed && !connection.closing)
         {
-            self.note_departure(id);
+            self.note_departure(id, Evidence::Certain);
         }
         self.handle_disconnected(id);
     }
 
     /// Takes a relay's word that the client of this connection has hung up.
     fn end_relayed(&mut self, id: ConnectionId) {
-        self.note_departure(id);
+        self.note_departure(id, Evidence::Certain);
         self.dismiss(id, Error::new(Code::Unavailable, "the client has closed its connection to the relay"));
     }
 
@@ -85,12 +90,34 @@ impl Broker {
         self.dismiss(id, Error::new(Code::Unavailable, "the relay's report has been taken"));
     }
 
-    fn note_departure(&mut self, id: ConnectionId) {
+    fn note_departure(&mut self, id: ConnectionId, evidence: Evidence) {
         for replica in self.replicas.all.iter_mut().flatten() {
             if let Some(mut leading) = replica.leading(&mut self.host) {
-                leading.note_departure(id);
+                leading.note_departure(id, evidence);
             }
         }
+    }
+
+    /// Closes the connections that have been silent for too long. A loan's deadline may be longer than that.
+    pub(super) fn close_silent_connections(&mut self) {
+        let now = self.host.now;
+        let due = self.host.clients.all.iter().map(|(&id, it)| (id, it.heard_at + CLIENT_SILENCE, it.holds));
+        for (id, due, holds) in Vec::from_iter(due.filter(|&(_, due, _)| due <= now + PROBE_BEFORE_CLOSING)) {
+            if due <= now {
+                if self.host.has_vanished(id) {
+                    self.note_departure(id, Evidence::Doubtful);
+                }
+                self.dismiss(id, Error::new(Code::Unavailable, "the connection was silent for a minute"));
+            } else if holds > 0 {
+                self.host.probe_client(id, due - PROBE_BEFORE_CLOSING);
+            }
+        }
+    }
+
+    /// Asks the driver, of each silent client that has been probed, whether its machine has acknowledged anything within
+    /// the given time. Call this in each turn, before `flush`. A driver that cannot tell says yes.
+    pub fn check_probes(&mut self, is_acknowledged: impl FnMut(ConnectionId, Duration) -> bool) {
+        self.host.check_probes(is_acknowledged);
     }
 
     /// Says how much of what was polled for a client the socket has yet to take.
@@ -255,6 +282,8 @@ impl Broker {
             (connection.client, connection.name) = (Some(client), hello.name);
             connection.grants = grants.map(Box::new);
             connection.is_relayed = hello.relay_hops > 0;
+            let relays = hello.relayed_by.iter().take(MAX_HOPS as usize).map(|&node| NodeId(node));
+            connection.relays = relays.filter(|&node| node != self.host.node).collect();
             connection.cluster_version = hello.cluster_version.max(cluster.version);
             if hello.relay_id != 0 {
                 connection.relay_id = hello.relay_id;

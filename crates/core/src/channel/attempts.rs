@@ -8,6 +8,9 @@
 //!    That separates the message that kills workers from those that have merely shared two workers with it.
 //! 3. Only the death of an isolated loan's worker can park the channel, and the first death is not held against it.
 //!    That loan is the **last attempt**. Its worker takes no other isolated loan, and puts off new ordinary ones.
+//!
+//! Only an operator ends a parking. So while one of the deaths may yet turn out to have been a cut, the channel is not
+//! parked, but backs off for as long as that worker could come back.
 
 use std::time::Duration;
 
@@ -21,6 +24,17 @@ use crate::ids::{GroupId, LogTime, SessionId};
 const DEATHS_BEFORE_ISOLATION: u8 = 2;
 const PATIENCE: Duration = Duration::from_secs(5);
 const WORKER_DIED: &str = "the worker died or froze, or it lost its connection and did not reconnect";
+/// How long a doubtful death can keep a channel from being parked. A session outlasts its connection by as much.
+const BACKOFF_BEFORE_PARKING: LogTime = 600_000;
+
+/// Why the leader takes a worker for dead.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Evidence {
+    /// It has closed its connection, or it is silent although its machine answers.
+    Certain,
+    /// It is silent, and may only be cut off.
+    Doubtful,
+}
 
 impl Record {
     /// Refuses a `fail` for a message that was taken in `round`, if the group's next message is another one by now.
@@ -61,7 +75,7 @@ impl Record {
         cursor.back_off(topic, now);
         cursor.attempts = cursor.attempts.saturating_add(1);
         cursor.parked |= topic.max_attempts != 0 && cursor.attempts >= topic.max_attempts;
-        cursor.may_fail_late = false;
+        (cursor.may_fail_late, cursor.awaits_parking) = (false, false);
         cursor.hand_back();
         let failed = *cursor;
         self.set_failure_reason(hold.0, reason);
@@ -69,14 +83,29 @@ impl Record {
     }
 
     /// Ends a loan whose worker has died, and counts an attempt. Returns false if the loan had ended already.
-    pub fn abandon(&mut self, group: GroupId, token: Token, topic: &Topic, now: LogTime) -> bool {
+    pub fn abandon(
+        &mut self,
+        group: GroupId,
+        token: Token,
+        evidence: Evidence,
+        topic: &Topic,
+        now: LogTime,
+    ) -> bool {
         let is_that_loan =
             |cursor: &&mut Cursor| cursor.group == group && cursor.token == token && cursor.lent_until != 0;
         let Some(cursor) = self.cursors.iter_mut().find(is_that_loan) else { return false };
         if cursor.worker_deaths > 0 {
             cursor.back_off(topic, now);
         }
-        cursor.parked |= cursor.is_last_attempt(topic);
+        cursor.doubtful_deaths =
+            cursor.doubtful_deaths.saturating_add((evidence == Evidence::Doubtful).into());
+        if cursor.is_last_attempt(topic) {
+            if cursor.doubtful_deaths == 0 {
+                cursor.parked = true;
+            } else {
+                (cursor.awaits_parking, cursor.retry_at) = (true, now.saturating_add(BACKOFF_BEFORE_PARKING));
+            }
+        }
         cursor.attempts = cursor.attempts.saturating_add(1);
         cursor.worker_deaths = cursor.worker_deaths.saturating_add(1);
         cursor.release();
@@ -84,20 +113,30 @@ impl Record {
         true
     }
 
-    /// Takes back a death that was counted against `message`, if that is still the group's first unread one.
-    /// Says whether it did. A death parks a channel only if it is one too many, so this also ends such a parking.
-    /// A parking that a `fail` has reported to its caller is left as it is.
-    pub fn acquit(&mut self, group: GroupId, message: Position) -> bool {
+    /// Parks a group that awaits that and whose back-off is over, in place of lending it. Says whether it did.
+    pub fn park_if_due(&mut self, group: GroupId) -> bool {
+        let is_due = |it: &&mut Cursor| it.group == group && it.awaits_parking && it.retry_at == 0;
+        let Some(cursor) = self.cursors.iter_mut().find(is_due) else { return false };
+        (cursor.awaits_parking, cursor.parked) = (false, true);
+        true
+    }
+
+    /// Takes back a death that was counted against `message`, if that is still the group's first unread one and the
+    /// channel is not parked. Says whether it did. A channel that awaits parking has had one death too many, and goes on.
+    pub fn acquit(&mut self, group: GroupId, message: Position, was_doubtful: bool) -> bool {
         let life = self.life;
-        let has_died_last = self.cursor(group).is_some_and(|it| self.failure_reason(it) == WORKER_DIED);
         let is_charged = |cursor: &&mut Cursor| {
             let is_next = cursor.group == group && Position::new(life, cursor.committed + 1) == message;
-            is_next && cursor.worker_deaths > 0 && (has_died_last || !cursor.parked)
+            is_next && cursor.worker_deaths > 0 && !cursor.parked
         };
         let Some(cursor) = self.cursors.iter_mut().find(is_charged) else { return false };
         (cursor.attempts, cursor.worker_deaths) =
             (cursor.attempts.saturating_sub(1), cursor.worker_deaths - 1);
-        cursor.parked = false;
+        cursor.doubtful_deaths =
+            cursor.doubtful_deaths.saturating_sub(was_doubtful.into()).min(cursor.worker_deaths);
+        if std::mem::take(&mut cursor.awaits_parking) {
+            cursor.retry_at = 0;
+        }
         if cursor.attempts == 0 {
             self.set_failure_reason(group, "");
         }
@@ -117,14 +156,8 @@ impl Record {
             return Err(Code::WrongPosition);
         }
         cursor.hand_back_after_skip(true);
-        *cursor = Cursor {
-            committed: message.seq,
-            attempts: 0,
-            worker_deaths: 0,
-            retry_at: 0,
-            parked: false,
-            ..*cursor
-        };
+        *cursor = Cursor { committed: message.seq, retry_at: 0, parked: false, ..*cursor };
+        cursor.clear_attempts();
         self.set_failure_reason(group, "");
         self.note_activity(now);
         self.backlog.keep(self.last - self.read_by_all());
@@ -147,6 +180,10 @@ impl Record {
 }
 
 impl Cursor {
+    pub(super) fn clear_attempts(&mut self) {
+        (self.attempts, self.worker_deaths, self.doubtful_deaths, self.awaits_parking) = (0, 0, 0, false);
+    }
+
     /// Whether a loan of this cursor should be its worker's only isolated one.
     pub fn needs_isolation(&self) -> bool {
         self.worker_deaths >= DEATHS_BEFORE_ISOLATION

@@ -8,7 +8,8 @@
 //! cursor  group | last - committed | token | session | lease | skip? | failure? | rare
 //! lease   span | lapses_at, only if there is a token and the session is 0
 //! skip    7 | 2 * round_after_skip + may_fail_late, only if that is not 0
-//! failure 6 | worker_deaths | reason, only if there is either
+//! failure 6 | deaths | reason, only if there is either
+//! deaths  worker_deaths + 256 * doubtful_deaths + 65536 * awaits_parking
 //! rare    0, or 1 + parked | round | suspended_until | retry_at | attempts,
 //!         or under an operator's suspension 4 + parked | the same | operator_suspended_until,
 //!         or for a loan 3 | round | lent_until | attempts
@@ -98,7 +99,8 @@ impl Record {
             let reason = self.failure_reason(cursor);
             if cursor.worker_deaths != 0 || !reason.is_empty() {
                 out.push(FAILURE);
-                out.number(cursor.worker_deaths);
+                let deaths = [cursor.worker_deaths, cursor.doubtful_deaths, cursor.awaits_parking.into(), 0];
+                out.number(u32::from_le_bytes(deaths));
                 out.string(reason.as_bytes());
             }
             let rare = [cursor.round, cursor.suspended_until, cursor.retry_at, cursor.attempts.into()];
@@ -185,7 +187,9 @@ impl Record {
                 paused = reader.number()?;
             }
             if paused == FAILURE {
-                cursor.worker_deaths = reader.number()?;
+                let [deaths, doubtful, awaits_parking, _] = reader.number::<u32>()?.to_le_bytes();
+                (cursor.worker_deaths, cursor.doubtful_deaths) = (deaths, doubtful);
+                cursor.awaits_parking = awaits_parking != 0;
                 let reason = str::from_utf8(reader.string()?).map_err(|_| Malformed)?;
                 record.set_failure_reason(cursor.group, reason);
                 paused = reader.number()?;

@@ -22,6 +22,7 @@ use runnel_proto::{Position, Token, wire};
 use smallvec::SmallVec;
 
 pub use appending::{Terms, is_accepted};
+pub use attempts::Evidence;
 pub use backlog::Backlog;
 pub use encoding::{decode_run, encode_run};
 pub use eras::{Era, Eras};
@@ -109,6 +110,10 @@ pub struct Cursor {
     pub attempts: u32,
     /// How many of those attempts ended with the death of a pool worker.
     pub worker_deaths: u8,
+    /// How many of those deaths rest on [doubtful](Evidence::Doubtful) evidence.
+    pub doubtful_deaths: u8,
+    /// Deaths have used up its attempts, but one of them is doubtful. It is parked after its back-off, unless one is taken back.
+    pub awaits_parking: bool,
     /// Waits for `resume` or `skip`.
     pub parked: bool,
     /// If the hold is a loan, the last message that it may have. Otherwise 0.

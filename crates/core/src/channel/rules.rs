@@ -273,7 +273,8 @@ impl Record {
         if life != 0 && position.life == life {
             cursor.may_fail_late &= position.seq < cursor.committed.max(1);
             if position.seq > cursor.committed {
-                (cursor.committed, cursor.attempts, cursor.worker_deaths) = (position.seq, 0, 0);
+                cursor.committed = position.seq;
+                cursor.clear_attempts();
             }
             if cursor.lent_until != 0 && cursor.committed >= cursor.lent_until.min(last) {
                 cursor.release();
@@ -344,15 +345,9 @@ impl Cursor {
         if by == Requester::Holder && self.operator_suspended_until != 0 {
             return Err(Code::SuspendedByOperator);
         }
-        *self = Cursor {
-            suspended_until: 0,
-            operator_suspended_until: 0,
-            retry_at: 0,
-            attempts: 0,
-            worker_deaths: 0,
-            parked: false,
-            ..*self
-        };
+        *self =
+            Cursor { suspended_until: 0, operator_suspended_until: 0, retry_at: 0, parked: false, ..*self };
+        self.clear_attempts();
         Ok(())
     }
 

@@ -85,9 +85,10 @@ impl Shard {
             "operator_resume" => record.cursors[0].resume(Requester::Operator)?,
             "resume" => record.held(hold.0, hold.1, hold.2)?.resume(Requester::Holder)?,
             "fail" => drop(record.fail(hold, "", &settings, now)?),
-            "abandon" => {
-                record.abandon(hold.0, hold.1, &settings, now).then_some(()).ok_or(Code::HoldLost)?
-            }
+            "abandon" => record
+                .abandon(hold.0, hold.1, super::Evidence::Certain, &settings, now)
+                .then_some(())
+                .ok_or(Code::HoldLost)?,
             "skip" => record.skip(GroupId(1), runnel_proto::Position::new(a, b), now)?,
             "delete" => record.delete(a == 1)?,
             other => panic!("no such verb as {other}"),
@@ -126,7 +127,13 @@ impl Shard {
             16 | 17 => record.commit(hold, record.position(record.last * b / 80), now, self.lives)?,
             18 => record.held(hold.0, hold.1, hold.2)?.suspend(Requester::Operator, now + 1 + b),
             19 => drop(record.fail(hold, "it broke", &settings, now)?),
-            20 => drop(record.abandon(hold.0, hold.1, &settings, now)),
+            20 => drop(record.abandon(
+                hold.0,
+                hold.1,
+                [super::Evidence::Certain, super::Evidence::Doubtful][now as usize % 2],
+                &settings,
+                now,
+            )),
             21 => record.skip(cursor.group, record.position(cursor.committed + 1), now)?,
             22 => record.delete(b.is_multiple_of(2))?,
             _ => {

@@ -77,6 +77,8 @@ pub struct Connection {
     pub relay: Option<Box<Relay>>,
     /// It has come through a relay, whose failure looks the same as the client's.
     pub is_relayed: bool,
+    /// The other nodes through which it has come.
+    pub relays: Box<[runnel_proto::NodeId]>,
     /// What its first relay calls it, or 0.
     pub relay_id: u64,
     /// It has shown a node's certificate.
@@ -95,6 +97,8 @@ pub struct Connection {
     /// A newer one, which is offered in the next packet that it gets anyway.
     pub offer: Option<u64>,
     pub heard_at: Instant,
+    /// When the latest [probe](super::probes) was sent that its machine, or each of its relays, has answered.
+    pub acknowledged_at: Instant,
     /// Nothing more is taken from it, and it is closed once its output has gone.
     pub closing: bool,
     out: frame::Writer,
@@ -121,6 +125,7 @@ impl Connection {
 pub struct Clients {
     pub all: Map<ConnectionId, Connection>,
     pub by_relay_id: Map<u64, ConnectionId>,
+    pub(super) probes: Map<ConnectionId, super::probes::Probe>,
     /// Connections and renewals that were refused for a missing, bad or expired access token.
     pub refused_tokens: u64,
     /// Calls and requests that an access token did not grant.
@@ -154,6 +159,7 @@ impl Clients {
             holds: Shares::default(),
             waiting_reads: Shares::default(),
             by_relay_id: Map::default(),
+            probes: Map::default(),
             gathered: 0,
             with_output: Vec::new(),
             to_serve: VecDeque::new(),

@@ -5,6 +5,7 @@ mod clock;
 mod jobs;
 mod lane;
 mod peers;
+mod probes;
 mod room;
 mod timing;
 mod writers;

@@ -50,6 +50,8 @@ pub struct Peer {
     /// This node must hear from it now and then, or depends on it.
     pub needed: bool,
     pub close: bool,
+    /// Until then this node must hear from it too, because it relays a worker that has fallen silent.
+    pub needed_until: Instant,
     pub beat_due: Instant,
     pub cluster_sent_at: Option<Instant>,
     told: Mark,
@@ -57,6 +59,10 @@ pub struct Peer {
 }
 
 impl Peer {
+    pub fn is_needed(&self, now: Instant) -> bool {
+        self.needed || now < self.needed_until
+    }
+
     pub fn heard_within(&self, now: Instant, span: Duration) -> bool {
         self.heard_at.is_some_and(|at| now < at + span)
     }

@@ -6,7 +6,8 @@
 //! are in the shard's summary, so a later leader can do that too.
 //!
 //! A worker that freezes closes nothing. If it has promised to keep its loans alive, an overrun in silence counts as its death.
-//! A cut looks the same, but shows itself later: the worker opens the shard again, or its delayed `extend` arrives.
+//! So does any worker's overrun if its machine has vanished. A cut looks like that, so such a verdict is doubtful, as is one
+//! on a freeze behind a relay. A cut shows itself later: the worker opens the shard again, or its delayed requests arrive.
 //! A worker that wakes from a freeze may have to open the shard too, and then says which loans it lost in that way.
 //!
 //! The broker's own failures must never count. So there is no verdict on a connection that this node or a relay has
@@ -20,9 +21,9 @@ use std::time::Duration;
 use runnel_proto::Token;
 
 use super::Leading;
-use crate::channel::Key;
+use crate::channel::{Evidence, Key};
 use crate::command::Command;
-use crate::config::{Instant, SLOW_BEAT};
+use crate::config::Instant;
 use crate::ids::{ConnectionId, GroupId, SessionId, TopicId};
 use crate::state::HoldId;
 use crate::summary::Verdict;
@@ -36,10 +37,14 @@ pub struct Departures {
     unanswered: Option<BTreeSet<(u64, u64)>>,
     /// By the lost loan's fencing token, the verdicts that will be taken back once the disks have room for that.
     acquittals: BTreeMap<u64, Verdict>,
+    /// The connections whose machines seemed to have vanished, each with the time of its latest verdict and the fencing
+    /// tokens of its lost loans. Anything that arrives later takes those verdicts back.
+    vanished: BTreeMap<ConnectionId, (Instant, Vec<u64>)>,
 }
 
 struct Departure {
     dead_at: Instant,
+    evidence: Evidence,
     loans: Vec<LostLoan>,
 }
 
@@ -81,13 +86,21 @@ impl Departures {
     }
 }
 
+/// Ends a loan, and counts an attempt if there is evidence of its worker's death.
+pub(super) fn end_of_loan(key: Key, group: GroupId, token: Token, death: Option<Evidence>) -> Command {
+    match death {
+        Some(evidence) => Command::Abandon(key, group, token, evidence),
+        None => Command::Recall(key, group, token),
+    }
+}
+
 fn id_of(verdict: &Verdict) -> (u64, u64) {
     (verdict.session, verdict.token)
 }
 
 impl Leading<'_> {
-    /// Starts the grace of a client that has closed its connection. Call this before the connection is unbound.
-    pub fn note_departure(&mut self, connection: ConnectionId) {
+    /// Starts the grace of a client that has closed its connection, or has vanished. Call this before the connection is unbound.
+    pub fn note_departure(&mut self, connection: ConnectionId, evidence: Evidence) {
         let is_node_at_fault = self.may_be_at_fault();
         let Some((session, binding)) = self.leader.bindings.of(connection).filter(|_| !is_node_at_fault)
         else {
@@ -103,7 +116,7 @@ impl Leading<'_> {
             .collect();
         if !loans.is_empty() || !binding.members.is_empty() {
             let dead_at = self.host.now + self.host.config.reconnect_grace;
-            self.leader.departures.awaited.insert(session, Departure { dead_at, loans });
+            self.leader.departures.awaited.insert(session, Departure { dead_at, evidence, loans });
         }
     }
 
@@ -142,27 +155,60 @@ impl Leading<'_> {
         }
     }
 
-    /// Whether a loan of this `length` has overrun because its worker has frozen.
-    pub(super) fn has_frozen(&self, id: HoldId, session: SessionId, length: Duration) -> bool {
+    /// The evidence, if any, that a loan of this `length` has overrun because its worker has frozen or vanished.
+    pub(super) fn judge_overrun(&self, id: HoldId, session: SessionId, length: Duration) -> Option<Evidence> {
         let (hold, binding) = (&self.leader.holds[id], &self.leader.bindings.by_session[&session]);
-        let Some(client) = self.host.clients.all.get(&hold.connection) else { return false };
+        let (client, now) = (self.host.clients.all.get(&hold.connection)?, self.host.now);
+        if client.closing
+            || binding.is_back(&self.host.clients)
+            || self.may_be_at_fault()
+            || self.host.is_behind
+        {
+            return None;
+        }
         let key = self.state.table.get(hold.slot).0;
+        if !self.leader.pools.keeps_alive(hold.connection, &binding.members, key, hold.group) {
+            return self.host.has_vanished(hold.connection).then_some(Evidence::Doubtful);
+        }
         // Silence during this node's own pause proves nothing.
-        let is_silent = |heard_at: Instant| heard_at.max(self.host.dazed_until) + length / 2 <= self.host.now;
-        let may_have_lost_relay = client.is_relayed && self.has_peer_fallen_silent(client.heard_at);
-        is_silent(client.heard_at)
-            && !client.closing
-            && !may_have_lost_relay
-            && !binding.is_back(&self.host.clients)
-            && !self.may_be_at_fault()
-            && !self.host.is_behind
-            && self.leader.pools.keeps_alive(hold.connection, &binding.members, key, hold.group)
+        let is_silent = client.heard_at.max(self.host.dazed_until) + length / 2 <= now;
+        let has_answered =
+            client.acknowledged_at > client.heard_at && now <= client.acknowledged_at + length * 3 / 4;
+        let may_have_lost_relay = client.is_relayed && !has_answered;
+        let is_certain = has_answered && !client.is_relayed;
+        (is_silent && !may_have_lost_relay).then_some(if is_certain {
+            Evidence::Certain
+        } else {
+            Evidence::Doubtful
+        })
     }
 
-    /// Whether some node that was still there at about that time has stopped sending heartbeats.
-    fn has_peer_fallen_silent(&self, since: Instant) -> bool {
-        let mut due = self.host.peers.all.values().map(|peer| peer.sent_arrived_at + 2 * SLOW_BEAT);
-        due.any(|due| since <= due && due <= self.host.now)
+    /// Call when a verdict has been applied. A worker that does not keep its loans alive sends no late `extend`, and
+    /// after a short cut no `Open` either.
+    pub(super) fn watch_for_return(&mut self) {
+        let Some(verdict) = self.state.summary.verdicts.last().filter(|it| it.is_doubtful) else { return };
+        let key = Key { topic: TopicId(verdict.topic), name: &verdict.channel };
+        if let Some(binding) = self.leader.bindings.by_session.get(&SessionId(verdict.session))
+            && let Some(connection) = binding.connection
+            && !self.leader.pools.keeps_alive(connection, &binding.members, key, GroupId(verdict.group))
+        {
+            let (since, tokens) = self.leader.departures.vanished.entry(connection).or_default();
+            *since = self.host.now;
+            tokens.push(verdict.token);
+        }
+    }
+
+    pub(super) fn acquit_those_heard_again(&mut self) {
+        let clients = &self.host.clients.all;
+        let has_news =
+            |id: &_, (since, _): &mut (Instant, _)| clients.get(id).is_none_or(|it| it.heard_at > *since);
+        for (connection, (_, tokens)) in
+            Vec::from_iter(self.leader.departures.vanished.extract_if(.., has_news))
+        {
+            if let Some((session, _)) = self.leader.bindings.of(connection) {
+                tokens.into_iter().for_each(|token| self.acquit(session, Bound::Included(token), token));
+            }
+        }
     }
 
     /// Whether a client may have given up on this node, or may have made calls that were not accepted.
@@ -181,18 +227,22 @@ impl Leading<'_> {
             return;
         }
         let dead = self.leader.departures.awaited.extract_if(.., |_, departure| departure.dead_at <= now);
-        for (session, Departure { dead_at, loans }) in dead.collect::<Vec<_>>() {
+        for (session, Departure { dead_at, evidence, loans }) in dead.collect::<Vec<_>>() {
             let mut loans = loans.into_iter();
             while self.has_room_for_upkeep()
                 && let Some(LostLoan { topic, channel, group, token, was_granted }) = loans.next()
             {
                 let key = Key { topic, name: &channel };
-                let end = if was_granted { Command::Abandon } else { Command::Recall };
                 self.charge_upkeep(self.upkeep_bytes(key));
-                self.leader.batches.push(end(key, group, token), now);
+                self.leader
+                    .batches
+                    .push(end_of_loan(key, group, token, was_granted.then_some(evidence)), now);
             }
             if loans.len() > 0 {
-                self.leader.departures.awaited.insert(session, Departure { dead_at, loans: loans.collect() });
+                self.leader
+                    .departures
+                    .awaited
+                    .insert(session, Departure { dead_at, evidence, loans: loans.collect() });
             }
         }
     }

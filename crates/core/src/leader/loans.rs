@@ -12,10 +12,10 @@ use runnel_proto::wire::{Call, Empty, answer, call};
 use runnel_proto::{Code, Error, Token};
 
 use super::asker::Asker;
+use super::departures::end_of_loan;
 use super::queries::Wanted;
 use super::{Leader, Leading};
 use crate::channel::Key;
-use crate::command::Command;
 use crate::config::{Instant, TICK};
 use crate::ids::{ConnectionId, GroupId, Map, SessionId};
 use crate::state::{HoldId, State};
@@ -25,6 +25,10 @@ const DEFAULT_DEADLINE: Duration = Duration::from_secs(30);
 const GRACE: Duration = Duration::from_secs(1);
 /// A leader remembers so many of the loans that it has recalled.
 const MAX_OVERRUNS: usize = 1_024;
+/// A silent worker is probed this long before its loan's deadline, or half way through a short one.
+const PROBE_LEAD: Duration = Duration::from_millis(1_500);
+/// A tick looks at so many of the loans that are due next, to see whether their workers must be probed.
+const PROBED_PER_TICK: usize = 256;
 
 fn length_of(millis: u32) -> Duration {
     if millis == 0 { DEFAULT_DEADLINE } else { Duration::from_millis(millis.into()) }
@@ -172,7 +176,19 @@ impl Loans {
 }
 
 impl Leading<'_> {
+    fn probe_silent_workers(&mut self) {
+        let (holds, now) = (&self.leader.holds, self.host.now);
+        let due = holds.loans.due.iter().take_while(|&&(end, _)| end <= now + PROBE_LEAD);
+        for &(end, id) in due.take(PROBED_PER_TICK) {
+            let probe_at = end.saturating_sub(PROBE_LEAD.min(holds.loans.terms[&id].0 / 2));
+            if probe_at <= now {
+                self.host.probe_client(holds[id].connection, probe_at);
+            }
+        }
+    }
+
     pub(super) fn recall_overruns(&mut self) {
+        self.probe_silent_workers();
         let now = self.host.now;
         let Some(grace) = self.leader.holds.loans.grace(now < self.host.dazed_until, now) else { return };
         // Full disks refuse commits, so all loans can run out together.
@@ -226,11 +242,9 @@ impl Leading<'_> {
         self.charge_upkeep(self.upkeep_bytes(self.state.table.get(self.leader.holds[id].slot).0));
         let hold = &self.leader.holds[id];
         let (session, _) = self.leader.bindings.of(hold.connection).expect("a hold ends with its binding");
-        let has_frozen = self.has_frozen(id, session, self.leader.holds.loans.terms[&id].0);
-        let end = if has_frozen { Command::Abandon } else { Command::Recall };
-        self.leader
-            .batches
-            .push(end(self.state.table.get(hold.slot).0, hold.group, hold.token), self.host.now);
+        let death = self.judge_overrun(id, session, self.leader.holds.loans.terms[&id].0);
+        let end = end_of_loan(self.state.table.get(hold.slot).0, hold.group, hold.token, death);
+        self.leader.batches.push(end, self.host.now);
         self.host.counters.overruns += 1;
         let overrun = (session, hold.token);
         let overruns = &mut self.leader.holds.loans.overruns;

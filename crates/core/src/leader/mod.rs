@@ -407,6 +407,7 @@ impl Leading<'_> {
         self.tick_abandonments();
         self.recall_overruns();
         self.abandon_loans_of_dead_workers();
+        self.acquit_those_heard_again();
         self.log_acquittals();
         self.tick_invitations();
         self.tick_pools();

@@ -52,6 +52,7 @@ impl Observer for Watch<'_> {
             self.host.counters.abandoned_loans += 1;
             leader.departures.note_verdict(&state.summary.verdicts);
             let mut leading = Leading { leader, state, host: self.host };
+            leading.watch_for_return();
             // Only a frozen worker still has a hold, and so can be told.
             leading.changed(subject, Some(Code::LoanOverrun));
             leading.reconsider(subject.slot, subject.record);
@@ -61,7 +62,7 @@ impl Observer for Watch<'_> {
     fn acquitted(&mut self, state: &mut State, subject: Subject) {
         if let Some(leader) = self.leader.as_deref_mut() {
             let mut leading = Leading { leader, state, host: self.host };
-            // The channel may have been parked until now.
+            // The channel may have been backing off until now.
             leading.changed(subject, None);
             leading.reconsider(subject.slot, subject.record);
         }

@@ -8,7 +8,7 @@ use runnel_proto::{Code, Token};
 use super::table::WARM_AT_ONCE;
 use super::{Outcome, Pending, SlotId, State};
 use crate::census::Entry;
-use crate::channel::{Cursor, Eras, NO_SESSION, Record, Requester};
+use crate::channel::{Cursor, Eras, Evidence, NO_SESSION, Record, Requester};
 use crate::command::{self, Action, Change, Command, EVERY_GROUP, Membership, Origin};
 use crate::control;
 use crate::counters::Counters;
@@ -181,13 +181,13 @@ impl State {
                     });
                     observer.recalled(self, Subject { slot, record: &record });
                 }
-                Command::Abandon(key, group, token) => {
+                Command::Abandon(key, group, token, evidence) => {
                     let (_, slot) = slots.next().expect(CHECKED);
                     let (mut record, now) = (self.record(slot), self.latest);
                     let before = self.counted(key.topic, &record);
                     let eras = self.summary.eras(key.topic);
                     if let Some(&loan) = record.cursor(group)
-                        && eras.is_some_and(|eras| record.abandon(group, token, eras.topic(), now))
+                        && eras.is_some_and(|eras| record.abandon(group, token, evidence, eras.topic(), now))
                     {
                         self.put(slot, &mut record, before);
                         self.summary.add_verdict(Verdict {
@@ -197,14 +197,17 @@ impl State {
                             channel: key.name.into(),
                             group: group.0,
                             message: record.position(loan.committed + 1),
+                            is_doubtful: evidence == Evidence::Doubtful,
                         });
                         observer.abandoned(self, Subject { slot, record: &record });
                     }
                 }
                 Command::Acquit(_, group, message, token) => {
                     let (_, slot) = slots.next().expect(CHECKED);
-                    let stands = self.summary.remove_verdict(token);
-                    let record = self.amend(slot, |record, _| stands && record.acquit(group, message));
+                    let verdict = self.summary.remove_verdict(token);
+                    let record = self.amend(slot, |record, _| {
+                        verdict.is_some_and(|it| record.acquit(group, message, it.is_doubtful))
+                    });
                     observer.acquitted(self, Subject { slot, record: &record });
                 }
                 Command::Touch(_) => {
@@ -273,6 +276,12 @@ impl State {
         observer: &mut impl Observer,
     ) {
         let before = self.counted(topic, record);
+        // The borrow is then refused, and so does not write the record again.
+        if let Action::Change(_, group, _, Change::Borrow { .. }) = action
+            && record.park_if_due(group)
+        {
+            self.put(slot, record, before);
+        }
         let is_absent = !record.exists();
         if is_absent
             && matches!(action, Action::Send(_))

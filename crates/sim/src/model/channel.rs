@@ -45,8 +45,10 @@ pub struct Cursor {
     pub deaths: u32,
     /// The fencing token of the loan that the first of those deaths ended. Earlier ones have been cleared.
     pub first_death: u64,
-    /// Whether the latest attempt was a death.
-    pub has_died_last: bool,
+    /// How many of those deaths may have been cuts. Like `awaits_parking`, it means nothing without `deaths`.
+    pub doubts: u32,
+    /// Whether the next borrow after the back-off parks it.
+    pub awaits_parking: bool,
 }
 
 /// What goes when a channel dies.
@@ -81,19 +83,23 @@ impl Cursor {
     }
 
     /// Counts the death of the worker that has this loan, if it still does.
-    pub fn abandon(&mut self, token: u64, topic: &Topic, now: u64) {
+    pub fn abandon(&mut self, token: u64, is_doubtful: bool, topic: &Topic, now: u64) {
         if self.hold.take_if(|hold| hold.token == token && matches!(hold.owner, Owner::Loan(..))).is_none() {
             return;
         }
         let paused = &mut self.paused;
         if self.deaths == 0 {
-            self.first_death = token;
+            (self.first_death, self.doubts, self.awaits_parking) = (token, 0, false);
         }
-        (self.deaths, self.has_died_last) = (self.deaths + 1, true);
+        (self.deaths, self.doubts) = (self.deaths + 1, self.doubts + u32::from(is_doubtful));
         if self.deaths >= 2 {
             paused.retry_at = now + 1 + (topic.backoff << paused.attempts.min(20)).min(topic.max_backoff);
         }
-        paused.parked |= self.deaths >= 3 && (1..=paused.attempts).contains(&topic.max_attempts);
+        let was_last = self.deaths >= 3 && (1..=paused.attempts).contains(&topic.max_attempts);
+        paused.parked |= was_last && self.doubts == 0;
+        if was_last && self.doubts > 0 {
+            (self.awaits_parking, paused.retry_at) = (true, now + 600_000);
+        }
         paused.attempts += 1;
     }
 

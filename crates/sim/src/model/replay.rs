@@ -8,6 +8,7 @@ use foldhash::HashMap;
 use prost::Message as _;
 use runnel_check::history::Body;
 use runnel_core::append::Append;
+use runnel_core::channel::Evidence;
 use runnel_core::channel::{Key, Terms};
 use runnel_core::command::{self, Action, Change, Command, EVERY_GROUP};
 use runnel_core::ids::SessionId;
@@ -49,6 +50,8 @@ pub struct Replay {
     pub terms: Vec<u64>,
     /// The fencing tokens of the loans whose deaths have been taken back, each with the term of its latest `Acquit`.
     acquitted: BTreeMap<u64, Option<u64>>,
+    /// The fencing tokens of the loans whose workers may only have been cut off.
+    doubted: BTreeSet<u64>,
     pub outcomes: HashMap<(SessionId, u64), (usize, Outcome)>,
     pub messages: BTreeMap<Position, Message>,
     pub steps: BTreeMap<Name, Vec<Step>>,
@@ -130,25 +133,35 @@ impl Replay {
                 let is_it = |hold: &mut Hold| hold.token == token.0 && matches!(hold.owner, Owner::Loan(..));
                 channel.cursors.entry(group.0).and_modify(|cursor| _ = cursor.hold.take_if(is_it));
             }),
-            Command::Abandon(key, group, token) => self.amend(key, coverage, |channel| {
-                channel
-                    .cursors
-                    .entry(group.0)
-                    .and_modify(|cursor| cursor.abandon(token.0, &channel.topic, now));
-            }),
+            Command::Abandon(key, group, token, evidence) => {
+                let (is_doubtful, mut counts) = (evidence == Evidence::Doubtful, false);
+                self.amend(key, coverage, |channel| {
+                    let Some(cursor) = channel.cursors.get_mut(&group.0) else { return };
+                    let before = cursor.deaths;
+                    cursor.abandon(token.0, is_doubtful, &channel.topic, now);
+                    counts = cursor.deaths > before;
+                });
+                self.doubted.extend((counts && is_doubtful).then_some(token.0));
+            }
             Command::Acquit(.., token) if !self.is_first_acquittal(token.0) => {}
-            Command::Acquit(key, group, message, token) => self.amend(key, coverage, |channel| {
-                if let Some(cursor) = channel.cursors.get_mut(&group.0)
-                    && (channel.life.number, cursor.committed + 1) == (message.life, message.seq)
-                    && cursor.deaths > 0
-                    && token.0 >= cursor.first_death
-                    && (cursor.has_died_last || !cursor.paused.parked)
-                {
-                    cursor.paused.parked = false;
-                    cursor.deaths -= 1;
-                    cursor.paused.attempts -= 1;
-                }
-            }),
+            Command::Acquit(key, group, message, token) => {
+                let was_doubtful = self.doubted.contains(&token.0);
+                self.amend(key, coverage, |channel| {
+                    if let Some(cursor) = channel.cursors.get_mut(&group.0)
+                        && (channel.life.number, cursor.committed + 1) == (message.life, message.seq)
+                        && cursor.deaths > 0
+                        && token.0 >= cursor.first_death
+                        && !cursor.paused.parked
+                    {
+                        cursor.deaths -= 1;
+                        cursor.doubts -= u32::from(was_doubtful);
+                        cursor.paused.attempts -= 1;
+                        if std::mem::take(&mut cursor.awaits_parking) {
+                            cursor.paused.retry_at = 0;
+                        }
+                    }
+                })
+            }
             Command::Touch(key) => {
                 *self.touches.entry(Bytes::copy_from_slice(key.name)).or_default() += 1;
                 self.amend(key, coverage, |channel| {
@@ -260,6 +273,15 @@ impl Replay {
             }
             Action::Change(key, group, token, change) => {
                 let (name, mut channel) = self.load(key, coverage)?;
+                if let (Change::Borrow { .. }, Some(cursor)) = (change, channel.cursors.get_mut(&group.0))
+                    && cursor.deaths > 0
+                    && cursor.awaits_parking
+                    && cursor.paused.retry_at == 0
+                {
+                    (cursor.awaits_parking, cursor.paused.parked) = (false, true);
+                    self.keep(name, channel, false);
+                    return Err(Code::NotAvailable);
+                }
                 let is_held = channel.cursors.values().any(|cursor| cursor.hold.is_some());
                 let needs_no_hold = match change {
                     Change::Attach | Change::Lease { .. } => true,
@@ -403,7 +425,7 @@ impl Replay {
                 return Err(Code::BadRequest);
             }
             Change::Fail { .. } => {
-                cursor.has_died_last = false;
+                cursor.awaits_parking = false;
                 cursor.move_on();
                 let paused = &mut cursor.paused;
                 paused.retry_at =

@@ -85,6 +85,14 @@ impl Connections {
             .map_or(0, |connection| connection.bytes_to_client.saturating_sub(setup.socket_bytes))
     }
 
+    /// Whether the client's machine acknowledges what the node writes, as it does even if its process is frozen.
+    pub fn is_acknowledged(&self, id: ConnectionId) -> bool {
+        self.all.get(&id).is_none_or(|it| {
+            let is_stalled = |direction| self.stalled.contains(&(it.client, it.first_node(), direction));
+            !is_stalled(Direction::ToNode) && !is_stalled(Direction::ToClient)
+        })
+    }
+
     fn ids_where(&self, wanted: impl Fn(&Connection) -> bool) -> Vec<ConnectionId> {
         self.all.iter().filter(|(_, connection)| wanted(connection)).map(|(id, _)| *id).collect()
     }

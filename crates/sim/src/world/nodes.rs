@@ -395,6 +395,7 @@ impl World {
                 }
             }
         }
+        broker.check_probes(|connection, _| self.connections.is_acknowledged(connection));
         let relays: Vec<_> =
             callers.into_iter().filter_map(|caller| Some((caller, broker.take_relay(caller)?))).collect();
         broker.flush(&mut Tap(&mut process.storage.buffer, &mut process.storage.unsealed));

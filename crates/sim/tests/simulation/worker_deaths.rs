@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use runnel_client::protocol::{HoldOperation, Operation};
+use runnel_client::protocol::{HoldOperation, Operation, Suspension};
 use runnel_client::{Paused, ShardId, TopicChange};
 use runnel_proto::Code;
 use runnel_sim::{ClientId, HoldId, Setup, Subject, Terms, WorkerId, World};
@@ -350,10 +350,18 @@ fn a_relay_s_silence_is_not_a_worker_s_freeze() {
     }
 }
 
-/// A known issue: only its heartbeats tell a leader that a relay has stopped, and not every node sends it any.
 #[test]
-#[should_panic(expected = "a distant relay has cost an attempt")]
 fn a_distant_relay_s_silence_is_not_a_worker_s_freeze() {
+    fall_silent_in_a_large_cluster(true);
+}
+
+#[test]
+fn a_freeze_behind_a_distant_relay_counts() {
+    fall_silent_in_a_large_cluster(false);
+}
+
+/// Only a near relay exchanges heartbeats with the leader of its own accord.
+fn fall_silent_in_a_large_cluster(is_relay_at_fault: bool) {
     for (is_near, kind) in [(true, "near"), (false, "distant")] {
         let mut world = World::ready(Setup { shards: 12, ..Setup::plain(12, 0) });
         world.run_for(seconds(10));
@@ -376,10 +384,15 @@ fn a_distant_relay_s_silence_is_not_a_worker_s_freeze() {
         let loan = await_loans(&mut world, worker, 1, seconds(10));
         let extend = world.call_hold(loan, HoldOperation::Extend(seconds(4)));
         world.outcome(extend).unwrap();
-        world.pause(relay);
-        world.call_hold(loan, HoldOperation::Extend(seconds(4)));
+        if is_relay_at_fault {
+            world.pause(relay);
+            world.call_hold(loan, HoldOperation::Extend(seconds(4)));
+        } else {
+            world.freeze(server);
+        }
         world.run_for(seconds(5));
-        assert_eq!(paused(&mut world, client, &channel).attempts, 0, "a {kind} relay has cost an attempt");
+        let attempts = paused(&mut world, client, &channel).attempts;
+        assert_eq!(attempts, u32::from(!is_relay_at_fault), "behind a {kind} relay");
     }
 }
 
@@ -425,6 +438,16 @@ fn reach_last_attempt(world: &mut World, client: ClientId) {
     lose_a_worker(world, 1);
 }
 
+/// Whether the last attempt has been counted, and the channel is held back without being parked.
+fn awaits_parking(world: &mut World, client: ClientId) -> bool {
+    matches!(paused(world, client, &chat()), Paused { attempts: 3, parked: false, retry_at: 1.., .. })
+}
+
+/// Takes a client's machine off the network, with no connection closed.
+fn vanish(world: &mut World, client: ClientId) {
+    world.node_ids().into_iter().for_each(|node| world.cut_client(client, node));
+}
+
 #[test]
 fn a_cut_during_a_last_attempt_leaves_nothing_parked() {
     // The first cut leaves the connection as it is, and the last outlasts the calls' deadlines.
@@ -434,17 +457,15 @@ fn a_cut_during_a_last_attempt_leaves_nothing_parked() {
             let (server, loan) = busy_server(world);
             world.cut_client(server, A);
             keep_alive(world, loan, cut);
-            assert!(paused(world, client, &chat()).parked);
+            assert!(awaits_parking(world, client));
             world.heal();
-            world.run_until("the parking ends", seconds(4), |world| !paused(world, client, &chat()).parked);
-            assert_eq!(paused(world, client, &chat()).attempts, 2);
+            world.run_until("the back-off ends", seconds(4), |world| !awaits_parking(world, client));
+            assert_eq!(paused(world, client, &chat()), Paused { attempts: 2, ..Paused::default() });
         });
     }
 }
 
-/// This bug is open, and is among the README's known issues.
 #[test]
-#[should_panic(expected = "a parking ended without an operator")]
 fn a_channel_that_was_seen_parked_stays_so_until_an_operator_acts() {
     play(1, |world, client| {
         reach_last_attempt(world, client);
@@ -478,20 +499,156 @@ fn a_frozen_relay_costs_a_last_attempt_nothing() {
 }
 
 #[test]
-fn a_holder_gets_the_message_when_a_slow_worker_s_return_ends_its_parking() {
+fn a_holder_gets_the_message_when_the_worker_of_its_last_attempt_is_back_from_a_cut() {
     play(3, |world, client| {
         reach_last_attempt(world, client);
-        let (slow, worker) = hire(world);
-        await_loans(world, worker, 1, seconds(10));
-        world.freeze(slow);
-        world.kill_connections(slow);
-        world.run_for(seconds(10));
-        assert!(paused(world, client, &chat()).parked);
+        let (server, loan) = busy_server(world);
+        vanish(world, server);
+        keep_alive(world, loan, seconds(10));
+        assert!(awaits_parking(world, client));
         let hold = world.attached(client);
         world.run_for(seconds(1));
-        world.thaw(slow);
+        assert_eq!(world.hold(hold).taken, []);
+        world.heal();
         world.run_until("the holder has it", seconds(2), |world| !world.hold(hold).taken.is_empty());
     });
+}
+
+/// Has the connections of a last attempt's worker closed, and the worker come back 10 s later.
+fn reconnect_slowly_in_a_last_attempt(world: &mut World, client: ClientId) -> [bool; 2] {
+    reach_last_attempt(world, client);
+    let (slow, worker) = hire(world);
+    await_loans(world, worker, 1, seconds(10));
+    world.freeze(slow);
+    world.kill_connections(slow);
+    world.run_for(seconds(10));
+    let was_parked = paused(world, client, &chat()).parked;
+    world.thaw(slow);
+    world.run_for(seconds(2));
+    [was_parked, paused(world, client, &chat()).parked]
+}
+
+#[test]
+fn a_slow_worker_s_return_ends_no_parking() {
+    play_on(modelled, |world, client| {
+        assert_eq!(reconnect_slowly_in_a_last_attempt(world, client), [true; 2])
+    });
+}
+
+/// This bug is open, and is among the README's known issues.
+#[test]
+#[should_panic(expected = "a slow reconnect parked a channel")]
+fn a_slow_reconnect_during_a_last_attempt_parks_nothing() {
+    play(1, |world, client| {
+        assert!(!reconnect_slowly_in_a_last_attempt(world, client)[1], "a slow reconnect parked a channel");
+    });
+}
+
+#[test]
+fn an_earlier_cut_keeps_later_deaths_from_parking() {
+    play_on(modelled, |world, client| {
+        limit_attempts(world, client, 2);
+        world.sent(client);
+        let (server, loan) = busy_server(world);
+        vanish(world, server);
+        keep_alive(world, loan, seconds(5));
+        (0..2).for_each(|_| lose_a_worker(world, 1));
+        world.run_for(seconds(1));
+        assert!(awaits_parking(world, client));
+        world.heal();
+        world.run_for(seconds(4));
+        // The server has the last attempt now, and no doubt is left.
+        assert_eq!(paused(world, client, &chat()), Paused { attempts: 2, ..Paused::default() });
+        world.kill_client(server);
+        world.run_for(seconds(1));
+        assert!(paused(world, client, &chat()).parked);
+    });
+}
+
+/// Hires a worker that does not keep its loans alive, and waits for its loan.
+fn slow_worker(world: &mut World, deadline: Duration) -> ClientId {
+    let client = world.add_client();
+    let worker = world.join_pool(client, Terms { deadline, ..Terms::new("default", GROUP) });
+    await_loans(world, worker, 1, seconds(10));
+    client
+}
+
+#[test]
+fn a_message_that_takes_machines_down_is_parked() {
+    play_so_often(1, modelled, |world, client| {
+        limit_attempts(world, client, 2);
+        world.sent(client);
+        // The node closes a silent connection before the longest of these deadlines.
+        for (attempts, deadline) in (1..).zip([4, 90, 10].map(seconds)) {
+            let member = slow_worker(world, deadline);
+            vanish(world, member);
+            world.run_for(deadline + millis(200));
+            assert_eq!(paused(world, client, &chat()).attempts, attempts);
+        }
+        let (_, spare) = hire(world);
+        world.run_for(seconds(595));
+        assert!(awaits_parking(world, client));
+        world.run_for(seconds(10));
+        assert!(paused(world, client, &chat()).parked);
+        world.heal();
+        world.run_for(seconds(10));
+        assert!(paused(world, client, &chat()).parked && world.worker(spare).loans.is_empty());
+    });
+}
+
+/// This bug is open, and is among the README's known issues.
+#[test]
+#[should_panic(expected = "a vanished worker has cost no attempt")]
+fn a_worker_that_vanishes_behind_a_relay_costs_an_attempt() {
+    play(3, |world, client| {
+        world.sent(client);
+        let member = slow_worker(world, seconds(10));
+        world.cut_client(member, A);
+        world.sent(member);
+        vanish(world, member);
+        world.run_for(seconds(11));
+        assert_eq!(paused(world, client, &chat()).attempts, 1, "a vanished worker has cost no attempt");
+    });
+}
+
+#[test]
+fn a_worker_that_seemed_to_have_vanished_takes_its_attempt_back_with_any_request() {
+    play(1, |world, client| {
+        world.sent(client);
+        let member = slow_worker(world, seconds(4));
+        world.freeze(member);
+        vanish(world, member);
+        world.run_for(millis(4_200));
+        assert_eq!(paused(world, client, &chat()).attempts, 1);
+        world.heal();
+        world.thaw(member);
+        world.run_for(seconds(2));
+        assert_eq!(paused(world, client, &chat()).attempts, 0);
+    });
+}
+
+#[test]
+fn a_worker_that_vanishes_during_a_suspension_or_a_pause_of_its_leader_costs_no_attempt() {
+    for is_suspended in [false, true] {
+        play(1, |world, client| {
+            world.sent(client);
+            let member = slow_worker(world, seconds(4));
+            vanish(world, member);
+            world.run_for(seconds(3));
+            if is_suspended {
+                let suspend = world.call(client, &chat(), None, |chat| {
+                    Operation::Suspend(chat, Suspension::For(seconds(1)))
+                });
+                world.outcome(suspend).unwrap();
+            } else {
+                world.pause(A);
+                world.run_for(seconds(2));
+                world.unpause(A);
+            }
+            world.run_for(seconds(3));
+            assert_eq!(paused(world, client, &chat()).attempts, 0);
+        });
+    }
 }
 
 #[test]

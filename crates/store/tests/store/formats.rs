@@ -105,7 +105,7 @@ fn the_commands_of_an_entry() {
         Command::Full(TopicId(1), Full { of_channels: true, of_bytes: false, of_loan_headroom: false }),
         change(Change::Fail { reason: "r", round: None }),
         change(Change::Skip(Position::new(5, 6))),
-        Command::Abandon(key, GroupId(2), Token(4)),
+        Command::Abandon(key, GroupId(2), Token(4), runnel_core::channel::Evidence::Certain),
         Command::Acquit(key, GroupId(2), Position::new(3, 4), Token(5)),
         Command::Doubt(5),
     ];

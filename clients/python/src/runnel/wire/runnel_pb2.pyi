@@ -190,7 +190,7 @@ class Empty(_message.Message):
     def __init__(self) -> None: ...
 
 class Hello(_message.Message):
-    __slots__ = ("client", "name", "cluster_id", "cluster_version", "access_token", "relay_to", "relay_hops", "relay_id", "hung_up_of")
+    __slots__ = ("client", "name", "cluster_id", "cluster_version", "access_token", "relay_to", "relay_hops", "relay_id", "hung_up_of", "relayed_by")
     CLIENT_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
@@ -200,6 +200,7 @@ class Hello(_message.Message):
     RELAY_HOPS_FIELD_NUMBER: _ClassVar[int]
     RELAY_ID_FIELD_NUMBER: _ClassVar[int]
     HUNG_UP_OF_FIELD_NUMBER: _ClassVar[int]
+    RELAYED_BY_FIELD_NUMBER: _ClassVar[int]
     client: bytes
     name: str
     cluster_id: int
@@ -209,7 +210,8 @@ class Hello(_message.Message):
     relay_hops: int
     relay_id: int
     hung_up_of: int
-    def __init__(self, client: _Optional[bytes] = ..., name: _Optional[str] = ..., cluster_id: _Optional[int] = ..., cluster_version: _Optional[int] = ..., access_token: _Optional[str] = ..., relay_to: _Optional[int] = ..., relay_hops: _Optional[int] = ..., relay_id: _Optional[int] = ..., hung_up_of: _Optional[int] = ...) -> None: ...
+    relayed_by: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, client: _Optional[bytes] = ..., name: _Optional[str] = ..., cluster_id: _Optional[int] = ..., cluster_version: _Optional[int] = ..., access_token: _Optional[str] = ..., relay_to: _Optional[int] = ..., relay_hops: _Optional[int] = ..., relay_id: _Optional[int] = ..., hung_up_of: _Optional[int] = ..., relayed_by: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class Welcome(_message.Message):
     __slots__ = ("node", "cluster", "routes", "expires_in")

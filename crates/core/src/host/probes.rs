@@ -1,0 +1,78 @@
+//! Finding out why a pool worker is silent, shortly before one of its loans overruns.
+//!
+//! The node sends the worker a `Pong`, and the driver says whether TCP acknowledges it. A process that has frozen still has
+//! a system that does. A machine that has vanished or is cut off does not. Only the last relay would acknowledge for a
+//! relayed connection, so there the node asks each relay for a heartbeat, which shows that the silence is not the relay's.
+
+use std::time::Duration;
+
+use runnel_proto::wire::{Empty, event};
+
+use super::Host;
+use crate::config::{Instant, TICK};
+use crate::ids::ConnectionId;
+
+/// A machine that leaves a probe unacknowledged for this long has vanished or is cut off.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a node exchanges heartbeats with a relay for the sake of one probe.
+const RELAY_PATIENCE: Duration = Duration::from_secs(2);
+
+/// A probe that has not been acknowledged.
+#[derive(Clone, Copy)]
+pub struct Probe {
+    sent_at: Instant,
+    /// When the driver last said so.
+    checked_at: Instant,
+}
+
+impl Host {
+    /// Probes a connection, unless a probe is under way or the other end has shown life since that time.
+    pub fn probe_client(&mut self, id: ConnectionId, since: Instant) {
+        let Some(client) = self.clients.all.get_mut(&id) else { return };
+        if client.heard_at.max(client.acknowledged_at) >= since || self.clients.probes.contains_key(&id) {
+            return;
+        }
+        self.clients.probes.insert(id, Probe { sent_at: self.now, checked_at: self.now });
+        if !client.is_relayed {
+            return self.clients.send(id, event::Kind::Pong(Empty {}));
+        }
+        for &relay in client.relays.iter().filter(|&&relay| self.cluster.member(relay).is_some()) {
+            self.peers.all.entry(relay).or_default().needed_until = self.now + RELAY_PATIENCE;
+            self.peers.probe(relay);
+        }
+    }
+
+    /// See [`Broker::check_probes`](crate::Broker::check_probes).
+    pub fn check_probes(&mut self, mut is_acknowledged: impl FnMut(ConnectionId, Duration) -> bool) {
+        let (now, peers) = (self.now, &self.peers.all);
+        self.clients.probes.retain(|id, probe| {
+            let client = self.clients.all.get_mut(id).filter(|client| client.heard_at <= probe.sent_at);
+            let Some(client) = client else { return false };
+            if now < probe.checked_at + TICK / 2 {
+                return true;
+            }
+            probe.checked_at = now;
+            let is_there = |relay| peers.get(relay).is_some_and(|peer| peer.sent_arrived_at > probe.sent_at);
+            let is_answered = match client.is_relayed {
+                true => client.relays.iter().all(is_there),
+                false => is_acknowledged(*id, now - probe.sent_at),
+            };
+            if is_answered {
+                client.acknowledged_at = probe.sent_at;
+            }
+            !is_answered && (!client.is_relayed || now < probe.sent_at + RELAY_PATIENCE)
+        });
+    }
+
+    /// Whether a client's machine acknowledges nothing, while this node still hears from others.
+    pub fn has_vanished(&self, id: ConnectionId) -> bool {
+        let Some((client, probe)) = self.clients.all.get(&id).zip(self.clients.probes.get(&id)) else {
+            return false;
+        };
+        let is_heard = |peer: &super::Peer| peer.sent_arrived_at > probe.sent_at + PROBE_TIMEOUT / 2;
+        !client.is_relayed
+            && client.heard_at <= probe.sent_at
+            && probe.sent_at.max(self.dazed_until) + PROBE_TIMEOUT <= probe.checked_at
+            && (self.cluster.members.len() == 1 || self.peers.all.values().any(is_heard))
+    }
+}
