@@ -413,7 +413,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [720](720-a-paused-lease-missed-an-abandonment.md) A paused lease that had committed the last message was told late that its channel was abandoned.
 - [721](721-a-log-that-the-leader-has-reclaimed.md) Open: a log-only replica can begin at an entry that its leader has reclaimed.
 - [722](722-a-review-of-late-repairs.md) What else was tried against the fixes from 630 to 690.
-- [723](723-witnesses-replaced-too-soon.md) Open: a change of witnesses just after a start can end without a mark from after it.
+- [723](723-witnesses-replaced-too-soon.md) A change of witnesses just after a start could end without a mark from after it.
 - [711](711-a-slow-holder-passed-for-a-stuck-cluster.md) The check of promises took its own slow holder for a stuck cluster.
 - [750](750-a-report-behind-two-relays.md) Behind two relays, a death in a frame needed a token that had expired.
 - [751](751-a-parking-that-ended-by-itself.md) A channel was shown as parked, and then ran again with no operator.

@@ -73,6 +73,8 @@ pub struct Witnessing {
     sets: [Vec<NodeId>; 2],
     /// The version in which they last changed, and the first mark that implies knowing so.
     sets_since: (u64, Mark),
+    /// They changed while the mark had to stand still, so no mark implies knowing of the change yet.
+    is_change_unmarked: bool,
     /// What each node has recorded of this disk.
     mine: BTreeMap<NodeId, Mark>,
     /// The version of the description that each node has said is on its disk, and that on this one.
@@ -144,6 +146,7 @@ impl Witnessing {
             others: others.into_iter().map(testimony).collect(),
             sets: Default::default(),
             sets_since: Default::default(),
+            is_change_unmarked: false,
             mine: BTreeMap::new(),
             informed: BTreeMap::new(),
             durable_version: 0,
@@ -178,8 +181,23 @@ impl Witnessing {
             self.mark.writes += u64::from(self.is_established());
             let next_run = Mark { run: self.at_start.run + 1, writes: 0 };
             self.sets_since = (member.witnesses_version, self.mark.max(next_run));
+            // A copy of the disk without this description may have the run's first mark too: one that was made since
+            // the run began, or one that began the same run before and was never recorded.
+            self.is_change_unmarked =
+                !self.is_established() && (self.has_begun() || !self.sets[1].is_empty());
         }
         self.count_records();
+    }
+
+    /// Advances the mark for a change of witnesses that came while it stood still, once it may move. Says whether it
+    /// has. Something must then go into the log in this turn, since an idle node would never sync the new mark.
+    pub fn mark_change(&mut self) -> bool {
+        let is_due = self.is_change_unmarked && self.is_established();
+        if is_due {
+            self.mark.writes += 1;
+            (self.sets_since.1, self.is_change_unmarked) = (self.mark, false);
+        }
+        is_due
     }
 
     /// The version in which the witnesses last changed, once they have recorded it, and that this disk knows.
@@ -187,7 +205,8 @@ impl Witnessing {
         let (version, since) = self.sets_since;
         let knows = |node| self.informed.get(&node).is_some_and(|known| *known >= version);
         let is_known = self.durable_version >= version && self.is_so_of_enough(knows);
-        if is_known && self.is_established() && self.witnessed >= since { version } else { 0 }
+        let is_marked = !self.is_change_unmarked && self.witnessed >= since;
+        if is_known && self.is_established() && is_marked { version } else { 0 }
     }
 
     /// Takes a node's word for the description that it has made durable.
@@ -544,9 +563,7 @@ mod tests {
         assert!(witnessing.mark.run > 4 * RUNS_PER_VERSION);
     }
 
-    /// This bug is open, and is among the README's known issues.
     #[test]
-    #[should_panic(expected = "no mark from after the change has been recorded")]
     fn a_change_that_comes_just_after_a_run_has_begun_waits_for_a_later_mark() {
         let mut cluster = crate::control::found(1, vec![Member::default(); 3], 1);
         let mut witnessing =
@@ -564,5 +581,12 @@ mod tests {
             witnessing.testimony(witness, first, first, Some(Answer::Sound)).unwrap();
         }
         assert_eq!(witnessing.witnessed_version(), 0, "no mark from after the change has been recorded");
+
+        assert!(witnessing.mark_change() && !witnessing.mark_change());
+        let second = witnessing.mark;
+        witnessing.synced(second, Instant::ZERO);
+        assert_eq!(witnessing.witnessed_version(), 0, "the later mark has not been recorded");
+        witnessing.testimony(NodeId(2), second, second, None).unwrap();
+        assert_eq!(witnessing.witnessed_version(), 5);
     }
 }

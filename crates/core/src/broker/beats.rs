@@ -244,6 +244,7 @@ impl Broker {
 
     /// Records the start of this run, which witnesses know of it, and what has been heard of other nodes' disks.
     pub(super) fn write_notes(&mut self, log: &mut impl Log) {
+        self.must_note_start |= self.witnessing.mark_change();
         let unnoted =
             self.witnessing.others.iter_mut().filter(|(_, testimony)| testimony.heard > testimony.noted);
         // Under load every packet brings a new mark, and a note for each would double the syncs.
