@@ -411,7 +411,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [725](725-a-commit-after-a-release.md) A handler's commit after its release passed over the message that it had given back.
 - [726](726-a-second-reading-of-changed-tests.md) Whether changed tests and checkers are as strict as before. Some are not quite.
 - [720](720-a-paused-lease-missed-an-abandonment.md) A paused lease that had committed the last message was told late that its channel was abandoned.
-- [721](721-a-log-that-the-leader-has-reclaimed.md) Open: a log-only replica can begin at an entry that its leader has reclaimed.
+- [721](721-a-log-that-the-leader-has-reclaimed.md) A log-only replica could begin at an entry that its leader had reclaimed.
 - [722](722-a-review-of-late-repairs.md) What else was tried against the fixes from 630 to 690.
 - [723](723-witnesses-replaced-too-soon.md) A change of witnesses just after a start could end without a mark from after it.
 - [711](711-a-slow-holder-passed-for-a-stuck-cluster.md) The check of promises took its own slow holder for a stuck cluster.

@@ -472,13 +472,15 @@ impl Consensus {
         self.released.drain(..)
     }
 
-    /// The state machine has got this far, which may be ahead of this replica's own disk.
-    pub fn applied(&mut self, index: u64) {
+    /// The state machine has got this far, which may be ahead of this replica's own disk. The entries after
+    /// `kept_after` stay in memory even so.
+    pub fn applied(&mut self, index: u64, kept_after: Option<u64>) {
         let index = index.min(self.raft.raft_log.persisted);
         if index > self.raft.raft_log.applied {
             self.raft.commit_apply(index);
         }
         let wanted_after = self.followers().map(|follower| follower.matched).min().filter(|_| self.leads());
-        self.log_mut().drop_data(wanted_after.unwrap_or(index), index, SPARE_BYTES);
+        let may_go = index.min(kept_after.unwrap_or(index));
+        self.log_mut().drop_data(wanted_after.unwrap_or(index), may_go, SPARE_BYTES);
     }
 }

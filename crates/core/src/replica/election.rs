@@ -214,7 +214,9 @@ impl Replica {
         match report.lead {
             Some(lead) if report.term >= term && replica.node() == from => {
                 self.apply_lag.observe(&report, self.state.summary.index, host.now);
-                self.see_copy(replica, if report.damaged_at.is_none() { lead.commit } else { 0 });
+                let in_copy = if report.damaged_at.is_none() { lead.commit } else { 0 };
+                self.see_copy(replica, in_copy);
+                self.expect_log_only_after(Some(in_copy), host);
                 self.led(replica, report.term, lead, host)
             }
             // A member in a later term ignores this leader, and only an election brings it back.

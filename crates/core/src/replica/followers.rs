@@ -383,6 +383,12 @@ impl Replica {
         }
         let followers: SmallVec<[Follower; 4]> = self.consensus.followers().collect();
         self.everywhere = followers.iter().map(|follower| follower.matched).min().unwrap_or(u64::MAX);
+        // A follower without a good copy needs nothing that it has confirmed.
+        let reached = |follower: &Follower| match self.followers.copy_reaches(follower) {
+            Some(0) => Some(follower.matched),
+            _ => self.seen_in_copies.get(&follower.id).copied(),
+        };
+        self.expect_log_only_after(followers.iter().filter_map(reached).max(), host);
         for follower in &followers {
             if let Some(index) = self.followers.copy_reaches(follower) {
                 self.see_copy(follower.id, index.min(self.consensus.committed()));

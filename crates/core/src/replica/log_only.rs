@@ -63,6 +63,20 @@ impl Replica {
         self.redundant_through().filter(|base| base.index >= self.demand.catch_up.log_base)
     }
 
+    /// Notes that a log-only replica could have to begin after `base`, if another member's disk is full.
+    pub(super) fn expect_log_only_after(&mut self, base: Option<u64>, host: &Host) {
+        let is_full = |node| host.peers.all.get(&node).is_some_and(|peer| peer.health.nearly_full);
+        let is_possible = self.has_follower_without_room() || self.member_nodes().any(is_full);
+        self.expected_log_only_base = base.filter(|&index| is_possible && index > 0);
+    }
+
+    /// The applied entries after this one must stay in memory. The store may reclaim them once they are in a checkpoint,
+    /// and a log-only replica that lacked one could never confirm another. They are about one heartbeat's worth.
+    pub(super) fn kept_for_log_only(&self, host: &Host) -> Option<u64> {
+        let could_fit = |&base: &u64| self.consensus.log().bytes_after(base) <= host.config.backlog_bytes;
+        self.expected_log_only_base.filter(could_fit)
+    }
+
     /// Begins an empty log after the newest entry that all other voters have, if the shard cannot go on otherwise. A
     /// log-only replica also does that to let go of entries which the shard no longer needs from it.
     pub(super) fn tend_log_only(&mut self, host: &mut Host) {

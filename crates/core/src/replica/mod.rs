@@ -83,6 +83,8 @@ pub struct Replica {
     discarded: Option<LogEnd>,
     /// For other voters, the newest committed entry that this replica has seen in their copies, in any term.
     seen_in_copies: BTreeMap<ReplicaId, u64>,
+    /// While another member's disk is full, the entry after which it would begin a log if it became log-only.
+    expected_log_only_base: Option<u64>,
     /// Every member has the entries up to here.
     everywhere: u64,
     /// How many entries' places it may keep in memory, for members that lag.
@@ -144,6 +146,7 @@ impl Replica {
             demand: Demand::default(),
             discarded: None,
             seen_in_copies: BTreeMap::new(),
+            expected_log_only_base: None,
             everywhere: 0,
             retained: u64::MAX,
             members_changed_at: 0,
@@ -440,7 +443,7 @@ impl Replica {
                 self.track_role(host);
             }
         }
-        self.consensus.applied(self.state.summary.index);
+        self.consensus.applied(self.state.summary.index, self.kept_for_log_only(host));
         if let Some(cluster) = &self.state.summary.cluster {
             host.adopt(cluster);
         }

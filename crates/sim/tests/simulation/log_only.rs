@@ -256,10 +256,8 @@ fn calls_go_on_after_a_death_in_a_burst_that_does_not_fit() {
     die_in_a_burst(DISK / 2, [0, 25, 30, 100], 100);
 }
 
-/// This bug is open, and is among the README's known issues. The burst fits, but makes A reclaim the segment with the
-/// last entries that it does not know B to have.
+/// The burst fits, but makes A reclaim the segment with the last entries that it does not know B to have.
 #[test]
-#[should_panic(expected = "no leader answered by the deadline")]
 fn deletes_go_on_although_the_leader_has_reclaimed_its_last_committed_entries() {
     for backlog_bytes in [DISK / 2, 100 << 10] {
         play_crowded(
