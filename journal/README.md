@@ -425,3 +425,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [761](761-a-late-stop-resumed-the-next-turn.md) A stop that was held up cleared the next turn's attempts, or ended its suspension.
 - [762](762-an-outage-passed-for-a-writer-s-silence.md) Readers of a resumable stream closed a living writer's answer after an outage of the brokers.
 - [763](763-a-start-was-rounded-up.md) In Python, a read since a time left out a message that was sent just after it.
+- [712](712-status-through-a-slow-balancer.md) Behind a slow load balancer, status said that no node answers.

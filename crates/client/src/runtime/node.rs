@@ -6,6 +6,7 @@
 use std::fmt::Display;
 use std::io;
 use std::pin::pin;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
@@ -16,7 +17,7 @@ use runnel_proto::{Code, Error, frame};
 use runnel_tls::Tls;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::client::{Builder, Client};
 use super::stream::{Stream, closed_by_node};
@@ -41,55 +42,120 @@ pub async fn vouch(address: &str, deadline: Duration) -> Outcome<NodeStatus> {
 impl Builder {
     /// Asks the node at `address` for its state, its replicas and its counters.
     pub async fn node_status(&self, address: &str) -> Outcome<NodeStatus> {
-        self.ask_status(address, StatusRequest { probe: false }).await
+        let question = request::Kind::Status(StatusRequest { probe: false });
+        Ok(ask(self, address, question, Limit::whole(self)).await.map_err(as_refusal)?.0)
     }
 
-    /// Like [`Builder::node_status`], and has the node's idle shards show that they work.
-    pub(super) async fn probe_node(&self, address: &str) -> Outcome<NodeStatus> {
-        self.ask_status(address, StatusRequest { probe: true }).await
+    /// Like [`Builder::node_status`], and has the node's idle shards show that they work. This builder's deadline
+    /// applies to each of up to five steps, so a slow path through a relay does not pass for a silent node.
+    pub async fn probe_node(&self, address: &str) -> Outcome<NodeStatus> {
+        self.probe_on(&mut None, address).await
     }
 
-    async fn ask_status(&self, address: &str, request: StatusRequest) -> Outcome<NodeStatus> {
-        ask(self, address, request::Kind::Status(request)).await.map_err(|failure| match failure {
-            // It changes nothing, so there is nothing to be unsure of.
-            Failure::Unknown(error) | Failure::Refused(error) => Failure::Refused(error),
-        })
+    /// Asks on the connection that an earlier probe has left in `kept`, and on a new one if that fails. Making a relayed
+    /// connection can take so long that the result of the earlier probe has lapsed.
+    pub(super) async fn probe_on(&self, kept: &mut Option<Line>, address: &str) -> Outcome<NodeStatus> {
+        let question = || request::Kind::Status(StatusRequest { probe: true });
+        if let Some(line) = kept
+            && let Ok(Ok(Ok(status))) = timeout(self.deadline / 3 * 2, line.exchange(question())).await
+        {
+            return Ok(status);
+        }
+        *kept = None;
+        let (status, line) =
+            ask(self, address, question(), Limit::for_each_step(self)).await.map_err(as_refusal)?;
+        *kept = Some(line);
+        Ok(status)
     }
 
     /// Gives a [waiting](crate::NodeState::Waiting) node an operator's word that its disk is current, and
     /// returns its status. Vouching for a disk that was rolled back can lose acknowledged messages.
     pub async fn vouch(&self, address: &str) -> Outcome<NodeStatus> {
-        ask(self, address, request::Kind::Vouch(Empty {})).await
+        Ok(ask(self, address, request::Kind::Vouch(Empty {}), Limit::whole(self)).await?.0)
     }
 
     /// Orders the node at `address` to have its cluster go on without majorities that are lost, and returns its
     /// status. This can lose acknowledged messages. `runnel cluster salvage` works out such an order.
     pub async fn salvage(&self, address: &str, order: Salvage) -> Outcome<NodeStatus> {
-        ask(self, address, request::Kind::Salvage(order)).await
+        Ok(ask(self, address, request::Kind::Salvage(order), Limit::whole(self)).await?.0)
     }
 }
 
-async fn ask(settings: &Builder, address: &str, question: request::Kind) -> Outcome<NodeStatus> {
-    let deadline = sleep(settings.deadline).deadline();
-    let late = || unavailable(address, "no answer came by the deadline");
-    // The question is sent only after the `Welcome`, since a node takes little before it knows who is asking.
-    let reached = timeout_at(deadline, reach(settings, address)).await;
-    let mut line = reached.unwrap_or_else(|_| Err(late())).map_err(Failure::Refused)?;
-    let exchange = async {
-        line.send(&framed(question)).await?;
+/// How far a question has got. A direct one leaves out the steps that concern a relay.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Step {
+    Begun,
+    /// A connection has been made, with its TLS handshake.
+    Connected,
+    RelayFound,
+    RelayConnected,
+    Welcomed,
+}
+
+/// The time limit of a question, which all attempts to reach the node share.
+#[derive(Clone)]
+struct Limit {
+    /// The furthest step of any attempt, and the deadline. Repeating a step gains no time.
+    progress: Arc<Mutex<(Step, Instant)>>,
+    for_each_step: Option<Duration>,
+}
+
+impl Limit {
+    fn whole(settings: &Builder) -> Limit {
+        let progress = Arc::new(Mutex::new((Step::Begun, sleep(settings.deadline).deadline())));
+        Limit { progress, for_each_step: None }
+    }
+
+    fn for_each_step(settings: &Builder) -> Limit {
+        Limit { for_each_step: Some(settings.deadline), ..Limit::whole(settings) }
+    }
+
+    fn reach(&self, step: Step) {
+        let mut progress = self.progress.lock().expect("nothing panics while it is locked");
+        if let Some(patience) = self.for_each_step.filter(|_| step > progress.0) {
+            *progress = (step, sleep(patience).deadline());
+        }
+    }
+
+    fn deadline(&self) -> Instant {
+        self.progress.lock().expect("nothing panics while it is locked").1
+    }
+
+    /// Gives `None` if the deadline passes first.
+    async fn apply_to<T>(&self, work: impl Future<Output = T>) -> Option<T> {
+        let mut work = pin!(work);
         loop {
-            match line.next_event().await? {
-                event::Kind::Status(status) => return io::Result::Ok(Ok(status)),
-                event::Kind::Fatal(error) => return Ok(Err(Failure::Refused(error))),
-                _ => {}
+            let deadline = self.deadline();
+            match timeout_at(deadline, &mut work).await {
+                Err(_) if self.deadline() > deadline => {}
+                result => return result.ok(),
             }
         }
-    };
-    match timeout_at(deadline, exchange).await {
-        Ok(Ok(answer)) => answer,
+    }
+}
+
+async fn ask(
+    settings: &Builder,
+    address: &str,
+    question: request::Kind,
+    limit: Limit,
+) -> Outcome<(NodeStatus, Line)> {
+    let late = || unavailable(address, "no answer came by the deadline");
+    // The question is sent only after the `Welcome`, since a node takes little before it knows who is asking.
+    let reached = limit.apply_to(reach(settings, address, &limit)).await;
+    let mut line = reached.unwrap_or_else(|| Err(late())).map_err(Failure::Refused)?;
+    limit.reach(Step::Welcomed);
+    match timeout_at(limit.deadline(), line.exchange(question)).await {
+        Ok(Ok(answer)) => Ok((answer.map_err(Failure::Refused)?, line)),
         Ok(Err(error)) => Err(Failure::Unknown(unavailable(address, error))),
         Err(_) => Err(Failure::Unknown(late())),
     }
+}
+
+/// A request for a status changes nothing, so there is nothing to be unsure of.
+fn as_refusal(failure: Failure) -> Failure {
+    let (Failure::Unknown(error) | Failure::Refused(error)) = failure;
+    Failure::Refused(error)
 }
 
 fn unavailable(address: &str, cause: impl Display) -> Error {
@@ -98,7 +164,7 @@ fn unavailable(address: &str, cause: impl Display) -> Error {
 
 /// Connects to the node at `address`, or else has one of the servers relay to the member with that address.
 /// An error is always that of the direct attempt.
-async fn reach(settings: &Builder, address: &str) -> Result<Line, Error> {
+async fn reach(settings: &Builder, address: &str, limit: &Limit) -> Result<Line, Error> {
     let access_token = settings
         .present_token()
         .await
@@ -106,8 +172,8 @@ async fn reach(settings: &Builder, address: &str) -> Result<Line, Error> {
     let client = Bytes::copy_from_slice(&rand::random::<[u8; 16]>());
     // It claims the newest description, so as not to be sent one: at 200 nodes that is far longer than the answer.
     let hello = Hello { client, access_token, cluster_version: (1 << 53) - 1, ..Hello::default() };
-    let mut direct = pin!(Line::open(settings.tls.as_ref(), address, hello.clone()));
-    let mut relayed = pin!(reach_by_relay(settings, address, &hello));
+    let mut direct = pin!(Line::open(settings.tls.as_ref(), address, hello.clone(), limit));
+    let mut relayed = pin!(reach_by_relay(settings, address, &hello, limit));
     let direct = match timeout(RELAY_STAGGER, &mut direct).await {
         Ok(result) => result,
         Err(_) => tokio::select! {
@@ -126,7 +192,7 @@ async fn reach(settings: &Builder, address: &str) -> Result<Line, Error> {
 }
 
 /// Tries the servers in turn, and a load balancer's address several times, until one of them gives a verdict.
-async fn reach_by_relay(settings: &Builder, address: &str, hello: &Hello) -> Option<Line> {
+async fn reach_by_relay(settings: &Builder, address: &str, hello: &Hello, limit: &Limit) -> Option<Line> {
     let servers = settings.config.servers.iter().filter(|server| *server != address);
     let mut servers = servers.cycle().take(RELAY_ATTEMPTS);
     let mut attempts = JoinSet::new();
@@ -138,6 +204,7 @@ async fn reach_by_relay(settings: &Builder, address: &str, hello: &Hello) -> Opt
                     server.clone(),
                     address.into(),
                     hello.clone(),
+                    limit.clone(),
                 ));
             }
             None if attempts.is_empty() => return None,
@@ -155,29 +222,37 @@ async fn ask_to_relay(
     server: String,
     address: String,
     hello: Hello,
+    limit: Limit,
 ) -> Result<Option<Line>, Error> {
     let (_, welcome) =
-        Line::open(tls.as_ref(), &server, Hello { cluster_version: 0, ..hello.clone() }).await?;
+        Line::open(tls.as_ref(), &server, Hello { cluster_version: 0, ..hello.clone() }, &limit).await?;
     let cluster = welcome.cluster.unwrap_or_default();
     let Some(member) = cluster.members.iter().find(|member| member.address == address) else {
         return Ok(None);
     };
+    limit.reach(Step::RelayFound);
     let hello = Hello { relay_to: member.id, cluster_id: cluster.id, ..hello };
-    let welcomed =
-        Line::greet(tls.as_ref(), &server, hello).await.map_err(|error| unavailable(&server, error))?;
+    let welcomed = Line::greet(tls.as_ref(), &server, hello, &limit)
+        .await
+        .map_err(|error| unavailable(&server, error))?;
     Ok(welcomed.ok().filter(|(_, welcome)| welcome.node == member.id).map(|(line, _)| line))
 }
 
-/// A connection for one question.
-struct Line {
+/// A connection for one question at a time.
+pub(super) struct Line {
     stream: Stream,
     received: BytesMut,
     events: frame::Items<Event>,
 }
 
 impl Line {
-    async fn open(tls: Option<&Tls>, address: &str, hello: Hello) -> Result<(Line, Welcome), Error> {
-        Line::greet(tls, address, hello).await.map_err(|error| unavailable(address, error))?
+    async fn open(
+        tls: Option<&Tls>,
+        address: &str,
+        hello: Hello,
+        limit: &Limit,
+    ) -> Result<(Line, Welcome), Error> {
+        Line::greet(tls, address, hello, limit).await.map_err(|error| unavailable(address, error))?
     }
 
     /// The inner error is the node's refusal.
@@ -185,14 +260,28 @@ impl Line {
         tls: Option<&Tls>,
         address: &str,
         hello: Hello,
+        limit: &Limit,
     ) -> io::Result<Result<(Line, Welcome), Error>> {
         let stream = Stream::connect(address, tls).await?;
+        limit.reach(if hello.relay_to == 0 { Step::Connected } else { Step::RelayConnected });
         let mut line = Line { stream, received: BytesMut::new(), events: frame::items(Bytes::new()) };
         line.send(&[&frame::Caller::Client.preamble()[..], &framed(request::Kind::Hello(hello))].concat())
             .await?;
         loop {
             match line.next_event().await? {
                 event::Kind::Welcome(welcome) => return Ok(Ok((line, welcome))),
+                event::Kind::Fatal(error) => return Ok(Err(error)),
+                _ => {}
+            }
+        }
+    }
+
+    /// The inner error is the node's refusal.
+    async fn exchange(&mut self, question: request::Kind) -> io::Result<Result<NodeStatus, Error>> {
+        self.send(&framed(question)).await?;
+        loop {
+            match self.next_event().await? {
+                event::Kind::Status(status) => return Ok(Ok(status)),
                 event::Kind::Fatal(error) => return Ok(Err(error)),
                 _ => {}
             }
@@ -227,4 +316,24 @@ fn framed(kind: request::Kind) -> Vec<u8> {
     let mut writer = frame::Writer::default();
     writer.push(&Request { kind: Some(kind) });
     writer.take()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn only_a_new_step_of_a_probe_gains_time() {
+        let settings = Client::builder();
+        for (limit, is_probe) in [(Limit::for_each_step(&settings), true), (Limit::whole(&settings), false)] {
+            for (step, is_new) in
+                [(Step::RelayFound, true), (Step::RelayFound, false), (Step::Connected, false)]
+            {
+                let before = limit.deadline();
+                sleep(Duration::from_millis(2)).await;
+                limit.reach(step);
+                assert_eq!(limit.deadline() > before, is_probe && is_new);
+            }
+        }
+    }
 }

@@ -9,6 +9,7 @@ use runnel_proto::{Code, Error, NodeId};
 use tokio::time::Instant;
 
 use super::client::Builder;
+use super::node::Line;
 use crate::diagnosis::Diagnosis;
 use crate::outcome::{Failure, Outcome};
 
@@ -47,8 +48,9 @@ impl Survey {
 impl Builder {
     /// Asks every member for its status, and has each idle shard commit an empty entry to show that it works.
     ///
-    /// It needs no leader. A member has this builder's deadline to answer, and a probe has 4 s more to end. If a member
-    /// has a newer description than `cluster`, the survey is taken again with that one.
+    /// It needs no leader. A member has this builder's deadline for [each step](Builder::probe_node) of its answer, and
+    /// a probe has 4 s more to end. If a member has a newer description than `cluster`, the survey is taken again
+    /// with that one.
     pub async fn survey(&self, cluster: Arc<Cluster>) -> Survey {
         let survey = self.survey_members(cluster).await;
         match self.newer_description(&survey).await {
@@ -66,7 +68,9 @@ impl Builder {
     }
 
     async fn survey_members(&self, cluster: Arc<Cluster>) -> Survey {
-        let reports = join_all(cluster.members.iter().map(|member| self.report_of(member))).await;
+        let mut lines: Vec<Option<Line>> = cluster.members.iter().map(|_| None).collect();
+        let members = cluster.members.iter().zip(&mut lines);
+        let reports = join_all(members.map(|(member, line)| self.report_of(member, line))).await;
         let mut survey = Survey { cluster, reports, diagnosis: Diagnosis::default() };
         let (give_up_at, mut pause) = (Instant::now() + PROBE_PATIENCE, PAUSES.0);
         loop {
@@ -77,14 +81,17 @@ impl Builder {
             tokio::time::sleep(pause).await;
             pause = (2 * pause).min(PAUSES.1);
             // A silent member would cost the whole deadline again.
-            let members = survey.cluster.members.iter().zip(&mut survey.reports);
+            let members = survey.cluster.members.iter().zip(&mut lines).zip(&mut survey.reports);
             let answered = members.filter(|(_, report)| report.status.is_ok());
-            join_all(answered.map(async |(member, report)| *report = self.report_of(member).await)).await;
+            join_all(
+                answered.map(async |((member, line), report)| *report = self.report_of(member, line).await),
+            )
+            .await;
         }
     }
 
-    async fn report_of(&self, member: &Member) -> Report {
-        let status = match self.probe_node(&member.address).await {
+    async fn report_of(&self, member: &Member, line: &mut Option<Line>) -> Report {
+        let status = match self.probe_on(line, &member.address).await {
             Ok(NodeStatus { node, .. }) if node != member.id => {
                 let why = format!("node {node} answers at {}", member.address);
                 Err(Failure::Refused(Error::new(Code::Unavailable, why)))

@@ -91,7 +91,7 @@ async fn survey(connection: &Connection) -> Result<(Cluster, Vec<NodeStatus>)> {
 async fn ask(connection: &Connection, members: &[&Member]) -> Vec<(String, NodeStatus)> {
     let ask = async |member: &&Member| {
         let asker = connection.builder().ok()?.deadline(NODE_PATIENCE);
-        let status = asker.node_status(&member.address).await.ok()?;
+        let status = asker.probe_node(&member.address).await.ok()?;
         (status.node == member.id).then(|| (member.address.clone(), status))
     };
     join_all(members.iter().map(ask)).await.into_iter().flatten().collect()

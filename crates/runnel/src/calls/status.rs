@@ -17,7 +17,7 @@ use super::json;
 use crate::output::{self, printable, say};
 use crate::units;
 
-/// A node that has not answered by then is reported as unreachable.
+/// A node is reported as unreachable once one step of asking it has taken this long.
 const NODE_PATIENCE: Duration = Duration::from_secs(3);
 
 /// What became of asking one node.
@@ -31,10 +31,9 @@ struct Node {
 }
 
 pub async fn status(every_shard: bool, connection: &Connection) -> Result<()> {
-    let survey = survey(connection).await?.ok();
-    let nodes = match &survey {
-        Some(survey) => members(survey),
-        None => ask_servers(connection).await?,
+    let (nodes, survey) = match survey(connection).await? {
+        Ok(survey) => (members(&survey), Some(survey)),
+        Err(Undescribed { nodes, .. }) => (nodes, None),
     };
     if nodes.iter().all(|node| node.status.is_err()) {
         if let Some(denial) = denial(nodes.iter().map(|node| &node.status)) {
@@ -91,24 +90,47 @@ pub async fn status(every_shard: bool, connection: &Connection) -> Result<()> {
     Ok(())
 }
 
-/// Surveys the cluster as its newest description has it. The inner error says why no node gave a description.
-pub async fn survey(connection: &Connection) -> Result<Outcome<Survey>> {
+/// No node has given a description of the cluster.
+pub struct Undescribed {
+    failure: Failure,
+    /// What the nodes on the command line say of themselves.
+    nodes: Vec<Node>,
+}
+
+impl Undescribed {
+    /// The refusal of the token, if that is the cause. A client that also tries a frozen node reports only a timeout.
+    pub fn denial(self) -> Option<Failure> {
+        Some(self.failure).filter(is_denial).or_else(|| denial(self.nodes.iter().map(|node| &node.status)))
+    }
+}
+
+/// Surveys the cluster as its newest description has it.
+pub async fn survey(connection: &Connection) -> Result<Result<Survey, Undescribed>> {
+    let client = |builder: Builder| builder.build().map_err(Failure::Refused);
     let asker = asker(connection)?;
-    Ok(match asker.clone().build().map_err(Failure::Refused)?.ready().await {
-        Ok(cluster) => Ok(asker.survey(cluster).await),
-        Err(failure) => Err(failure),
-    })
+    let described = client(asker.clone())?.ready().await;
+    let cluster = match described {
+        Ok(cluster) => cluster,
+        Err(failure) => {
+            let nodes = ask_servers(connection).await?;
+            let serves = |node: &Node| node.status.as_ref().is_ok_and(|it| it.state() == NodeState::Serving);
+            if !nodes.iter().any(serves) {
+                return Ok(Err(Undescribed { failure, nodes }));
+            }
+            // The description was only slow to come, so it is worth the command's whole deadline.
+            match client(connection.builder()?)?.ready().await {
+                Ok(cluster) => cluster,
+                Err(failure) => return Ok(Err(Undescribed { failure, nodes })),
+            }
+        }
+    };
+    Ok(Ok(asker.survey(cluster).await))
 }
 
 /// A refusal of the token, unless some node accepts it. One node may have a wrong clock or old keys.
 pub fn denial<'a>(mut statuses: impl Iterator<Item = &'a Outcome<NodeStatus>> + Clone) -> Option<Failure> {
     let denial = statuses.clone().filter_map(|status| status.as_ref().err()).find(|it| is_denial(it));
     denial.filter(|_| statuses.all(Result::is_err)).cloned()
-}
-
-/// The [`denial`] of the nodes on the command line. A client that also tries a frozen node reports only a timeout.
-pub async fn denial_by_servers(connection: &Connection) -> Result<Option<Failure>> {
-    Ok(denial(ask_servers(connection).await?.iter().map(|node| &node.status)))
 }
 
 fn asker(connection: &Connection) -> Result<Builder> {
@@ -132,7 +154,7 @@ async fn ask_servers(connection: &Connection) -> Result<Vec<Node>> {
         address: address.clone(),
         member: None,
         placed: 0,
-        status: asker.node_status(address).await,
+        status: asker.probe_node(address).await,
     });
     Ok(join_all(asked).await)
 }

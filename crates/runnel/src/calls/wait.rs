@@ -70,8 +70,7 @@ pub async fn wait(Args { timeout }: Args, connection: &Connection) -> Result<()>
 async fn look(connection: &Connection) -> Result<Result<Look, String>> {
     let survey = match status::survey(connection).await? {
         Ok(survey) => survey,
-        Err(failure) if is_denial(&failure) => return Err(failure.into()),
-        Err(_) => match status::denial_by_servers(connection).await? {
+        Err(undescribed) => match undescribed.denial() {
             Some(denial) => return Err(denial.into()),
             None => return Ok(Err(format!("no node serves at {}", connection.servers.join(", ")))),
         },
