@@ -138,3 +138,13 @@ async def test_the_direct_path_takes_over_when_it_returns(
 async def test_a_question_for_an_unknown_node_is_not_put_to_the_relay(cluster: Cluster) -> None:
     with pytest.raises(runnel.Refused, match="knows no node 9"):
         await runnel.vouch(cluster.servers[0], node=9, timeout=PATIENCE)
+
+
+async def test_a_relay_is_found_although_the_balancer_leads_to_it_only_once(
+    cluster: Cluster, hidden: set[str], clean_loop: None
+) -> None:
+    hidden.update(cluster.servers[1:])
+    async with balancer(cluster.servers) as address, runnel.Client(address, timeout=PATIENCE) as client:
+        await client.ready()
+        hidden.add(address)
+        await (await conversations(client))()

@@ -18,6 +18,8 @@ const IMMEDIATE_ATTEMPTS = 2;
  * come from a large message on a slow link, which would never arrive if it were begun again each time.
  */
 const COOLDOWN_SWEEPS = 20;
+/** After 2 s, and then every 4 s, a load balancer that has led to no relay is bypassed once. */
+const BYPASS_SWEEPS = 16;
 
 export class Fallback {
   /** Counts through the relays. */
@@ -36,6 +38,11 @@ export class Fallback {
     const absent = (this.#absentSweeps = isResponsive ? 0 : this.#absentSweeps + 1);
     const gap = isUrgent ? URGENT_SWEEPS : LONGEST_IDLE_SWEEPS;
     return !isResponsive && (absent % gap === 0 || FIRST_IDLE_SWEEPS.includes(absent));
+  }
+
+  /** Whether this sweep's attempt should be joined by one that bypasses a load balancer. */
+  isBypassDue(): boolean {
+    return this.#absentSweeps % BYPASS_SWEEPS === BYPASS_SWEEPS / 2;
   }
 
   /** Whether a relayed connection may replace one that has fallen silent, and has not been given up yet. */

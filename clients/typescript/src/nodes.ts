@@ -120,7 +120,10 @@ export class Nodes {
       // Whatever has silenced this connection may have silenced others, which would then be no use as relays.
       if (present) for (const connection of this.connections) connection.ping();
       // While no node at all is connected, `explore` looks for one.
-      if ((!present || fallback.mayReplace()) && this.isConnected()) this.#relay(node, fallback);
+      if ((!present || fallback.mayReplace()) && this.isConnected()) {
+        this.#relay(node, fallback);
+        if (fallback.isBypassDue()) this.#bypassBalancer(node);
+      }
     }
   }
 
@@ -268,6 +271,19 @@ export class Nodes {
     const working = responsive.map((connection) => connection.address).filter(isOther);
     const addresses = [...new Set(working.length > 0 ? working : this.servers.filter(isOther))].sort();
     const address = addresses[(this.#firstRelay + ++fallback.turn) % addresses.length];
+    if (address !== undefined) this.#connect(address, node).isRelayed = true;
+  }
+
+  /**
+   * Asks a node that has answered through a load balancer to be a relay, at its own address, unless some
+   * node's own address is in use already. The balancer may lead mostly to nodes that are cut off from this client.
+   */
+  #bypassBalancer(node: number): void {
+    const own = new Set(this.description?.addresses.values());
+    const responsive = [...this.connections].filter((connection) => connection.isResponsive());
+    if (responsive.some((connection) => own.has(connection.address))) return;
+    const other = responsive.find((connection) => !connection.isRelayed)?.node;
+    const address = other === undefined ? undefined : this.description?.addresses.get(other);
     if (address !== undefined) this.#connect(address, node).isRelayed = true;
   }
 

@@ -98,6 +98,17 @@ test("the direct path takes over when it returns", async (context) => {
   await rejects(vouch(relay, { node: 9, timeout: PATIENCE_MS }), /knows no node 9/);
 });
 
+test("a relay is found although the balancer leads to it only once", async (context) => {
+  await using cluster = await Cluster.start();
+  const hidden = hide(context, cluster.servers.slice(1));
+  const address = await balancer(context, cluster.servers);
+  await using client = new Client(address, { timeout: PATIENCE_MS });
+  await client.ready();
+  hidden.add(address);
+  const converse = await conversations(client);
+  await converse();
+});
+
 test("many silent nodes cost few sockets", async (context) => {
   using s = await stage();
   const sweeps = context.mock.method(Nodes.prototype, "sweepRelays");

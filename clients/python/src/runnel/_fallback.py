@@ -19,6 +19,8 @@ IMMEDIATE_ATTEMPTS = 2
 # 5 s: after a relay has replaced a silent connection, none replaces another for this long. The silence may
 # come from a large message on a slow link, which would never arrive if it were begun again each time.
 COOLDOWN_SWEEPS = 20
+# After 2 s, and then every 4 s, a load balancer that has led to no relay is bypassed once.
+BYPASS_SWEEPS = 16
 
 
 @dataclass
@@ -39,6 +41,10 @@ class Fallback:
         absent = self._absent_sweeps = 0 if is_responsive else self._absent_sweeps + 1
         gap = URGENT_SWEEPS if is_urgent else LONGEST_IDLE_SWEEPS
         return not is_responsive and (absent % gap == 0 or absent in FIRST_IDLE_SWEEPS)
+
+    def is_bypass_due(self) -> bool:
+        """Whether this sweep's attempt should be joined by one that bypasses a load balancer."""
+        return self._absent_sweeps % BYPASS_SWEEPS == BYPASS_SWEEPS // 2
 
     def may_replace(self) -> bool:
         """Whether a relayed connection may replace one that has fallen silent, and is not given up yet."""

@@ -153,6 +153,8 @@ class Nodes:
             # While no node at all is connected, `explore` looks for one.
             if (not present or peer.fallback.may_replace()) and self.is_connected():
                 self._relay(node)
+                if peer.fallback.is_bypass_due():
+                    self._bypass_balancer(node)
 
     def explore(self) -> None:
         """Tries the next of the configured servers, and of the members that are not wanted anyway."""
@@ -292,6 +294,21 @@ class Nodes:
             fallback.turn += 1
             address = addresses[(self._first_relay + fallback.turn) % len(addresses)]
             self._connect(address, node).is_relayed = True
+
+    def _bypass_balancer(self, node: int) -> None:
+        """Asks a node that has answered through a load balancer to be a relay, at its own address.
+
+        The balancer may lead mostly to nodes that are cut off from this client. There is no need if some
+        node's own address is in use already.
+        """
+        addresses = self.description.addresses if self.description else {}
+        responsive = [each for each in self.connections if each.is_responsive()]
+        if any(each.address in addresses.values() for each in responsive):
+            return
+        for each in responsive:
+            if not each.is_relayed and each.node in addresses:
+                self._connect(addresses[each.node], node).is_relayed = True
+                return
 
     def _address_of(self, node: int) -> str | None:
         return self.description.addresses.get(node) if self.description else None

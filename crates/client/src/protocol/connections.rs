@@ -287,6 +287,7 @@ impl Connections {
                 continue;
             }
             let may_relay = present.is_none() || fallback.may_replace();
+            let is_bypass_due = fallback.is_bypass_due();
             if present.is_some() {
                 // Whatever has silenced this connection may have silenced others, which would then be no use as relays.
                 self.all.values_mut().for_each(|connection| connection.ping(agenda));
@@ -294,7 +295,28 @@ impl Connections {
             // While no node at all is connected, `explore` looks for one.
             if may_relay && self.is_connected() {
                 self.relay(node, cluster, agenda);
+                if is_bypass_due {
+                    self.bypass_balancer(node, cluster, agenda);
+                }
             }
+        }
+    }
+
+    /// Asks a node that has answered through a load balancer to be a relay, at its own address, unless some node's own
+    /// address is in use already. The balancer may lead mostly to nodes that are cut off from this client.
+    fn bypass_balancer(&mut self, node: NodeId, cluster: &Cluster, agenda: &mut Agenda) {
+        let mut bypass = None;
+        for connection in self.all.values().filter(|it| it.is_responsive()) {
+            if cluster.members.iter().any(|member| member.address == connection.address) {
+                return;
+            }
+            if let (Target::Node(other), false) = (connection.target, connection.is_relayed) {
+                bypass = bypass.or(cluster.member(other));
+            }
+        }
+        if let Some(member) = bypass {
+            let id = self.connect(Target::Node(node), member.address.clone(), agenda);
+            self.all.entry(id).and_modify(|connection| connection.is_relayed = true);
         }
     }
 

@@ -14,6 +14,8 @@ const IMMEDIATE_ATTEMPTS: u32 = 2;
 /// 5 s: after a relay has replaced a silent connection, none replaces another for this long. The silence may come
 /// from a large message on a slow link, which would never arrive if it were begun again each time.
 const COOLDOWN_SWEEPS: u32 = 20;
+/// After 2 s, and then every 4 s, a load balancer that has led to no relay is bypassed once.
+const BYPASS_SWEEPS: u32 = 16;
 
 #[derive(Debug)]
 pub(super) struct Fallback {
@@ -44,6 +46,11 @@ impl Fallback {
             false => self.absent_sweeps.clamp(FIRST_IDLE_SWEEPS, LONGEST_IDLE_SWEEPS).next_power_of_two(),
         };
         !is_responsive && self.absent_sweeps.is_multiple_of(gap)
+    }
+
+    /// Whether this sweep's attempt should be joined by one that bypasses a load balancer.
+    pub fn is_bypass_due(&self) -> bool {
+        self.absent_sweeps % BYPASS_SWEEPS == BYPASS_SWEEPS / 2
     }
 
     /// Whether a relayed connection may replace one that has fallen silent, and has not been given up yet.

@@ -91,11 +91,20 @@ impl World {
         id
     }
 
+    /// Adds a client that has only a load balancer's address, and reaches no node at its own.
+    pub fn add_client_behind_balancer(&mut self) -> ClientId {
+        self.connections.behind_balancer.insert(ClientId(self.clients.len() as u32));
+        self.add_client()
+    }
+
     pub(crate) fn add_client_with(&mut self, config: Config, deadline: Duration) -> ClientId {
         let id = ClientId(self.clients.len() as u32);
         let name = format!("client-{id}");
         let addresses = self.cluster.members.iter().map(|member| member.address.clone());
-        let servers = addresses.chain(self.setup.has_balancer.then(|| ANY_ADDRESS.into())).collect();
+        let servers = match self.connections.behind_balancer.contains(&id) {
+            true => vec![ANY_ADDRESS.into()],
+            false => addresses.chain(self.setup.has_balancer.then(|| ANY_ADDRESS.into())).collect(),
+        };
         let random =
             (u128::from(self.chance.number()) << 64 | u128::from(self.chance.number())).to_le_bytes();
         let machine = Machine::new(Config { servers, name: name.clone(), ..config }, random, self.instant());

@@ -73,6 +73,8 @@ pub struct Connections {
     pub stalled: BTreeSet<(ClientId, NodeId, Direction)>,
     /// No relay can connect a client to these nodes.
     pub unrelayable: BTreeSet<(ClientId, NodeId)>,
+    /// The clients that reach no node at its own address.
+    pub(super) behind_balancer: BTreeSet<ClientId>,
     /// A node hears this much later that a client's connection has closed, as through a proxy that lingers.
     pub close_delay: Duration,
 }
@@ -107,6 +109,9 @@ impl World {
     ) -> ConnectionId {
         self.connections.dialled += 1;
         let id = ConnectionId(self.connections.dialled);
+        if self.connections.behind_balancer.contains(&client) && address != super::members::ANY_ADDRESS {
+            return id;
+        }
         // Where there is no machine, nothing ever answers.
         let Some(node) = self.resolve(address) else { return id };
         let (process, relays, pieces) = Default::default();

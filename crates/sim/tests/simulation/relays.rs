@@ -113,9 +113,8 @@ fn an_idle_holder_is_served_within_ten_seconds_when_its_new_relay_fails_at_once(
     }
 }
 
-/// A known issue: a client whose one connection came through the balancer seeks its relays only there, by chance.
+/// A client whose one connection came through the balancer must not seek its relays only there, by chance.
 #[test]
-#[should_panic(expected = "no relay was found in 10 s through the balancer")]
 fn a_client_finds_a_relay_although_most_of_a_balancer_s_nodes_are_cut_off() {
     for (has_balancer, way) in [(false, "at the nodes' addresses"), (true, "through the balancer")] {
         let setup = |seed| runnel_sim::Setup { has_balancer, ..runnel_sim::Setup::plain(6, seed) };
@@ -131,4 +130,24 @@ fn a_client_finds_a_relay_although_most_of_a_balancer_s_nodes_are_cut_off() {
             assert!(sends.iter().all(|&send| world.has_ended(send)), "no relay was found in 10 s {way}");
         });
     }
+}
+
+/// This bug is open, and is among the README's known issues. Each attempt has one chance in six.
+#[test]
+#[should_panic(expected = "no relay was found in 10 s")]
+fn a_client_that_reaches_only_a_balancer_finds_its_one_working_node() {
+    play_on(
+        |seed| runnel_sim::Setup::plain(6, seed),
+        |world, _| {
+            let mut cut_off = world.node_ids();
+            cut_off.pop();
+            let sends = [(); 50].map(|()| {
+                let client = world.add_client_behind_balancer();
+                cut_off.iter().for_each(|&node| world.cut_client(client, node));
+                world.send(client, &chat(), 100)
+            });
+            world.run_for(seconds(10));
+            assert!(sends.iter().all(|&send| world.has_ended(send)), "no relay was found in 10 s");
+        },
+    );
 }
