@@ -10,8 +10,5 @@
 
 **Cost.** If the topics are larger than that eighth, even a shorter `history` is refused with `OVERLOADED` until something has been deleted.
 
-**Not covered.** Only the control group's own disks ration a change, so it is not held back while just other nodes are full.
-Such a node can then run out of space and stop, which `a_flood_of_changes_of_topics_leaves_room_on_full_nodes_outside_the_control_group` shows.
-Deleting a topic is never held back, although every shard
-logs the remaining topics for that too.
+**Not covered.** Full nodes outside the control group, and deletions, were left to [770](770-topics-and-moves-ran-a-full-node-out-of-space.md).
 A follower takes an entry only if it is under a sixteenth of its free room, so the largest list of topics needs 8 MiB free. Only another program leaves less.

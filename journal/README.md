@@ -427,3 +427,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [762](762-an-outage-passed-for-a-writer-s-silence.md) Readers of a resumable stream closed a living writer's answer after an outage of the brokers.
 - [763](763-a-start-was-rounded-up.md) In Python, a read since a time left out a message that was sent just after it.
 - [712](712-status-through-a-slow-balancer.md) Behind a slow load balancer, status said that no node answers.
+- [770](770-topics-and-moves-ran-a-full-node-out-of-space.md) Changes and deletions of topics, and moves, ran a full node out of space.

@@ -274,6 +274,9 @@ pub struct Health {
     /// How many more bytes of deletes each of them may log then. New sessions and reads get less.
     #[prost(uint32, tag = "80")]
     pub last_allowance: u32,
+    /// Its disk is nearly full or it has log-only replicas, and yet it must write some shard's entries.
+    #[prost(bool, tag = "770")]
+    pub is_full_and_needed: bool,
     /// How many bytes of other shards may still move to it.
     #[prost(uint64, tag = "70")]
     pub room_for_moves: u64,

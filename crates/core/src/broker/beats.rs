@@ -38,7 +38,7 @@ impl Broker {
         match item.kind {
             Some(Kind::Mark(mark)) => self.witnessing.hear(from, mark),
             Some(Kind::Beat(beat)) => self.beat_arrived(from, beat),
-            Some(Kind::Cluster(cluster)) => self.host.adopt(&cluster),
+            Some(Kind::Cluster(cluster)) => self.description_arrived(&cluster),
             _ if !self.host.health.serving => {}
             // A leader hears of every write that it counts, but that protects nothing if no start has to ask it.
             Some(Kind::Raft(_) | Kind::LogOffer(_)) if self.witnessing.has_excused(from) => {}

@@ -76,6 +76,7 @@ impl Broker {
         self.checkpoints.work_since(tally, &self.host.counters)
             >= config.checkpoint_bytes * u64::from(percent) / 100
             || self.host.is_checkpoint_wanted
+            || self.host.room.is_running_out()
             || self.host.room.is_debt_large() && self.replicas.iter().any(|it| it.state.has_changes())
             || is_old
                 && (self.checkpoints.has_garbage
@@ -99,6 +100,7 @@ impl Broker {
             ..Note::default()
         };
         self.host.is_checkpoint_wanted = false;
+        self.host.room.checkpoint_began();
         // While sends are refused, the log grows too slowly to finish a segment that may be all garbage.
         if self.host.health.nearly_full || self.host.room.is_headroom_small() {
             log.end_segment();

@@ -5,7 +5,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use prost::Message;
 use runnel_proto::NodeId;
+use runnel_proto::wire::Cluster;
 
 use super::Broker;
 use super::checkpoint::work;
@@ -22,6 +24,8 @@ use crate::storage::{Room, RoomWanted};
 const ROOM_PATIENCE: Duration = Duration::from_secs(10);
 /// After a copy is discarded, reclaiming gets this long to make room before the next one is.
 const DISCARD_GAP: Duration = Duration::from_secs(2);
+/// A node without headroom takes at most one description from its peers in this time. It checkpoints as often.
+const DESCRIPTION_GAP: Duration = Duration::from_secs(1);
 /// A log-only replica's backlog is small if it is less than its shard's part of the headroom, divided by this.
 const SMALL_BACKLOG_DIVISOR: u64 = 32;
 
@@ -36,6 +40,8 @@ pub struct RoomKeeper {
     next_discard_at: Instant,
     /// What the store has said last. It does not know what checkpoints have yet to write.
     is_nearly_full: bool,
+    /// No description is taken before then, unless there is headroom for it.
+    next_description_at: Instant,
 }
 
 impl Broker {
@@ -49,6 +55,19 @@ impl Broker {
         self.host.room.reported(room, work - self.tally.unsynced_bytes());
         self.update_health(work);
         self.pause_followers();
+    }
+
+    /// Takes a description from a peer. Each is written to the log whole, and every change of a topic and every step of a
+    /// move makes one. So a node without headroom skips most of them, and its peers send the newest again.
+    pub(super) fn description_arrived(&mut self, cluster: &Cluster) {
+        let (host, keeper) = (&mut self.host, &mut self.room_keeper);
+        if cluster.version > host.cluster.version && host.room.headroom() < cluster.encoded_len() as u64 {
+            if host.now < keeper.next_description_at {
+                return;
+            }
+            keeper.next_description_at = host.now + DESCRIPTION_GAP;
+        }
+        host.adopt(cluster);
     }
 
     /// Updates what beats say about the disk.
@@ -74,8 +93,10 @@ impl Broker {
         if let Some(free_bytes) = host.room.free_bytes() {
             host.writers.forget(free_bytes, host.room.above_threshold() > 0, host.now);
         }
-        (host.health.shard_allowance, host.health.last_allowance) = if host.health.nearly_full || has_log_only
-        {
+        let is_full = host.health.nearly_full || has_log_only;
+        host.health.is_full_and_needed =
+            is_full && self.replicas.iter().any(|it| it.leads() || it.demand.catch_up.is_needed);
+        (host.health.shard_allowance, host.health.last_allowance) = if is_full {
             let shards = self.replicas.iter().count();
             (shard_allowance(host.room.headroom().min(for_logs), shards), last_allowance(last_room, shards))
         } else {

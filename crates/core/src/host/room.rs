@@ -28,6 +28,8 @@ pub struct DiskRoom {
     unsaved_bytes: u64,
     /// What the checkpoints that `room` does not account for add to the index, each with its number.
     checkpoints: Vec<(u64, u64)>,
+    /// The most that has been reported free since the last checkpoint began.
+    most_free_bytes: u64,
     /// The entries that stuck replicas have not applied. Checkpoints write them again, or no later log could go.
     pub stuck_bytes: u64,
     /// How many sessions the node's replicas have.
@@ -46,6 +48,7 @@ impl Default for DiskRoom {
             work: 0,
             unsaved_bytes: 0,
             checkpoints: Vec::new(),
+            most_free_bytes: 0,
             stuck_bytes: 0,
             sessions: 0,
             expected_bytes: 0,
@@ -58,6 +61,7 @@ impl DiskRoom {
     /// Takes a report that accounts for the broker's `work` so far.
     pub fn reported(&mut self, room: Room, work: u64) {
         self.checkpoints.retain(|&(number, _)| number > room.checkpoints);
+        self.most_free_bytes = self.most_free_bytes.max(room.free_bytes);
         (self.room, self.work) = (room, work);
     }
 
@@ -104,6 +108,16 @@ impl DiskRoom {
     /// refused for room that they will not take.
     pub fn is_debt_large(&self) -> bool {
         self.unsaved_bytes > self.room.free_bytes.max(self.room.reserve_bytes) / 8
+    }
+
+    /// Whether a checkpoint should begin now, because a third of the last room has gone since the last one began. No
+    /// ration covers the node's own notes, and only a checkpoint lets them be reclaimed.
+    pub fn is_running_out(&self) -> bool {
+        self.headroom() == 0 && self.room.free_bytes < self.most_free_bytes / 3 * 2
+    }
+
+    pub fn checkpoint_began(&mut self) {
+        self.most_free_bytes = 0;
     }
 
     /// Counts the work since the last call against the room, so that writers slow down even if reports are late.

@@ -192,12 +192,11 @@ impl Leading<'_> {
                 if self.leader.ration.is_disk_full() && control::adds_state(admin) {
                     return self.shed(Code::DiskFull);
                 }
-                let for_topics = self.bytes_to_change_topics(admin);
-                if !self.leader.ration.allows_topics(for_topics) {
-                    return Err(self.refuse_without_headroom());
-                }
+                let for_topics = self.check_room_for_topics(admin)?;
                 self.log(asker, call, Action::Admin(&admin.encode_to_vec()))?;
-                self.leader.ration.charge_topics(for_topics);
+                if let Some((bytes, last)) = for_topics {
+                    self.leader.topics_ration.charge(bytes, last, self.host.now);
+                }
                 self.await_outcome(asker, call, Condition::of_admin(admin), None);
                 return Ok(());
             }

@@ -63,7 +63,7 @@ use holds::Holds;
 use invitations::Invitations;
 use pools::Pools;
 use queries::Query;
-use ration::Ration;
+use ration::{Ration, TopicsRation};
 use recent::Recent;
 use recount::Recount;
 use service::Evidence;
@@ -90,6 +90,7 @@ pub struct Leader {
     put_off: Vec<(ConnectionId, u64, Call)>,
     put_off_bytes: u64,
     ration: Ration,
+    topics_ration: TopicsRation,
     /// What this leader has last said in the log about whether a disk is nearly full.
     logged_disk_full: Option<bool>,
     /// A voter may be keeping every entry in memory, so the shard should log as few as it can.
@@ -151,6 +152,7 @@ impl Leader {
             put_off: Vec::new(),
             put_off_bytes: 0,
             ration: Ration::default(),
+            topics_ration: TopicsRation::default(),
             logged_disk_full: None,
             has_log_only_voter: false,
             subject_share: u64::MAX,

@@ -36,6 +36,8 @@ const LEAST_REFILL_BYTES: u64 = 16;
 const TOPICS_DIVISOR: u64 = 8;
 /// By then the nodes have reported the room that the earlier changes took.
 const TOPICS_PERIOD: Duration = Duration::from_secs(1);
+/// A deletion of a topic that does not fit keeps the next such one waiting for at most so many periods.
+const MAX_TOPICS_OVERDRAFT: u32 = 5;
 /// A large call keeps its share closed for at most so many heartbeats.
 const MAX_OVERDRAFT_BEATS: u64 = 20;
 /// A queue that is this long gives places only to connections. A share remembers at least as many refusals.
@@ -233,8 +235,6 @@ pub struct Ration {
     for_reads: Share,
     /// For the leader's own commands, such as recalls. It begins as large as the allowance, and no call can use it up.
     for_upkeep: u64,
-    /// For changes of topics in the control group, and when that is renewed. Deleting a topic needs none of it.
-    for_topics: (u64, Instant),
     renews_at: Instant,
     /// Until when calls wait for the shortage to end, before any is refused for it.
     calls_wait_until: Option<Instant>,
@@ -263,9 +263,6 @@ impl Ration {
         self.calls_wait_until.take_if(|until| now >= *until);
         (self.is_for_deletes, self.for_upkeep, self.renews_at) = (bytes == 0, bytes, now + BEAT);
         self.allowance.get_or_insert_default().renew(bytes, now, &is_connected);
-        if now >= self.for_topics.1 {
-            self.for_topics = (last * LAST_ROOM_DIVISOR / TOPICS_DIVISOR, now + TOPICS_PERIOD);
-        }
         let less = last / DELETES_PRECEDENCE;
         for (share, bytes) in [
             (&mut self.for_deletes, last),
@@ -314,15 +311,6 @@ impl Ration {
         self.for_upkeep = self.for_upkeep.saturating_sub(CALL_BYTES + bytes);
     }
 
-    /// Whether every shard has room to log topics of so many `bytes` once more.
-    pub fn allows_topics(&self, bytes: u64) -> bool {
-        !self.is_in_force() || bytes <= self.for_topics.0
-    }
-
-    pub fn charge_topics(&mut self, bytes: u64) {
-        self.for_topics.0 = self.for_topics.0.saturating_sub(bytes);
-    }
-
     /// Says whether a call of so many `bytes` may be logged, and counts it if so. If not, its connection gets a turn.
     pub fn admit(&mut self, caller: Caller, need: Need, bytes: u64) -> bool {
         let Some(allowance) = &mut self.allowance else { return true };
@@ -347,6 +335,45 @@ impl Ration {
             last_resort.enqueue(caller, bytes);
         }
         is_admitted
+    }
+}
+
+/// What changes of topics may still make every shard log. Only the control group's leader uses it.
+///
+/// Its methods take `last`, the lowest [`last_allowance`] among the nearly full nodes that some shard cannot do without.
+#[derive(Default)]
+pub struct TopicsRation {
+    used: u64,
+    renews_at: Instant,
+    /// Until then, a deletion too must fit.
+    overdrawn_until: Instant,
+}
+
+impl TopicsRation {
+    fn per_period(last: u32) -> u64 {
+        u64::from(last) * LAST_ROOM_DIVISOR / TOPICS_DIVISOR
+    }
+
+    fn fits(&self, bytes: u64, last: u32, now: Instant) -> bool {
+        let used = if now < self.renews_at { self.used } else { 0 };
+        now >= self.overdrawn_until && used + bytes <= Self::per_period(last)
+    }
+
+    /// Whether every shard may log so many `bytes`. Now and then a deletion may although they do not fit, since it can
+    /// be the only way to make room.
+    pub fn allows(&self, bytes: u64, is_deletion: bool, last: u32, now: Instant) -> bool {
+        self.fits(bytes, last, now) || is_deletion && now >= self.overdrawn_until
+    }
+
+    pub fn charge(&mut self, bytes: u64, last: u32, now: Instant) {
+        if !self.fits(bytes, last, now) {
+            let periods = bytes.div_ceil(Self::per_period(last).max(1)).min(MAX_TOPICS_OVERDRAFT.into());
+            self.overdrawn_until = now + TOPICS_PERIOD * periods as u32;
+        }
+        if now >= self.renews_at {
+            (self.used, self.renews_at) = (0, now + TOPICS_PERIOD);
+        }
+        self.used += bytes;
     }
 }
 

@@ -12,11 +12,13 @@
 //! since "the topic exists" is how a retry learns that the first try took effect. `describe` shows the confirmed topics.
 
 use prost::Message;
-use runnel_proto::ShardId;
 use runnel_proto::wire::{Admin, Cluster, Topic, admin};
+use runnel_proto::{Error, ShardId};
 
 use super::Leading;
 use crate::command::Command;
+use crate::config::SLOW_BEAT;
+use crate::host::Host;
 
 impl Leading<'_> {
     /// A topic as of the description or of the log, whichever is newer. A node may be elected before it has
@@ -95,11 +97,25 @@ impl Leading<'_> {
         self.leader.proposed_topics_version.max(self.state.summary.topics_version)
     }
 
-    /// What each shard must log if a call changes a topic. It is 0 for a deletion, which no shortage may hold back.
-    pub(super) fn bytes_to_change_topics(&self, call: &Admin) -> u64 {
-        match call.kind {
-            Some(admin::Kind::SetTopic(_)) => topics_of(&self.host.cluster).encoded_len() as u64,
-            _ => 0,
+    /// Refuses a change of topics if some shard has too little room to log them all again. While any is short of room,
+    /// it gives their size and that shard's allowance, for [`TopicsRation`](super::ration::TopicsRation).
+    pub(super) fn check_room_for_topics(&mut self, call: &Admin) -> Result<Option<(u64, u32)>, Error> {
+        let Host { peers, health, cluster, now, .. } = &*self.host;
+        let heard = peers.all.values().filter(|peer| peer.heard_within(*now, 3 * SLOW_BEAT));
+        let short = heard.map(|peer| &peer.health).chain([health]).filter(|it| it.is_full_and_needed);
+        let Some(last) = short.map(|it| it.last_allowance).min() else { return Ok(None) };
+        let (added, is_deletion) = match &call.kind {
+            Some(admin::Kind::CreateTopic(change) | admin::Kind::SetTopic(change)) => {
+                (change.encoded_len(), false)
+            }
+            // Deletions of topics that do not exist must not keep a real one waiting.
+            Some(admin::Kind::DeleteTopic(name)) if cluster.topic(name.as_bytes()).is_some() => (0, true),
+            _ => return Ok(None),
+        };
+        let bytes = (topics_of(cluster).encoded_len() + added) as u64;
+        match self.leader.topics_ration.allows(bytes, is_deletion, last, *now) {
+            true => Ok(Some((bytes, last))),
+            false => Err(self.refuse_without_headroom()),
         }
     }
 

@@ -382,9 +382,7 @@ fn without_headroom_a_flood_of_changes_of_topics_leaves_room_for_a_delete() {
     }
 }
 
-/// A known issue: only the control group's own disks ration a change, although every shard logs it.
 #[test]
-#[should_panic(expected = "a healthy disk has failed: disk error: no storage space")]
 fn a_flood_of_changes_of_topics_leaves_room_on_full_nodes_outside_the_control_group() {
     let mut world = World::ready(Setup { shards: 24, ..Setup::small_disks(7, 0) });
     let client = world.add_client();
@@ -405,4 +403,42 @@ fn a_flood_of_changes_of_topics_leaves_room_on_full_nodes_outside_the_control_gr
     }
     world.run_for(seconds(5));
     assert_eq!(world.ask(client, Operation::DeleteTopic(TOPIC.into())), Ok(()));
+}
+
+#[test]
+fn without_headroom_all_topics_can_be_deleted_one_after_the_other() {
+    let (mut world, client) = start_with_shards(12);
+    let names: Vec<String> = (0..20).map(|number| format!("{number:020}")).collect();
+    for name in names.clone() {
+        let topic = TopicChange { name, ..TopicChange::default() };
+        assert_eq!(world.ask(client, Operation::CreateTopic(topic)), Ok(()));
+    }
+    // The log still has the creations, which a checkpoint must let go first.
+    world.run_for(seconds(25));
+    take_all_headroom(&mut world);
+    for name in names {
+        // The command repeats a refused deletion for this long.
+        let end = world.now() + seconds(10);
+        while let Err(code) = world.ask(client, Operation::DeleteTopic(name.clone())) {
+            assert!(code == Code::Overloaded && world.now() < end, "a deletion is refused with {code:?}");
+            world.run_for(seconds(1) / 100);
+        }
+    }
+}
+
+#[test]
+fn one_node_without_room_holds_back_no_change_of_topics_and_survives_a_flood_of_them() {
+    let (mut world, client) = start_with_shards(12);
+    for _ in 0..20 {
+        world.leave_free(C, world.free_bytes(C).min(RESERVE / 5));
+        world.run_for(seconds(1) / 5);
+    }
+    for number in 0..10 {
+        let topic = TopicChange { name: format!("{number:060}"), ..TopicChange::default() };
+        assert_eq!(world.ask(client, Operation::CreateTopic(topic)), Ok(()));
+    }
+    for history in 1..100 {
+        let change = TopicChange { name: TOPIC.into(), history: Some(history), ..TopicChange::default() };
+        assert_eq!(world.ask(client, Operation::SetTopic(change)), Ok(()));
+    }
 }
