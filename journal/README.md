@@ -306,7 +306,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [493](493-the-attack-on-the-bounds.md) The attack on the bounds, and two queues that were not counted.
 - [600](600-one-subject-filled-the-disks.md) One subject filled the disks for everybody, in a topic without limits.
 - [601](601-arrays-of-tiny-elements.md) Arrays of tiny elements took 33 times their size, and stalled nodes.
-- [602](602-eras-piled-up.md) Open: a topic's earlier settings pile up without bound. A limit on them was undone.
+- [602](602-eras-piled-up.md) Eras piled up. They are now forgotten after a recount.
 - [603](603-a-leased-name-could-not-be-deleted.md) A name that had only a lease could not be deleted.
 - [604](604-large-reads-delayed-others.md) One subject's large reads delayed everybody's reads from disk.
 - [605](605-socket-buffers-were-not-counted.md) The system kept megabytes for each client that did not read.

@@ -50,6 +50,8 @@ pub enum Command<'a> {
     Renew(Key<'a>, GroupId, Token, LogTime),
     /// A topic's records have been written again for the settings of this version.
     Swept(TopicId, u64),
+    /// Every channel of a topic that has not expired has been written in the era with this number, or in a later one.
+    ForgetEras(TopicId, u32),
     /// The limits that a topic has reached in the whole cluster.
     Full(TopicId, Full),
     /// Whether a replica's disk is nearly full from here on.
@@ -129,6 +131,7 @@ mod tag {
     pub const RECALL: u8 = 10;
     pub const SWEPT: u8 = 11;
     pub const FULL: u8 = 12;
+    pub const FORGET_ERAS: u8 = 77;
     pub const TOUCH: u8 = 14;
     pub const RENEW: u8 = 15;
     pub const APPEND: u8 = 16;
@@ -211,6 +214,11 @@ impl<'a> Command<'a> {
                 out.push(tag::DOUBT);
                 out.number(millis);
             }
+            Command::ForgetEras(topic, before) => {
+                out.push(tag::FORGET_ERAS);
+                out.number(topic.0);
+                out.number(before);
+            }
             Command::Swept(topic, version) => {
                 out.push(tag::SWEPT);
                 out.number(topic.0);
@@ -287,6 +295,7 @@ impl<'a> Command<'a> {
             }
             tag::DISK_FULL => return Ok(Command::DiskFull(reader.number::<u8>()? != 0)),
             tag::DOUBT => return Ok(Command::Doubt(reader.number()?)),
+            tag::FORGET_ERAS => return Ok(Command::ForgetEras(TopicId(reader.number()?), reader.number()?)),
             tag::SWEPT => return Ok(Command::Swept(TopicId(reader.number()?), reader.number()?)),
             _ => {}
         }
@@ -503,6 +512,7 @@ mod tests {
                 Command::Renew(key, GroupId(small), Token(a), b),
                 Command::Call(origin, Action::Change(key, GroupId(small), Token(0), Change::Lease { span: small })),
                 Command::Swept(TopicId(small), b),
+                Command::ForgetEras(TopicId(small), small),
                 Command::DiskFull(a % 2 == 0),
                 Command::Doubt(a),
                 Command::Full(TopicId(small), Full { of_channels: a % 2 == 0, of_bytes: b % 2 == 0, of_loan_headroom: b % 4 < 2 }),

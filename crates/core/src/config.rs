@@ -81,6 +81,8 @@ pub struct Config {
     pub checkpoint_age: Duration,
     /// How many entries' places a node keeps in memory for replicas that lag. Older ones are archived in its log.
     pub retained_entries: usize,
+    /// A topic that has more eras of settings than this forgets them after its next recount.
+    pub retained_eras: usize,
     /// Sends are refused while a node has this much that is not applied, or not synced.
     pub backlog_bytes: u64,
     /// Deliveries to a connection pause while it has this much that the socket has not taken.
@@ -138,6 +140,7 @@ impl Default for Config {
             checkpoint_bytes: 128 << 20,
             checkpoint_age: Duration::from_secs(10),
             retained_entries: 1 << 20,
+            retained_eras: 32,
             backlog_bytes: 64 << 20,
             connection_bytes: 1 << 20,
             described_shards: 32 << 10,

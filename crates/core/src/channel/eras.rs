@@ -5,6 +5,7 @@
 //!
 //! An era is forgotten once a later one takes away all that it did, so forgetting changes no record.
 //! That leaves at most one era for each `idle` between two additions of a group, whatever is done to `history`.
+//! If those pile up too, the leader's recount writes every channel again, and the log then forgets the eras before it.
 
 use runnel_proto::wire::Topic;
 
@@ -34,12 +35,15 @@ pub struct Eras {
     /// Its channels in this shard, counted under the present settings.
     #[prost(message, required, tag = "2")]
     pub census: Census,
+    /// The eras before the one with this number have been forgotten, because no living channel was in them any more.
+    #[prost(uint32, tag = "3")]
+    pub(super) oldest_alive: u32,
 }
 
 impl Eras {
     /// The eras of a new topic.
     pub fn new(topic: Topic, now: LogTime) -> Eras {
-        Eras { all: vec![Era { from: now, topic, forgotten: 0 }], census: Census::default() }
+        Eras { all: vec![Era { from: now, topic, forgotten: 0 }], census: Census::default(), oldest_alive: 0 }
     }
 
     /// The era that is in force.
@@ -74,7 +78,7 @@ impl Eras {
 
     /// Whether what was sent at `time` has lived under other settings than the present ones.
     pub fn changed_since(&self, time: LogTime) -> bool {
-        self.all.len() > 1 && self.present().from >= time
+        self.number() > 0 && self.present().from >= time
     }
 
     /// Takes new settings. Only those that decide what is held begin an era.
@@ -88,6 +92,14 @@ impl Eras {
         } else if let Some(present) = self.all.last_mut() {
             present.topic = topic.clone();
         }
+    }
+
+    /// Forgets the eras before the one with this number. Every channel that was last written in those must have expired.
+    pub fn forget_before(&mut self, number: u32) {
+        self.oldest_alive = self.oldest_alive.max(number.min(self.number()));
+        let count = self.all.len() - self.since(self.oldest_alive).len();
+        self.all.drain(..count);
+        self.all.iter_mut().for_each(|era| era.forgotten += count as u32);
     }
 
     /// Forgets the eras just before the one that has ended, as far back as it has expired all that they did. It takes
@@ -126,16 +138,6 @@ mod tests {
         let mut eras = Eras::new(topic(1), 20_000 * DAY);
         (2..300).for_each(|days| eras.change(&topic(days), 20_000 * DAY + days));
         assert_eq!(eras.count(), 2);
-    }
-
-    /// This bug is open, and is among the README's known issues.
-    #[test]
-    #[should_panic(expected = "eras pile up")]
-    fn an_idle_that_gets_longer_and_longer_leaves_few_eras() {
-        let topic = |days: u64| Topic { idle: days * 86_400_000, ..Topic::default() };
-        let mut eras = Eras::new(topic(1), 0);
-        (2..3_000).for_each(|days| eras.change(&topic(days), 20_000 * 86_400_000 + days));
-        assert!(eras.count() <= 1_000, "eras pile up: {}", eras.count());
     }
 
     #[test]

@@ -39,6 +39,9 @@ impl Record {
         if self.cursors.is_empty() && !self.exists() {
             self.regroup(eras.topic());
         } else if self.era != eras.number() {
+            if self.era < eras.oldest_alive {
+                self.end_forgotten_life(eras.topic());
+            }
             self.walk(eras.since(self.era));
             self.is_uncounted = true;
         }
@@ -52,6 +55,18 @@ impl Record {
             }
         }
         self.is_uncounted = self.is_uncounted && self.is_in_use();
+    }
+
+    /// A recount has passed this record over, so it had expired under settings that have been forgotten since.
+    ///
+    /// A channel cannot have expired if a group that still exists had not read it. So even a recount that missed one
+    /// would lose no unread message.
+    #[cold]
+    fn end_forgotten_life(&mut self, topic: &Topic) {
+        let still_exists = |group: GroupId| topic.groups.iter().any(|it| it.id == group.0);
+        if self.exists() && !self.unread_groups().any(still_exists) {
+            self.end_life();
+        }
     }
 
     /// The record's own era may have been forgotten, so its groups may not be the first one's.

@@ -232,6 +232,21 @@ fn a_removed_group_leaves_no_failure_reason_behind() {
 }
 
 #[test]
+fn forgotten_eras_bring_no_expired_channel_back_and_take_no_unread_one() {
+    for is_read in [true, false] {
+        let mut shard = Shard::new();
+        let commit = ("commit", [1, 1, u64::from(is_read)]);
+        for (verb, numbers) in [("send", [0; 3]), ("attach", [0; 3]), commit, ("at", [500, 0, 0])] {
+            shard.act(verb, numbers).unwrap();
+        }
+        shard.act("settings", [NEVER, NEVER, 1]).unwrap();
+        shard.eras.forget_before(1);
+        assert_eq!((shard.eras.count(), shard.record().exists()), (1, !is_read));
+        assert!(shard.eras.changed_since(1), "the store must still ask about older messages");
+    }
+}
+
+#[test]
 fn settings_that_change_back_and_forth_leave_few_eras() {
     let cycles = [
         vec![topic(100, 40, 1), topic(5_000, 9_000, 1)],
@@ -281,6 +296,51 @@ proptest! {
                 let settled = |shard: &Shard| Shard { bytes: bytes.clone(), ..shard.clone() }.record();
                 prop_assert_eq!(settled(&forgetful), settled(&mindful));
             }
+        }
+    }
+
+    /// A recount writes only a record that is in use. Settings may change again before its eras are forgotten.
+    #[test]
+    fn forgetting_eras_after_a_recount_changes_no_record(steps in prop::collection::vec((0..19u8, 0..90u64, 0..90u64), 0..120)) {
+        let (mut forgetful, mut mindful, mut recounted, mut last_group) = (Shard::new(), Shard::new(), 0, 1);
+        for (kind, a, b) in steps {
+            let (record, token, now) = (mindful.record(), mindful.tokens, mindful.now);
+            let (verb, numbers) = match kind {
+                0..=2 => ("at", [now + a, 0, 0]),
+                3 => ("send", [0; 3]),
+                4 => ("attach", [0; 3]),
+                5 | 6 => ("commit", [token, record.life, record.last]),
+                7 => ("suspend", [token, now + a, 0]),
+                8 => ("lease", [1 + a, 0, 0]),
+                9 => ("create", [a, b, 0]),
+                10 | 11 => {
+                    recounted = forgetful.eras.number();
+                    if record.is_uncounted {
+                        for shard in [&mut forgetful, &mut mindful] {
+                            shard.store(&Record { is_uncounted: false, ..shard.record() });
+                        }
+                    }
+                    ("at", [now, 0, 0])
+                }
+                12 | 13 => {
+                    forgetful.eras.forget_before(recounted);
+                    ("at", [now, 0, 0])
+                }
+                _ => {
+                    let long = |time| if time % 7 == 0 { NEVER } else { time };
+                    let mut topic = Topic { idle: long(a), history: long(b), ..mindful.eras.topic().clone() };
+                    if kind == 17 {
+                        last_group += 1;
+                        topic.groups.push(Group { id: last_group, name: last_group.to_string() });
+                    } else if kind == 18 {
+                        topic.groups.pop();
+                    }
+                    [&mut forgetful, &mut mindful].into_iter().for_each(|shard| shard.eras.change(&topic, now));
+                    ("at", [now, 0, 0])
+                }
+            };
+            prop_assert_eq!(forgetful.act(verb, numbers), mindful.act(verb, numbers));
+            prop_assert_eq!(forgetful.record(), mindful.record());
         }
     }
 

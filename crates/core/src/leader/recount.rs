@@ -3,6 +3,8 @@
 //! New settings take effect without that. But the census, and the index's list of what each group has to
 //! read, follow only records that are written. So the leader goes through the topic once, at its leisure.
 //! That can make the index many times larger, so it waits while the disks are nearly full.
+//!
+//! Afterwards no living channel is in an era from before the recount, so a topic that has many can forget those.
 
 use bytes::Bytes;
 use runnel_proto::Token;
@@ -25,6 +27,8 @@ pub struct Recount {
     topic: TopicId,
     /// Of the description that called for it.
     version: u64,
+    /// The number of the era in which it began.
+    era: u32,
     sweep: Sweep,
     /// The names whose records the index lacked when the sweep began. They come first.
     unsaved: Vec<Box<[u8]>>,
@@ -32,16 +36,7 @@ pub struct Recount {
 
 impl Leading<'_> {
     pub(super) fn tick_recount(&mut self) {
-        let due = self.state.summary.topics.iter().find(|eras| eras.census.recount != 0);
-        let Some((topic, version)) = due.map(|eras| (TopicId(eras.topic().id), eras.census.recount)) else {
-            return self.leader.recount = None;
-        };
-        if self.leader.recount.as_ref().is_none_or(|begun| (begun.topic, begun.version) != (topic, version)) {
-            let (sweep, records) = Sweep::begin(topic, Bytes::new(), None, self.state);
-            let uncounted = records.iter().filter(|&(key, bytes)| self.is_uncounted(key, bytes));
-            let unsaved = uncounted.map(|(key, _)| key.name.into()).collect();
-            self.leader.recount = Some(Recount { topic, version, sweep, unsaved });
-        }
+        let Some(topic) = self.choose_recount() else { return self.leader.recount = None };
         let most_per_record =
             unread_key_bytes(&[0; MAX_NAME_BYTES], self.state.summary.group_count(topic).max(1));
         let fitting = (self.host.room.headroom() / most_per_record / 4).clamp(1, PER_TICK as u64) as usize;
@@ -61,21 +56,50 @@ impl Leading<'_> {
         }
     }
 
+    /// Goes on with the present recount or begins the next, and gives its topic. Topics take turns, so that one which
+    /// keeps changing holds up no other.
+    fn choose_recount(&mut self) -> Option<TopicId> {
+        let summary = &self.state.summary;
+        if let Some(Recount { topic, version, sweep, .. }) = &self.leader.recount
+            && let Some(eras) = summary.eras(*topic)
+            // To begin again with every change would never let the eras be forgotten.
+            && (eras.census.recount == *version || !sweep.is_over() && self.has_many_eras(*topic))
+        {
+            return Some(*topic);
+        }
+        let last = self.leader.recount.as_ref().map_or(0, |recount| recount.topic.0);
+        let due = summary.topics.iter().filter(|eras| eras.census.recount != 0);
+        let eras = due.min_by_key(|eras| eras.topic().id <= last)?;
+        let (topic, version, era) = (TopicId(eras.topic().id), eras.census.recount, eras.number());
+        let (sweep, records) = Sweep::begin(topic, Bytes::new(), None, self.state);
+        let uncounted = records.iter().filter(|&(key, bytes)| self.is_uncounted(key, bytes));
+        let unsaved = uncounted.map(|(key, _)| key.name.into()).collect();
+        self.leader.recount = Some(Recount { topic, version, era, sweep, unsaved });
+        Some(topic)
+    }
+
+    fn has_many_eras(&self, topic: TopicId) -> bool {
+        self.state.summary.eras(topic).is_some_and(|eras| eras.count() > self.host.config.retained_eras)
+    }
+
     /// Takes a page of a sweep, if it is for this.
     pub(super) fn recount_page(&mut self, job: JobId, page: &Records) {
-        if let Some(Recount { topic, version, sweep, .. }) = &mut self.leader.recount
+        if let Some(Recount { topic, version, era, sweep, .. }) = &mut self.leader.recount
             && sweep.awaits(job)
             && sweep.takes(page, self.state)
         {
-            let end = sweep.is_over().then_some(Command::Swept(*topic, *version));
+            let end = sweep.is_over().then_some((*topic, *version, *era));
             for (key, record) in page.iter() {
                 if self.is_uncounted(key, record) {
                     self.rewrite(key);
                 }
             }
-            if let Some(end) = end {
+            if let Some((topic, version, era)) = end {
                 self.host.counters.recounts += 1;
-                self.leader.batches.push(end, self.host.now);
+                self.leader.batches.push(Command::Swept(topic, version), self.host.now);
+                if self.has_many_eras(topic) {
+                    self.leader.batches.push(Command::ForgetEras(topic, era), self.host.now);
+                }
             }
         }
     }

@@ -223,6 +223,9 @@ impl State {
                     let swept = self.summary.eras_mut(topic).filter(|eras| eras.census.recount == version);
                     swept.into_iter().for_each(|eras| eras.census.recount = 0);
                 }
+                Command::ForgetEras(topic, before) => {
+                    self.summary.eras_mut(topic).into_iter().for_each(|eras| eras.forget_before(before))
+                }
                 Command::Full(topic, full) => {
                     self.summary.eras_mut(topic).into_iter().for_each(|eras| eras.census.full = full)
                 }
@@ -470,6 +473,10 @@ impl State {
                     eras.census.forget_holds();
                 }
                 eras.change(&topic, now);
+                // A shard that has never had a channel gets no recount, and needs none to know that.
+                if self.summary.lives == 0 {
+                    eras.forget_before(eras.number());
+                }
                 let may_have_records = self.summary.lives != 0 || eras.census.channels(now) != 0;
                 if eras.number() != era && may_have_records {
                     eras.census.reset(cluster.version);

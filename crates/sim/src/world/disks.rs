@@ -175,6 +175,7 @@ impl World {
         let storage = storage(&mut self.nodes[id.0 as usize - 1]);
         for (space, summary, sessions) in saved {
             let (shard, replica) = storage.spaces.owner(space).expect("a space is noted before it is saved");
+            self.most_eras = summary.topics.iter().map(|eras| eras.count()).fold(self.most_eras, usize::max);
             self.audit.groups.saved((shard, replica), space, summary.index);
             self.audit.model.iter_mut().for_each(|it| it.logs.known((shard, replica, space), summary.index));
             self.audit.states.saved((id, &storage.store), (shard, space), summary, &mut self.coverage);

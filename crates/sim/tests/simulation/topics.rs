@@ -133,3 +133,38 @@ fn a_deposed_leader_does_not_refuse_a_ttl_that_a_longer_idle_allows() {
         world.outcome(append).unwrap();
     });
 }
+
+#[test]
+fn an_idle_that_gets_longer_and_longer_leaves_few_eras() {
+    // With so many channels, a recount takes longer than there is between two changes.
+    for channels in [0, 1_000] {
+        let mut world = World::ready(Setup { shards: 1, ..Setup::plain(3, 0) });
+        let client = world.add_client();
+        let set =
+            |world: &mut World, change| assert_eq!(world.ask(client, Operation::SetTopic(change)), Ok(()));
+        let send = |world: &mut World, name: &str| {
+            let send = world.send(client, &Subject::new(TOPIC, name), 1);
+            world.outcome(send).unwrap();
+        };
+        let exists = |world: &mut World, name: &str| {
+            world.inspect(client, &Subject::new(TOPIC, name)).unwrap().last.is_some()
+        };
+        assert_eq!(world.ask(client, Operation::CreateTopic(jobs())), Ok(()));
+        set(&mut world, TopicChange { idle: Some(1_000), remove_groups: vec!["default".into()], ..jobs() });
+        if channels > 0 {
+            send(&mut world, "expired");
+            world.run_for(seconds(2));
+        }
+        for days in 1..3_000 {
+            set(&mut world, TopicChange { idle: Some(days * 86_400_000), ..jobs() });
+            if days == 1 {
+                (0..channels).for_each(|number| send(&mut world, &number.to_string()));
+                world.run_for(seconds(11));
+            }
+        }
+        world.run_for(seconds(11));
+        assert!((1..=1_000).contains(&world.most_eras), "eras pile up: {}", world.most_eras);
+        assert!(!exists(&mut world, "expired"), "an expired channel has come back");
+        assert!((0..channels).all(|number| exists(&mut world, &number.to_string())), "a channel has gone");
+    }
+}
