@@ -13,4 +13,4 @@ for a day before an attacker fills the disk, and for a day after it.
 
 **Cost.** A filler is not charged for room that others give back in the same minute.
 
-**What is left.** The minute under way counts in full. A subject is still refused if it writes more than eight times the room above the margin in one minute.
+**What was left.** The minute under way counted in full, until [771](771-a-fast-subject-was-refused.md).

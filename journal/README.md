@@ -428,3 +428,5 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [763](763-a-start-was-rounded-up.md) In Python, a read since a time left out a message that was sent just after it.
 - [712](712-status-through-a-slow-balancer.md) Behind a slow load balancer, status said that no node answers.
 - [770](770-topics-and-moves-ran-a-full-node-out-of-space.md) Changes and deletions of topics, and moves, ran a full node out of space.
+- [771](771-a-fast-subject-was-refused.md) A fast subject was refused on a disk that got no fuller.
+- [772](772-a-slow-filler-hides-behind-a-busy-subject.md) Open: a subject that fills the disks over days is refused after a busy honest one.

@@ -6,7 +6,8 @@
 //!
 //! Nor does the disk say whose data it has reclaimed. But all that a subject stores through this node is on this node's
 //! disk. So a count keeps no more of each minute than the disk lost in that minute, and no more in all than it has lately
-//! lost. A busy subject whose data goes as fast as it comes is then not refused on a well-filled disk.
+//! lost. A busy subject whose data goes as fast as it comes is then not refused on a well-filled disk. The
+//! minute under way is judged likewise, by what the disk has lost since its best in that minute.
 
 use std::time::Duration;
 
@@ -83,6 +84,11 @@ pub struct Writers {
     /// The most that has lately been free on the disk. It sinks towards what is free now, as the counts do towards zero.
     most_free_bytes: u64,
     free_bytes_at_step: Option<u64>,
+    most_free_bytes_in_step: u64,
+    /// By how much less is free now. It is `None` while the disk is all but full, or has not reported.
+    lost_in_this_step: Option<u64>,
+    /// What has been admitted since the last look at the disk, and before that. The disk may not have it yet.
+    unwritten_bytes: [u64; 2],
     refused_at: Option<Instant>,
 }
 
@@ -96,10 +102,16 @@ impl Writers {
         share: u64,
         now: Instant,
     ) -> Result<(), Error> {
+        let unwritten: u64 = self.unwritten_bytes.iter().sum();
+        let most_in_step = self.lost_in_this_step.map_or(u64::MAX, |lost| lost.saturating_add(unwritten));
         let (account, at) = (self.account(subject), stock as usize);
+        if account.bytes[at] + bytes > share && !account.is_refused[at] {
+            account.bytes[at] = account.bytes[at].min(account.bytes_at_step[at].saturating_add(most_in_step));
+        }
         account.is_refused[at] = account.bytes[at] + bytes > share;
         if !account.is_refused[at] {
             account.bytes[at] += bytes;
+            self.unwritten_bytes[0] += bytes;
             return Ok(());
         }
         if account.is_warning_due(now) {
@@ -166,7 +178,11 @@ impl Writers {
                 account.bytes_at_step = account.bytes;
                 account.bytes != [0; 2] || account.excess_paid_at > now
             });
+            self.most_free_bytes_in_step = 0;
         }
+        self.most_free_bytes_in_step = self.most_free_bytes_in_step.max(free_bytes);
+        self.lost_in_this_step = has_room.then_some(self.most_free_bytes_in_step - free_bytes);
+        self.unwritten_bytes = [0, self.unwritten_bytes[0]];
     }
 
     #[inline]
@@ -244,6 +260,33 @@ mod tests {
             writers.forget(free, true, now);
         }
         assert!(free > FREE / 12, "{free} bytes are left");
+    }
+
+    #[test]
+    fn a_subject_that_fills_room_which_has_just_come_back_is_refused_in_time() {
+        let (mut writers, mut free) = (Writers::default(), FREE);
+        writers.forget(FREE / 64, true, Instant::ZERO);
+        writers.forget(free, true, Instant::ZERO);
+        while admits(&mut writers, "mallory", 8 << 20, 8 * free) {
+            free -= 8 << 20;
+            writers.forget(free, true, Instant::ZERO);
+        }
+        assert!(free > FREE / 10, "{free} bytes are left");
+    }
+
+    /// This bug is open, and is among the README's known issues.
+    #[test]
+    #[should_panic(expected = "the honest subject is refused first")]
+    fn a_subject_that_fills_the_disk_over_days_is_refused_before_a_busy_honest_one() {
+        let (mut writers, mut free, mut now) = (Writers::default(), FREE, Instant::ZERO);
+        loop {
+            writers.forget(free, true, now);
+            assert!(admits(&mut writers, "agents", 1 << 20, 8 * free), "the honest subject is refused first");
+            if !admits(&mut writers, "mallory", 32 << 10, 8 * free) {
+                break;
+            }
+            (free, now) = (free - (32 << 10), now + Duration::from_secs(1));
+        }
     }
 
     #[test]

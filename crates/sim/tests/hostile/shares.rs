@@ -201,9 +201,7 @@ fn a_subject_is_not_refused_on_a_well_filled_disk_that_gets_no_fuller() {
     }
 }
 
-/// A known issue: the minute under way counts in full, whatever has been reclaimed in it.
 #[test]
-#[should_panic(expected = "refused with DiskFull although the disk is no fuller")]
 fn a_fast_subject_is_not_refused_on_a_well_filled_disk_that_gets_no_fuller() {
     let mut node = node_with_writers();
     for step in 0..60 {
