@@ -142,7 +142,7 @@ export class Hold implements AsyncIterable<Message>, AsyncDisposable {
     );
   }
 
-  /** Ends a suspension, a back-off or parking, and forgets earlier failures. */
+  /** Ends a suspension or a back-off, and forgets earlier failures. Parking needs an operator. */
   resume(options: CallOptions = {}): Promise<void> {
     return limits.attemptWith(options, limits.CALL_OPTIONS, () =>
       this.holding.ask({ $case: "resume", value: {} }, ignore, options),

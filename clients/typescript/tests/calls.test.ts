@@ -55,7 +55,7 @@ test("a topic's groups and attempts hold, and the next holder resumes", async ()
     equal((await client.inspect("x", where)).groups.get("a")?.holder, "tester");
     await hold.commit(await hold.next());
     ok((await hold.fail()).parked);
-    await hold.resume();
+    await rejects(hold.resume(), { code: "SUSPENDED_BY_OPERATOR" });
     equal((await client.suspend("x", Infinity, where)).suspendedUntilMs, Infinity);
     await client.resume("x", where);
   }

@@ -98,7 +98,7 @@ impl Code {
                 "the client has been copied, by a fork or a snapshot; make one in each process"
             }
             Code::SuspendedByOperator => {
-                "an operator has suspended the channel; wait for the resume time, or ask an operator to resume it"
+                "an operator has suspended the channel, or it is parked; ask an operator to resume it"
             }
             Code::EarlierSendRefused => {
                 "an earlier send to the channel failed; deal with that one, then send this again"

@@ -134,7 +134,7 @@ class Hold:
         return self._pause(wire, timeout)
 
     def resume(self, *, timeout: float | None = None) -> asyncio.Future[None]:
-        """Ends a suspension, a back-off or parking, and forgets earlier failures."""
+        """Ends a suspension or a back-off, and forgets earlier failures. Parking needs an operator."""
         wire = self._holding.wire()
         wire.resume.SetInParent()
         return self._holding.ask(wire, DONE, timeout)

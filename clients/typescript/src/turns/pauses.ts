@@ -6,7 +6,7 @@
 
 import { RunnelError } from "../errors.js";
 import { DEFAULT } from "../limits.js";
-import type { GroupInfo, Held } from "../values.js";
+import { type GroupInfo, type Held, Position } from "../values.js";
 import type { Transcript, Unfinished } from "./transcript.js";
 
 /** If the caller dies before it detaches, workers wait this long for its lease to lapse. */
@@ -27,7 +27,17 @@ export async function endNeedlessPause(transcript: Transcript<unknown>): Promise
     try {
       // The next turn may have paused the channel since the inspect. Now no worker can.
       await transcript.catchUp();
-      if (!isNeeded(lease.held!, transcript.current)) await lease.resume();
+      const { current } = transcript;
+      if (isNeeded(lease.held!, current)) return;
+      // A holder can end a parking only by committing the message, which no turn may need any more.
+      const { committed, paused } = lease.held!;
+      if (
+        paused.parked &&
+        paused.attempts > 0 &&
+        (!current || committed.compare(current.message.position) < 0)
+      )
+        await lease.commit(new Position(committed.life, committed.seq + 1));
+      await lease.resume();
     } finally {
       await lease.detach();
     }

@@ -70,7 +70,7 @@ impl Holder {
         self.call(HoldOperation::Extend(deadline), DONE)
     }
 
-    /// Ends a suspension, a back-off or parking, and forgets earlier failures.
+    /// Ends a suspension or a back-off, and forgets earlier failures. Parking needs an operator.
     pub fn resume(&self) -> Pending<()> {
         self.call(HoldOperation::Resume, DONE)
     }

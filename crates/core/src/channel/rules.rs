@@ -355,9 +355,11 @@ impl Cursor {
         self.may_fail_late |= was_unread && self.token != Token(0) && !self.parked;
     }
 
-    /// Ends a suspension, a back-off and parking. A holder is refused while an operator's suspension lasts.
+    /// Ends a suspension, a back-off and parking. A holder is refused while an operator's suspension lasts, and
+    /// while the channel is parked, unless it has committed the message that failed.
     pub fn resume(&mut self, by: Requester) -> Result<(), Code> {
-        if by == Requester::Holder && self.operator_suspended_until != 0 {
+        let has_parked_message = self.parked && self.attempts != 0;
+        if by == Requester::Holder && (self.operator_suspended_until != 0 || has_parked_message) {
             return Err(Code::SuspendedByOperator);
         }
         *self =

@@ -164,6 +164,9 @@ async fn a_failure_comes_again_and_parks_and_an_operator_suspends_and_resumes() 
         assert_eq!((read.body.as_str(), read.header("stream-closed")), ("[]", None));
     };
     assert_paused();
+    assert_eq!(code(call(409, node, &format!("resume&offset={first}"))), "SUSPENDED_BY_OPERATOR");
+    assert_paused();
+    call(204, node, "resume&group=default");
     call(204, node, &format!("resume&offset={first}"));
     assert_eq!(json(call(200, node, "suspend&for=ever"))["suspended_until"], "never");
     assert_paused();

@@ -393,6 +393,9 @@ impl Replay {
         }
         let is_operator = token == 0;
         let answer = match change {
+            Change::Resume if !is_operator && cursor.paused.parked && cursor.paused.attempts > 0 => {
+                return Err(Code::SuspendedByOperator);
+            }
             Change::Resume if !is_operator && cursor.operator_until > now => {
                 return Err(Code::SuspendedByOperator);
             }

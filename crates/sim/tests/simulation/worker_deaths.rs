@@ -480,6 +480,26 @@ fn a_channel_that_was_seen_parked_stays_so_until_an_operator_acts() {
 }
 
 #[test]
+fn a_holder_ends_a_parking_only_after_it_has_committed_the_message() {
+    play_on(modelled, |world, client| {
+        limit_attempts(world, client, 1);
+        let (poison, next) = (world.sent(client), world.sent(client));
+        let hold = world.attached(client);
+        world.await_message(hold, poison);
+        let call = |world: &mut World, operation| {
+            let call = world.call_hold(hold, operation);
+            world.outcome(call).is_ok()
+        };
+        assert!(call(world, HoldOperation::Fail));
+        assert!(!call(world, HoldOperation::Resume));
+        assert!(paused(world, client, &chat()).parked);
+        assert!(call(world, HoldOperation::Commit(poison)) && call(world, HoldOperation::Resume));
+        assert_eq!(paused(world, client, &chat()), Paused::default());
+        world.await_message(hold, next);
+    });
+}
+
+#[test]
 fn a_frozen_relay_costs_a_last_attempt_nothing() {
     play(3, |world, client| {
         reach_last_attempt(world, client);

@@ -9,7 +9,7 @@ import logging
 
 from .._errors import Error
 from .._limits import DEFAULT
-from .._values import GroupInfo, Held
+from .._values import GroupInfo, Held, Position
 from ..wire.codes import Code
 from ._transcript import Transcript
 
@@ -38,6 +38,11 @@ async def end_needless_pause(transcript: Transcript) -> None:
             await transcript.catch_up()
             assert lease.held is not None
             if not _is_needed(lease.held, transcript):
+                # A holder can end a parking only by committing the message, which no turn may need any more.
+                committed, current = lease.held.committed, transcript.current
+                is_parked = lease.held.paused.parked and lease.held.paused.attempts > 0
+                if is_parked and (current is None or committed < current.message.position):
+                    await lease.commit(Position(committed.life, committed.seq + 1))
                 await lease.resume()
         finally:
             await lease.detach()
