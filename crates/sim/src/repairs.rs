@@ -32,6 +32,7 @@ impl World {
         let nodes: Vec<NodeId> = self.cluster().shards[shard + 1].node_ids().collect();
         let first = chance.within(0..6) as usize;
         let [damaged, absent, good] = [0, 1 + first / 3, 2 - first / 3].map(|step| nodes[(first + step) % 3]);
+        let earlier_transfers = self.gauge(damaged, "transfers");
 
         // The replica that is left may be behind when the other node fails, and sends may be under way.
         let is_behind = chance.one_in(3);
@@ -57,6 +58,10 @@ impl World {
         let earlier_places = self.places_of(damaged, &body);
         let is_harmed = match damage {
             Damage::Index => self.damage(damaged, damage),
+            // A transfer since the send leaves an old copy, which nobody reads.
+            _ if self.gauge(damaged, "transfers") != earlier_transfers => {
+                self.damage_each_copy(damaged, &body, damage)
+            }
             _ => self.damage_body(damaged, &body, damage),
         };
         if is_harmed {
