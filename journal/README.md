@@ -432,3 +432,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [770](770-topics-and-moves-ran-a-full-node-out-of-space.md) Changes and deletions of topics, and moves, ran a full node out of space.
 - [771](771-a-fast-subject-was-refused.md) A fast subject was refused on a disk that got no fuller.
 - [772](772-a-slow-filler-hides-behind-a-busy-subject.md) Open: a subject that fills the disks over days is refused after a busy honest one.
+- [730](730-the-fifth-check.md) The fifth check of the promises, with an exact model, real losses of power and the rows about scale.
