@@ -24,7 +24,10 @@ pub fn parse_duration(text: &str) -> Result<u64> {
 
 /// Such as `2031-05-04T12:00:00Z`.
 pub fn parse_time(text: &str) -> Result<SystemTime> {
-    humantime::parse_rfc3339_weak(text).context("expected a time in UTC, such as 2031-05-04T12:00:00Z")
+    const EXPECTED: &str = "expected a time in UTC, such as 2031-05-04T12:00:00Z";
+    // humantime ignores an offset that follows a fraction of a second.
+    ensure!(text.split_once('+').is_none_or(|(_, offset)| offset == "00:00"), EXPECTED);
+    humantime::parse_rfc3339_weak(text).context(EXPECTED)
 }
 
 /// A time, or how long ago it was.
@@ -82,5 +85,15 @@ mod tests {
         assert_eq!(parse_past("400000years").unwrap(), 0);
         assert!(parse_size("4GiB").is_err());
         assert_eq!(time(1 << 52), "never");
+    }
+
+    #[test]
+    fn a_time_in_another_zone_is_refused() {
+        for zone in ["+02:00", "-02:00", "+00:30", "+0200", "+02:00Z", "Z+02:00", " EET"] {
+            for time in ["2031-05-04T12:00:00", "2031-05-04T12:00:00.250000"] {
+                assert!(parse_time(&format!("{time}{zone}")).is_err(), "{time}{zone}");
+                assert_eq!(parse_time(&format!("{time}+00:00")).unwrap(), parse_time(time).unwrap());
+            }
+        }
     }
 }
