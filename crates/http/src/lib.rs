@@ -33,7 +33,9 @@ pub use streams::Origins;
 /// Or half of the cores. The broker has the others.
 const MAX_THREADS: usize = 8;
 const BACKLOG: i32 = 4_096;
-const LAST_WORDS: Duration = Duration::from_secs(1);
+const LAST_WORDS: Duration = Duration::from_secs(3);
+/// A request is over just before its answer is written to the socket.
+const LAST_WRITE: Duration = Duration::from_millis(20);
 
 /// How the server is set up.
 pub struct Config {
@@ -77,7 +79,8 @@ pub fn start(listener: TcpListener, config: Config) -> io::Result<Server> {
         runtime.worker_threads(threads).thread_name("http").enable_all().build()?.block_on(async {
             let (listener, tls) = (tokio::net::TcpListener::from_std(listener)?, config.tls.clone());
             listener::serve(listener, tls, routes(Arc::new(config), roster.clone()), roster).await;
-            io::Result::Ok(())
+            // The requests that are under way need the runtime.
+            std::future::pending::<io::Result<()>>().await
         })
     };
     let serve = || serve().inspect_err(|error| tracing::error!(%error, "can't serve HTTP"));
@@ -88,12 +91,15 @@ pub fn start(listener: TcpListener, config: Config) -> io::Result<Server> {
 pub struct Server(Arc<Roster>);
 
 impl Server {
-    /// After [`Config::stop`]: gives live reads a moment to end properly, before the process does.
+    /// After [`Config::stop`]: takes no more requests, and lets those under way be answered before the process ends.
+    /// They go through the other nodes, so this one may have stopped.
     pub fn finish(self) {
+        self.0.close();
         let began = Instant::now();
-        while self.0.is_stopping() && self.0.figures().reads > 0 && began.elapsed() < LAST_WORDS {
-            std::thread::sleep(LAST_WORDS / 100);
+        while self.0.requests() > 0 && began.elapsed() < LAST_WORDS {
+            std::thread::sleep(LAST_WRITE);
         }
+        std::thread::sleep(LAST_WRITE);
     }
 }
 

@@ -6,7 +6,7 @@ use std::io::{self, IsTerminal};
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 use std::{env, fs};
 
@@ -300,8 +300,10 @@ pub fn run(Args { mut settings, config }: Args) -> Result<()> {
         signal_hook::flag::register(signal, Arc::clone(&stop))?;
     }
     let http = serve_http(settings, &config, stop.clone())?;
-    runnel_node::run(config, stop)?;
+    let ended = runnel_node::run(config, stop.clone());
+    stop.store(true, Ordering::Relaxed);
     http.into_iter().for_each(runnel_http::Server::finish);
+    ended?;
     crate::log::finish();
     Ok(())
 }

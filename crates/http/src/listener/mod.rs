@@ -21,6 +21,7 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::http::{HeaderValue, Request, Response, Version, header};
+use axum::response::IntoResponse;
 use hyper::body::{Body, Incoming};
 use hyper::server::conn::{http1, http2};
 use hyper::service::{Service, service_fn};
@@ -36,6 +37,8 @@ use outflow::{Heir, Paced};
 use roster::Seat;
 pub use roster::{Figures, Roster};
 
+use crate::problem::Problem;
+
 const MAX_HEAD_BYTES: usize = 32 << 10;
 /// Under way on one HTTP/2 connection.
 const MAX_REQUESTS: u32 = 256;
@@ -45,6 +48,7 @@ const MAX_UNSENT_BYTES: usize = 16 << 10;
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 const HTTP2: &[u8] = b"h2";
 
+/// Accepts connections until the roster is closed. Their tasks go on after that.
 pub async fn serve(
     listener: TcpListener,
     tls: Option<Arc<ServerConfig>>,
@@ -56,15 +60,21 @@ pub async fn serve(
         tls.alpn_protocols = vec![HTTP2.to_vec(), b"http/1.1".to_vec()];
         TlsAcceptor::from(Arc::new(tls))
     });
-    loop {
-        roster.settled().await;
-        let Ok((stream, from)) = listener.accept().await else {
-            tokio::time::sleep(ACCEPT_PAUSE).await;
-            continue;
-        };
-        tune(&stream);
-        let (seat, cuttable) = roster.admit();
-        cuttable.spawn(attend(stream, from.ip(), tls.clone(), routes.clone(), seat));
+    let accept = async {
+        loop {
+            roster.settled().await;
+            let Ok((stream, from)) = listener.accept().await else {
+                tokio::time::sleep(ACCEPT_PAUSE).await;
+                continue;
+            };
+            tune(&stream);
+            let (seat, cuttable) = roster.admit();
+            cuttable.spawn(attend(stream, from.ip(), tls.clone(), routes.clone(), seat));
+        }
+    };
+    tokio::select! {
+        () = accept => {}
+        () = roster.until_closed() => {}
     }
 }
 
@@ -143,7 +153,11 @@ async fn answer(
     if let Some(host) = request.uri().authority().and_then(|host| HeaderValue::from_str(host.as_str()).ok()) {
         request.headers_mut().insert(header::HOST, host);
     }
-    let mut response = TowerToHyperService::new(routes).call(request).await?;
+    // The exchange has been counted, so either the process waits for its answer or it is refused here.
+    let mut response = match exchange.seat.roster.is_closed() {
+        true => Problem::unavailable("the node is stopping; ask another").into_response(),
+        false => TowerToHyperService::new(routes).call(request).await?,
+    };
     let is_in_chunks = version == Version::HTTP_11 && response.size_hint().exact().is_none();
     let heir = heir.filter(|_| is_in_chunks && exchange.is_live());
     if heir.is_some() || exchange.seat.roster.is_stopping() {

@@ -19,6 +19,7 @@ use runnel_client::{Code, Error};
 use runnel_node::shares::is_short;
 use runnel_node::{Lobby, Shares, Sockets, SubjectId, Ticket};
 use slab::Slab;
+use tokio::sync::watch;
 use tokio::time::Instant;
 
 use super::exchange::Exchange;
@@ -50,6 +51,8 @@ pub struct Roster {
     limit: usize,
     sockets: Arc<Sockets>,
     stop: Arc<AtomicBool>,
+    /// Set when the process is about to end. No connection or request is taken after that.
+    closed: watch::Sender<bool>,
     pub(super) unwritten: Mutex<Unwritten>,
     state: Mutex<State>,
 }
@@ -104,11 +107,35 @@ pub struct Seat {
 
 impl Roster {
     pub fn new(limit: usize, sockets: Arc<Sockets>, stop: Arc<AtomicBool>) -> Roster {
-        Roster { limit, sockets, stop, unwritten: Mutex::default(), state: Mutex::default() }
+        Roster {
+            limit,
+            sockets,
+            stop,
+            closed: watch::Sender::default(),
+            unwritten: Mutex::default(),
+            state: Mutex::default(),
+        }
     }
 
     pub fn is_stopping(&self) -> bool {
         self.stop.load(Ordering::Relaxed)
+    }
+
+    pub fn close(&self) {
+        self.closed.send_replace(true);
+    }
+
+    pub(super) fn is_closed(&self) -> bool {
+        *self.closed.borrow()
+    }
+
+    pub(super) async fn until_closed(&self) {
+        let _ = self.closed.subscribe().wait_for(|is_closed| *is_closed).await;
+    }
+
+    /// How many requests are under way, live reads included.
+    pub fn requests(&self) -> usize {
+        self.state.lock().exchanges.len()
     }
 
     pub fn figures(&self) -> Figures {

@@ -1,6 +1,9 @@
 //! Nodes that are told to stop, and `runnel cluster wait`, which says when the next one may be.
 
 use std::fs;
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpStream;
+use std::time::{Duration, Instant};
 
 use runnel_client::{NodeId, ShardId};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
@@ -52,6 +55,35 @@ async fn a_node_that_shards_cannot_do_without_warns_and_stops_and_nothing_is_los
     [first, second].into_iter().for_each(|node| cluster.start_node(node).unwrap());
     wait(&cluster, "50s").await.ok();
     ledger.verify(&client).await;
+}
+
+#[test]
+fn a_node_that_stops_answers_the_http_request_under_way_and_refuses_later_ones() {
+    let (mut cluster, http) = web::watched_cluster(3);
+    web::expect(201, http[0], "PUT /v1/stream/answer", &[("Content-Type", "text/plain")], "");
+    let head = "POST /v1/stream/answer HTTP/1.1\r\nHost: localhost\r\nContent-Type: text/plain\r\nContent-Length: 2\r\n\r\n";
+    let status = |mut caller: &TcpStream, text: &str| {
+        caller.write_all(text.as_bytes()).unwrap();
+        let mut lines =
+            BufReader::new(caller).lines().map_while(Result::ok).take_while(|line| !line.is_empty());
+        let first = lines.next().unwrap_or_default();
+        lines.for_each(drop);
+        first
+    };
+    let [slow, late] = [(); 2].map(|()| TcpStream::connect(http[0]).unwrap());
+    assert!(status(&late, &format!("{head}ab")).contains("204"));
+    assert!(status(&slow, &head.replace("\r\n\r\n", "\r\nExpect: 100-continue\r\n\r\n")).contains("100"));
+
+    std::thread::scope(|scope| {
+        scope.spawn(|| assert!(cluster.stop(NodeId(1), PATIENCE).unwrap().success()));
+        let began = Instant::now();
+        while TcpStream::connect(http[0]).is_ok() && began.elapsed() < PATIENCE {
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        assert!(status(&late, &format!("{head}ef")).contains("503"));
+        assert!(status(&slow, "cd").contains("204"));
+    });
+    assert_eq!(web::expect(200, http[1], "GET /v1/stream/answer", &[], "").body, "abcd");
 }
 
 #[test]
