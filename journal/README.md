@@ -433,3 +433,10 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [771](771-a-fast-subject-was-refused.md) A fast subject was refused on a disk that got no fuller.
 - [772](772-a-slow-filler-hides-behind-a-busy-subject.md) Open: a subject that fills the disks over days is refused after a busy honest one.
 - [730](730-the-fifth-check.md) The fifth check of the promises, with an exact model, real losses of power and the rows about scale.
+- [800](800-backlogs-starved-reads.md) A connection's backlogs starved its own reads.
+- [801](801-reads-held-up-a-failover.md) Clients' reads held up a failover.
+- [802](802-tiny-messages-were-never-copied.md) A shard of tiny messages was never copied from a cold disk.
+- [803](803-repeated-pulls-filled-a-link.md) Repeated pulls filled a narrow link.
+- [804](804-a-long-read-passed-for-a-hang.md) A long read passed for a hung disk.
+- [805](805-a-stop-cut-http-requests.md) A node that stopped left HTTP requests without an answer.
+- [806](806-an-offset-was-ignored.md) The command line ignored a time's offset.

@@ -129,6 +129,9 @@ pub enum Done {
     Read(JobId, Result<Vec<wire::Message>, Missing>),
     /// Stored records in the order of their names, settled or not. Fewer than `limit` only at the end.
     Listed(JobId, Records),
+    /// A read or a listing has made progress but taken long, and must be run again for the rest. So a slow disk
+    /// does not pass for one that hangs, and other jobs get their turns.
+    Unfinished(JobId, Job),
     /// The entries' data.
     Entries(JobId, Result<Vec<Bytes>, Missing>),
     /// The checkpoint is durable, and every job that starts from now on sees it.
@@ -208,6 +211,8 @@ pub struct Read {
     pub budget: u32,
     /// Locations that the index may not have yet, by rising seq.
     pub known: Vec<(u64, Location)>,
+    /// What an [unfinished](Done::Unfinished) job has read so far. It counts towards `limit`, but not `budget`.
+    pub so_far: Vec<wire::Message>,
 }
 
 /// Lists stored records of one topic.
@@ -225,6 +230,8 @@ pub struct List {
     pub limit: u32,
     /// Only those that were stored as unread by this group. The others cost nothing.
     pub unread_by: Option<GroupId>,
+    /// What an [unfinished](Done::Unfinished) job has listed so far. The other fields then describe the rest.
+    pub so_far: Records,
 }
 
 /// Reads one chunk of a space for another node. Chunk 0 fixes the checkpoint that is sent. The same

@@ -36,6 +36,8 @@ pub struct Disk {
     log: Arc<LogQueue>,
     loads: Arc<Queue<Job>>,
     reads: Arc<Queue<Job>>,
+    /// The node's own reads: entries for followers, chunks of transfers, and leaders' sweeps.
+    own_reads: Arc<Queue<Job>>,
     writes: Sender<Job>,
     /// Never sent on. The background threads notice that it has gone.
     _running: Sender<()>,
@@ -53,9 +55,9 @@ impl Disk {
     ) -> io::Result<Disk> {
         let log = Arc::new(LogQueue::new(buffer));
         let ((writes, to_write), (running, stopped)) = (unbounded::<Job>(), unbounded::<()>());
-        let (loads, reads) = (Arc::new(Queue::new()), Arc::new(Queue::new()));
+        let [loads, reads, own_reads] = [(); 3].map(|()| Arc::new(Queue::new()));
         // If a thread can't be started, dropping this ends those before it.
-        let disk = Disk { log: Arc::clone(&log), loads, reads, writes, _running: running };
+        let disk = Disk { log: Arc::clone(&log), loads, reads, own_reads, writes, _running: running };
         let worker = Worker { store: Arc::clone(store), report };
         let spawn = |name: &str, work: Box<dyn FnOnce() + Send + 'scope>| {
             // A node that had lost a thread would still look alive to its peers. This is not a panic
@@ -86,8 +88,8 @@ impl Disk {
             }
         };
         spawn("log", Box::new(sync))?;
-        let readers = std::iter::repeat_n([("load", &disk.loads), ("read", &disk.reads)], READERS).flatten();
-        for (name, jobs) in readers {
+        let queues = [("load", &disk.loads), ("read", &disk.reads), ("own-read", &disk.own_reads)];
+        for (name, jobs) in std::iter::repeat_n(queues, READERS).flatten() {
             let (worker, jobs) = (worker.clone(), Arc::clone(jobs));
             spawn(
                 name,
@@ -126,14 +128,19 @@ impl Disk {
     }
 
     /// Subjects take turns at reading, so that one with thousands of large reads delays nobody else's.
-    pub fn run(&self, job: Job, subject: SubjectId) {
-        match job {
+    /// A job without a subject is the node's own. A failover can depend on one, so it waits for no client's.
+    pub fn run(&self, job: Job, subject: Option<SubjectId>) {
+        match (&job, subject) {
             // A whole shard waits for these, so they never queue behind somebody's backlog.
-            Job::Load(..) => self.loads.push(job),
-            Job::Checkpoint(_) | Job::Import(..) => {
+            (Job::Load(..), _) => self.loads.push(job),
+            (Job::Checkpoint(_) | Job::Import(..), _) => {
                 self.writes.send(job).expect("the disk's threads outlive this")
             }
-            _ => self.reads.push_for(subject.0, job),
+            (_, Some(subject)) => self.reads.push_for(subject.0, job),
+            // Each kind is an owner, so that entries wait for one chunk and one sweep at most.
+            (Job::Entries(..), None) => self.own_reads.push_for(0, job),
+            (Job::Export(..), None) => self.own_reads.push_for(1, job),
+            (_, None) => self.own_reads.push_for(2, job),
         }
     }
 
@@ -141,6 +148,7 @@ impl Disk {
     pub fn wake(&self, soon: bool) {
         self.loads.wake(soon);
         self.reads.wake(soon);
+        self.own_reads.wake(soon);
     }
 }
 
@@ -149,6 +157,7 @@ impl Drop for Disk {
         self.log.close();
         self.loads.close();
         self.reads.close();
+        self.own_reads.close();
     }
 }
 
@@ -187,5 +196,48 @@ fn repeat(stopped: &Receiver<()>, bell: &Receiver<()>, mut step: impl FnMut() ->
         if rested == Err(RecvTimeoutError::Disconnected) {
             return;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use runnel_core::ids::{SpaceId, TopicId};
+    use runnel_core::storage::{JobId, List};
+    use runnel_store::memory::Drive;
+    use runnel_store::{Opened, Options};
+
+    use super::*;
+
+    #[test]
+    fn entries_for_a_follower_wait_for_no_client_s_read() {
+        let Opened { store, buffer, writer, .. } = Drive::new(0).open(Options::default()).unwrap();
+        let ((release, released), (fetch, fetched)) = (unbounded::<()>(), unbounded());
+        let report = move |done| match done {
+            Ok(Done::Listed(..)) => _ = released.recv(),
+            Ok(Done::Entries(..)) => _ = fetch.send(()),
+            _ => {}
+        };
+        let result = std::thread::scope(|scope| {
+            let disk = Disk::start(scope, &store, buffer, writer, report, |_, _| {}).unwrap();
+            for id in (0..READERS as u64).map(JobId) {
+                let (space, topic, (prefix, after)) = (SpaceId(1), TopicId(1), Default::default());
+                let list = List {
+                    space,
+                    topic,
+                    prefix,
+                    after,
+                    limit: 1,
+                    unread_by: None,
+                    so_far: Default::default(),
+                };
+                disk.run(Job::List(id, list), Some(SubjectId::NO_TOKEN));
+            }
+            disk.run(Job::Entries(JobId(9), Vec::new()), None);
+            disk.wake(false);
+            let result = fetched.recv_timeout(Duration::from_secs(30));
+            drop(release);
+            result
+        });
+        assert_eq!(result, Ok(()));
     }
 }

@@ -8,8 +8,8 @@
 
 use std::io::ErrorKind;
 use std::net::TcpListener;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender};
@@ -69,6 +69,11 @@ struct Engine<'a> {
     may_have_set_aside: bool,
 }
 
+fn process_age() -> Duration {
+    static START: LazyLock<std::time::Instant> = LazyLock::new(std::time::Instant::now);
+    START.elapsed()
+}
+
 /// Recovers the disk, and serves until `stop` is set. A disk that can't be trusted is an error.
 pub fn run(
     config: &Config,
@@ -81,7 +86,8 @@ pub fn run(
 ) -> Result<(), Error> {
     let clock = MonotonicClock::start();
     let node = membership.node;
-    let Opened { store, buffer, writer, recovered } = folder.open(Options::default())?;
+    let options = Options { clock: process_age, ..Options::default() };
+    let Opened { store, buffer, writer, recovered } = folder.open(options)?;
     let mut limits = runnel_core::config::Config::default();
     limits.cache_bytes = config.cache_bytes.unwrap_or(limits.cache_bytes);
     limits.session_bytes = config.session_bytes.unwrap_or(limits.session_bytes);

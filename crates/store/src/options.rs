@@ -1,5 +1,7 @@
 //! The sizes that a node or a simulation chooses. All may change from one start to the next.
 
+use std::time::Duration;
+
 /// How a store is sized.
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
@@ -7,6 +9,9 @@ pub struct Options {
     pub segment_bytes: u32,
     /// A transfer's chunk ends once it holds this much, so it is larger by at most one item.
     pub chunk_bytes: usize,
+    /// A monotonic clock, by which a chunk ends and a read pauses once it has taken long. The default stands still, so that a
+    /// simulation repeats.
+    pub clock: fn() -> Duration,
     /// The most memory for the index's cached blocks, its Bloom filters included.
     pub index_cache_bytes: u64,
     /// The disk is nearly full when less than this is free, beside what a compaction may need.
@@ -25,6 +30,7 @@ impl Default for Options {
         Options {
             segment_bytes: 32 << 20,
             chunk_bytes: 1 << 20,
+            clock: Duration::default,
             index_cache_bytes: 64 << 20,
             min_free_bytes: 256 << 20,
         }

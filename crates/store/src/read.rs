@@ -3,6 +3,9 @@
 //! A message lies where it was first written for as long as that segment exists, and after that
 //! where its moved entry says. Every message and entry is checked against its own checksum.
 
+use std::mem::take;
+use std::time::Duration;
+
 use bytes::Bytes;
 use runnel_core::channel::{Key, RUN_LENGTH, Record, Run, decode_run};
 use runnel_core::ids::SpaceId;
@@ -19,6 +22,9 @@ use crate::log::{ENTRY_TRAILER_BYTES, strip_entry_trailer};
 use crate::parts::Parts;
 use crate::segments::{SegmentId, offset_of};
 
+/// A read or a listing pauses after this long. See [`runnel_core::storage::Done::Unfinished`].
+const TURN: Duration = Duration::from_millis(100);
+
 /// See [`runnel_core::storage::Job::Load`].
 pub fn load(parts: &Parts, space: SpaceId, names: &Records) -> Result<Records, Error> {
     let index = parts.ledger.view().index;
@@ -31,26 +37,35 @@ pub fn load(parts: &Parts, space: SpaceId, names: &Records) -> Result<Records, E
     Ok(records)
 }
 
-/// See [`List`].
-pub fn list(parts: &Parts, list: &List) -> Result<Records, Error> {
-    let (&List { space, topic, .. }, index) = (list, parts.ledger.view().index);
-    let key = |name| match list.unread_by {
+/// See [`List`]. `None` if it has paused, and `list` is the rest.
+pub fn list(parts: &Parts, list: &mut List) -> Result<Option<Records>, Error> {
+    let (&mut List { space, topic, unread_by, .. }, index) = (&mut *list, parts.ledger.view().index);
+    let key = |name| match unread_by {
         Some(group) => IndexKey::Unread(space, group, name),
         None => IndexKey::Record(space, Key { topic, name }),
     };
-    let mut records = Records::default();
+    let (mut records, due) = (take(&mut list.so_far), (parts.options.clock)() + TURN);
     for entry in index.range(keys::names(key, &list.prefix, &list.after)).take(list.limit as usize) {
         let (key, value) = entry?;
-        match IndexKey::decode(&key) {
-            Ok(IndexKey::Record(_, key)) => records.push(key, &value),
+        let name = match IndexKey::decode(&key) {
+            Ok(IndexKey::Record(_, key)) => {
+                records.push(key, &value);
+                key.name
+            }
             Ok(IndexKey::Unread(.., name)) => {
                 let record = index.get(&IndexKey::Record(space, Key { topic, name }).to_vec())?;
                 records.push(Key { topic, name }, record.as_deref().unwrap_or_default());
+                name
             }
             _ => return Err(Error::malformed("key")),
+        };
+        list.limit -= 1;
+        if (parts.options.clock)() >= due {
+            (list.after, list.so_far) = (Bytes::copy_from_slice(name), records);
+            return Ok(None);
         }
     }
-    Ok(records)
+    Ok(Some(records))
 }
 
 /// See [`runnel_core::storage::Job::Entries`].
@@ -70,9 +85,12 @@ pub fn entries(
     Ok(Ok(entries))
 }
 
-/// See [`Read`].
-pub fn messages(parts: &Parts, read: &Read) -> Result<Result<Vec<wire::Message>, Missing>, Fault> {
-    let index = parts.ledger.view().index;
+/// See [`Read`]. `None` if it has paused, and `read` is the rest.
+pub fn messages(
+    parts: &Parts,
+    read: &mut Read,
+) -> Result<Option<Result<Vec<wire::Message>, Missing>>, Fault> {
+    let (index, due) = (parts.ledger.view().index, (parts.options.clock)() + TURN);
     let mut finder = Finder::new(read.space, Key { topic: read.topic, name: &read.name }, &read.known);
     let mut message = |seq| finder.find(parts, &*index, Position::new(read.first.life, seq));
 
@@ -80,14 +98,14 @@ pub fn messages(parts: &Parts, read: &Read) -> Result<Result<Vec<wire::Message>,
     let (mut first, mut late) = (read.first.seq, read.last + 1);
     while read.since > 0 && first < late {
         let middle = first.midpoint(late);
-        let Some(found) = message(middle)? else { return Ok(Err(Missing::Gone)) };
+        let Some(found) = message(middle)? else { return Ok(Some(Err(Missing::Gone))) };
         if found.stored().time < read.since { first = middle + 1 } else { late = middle }
     }
 
-    let (mut messages, mut cost) = (Vec::new(), 0);
+    let (mut messages, mut cost) = (take(&mut read.so_far), 0);
     for seq in first..=read.last {
         let Some(found) = message(seq)? else {
-            return Ok(if messages.is_empty() { Err(Missing::Gone) } else { Ok(messages) });
+            return Ok(Some(if messages.is_empty() { Err(Missing::Gone) } else { Ok(messages) }));
         };
         let position = Position::new(read.first.life, seq);
         let message = found.stored().to_wire(position, &found.0);
@@ -98,8 +116,13 @@ pub fn messages(parts: &Parts, read: &Read) -> Result<Result<Vec<wire::Message>,
         if messages.len() >= read.limit as usize || cost >= read.budget.into() {
             break;
         }
+        if (parts.options.clock)() >= due {
+            (read.first, read.since, read.so_far) = (position.next(), 0, messages);
+            read.budget -= cost as u32;
+            return Ok(None);
+        }
     }
-    Ok(Ok(messages))
+    Ok(Some(Ok(messages)))
 }
 
 /// A message's bytes, which have passed their checksum.

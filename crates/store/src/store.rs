@@ -110,9 +110,15 @@ impl Store {
         let parts = &*self.parts;
         let result = match job {
             Job::Load(space, names) => Done::Loaded(space, read::load(parts, space, &names)?),
-            Job::List(id, list) => Done::Listed(id, read::list(parts, &list)?),
-            Job::Read(id, read) => {
-                Done::Read(id, or_damaged(read::messages(parts, &read), Err(Missing::Damaged), done)?)
+            Job::List(id, mut list) => match read::list(parts, &mut list)? {
+                Some(records) => Done::Listed(id, records),
+                None => Done::Unfinished(id, Job::List(id, list)),
+            },
+            Job::Read(id, mut read) => {
+                match or_damaged(read::messages(parts, &mut read), Some(Err(Missing::Damaged)), done)? {
+                    Some(messages) => Done::Read(id, messages),
+                    None => Done::Unfinished(id, Job::Read(id, read)),
+                }
             }
             Job::Entries(id, wanted) => {
                 Done::Entries(id, or_damaged(read::entries(parts, &wanted), Err(Missing::Damaged), done)?)

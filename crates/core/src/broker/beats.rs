@@ -11,7 +11,7 @@ use runnel_proto::{NodeId, ShardId};
 use super::Broker;
 use crate::config::{BEAT, Instant};
 use crate::control::MAX_MEMBERS;
-use crate::host::{Peer, Purpose};
+use crate::host::Peer;
 use crate::notes::{Note, Witnessed};
 use crate::peer::{Beat, Chunk, Item, Kind, Moment};
 use crate::replica::Replica;
@@ -85,8 +85,9 @@ impl Broker {
         let Chunk { shard, transfer, number, .. } = pull;
         match self.replicas.get(ShardId(shard)).filter(|replica| replica.can_export()) {
             Some(replica) => {
-                let job =
-                    self.host.jobs.expect(replica.shard, Purpose::Export { to: from, transfer, number });
+                let Some(job) = self.host.jobs.expect_export(replica.shard, from, transfer, number) else {
+                    return;
+                };
                 self.host
                     .jobs
                     .push(Job::Export(job, Export { space: replica.state.space, transfer, chunk: number }));

@@ -42,6 +42,7 @@ impl Broker {
                     }
                 }
             }
+            Done::Unfinished(id, rest) => self.host.jobs.go_on(id, rest),
             Done::Listed(job, records) => {
                 let (shard, _) = self.finish(job);
                 if let Some(mut leading) =
@@ -81,8 +82,8 @@ impl Broker {
 
     fn finish(&mut self, job: JobId) -> (ShardId, Purpose) {
         let (shard, purpose) = self.host.jobs.finish(job);
-        if let Purpose::Client(connection) = purpose {
-            self.host.clients.read_finished(connection);
+        if let Purpose::Client { connection, is_page } = purpose {
+            self.host.clients.read_finished(connection, is_page);
         }
         (shard, purpose)
     }

@@ -44,9 +44,9 @@ impl Broker {
     }
 
     /// The subject for which a job reads. The node's own work has none.
-    pub fn subject_awaiting(&self, job: &Job) -> SubjectId {
-        let (Job::Read(id, _) | Job::List(id, _)) = job else { return SubjectId::NO_TOKEN };
-        self.host.jobs.client_of(*id).map_or(SubjectId::NO_TOKEN, |connection| self.subject_of(connection))
+    pub fn subject_awaiting(&self, job: &Job) -> Option<SubjectId> {
+        let (Job::Read(id, _) | Job::List(id, _)) = job else { return None };
+        self.host.jobs.client_of(*id).map(|connection| self.subject_of(connection))
     }
 
     /// A client's connection has ended, and with it its holds.

@@ -24,7 +24,7 @@ use crate::state::HoldId;
 
 /// The most reads from disk that one connection may have under way.
 const MAX_READS: u32 = 16;
-/// A `read` or `list` starts only below this many, so that a flood of them leaves room for deliveries.
+/// The most of those that may be for a `read`, a `list` or a first follow, so that a flood of them leaves room for deliveries.
 const MAX_READS_FOR_PAGES: u32 = 4;
 /// A connection is closed when one turn has this much for it. Deliveries and pages stop long before, but one
 /// frame can ask a million small questions, and their answers would take gigabytes.
@@ -109,6 +109,8 @@ pub struct Connection {
     /// Holds whose pause has ended, and that wait to enter `ready`.
     resumed: VecDeque<(ShardId, HoldId)>,
     reads: u32,
+    /// Those of `reads` that count against [`MAX_READS_FOR_PAGES`].
+    page_reads: u32,
     listed: bool,
 }
 
@@ -329,12 +331,18 @@ impl Clients {
         self.update(id, |connection| connection.backlog = bytes);
     }
 
-    pub fn read_started(&mut self, id: ConnectionId) {
-        self.update(id, |connection| connection.reads += 1);
+    pub fn read_started(&mut self, id: ConnectionId, is_page: bool) {
+        self.update(id, |connection| {
+            connection.reads += 1;
+            connection.page_reads += u32::from(is_page);
+        });
     }
 
-    pub fn read_finished(&mut self, id: ConnectionId) {
-        self.update(id, |connection| connection.reads -= 1);
+    pub fn read_finished(&mut self, id: ConnectionId, is_page: bool) {
+        self.update(id, |connection| {
+            connection.reads -= 1;
+            connection.page_reads -= u32::from(is_page);
+        });
     }
 
     fn update(&mut self, id: ConnectionId, change: impl FnOnce(&mut Connection)) {
@@ -362,9 +370,10 @@ impl Clients {
             let id = self.to_serve.pop_front_if(|_| self.gathered < ALL_TURN_BYTES)?;
             let has_room = self.has_room(id);
             let Some(connection) = self.all.get_mut(&id) else { continue };
-            let page = connection.pages.pop_front_if(|_| has_room && connection.reads < MAX_READS_FOR_PAGES);
-            match page.or_else(|| connection.ready.pop_front_if(|_| has_room && connection.reads < MAX_READS))
-            {
+            let may_read = has_room && connection.reads < MAX_READS;
+            let page =
+                connection.pages.pop_front_if(|_| may_read && connection.page_reads < MAX_READS_FOR_PAGES);
+            match page.or_else(|| connection.ready.pop_front_if(|_| may_read)) {
                 Some((shard, turn)) => {
                     self.to_serve.push_back(id);
                     return Some((id, shard, turn));
@@ -496,5 +505,28 @@ mod tests {
         let bytes: usize = std::iter::from_fn(|| clients.poll()).map(|(_, bytes, _)| bytes.len()).sum();
         assert!(bytes < ALL_TURN_BYTES + (2 << 20));
         assert!(clients.next_turn().is_some());
+    }
+
+    #[test]
+    fn pages_and_backlogs_each_get_their_share_of_a_connection_s_reads() {
+        let (mut clients, id) = (connected([ALICE]), ConnectionId(0));
+        let pages_started = |clients: &mut Clients| {
+            let mut pages = 0;
+            while let Some((_, _, turn)) = clients.next_turn() {
+                let is_page = matches!(turn, Turn::Page);
+                clients.read_started(id, is_page);
+                pages += u32::from(is_page);
+            }
+            pages
+        };
+        (0..100).for_each(|number| clients.enqueue(id, ShardId(1), Turn::Follow { number, goes_on: true }));
+        assert_eq!(pages_started(&mut clients), 0);
+        (0..100).for_each(|_| clients.enqueue(id, ShardId(1), Turn::Page));
+        let mut pages = 0;
+        for _ in 0..MAX_READS {
+            clients.read_finished(id, false);
+            pages += pages_started(&mut clients);
+        }
+        assert_eq!((pages, clients.all[&id].reads), (MAX_READS_FOR_PAGES, MAX_READS));
     }
 }

@@ -15,7 +15,10 @@ const READS_OF_A_WORKING_DISK: usize = 32;
 #[derive(Clone, Copy, Debug)]
 pub enum Purpose {
     /// A read for a client, which the shard's leader keeps track of.
-    Client(ConnectionId),
+    Client {
+        connection: ConnectionId,
+        is_page: bool,
+    },
     Follower(Fetch),
     /// A chunk for a node that pulls the shard.
     Export {
@@ -31,7 +34,7 @@ pub enum Purpose {
 impl Purpose {
     /// Whether a delivery or an answer waits for the job.
     fn is_leaders_read(self) -> bool {
-        matches!(self, Purpose::Client(_) | Purpose::Sweep)
+        matches!(self, Purpose::Client { .. } | Purpose::Sweep)
     }
 }
 
@@ -43,6 +46,14 @@ struct WatchedReads {
     /// How many have finished after `since`.
     finished: usize,
     since: Instant,
+}
+
+impl WatchedReads {
+    fn finish(&mut self, queued: u64) {
+        let was_watched = usize::from(queued <= self.last_id);
+        self.unfinished -= was_watched;
+        self.finished += was_watched;
+    }
 }
 
 /// A read for a follower that lags, which a leader began in `term`.
@@ -62,10 +73,13 @@ pub struct Jobs {
     /// Each waits until the append at its address is durable.
     waiting: Vec<(Address, Job)>,
     synced: Address,
-    purposes: Map<JobId, (ShardId, Purpose)>,
+    /// Each with what `last_id` was when it last joined the queue.
+    purposes: Map<JobId, (ShardId, Purpose, u64)>,
     last_id: u64,
     /// How many are for followers, which are rationed so that catching up does not crowd out clients.
     pub for_followers: usize,
+    /// The chunks that are being made, each as the node that pulls, the transfer and the chunk's number.
+    exports: Vec<(NodeId, u64, u64)>,
     leaders_reads: usize,
     watched: WatchedReads,
 }
@@ -76,28 +90,46 @@ impl Jobs {
         self.last_id += 1;
         self.for_followers += usize::from(matches!(purpose, Purpose::Follower(_)));
         self.leaders_reads += usize::from(purpose.is_leaders_read());
-        self.purposes.insert(JobId(self.last_id), (shard, purpose));
+        self.purposes.insert(JobId(self.last_id), (shard, purpose, self.last_id));
         JobId(self.last_id)
+    }
+
+    /// The same for a chunk, unless it has a job already. A repeated pull would only keep a second thread waiting.
+    pub fn expect_export(&mut self, shard: ShardId, to: NodeId, transfer: u64, number: u64) -> Option<JobId> {
+        if self.exports.contains(&(to, transfer, number)) {
+            return None;
+        }
+        self.exports.push((to, transfer, number));
+        Some(self.expect(shard, Purpose::Export { to, transfer, number }))
     }
 
     /// The connection that awaits a job's result, if any does.
     pub fn client_of(&self, id: JobId) -> Option<ConnectionId> {
         match self.purposes.get(&id)? {
-            (_, Purpose::Client(connection)) => Some(*connection),
+            (_, Purpose::Client { connection, .. }, _) => Some(*connection),
             _ => None,
         }
     }
 
     pub fn finish(&mut self, id: JobId) -> (ShardId, Purpose) {
-        let (shard, purpose) = self.purposes.remove(&id).expect("a job has one result");
+        let (shard, purpose, queued) = self.purposes.remove(&id).expect("a job has one result");
         self.for_followers -= usize::from(matches!(purpose, Purpose::Follower(_)));
+        if let Purpose::Export { to, transfer, number } = purpose {
+            self.exports.retain(|export| *export != (to, transfer, number));
+        }
         if purpose.is_leaders_read() {
             self.leaders_reads -= 1;
-            let was_watched = usize::from(id.0 <= self.watched.last_id);
-            self.watched.unfinished -= was_watched;
-            self.watched.finished += was_watched;
+            self.watched.finish(queued);
         }
         (shard, purpose)
+    }
+
+    /// Queues the rest of a leader's read. The part that is done counts as a read that has finished.
+    pub fn go_on(&mut self, id: JobId, rest: Job) {
+        self.last_id += 1;
+        let (.., queued) = self.purposes.get_mut(&id).expect("the job has had no result");
+        self.watched.finish(std::mem::replace(queued, self.last_id));
+        self.push(rest);
     }
 
     /// Call at each tick. Says whether a read that a leader began has stalled. That outlasts the leadership.
@@ -147,8 +179,8 @@ mod tests {
     /// When the disk counts as stalled, if it finishes `per_tick` of 10,000 queued reads at each tick but never the first.
     fn stalled_after(per_tick: usize) -> Instant {
         let mut jobs = Jobs::default();
-        let ids =
-            Vec::from_iter((0..10_000).map(|_| jobs.expect(ShardId(1), Purpose::Client(ConnectionId(1)))));
+        let purpose = Purpose::Client { connection: ConnectionId(1), is_page: true };
+        let ids = Vec::from_iter((0..10_000).map(|_| jobs.expect(ShardId(1), purpose)));
         let (mut queue, mut now) = (ids.into_iter().skip(1), Instant::ZERO);
         while !jobs.has_stalled_read(now) {
             for id in queue.by_ref().take(per_tick) {
@@ -164,5 +196,27 @@ mod tests {
         assert!(stalled_after(0) < STALL + TICK);
         let worked_off = TICK * 5_000;
         assert!((worked_off..=worked_off + STALL + TICK).contains(&stalled_after(2)));
+    }
+
+    #[test]
+    fn a_pull_that_is_repeated_while_its_chunk_is_being_made_gets_no_second_job() {
+        let mut jobs = Jobs::default();
+        let pull = |jobs: &mut Jobs, number| jobs.expect_export(ShardId(1), NodeId(2), 7, number);
+        let first = pull(&mut jobs, 0).unwrap();
+        assert!(pull(&mut jobs, 0).is_none() && pull(&mut jobs, 1).is_some());
+        jobs.finish(first);
+        assert!(pull(&mut jobs, 0).is_some());
+    }
+
+    #[test]
+    fn a_long_read_that_makes_progress_is_no_stall_until_it_hangs() {
+        let (mut jobs, mut now) = (Jobs::default(), Instant::ZERO);
+        let id = jobs.expect(ShardId(1), Purpose::Sweep);
+        while now < 3 * STALL {
+            assert!(!jobs.has_stalled_read(now));
+            jobs.go_on(id, Job::Entries(id, Vec::new()));
+            now += 4 * TICK;
+        }
+        assert!(!jobs.has_stalled_read(now) && jobs.has_stalled_read(now + STALL));
     }
 }

@@ -163,6 +163,7 @@ impl Leading<'_> {
             limit,
             budget: PAGE_BYTES as u32,
             known: self.state.known_locations(record, first, last),
+            so_far: Vec::new(),
         }
     }
 
@@ -180,8 +181,13 @@ impl Leading<'_> {
     }
 
     fn expect(&mut self, connection: ConnectionId, reading: Reading) -> JobId {
-        let id = self.host.jobs.expect(self.leader.shard, Purpose::Client(connection));
-        self.host.clients.read_started(connection);
+        let is_page = match reading {
+            Reading::Backlog(..) => false,
+            Reading::Follow(id, _) => !self.goes_on(id),
+            Reading::Messages { .. } | Reading::Names { .. } => true,
+        };
+        let id = self.host.jobs.expect(self.leader.shard, Purpose::Client { connection, is_page });
+        self.host.clients.read_started(connection, is_page);
         self.leader.reads.insert(id, (reading, self.host.now));
         id
     }
@@ -247,7 +253,15 @@ impl Leading<'_> {
         );
         self.host.jobs.push(Job::List(
             id,
-            storage::List { space: self.state.space, topic, prefix, after, limit, unread_by },
+            storage::List {
+                space: self.state.space,
+                topic,
+                prefix,
+                after,
+                limit,
+                unread_by,
+                so_far: Records::default(),
+            },
         ));
     }
 

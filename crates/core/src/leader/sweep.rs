@@ -55,8 +55,18 @@ impl Sweep {
             self.asked = Some((job, limit, state.saved_index()));
             let Sweep { topic, unread_by, .. } = *self;
             let (space, prefix, after) = (state.space, self.prefix.clone(), self.after.clone());
-            host.jobs
-                .push(Job::List(job, List { space, topic, prefix, after, limit: limit as u32, unread_by }));
+            host.jobs.push(Job::List(
+                job,
+                List {
+                    space,
+                    topic,
+                    prefix,
+                    after,
+                    limit: limit as u32,
+                    unread_by,
+                    so_far: Default::default(),
+                },
+            ));
         }
     }
 

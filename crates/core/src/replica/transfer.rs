@@ -23,7 +23,7 @@ use crate::storage::{Job, JobId, Log, Saved};
 
 /// How many shards a node pulls at once.
 const MAX_PULLS: usize = 4;
-/// A pull that is not answered is repeated after this long.
+/// A pull that is not answered is repeated after this long, or longer if chunks are slow to come.
 const REPEAT: Duration = Duration::from_millis(500);
 /// A transfer that makes no progress for this long is dropped.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -37,6 +37,9 @@ pub struct Transfer {
     retry_at: Instant,
     /// The last one did not fit, so the wait also ends when the disk is no longer nearly full.
     awaits_room: bool,
+    /// Twice the time that the last chunk took, or that the next has taken so far. Each repeated pull brings another
+    /// copy of its chunk, and on a narrow link those would crowd out the next chunk.
+    repeat_after: Duration,
 }
 
 struct Pull {
@@ -49,6 +52,8 @@ struct Pull {
     importing: Option<JobId>,
     /// When to ask for the chunk, or to ask again.
     ask_at: Instant,
+    /// When the chunk was first asked for.
+    asked_at: Option<Instant>,
     progress_at: Instant,
     /// The leader's estimate of the transfer's size, and how much has come.
     estimated_bytes: u64,
@@ -73,6 +78,17 @@ impl Transfer {
         if self.needed.is_none_or(|(source, _)| source == node) || is_leader && self.pull.is_none() {
             self.needed = Some((node, now));
         }
+    }
+
+    /// The pull, if it is time to ask for its chunk, which then counts as asked for.
+    fn take_due_pull(&mut self, now: Instant) -> Option<&Pull> {
+        let pull = self
+            .pull
+            .as_mut()
+            .filter(|pull| pull.importing.is_none() && !pull.is_paused && now >= pull.ask_at)?;
+        self.repeat_after = self.repeat_after.max(2 * (now - *pull.asked_at.get_or_insert(now)));
+        pull.ask_at = now + self.repeat_after.clamp(REPEAT, PATIENCE / 2);
+        Some(pull)
     }
 
     /// 0 if no transfer is under way.
@@ -157,6 +173,7 @@ impl Replica {
                 chunk: 0,
                 importing: None,
                 ask_at: now,
+                asked_at: None,
                 progress_at: now,
                 estimated_bytes: size,
                 received_bytes: 0,
@@ -175,8 +192,7 @@ impl Replica {
     pub(super) fn pull(&mut self, host: &mut Host, log: &mut impl Log) {
         let Some(pull) = &mut self.transfer.pull else { return };
         pull.noted.get_or_insert_with(|| Note::default().append(host.next_space, log));
-        if pull.importing.is_none() && !pull.is_paused && host.now >= pull.ask_at {
-            pull.ask_at = host.now + REPEAT;
+        if let Some(pull) = self.transfer.take_due_pull(host.now) {
             let ask =
                 Chunk { shard: self.shard.0, transfer: pull.id, number: pull.chunk, data: Bytes::new() };
             host.peers.send(pull.from, Kind::Pull(ask));
@@ -195,6 +211,7 @@ impl Replica {
         let Some(pull) = self.transfer.pull.as_mut().filter(is_next) else { return };
         match pull.noted.filter(|_| !chunk.data.is_empty()) {
             Some(noted) => {
+                self.transfer.repeat_after = 2 * (host.now - pull.asked_at.take().unwrap_or(host.now));
                 pull.received_bytes += chunk.data.len() as u64;
                 host.room.count_bytes(chunk.data.len() as u64);
                 pull.ask_at =
@@ -288,5 +305,27 @@ mod tests {
         replica.imported(JobId(1), Err(Malformed), &mut host);
         assert!(!is_pulling(&mut replica, &mut host, true));
         assert!(is_pulling(&mut replica, &mut host, false));
+    }
+
+    #[test]
+    fn chunks_that_are_slow_to_come_are_not_pulled_again_and_again() {
+        let cluster = crate::control::found(1, vec![Member::default(); 3], 1);
+        let mut host = Host::new(NodeId(3), Config::default(), cluster, 0, Instant::ZERO);
+        let (mut replica, mut pulls) = (Replica::founder(ShardId(1), &mut host), 0);
+        replica.out_of_reach(NodeId(1), 9, &mut host);
+        replica.tend_transfer(&mut host);
+        for number in 0..10 {
+            for _ in 0..80 {
+                pulls += usize::from(replica.transfer.take_due_pull(host.now).is_some());
+                host.now += crate::config::TICK;
+            }
+            let pull = replica.transfer.pull.as_mut().unwrap();
+            pull.noted = Some(Address::default());
+            let chunk = Chunk { shard: 1, transfer: pull.id, number, data: Bytes::from_static(b"x") };
+            replica.chunk_arrived(chunk, &mut host);
+            let job = replica.transfer.pull.as_ref().unwrap().importing.unwrap();
+            replica.imported(job, Ok(None), &mut host);
+        }
+        assert_eq!(pulls, 12);
     }
 }

@@ -181,7 +181,10 @@ fn assert_counted<'a>(summary: &Summary, topic: TopicId, records: impl Iterator<
 fn list(store: &Store, space: SpaceId, topic: TopicId, unread_by: Option<GroupId>) -> Result<Records, Error> {
     let (prefix, after, mut done) = (Bytes::new(), Bytes::new(), Vec::new());
     store.run(
-        Job::List(JobId(0), List { space, topic, prefix, after, limit: u32::MAX, unread_by }),
+        Job::List(
+            JobId(0),
+            List { space, topic, prefix, after, limit: u32::MAX, unread_by, so_far: Default::default() },
+        ),
         &mut done,
     )?;
     let Some(Done::Listed(_, listed)) = done.pop() else { unreachable!("a list gives a listing") };

@@ -9,6 +9,7 @@
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -34,6 +35,9 @@ const MAX_EXPORTS: usize = 64;
 const PERIOD_MS: LogTime = 30_000;
 /// What is passed over counts this much towards a chunk's size, so that each chunk's work is bounded.
 const PASSED_OVER_BYTES: usize = 16;
+/// A chunk ends after this long, however small it is. Each message is a read, so a full chunk of tiny ones from a
+/// cold disk would outlast the receiver's patience.
+const CHUNK_TIME: Duration = Duration::from_millis(250);
 
 /// The exports that are under way.
 #[derive(Default)]
@@ -158,7 +162,7 @@ impl Source {
     }
 
     fn fill(&mut self, parts: &Parts, chunk: &mut ChunkWriter) -> Result<Filled, Fault> {
-        let mut passed_over = 0;
+        let (mut passed_over, due) = (0, (parts.options.clock)() + CHUNK_TIME);
         loop {
             let before = chunk.bytes();
             if let Some(mut summary) = self.unsent_summary.take() {
@@ -180,7 +184,7 @@ impl Source {
                 return Ok(Filled::LastChunk);
             }
             passed_over += if chunk.bytes() == before { PASSED_OVER_BYTES } else { 0 };
-            if chunk.bytes() + passed_over >= parts.options.chunk_bytes {
+            if chunk.bytes() + passed_over >= parts.options.chunk_bytes || (parts.options.clock)() >= due {
                 return Ok(Filled::Chunk);
             }
         }

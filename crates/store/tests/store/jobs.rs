@@ -42,6 +42,7 @@ fn a_list_pages_through_a_prefix() {
     }
     let page = |after: &'static str| -> Vec<Vec<u8>> {
         let list = List {
+            so_far: Default::default(),
             space: SPACE,
             topic: TOPIC,
             prefix: "b".into(),
@@ -149,4 +150,37 @@ fn an_old_segment_that_is_cut_or_lost_is_found_by_a_read_and_at_the_start() {
         assert!(matches!(rig.shard.check(&rig.store, SPACE), Err(Error::Damaged(_))));
         assert!(matches!(drive.open(TINY), Err(Error::Damaged(_))));
     }
+}
+
+#[test]
+fn a_read_or_a_list_on_a_slow_disk_pauses_and_gives_the_same_in_the_end() {
+    let results = [TINY.clock, crate::rig::slow_disk].map(|clock| {
+        let mut rig = Rig::new(Drive::new(0).open(Options { clock, ..TINY }).unwrap(), IDLE, HISTORY);
+        for number in 0..30 {
+            rig.send("chat", 100);
+            rig.send(&format!("other-{number}"), 1);
+        }
+        rig.checkpoint().unwrap();
+        let all = || rig.shard.read(SPACE, "chat");
+        let reads =
+            [all(), Read { limit: 20, ..all() }, Read { budget: 2_001, ..all() }, Read { last: 6, ..all() }];
+        let lists = [3, 20, 100].map(|limit| {
+            let (prefix, after, so_far) = ("other".into(), "other-1".into(), Default::default());
+            List { space: SPACE, topic: TOPIC, prefix, after, limit, unread_by: None, so_far }
+        });
+        let jobs = reads.map(|read| Job::Read(JobId(0), read)).into_iter();
+        let mut pauses = 0;
+        let results =
+            Vec::from_iter(jobs.chain(lists.map(|list| Job::List(JobId(0), list))).map(|mut job| {
+                loop {
+                    match run(&rig.store, job).unwrap() {
+                        Done::Unfinished(_, rest) => (job, pauses) = (rest, pauses + 1),
+                        done => break format!("{done:?}"),
+                    }
+                }
+            }));
+        (results, pauses)
+    });
+    let [(quick, 0), (slow, 30..)] = results else { panic!("{:?} pauses", results.map(|it| it.1)) };
+    assert_eq!(quick, slow);
 }

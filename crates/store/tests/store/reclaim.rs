@@ -101,8 +101,15 @@ fn a_death_writes_nothing_and_its_record_goes_in_the_end() {
     rig.store.scrub(&mut Vec::new()).unwrap();
     tidy(&rig.store).unwrap();
 
-    let list =
-        List { space: SPACE, topic: TOPIC, prefix: "".into(), after: "".into(), limit: 1, unread_by: None };
+    let list = List {
+        space: SPACE,
+        topic: TOPIC,
+        prefix: "".into(),
+        after: "".into(),
+        limit: 1,
+        unread_by: None,
+        so_far: Default::default(),
+    };
     let listed = run(&rig.store, Job::List(JobId(0), list)).unwrap();
     assert!(matches!(listed, Done::Listed(_, records) if records.is_empty()));
     assert_eq!((rig.counter("index_records"), rig.counter("index_sweeps")), (records, 1));

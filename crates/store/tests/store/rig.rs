@@ -1,7 +1,9 @@
 //! A store under a tiny broker, which keeps real records and remembers all that it has stored.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use runnel_core::channel::{Eras, Key, Record};
@@ -21,8 +23,19 @@ pub const SPACE: SpaceId = SpaceId(1);
 pub const TOPIC: TopicId = TopicId(1);
 pub const HISTORY: u64 = 10_000;
 pub const IDLE: u64 = 20_000;
-pub const TINY: Options =
-    Options { segment_bytes: 8 << 10, chunk_bytes: 600, index_cache_bytes: 1 << 20, min_free_bytes: 0 };
+pub const TINY: Options = Options {
+    segment_bytes: 8 << 10,
+    chunk_bytes: 600,
+    clock: Duration::default,
+    index_cache_bytes: 1 << 20,
+    min_free_bytes: 0,
+};
+
+/// A clock by which each step of a job takes 40 ms.
+pub fn slow_disk() -> Duration {
+    thread_local!(static NOW: Cell<Duration> = Cell::default());
+    NOW.replace(NOW.get() + Duration::from_millis(40))
+}
 
 /// The same numbers for the same seed.
 pub fn random(seed: u64) -> impl FnMut() -> u64 {
@@ -87,6 +100,7 @@ impl Shard {
             limit: u32::MAX,
             budget: u32::MAX,
             known: record.tail().collect(),
+            so_far: Vec::new(),
         }
     }
 

@@ -254,3 +254,18 @@ proptest! {
         rig.check();
     }
 }
+
+#[test]
+fn a_chunk_from_a_slow_disk_ends_in_time_however_small_it_is() {
+    let options = Options { chunk_bytes: 1 << 20, clock: crate::rig::slow_disk, ..TINY };
+    let mut rig = Rig::new(Drive::new(0).open(options).unwrap(), HISTORY, HISTORY);
+    for _ in 0..100 {
+        rig.send("tokens", 4);
+    }
+    rig.checkpoint().unwrap();
+
+    let (chunks, copy) = (export_all(&rig.store), Drive::new(0).open(TINY).unwrap().store);
+    assert!(chunks.len() >= 14, "{} chunks", chunks.len());
+    import_all(&copy, SPACE, &chunks).unwrap();
+    assert_eq!(rig.shard.check(&copy, SPACE).unwrap(), 100);
+}

@@ -19,6 +19,11 @@ use crate::storage::Missing;
 const TURN_BYTES: u32 = 256 << 10;
 
 impl Leading<'_> {
+    /// Whether a follow carries on from an earlier answer, and so takes its turns among the holds.
+    pub(in crate::leader) fn goes_on(&self, id: FollowId) -> bool {
+        self.leader.follows.all[&id].asked.goes_on
+    }
+
     /// The messages from `first` on, if they can go out now. If not, the follow waits for its turn or for the disk.
     pub(super) fn fetch(
         &mut self,
