@@ -14,3 +14,5 @@ In the case, 80 MB are unread under a limit of 1 MiB. A turn ends only when its 
 | Keep `start` and `end` in a channel of an unlimited topic | This would fix both. But readers agree on whether a stop came before a start only because both are in one channel, and two channels neither expire nor are deleted together. It is a new format for transcripts, in two languages. |
 
 The last is the one to build. Until then nothing is lost, and raising the limit lets the turns go on.
+
+[Entry 764](764-an-old-backlog-used-up-the-headroom.md) has since built the second option, which mends this case.

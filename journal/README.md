@@ -440,3 +440,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [804](804-a-long-read-passed-for-a-hang.md) A long read passed for a hung disk.
 - [805](805-a-stop-cut-http-requests.md) A node that stopped left HTTP requests without an answer.
 - [806](806-an-offset-was-ignored.md) The command line ignored a time's offset.
+- [764](764-an-old-backlog-used-up-the-headroom.md) Turns could not work off a backlog from before its limit. Open: their own records can still use the headroom up.

@@ -954,6 +954,28 @@ async def test_accepted_messages_are_answered_at_a_limit_on_what_is_unread(
         await Turns.open(client, topic)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see the README's known issues")
+async def test_a_turn_goes_on_although_its_workers_have_used_up_their_headroom(
+    client: runnel.Client, topic: str, turns: Turns, spawn: Spawn, caplog: pytest.LogCaptureFixture
+) -> None:
+    async def is_completed() -> bool:
+        return (await turns.read("c"))[0]["status"] == "completed"
+
+    async def is_settled() -> bool:
+        return "putting off the conversation" in caplog.text or await is_completed()
+
+    await turns.send("c", "hello")
+    await client.admin.set_topic(topic, max_unread_messages=1)
+    async with client.join(topic=topic, deadline=PATIENCE) as pool:
+        loan = await anext(pool)
+        # These stand for the records of two thousand postponements.
+        await client.append("c", ["{}"] * 4097, producer=runnel.Producer("loan", loan.token, 0), topic=topic)
+        await loan.detach()
+    spawn(turns.serve(echo))
+    await until(is_settled)
+    assert await is_completed()
+
+
 async def events_from(http: aiohttp.ClientSession, url: str) -> AsyncIterator[Event]:
     async with http.get(f"{url}/events") as response:
         assert response.content_type == "text/event-stream"

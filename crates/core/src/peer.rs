@@ -188,6 +188,9 @@ pub struct Usage {
     /// The last entry that the replica has applied.
     #[prost(uint64, tag = "5")]
     pub index: u64,
+    /// The part of the unread bytes that borrowers have added.
+    #[prost(uint64, tag = "6")]
+    pub borrowed_bytes: u64,
 }
 
 /// How much room a shard needs.

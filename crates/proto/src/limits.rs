@@ -33,9 +33,9 @@ pub const MAX_PRODUCERS: usize = 1_024;
 pub const PRODUCER_PATIENCE: u64 = 600_000;
 /// The producer that has headroom above the limits on what is unread, while its epoch is its own session's loan's token.
 pub const LOAN_PRODUCER: &[u8] = b"loan";
-/// [`LOAN_PRODUCER`] is held to twice a limit on unread messages, plus this many.
+/// [`LOAN_PRODUCER`] is held to twice a limit on unread messages, plus this many, once it has added this many itself.
 pub const LOAN_HEADROOM_MESSAGES: u64 = 4_096;
-/// [`LOAN_PRODUCER`] is held to twice a limit on unread bytes, plus this many.
+/// [`LOAN_PRODUCER`] is held to twice a limit on unread bytes, plus this many, once it has added this many itself.
 pub const LOAN_HEADROOM_BYTES: u64 = 64 << 20;
 /// The highest epoch or seq of a producer, which is the highest whole number that JavaScript can count to.
 pub const MAX_PRODUCER_NUMBER: u64 = (1 << 53) - 1;

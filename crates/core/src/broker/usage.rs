@@ -48,6 +48,7 @@ fn sum<'a>(topic: u32, usages: impl Iterator<Item = &'a Usage>) -> Usage {
         Usage {
             channels: sum.channels.saturating_add(usage.channels),
             unread_bytes: sum.unread_bytes.saturating_add(usage.unread_bytes),
+            borrowed_bytes: sum.borrowed_bytes.saturating_add(usage.borrowed_bytes),
             ..sum
         }
     })
@@ -111,7 +112,8 @@ impl Broker {
             self.usages.sums.extend(whole.map(|sum| (topic.id, sum)));
             let (own, whole) = (sum(topic.id, self.usages.own.iter()), self.usages.sums.get(&topic.id));
             let all = most(own, whole.unwrap_or(&own));
-            let (full, is_sure) = (Full::at(topic, all.channels, all.unread_bytes), whole.is_some());
+            let (full, is_sure) =
+                (Full::at(topic, all.channels, all.unread_bytes, all.borrowed_bytes), whole.is_some());
             self.replicas.touch_all(|replica| {
                 let leading = replica.leading(&mut self.host);
                 leading
@@ -124,8 +126,10 @@ impl Broker {
     fn own_usage(&self, topic: &Topic) -> Vec<Usage> {
         let usage = |replica: &Replica| {
             let TopicCensus { channels, unread_bytes, .. } = self.census(topic, [replica].into_iter());
+            let eras = replica.state.summary.eras(TopicId(topic.id));
             Usage {
                 topic: topic.id,
+                borrowed_bytes: eras.map_or(0, |eras| eras.census.borrowed_bytes()),
                 channels,
                 unread_bytes,
                 shard: replica.shard.0,
@@ -157,6 +161,7 @@ fn most(one: Usage, other: &Usage) -> Usage {
     Usage {
         channels: one.channels.max(other.channels),
         unread_bytes: one.unread_bytes.max(other.unread_bytes),
+        borrowed_bytes: one.borrowed_bytes.max(other.borrowed_bytes),
         ..one
     }
 }

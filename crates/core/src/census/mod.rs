@@ -16,6 +16,7 @@ use runnel_proto::limits::{LOAN_HEADROOM_BYTES, LOAN_HEADROOM_MESSAGES};
 use runnel_proto::wire::{Topic, TopicCensus};
 use runnel_proto::{Code, NEVER};
 
+use crate::channel::Borrowed;
 use crate::ids::{LogTime, SessionId};
 use deadlines::Deadlines;
 use timeline::Timeline;
@@ -54,6 +55,9 @@ pub struct Census {
     /// How many holds each session has attached while the topic had a `max_channels`, and still has.
     #[prost(btree_map = "uint64, uint64", tag = "10")]
     holds: BTreeMap<u64, u64>,
+    /// The part of `unread_bytes` that borrowers have added.
+    #[prost(uint64, tag = "760")]
+    borrowed_bytes: u64,
 }
 
 /// The limits of a topic that have been reached.
@@ -65,35 +69,50 @@ pub struct Full {
     /// `max_topic_unread_bytes`.
     #[prost(bool, tag = "2")]
     pub of_bytes: bool,
-    /// The higher `max_topic_unread_bytes` of [`with_loan_headroom`].
+    /// `max_topic_unread_bytes` as it applies to borrowers.
     #[prost(bool, tag = "3")]
     pub of_loan_headroom: bool,
 }
 
-/// The limits of a topic as they apply to a borrower's own appends to its channel.
+/// A limit on what is unread as it applies to borrowers, or 0 if it does not. They have added `borrowed` themselves.
 ///
 /// A worker that must append before it can commit could otherwise never make room in a full channel. Only a topic
 /// that keeps what has been read has such workers, and in any other the operator relies on the limits to bound the disks.
-pub fn with_loan_headroom(topic: &Topic) -> Topic {
-    let raise = |limit: u64, headroom: u64| match limit != 0 && topic.history == NEVER {
-        true => limit.saturating_mul(2).saturating_add(headroom),
-        false => limit,
-    };
+/// A backlog that is older than its limit can have any size, so only borrowers themselves can use the headroom up.
+fn with_headroom(topic: &Topic, limit: u64, headroom: u64, borrowed: u64) -> u64 {
+    if limit == 0 || topic.history != NEVER {
+        return limit;
+    }
+    if borrowed < headroom { 0 } else { limit.saturating_mul(2).saturating_add(headroom) }
+}
+
+/// The limits of one channel as they apply to its borrower's append of `count` messages.
+pub fn with_loan_headroom(topic: &Topic, borrowed: Borrowed, count: u64) -> Topic {
+    let before_last = borrowed.messages + count.saturating_sub(1);
     Topic {
-        max_unread_messages: raise(topic.max_unread_messages, LOAN_HEADROOM_MESSAGES),
-        max_unread_bytes: raise(topic.max_unread_bytes, LOAN_HEADROOM_BYTES),
-        max_topic_unread_bytes: raise(topic.max_topic_unread_bytes, LOAN_HEADROOM_BYTES),
+        max_unread_messages: with_headroom(
+            topic,
+            topic.max_unread_messages,
+            LOAN_HEADROOM_MESSAGES,
+            before_last,
+        ),
+        max_unread_bytes: with_headroom(topic, topic.max_unread_bytes, LOAN_HEADROOM_BYTES, borrowed.bytes),
         ..Topic::default()
     }
 }
 
+fn is_loan_headroom_used_up(topic: &Topic, unread_bytes: u64, borrowed_bytes: u64) -> bool {
+    let limit = with_headroom(topic, topic.max_topic_unread_bytes, LOAN_HEADROOM_BYTES, borrowed_bytes);
+    (1..=unread_bytes).contains(&limit)
+}
+
 impl Full {
-    /// What so many channels and unread bytes come to.
-    pub fn at(topic: &Topic, channels: u64, unread_bytes: u64) -> Full {
+    /// What so many channels and unread bytes come to, of which borrowers have added `borrowed_bytes`.
+    pub fn at(topic: &Topic, channels: u64, unread_bytes: u64, borrowed_bytes: u64) -> Full {
         Full {
             of_channels: (1..=channels).contains(&topic.max_channels),
             of_bytes: (1..=unread_bytes).contains(&topic.max_topic_unread_bytes),
-            of_loan_headroom: (1..=unread_bytes).contains(&with_loan_headroom(topic).max_topic_unread_bytes),
+            of_loan_headroom: is_loan_headroom_used_up(topic, unread_bytes, borrowed_bytes),
         }
     }
 }
@@ -105,6 +124,7 @@ pub struct Entry {
     /// When the channel will expire, since when it has been unread, or when the name's suspension ends.
     pub(crate) time: LogTime,
     pub(crate) unread_bytes: u64,
+    pub(crate) borrowed_bytes: u64,
     pub(crate) suspended_until: LogTime,
     /// When the last of its leases lapses, or 0.
     pub(crate) leased_until: LogTime,
@@ -156,6 +176,7 @@ impl Census {
                 self.suspended.remove(entry.suspended_until);
             }
             self.unread_bytes = self.unread_bytes.saturating_sub(entry.unread_bytes);
+            self.borrowed_bytes = self.borrowed_bytes.saturating_sub(entry.borrowed_bytes);
             self.parked = self.parked.saturating_sub(entry.is_parked.into());
         }
         let Some(entry) = after else { return };
@@ -171,6 +192,7 @@ impl Census {
             self.suspended.add(entry.suspended_until, now);
         }
         self.unread_bytes += entry.unread_bytes;
+        self.borrowed_bytes += entry.borrowed_bytes;
         self.parked += u64::from(entry.is_parked);
     }
 
@@ -229,6 +251,11 @@ impl Census {
         self.unread_bytes
     }
 
+    /// The part of the unread bytes that borrowers have added.
+    pub fn borrowed_bytes(&self) -> u64 {
+        self.borrowed_bytes
+    }
+
     /// How many have ever gone, by `now`. It never falls.
     pub fn deaths(&self, now: LogTime) -> u64 {
         self.deaths + self.dying.count_from(0) - self.dying.count_from(now)
@@ -255,10 +282,10 @@ impl Census {
         Ok(())
     }
 
-    /// Refuses a borrower's append of messages once the topic has used up the `limits` of [`with_loan_headroom`].
-    pub fn admit_borrower(&self, limits: &Topic) -> Result<(), Code> {
-        let limit = limits.max_topic_unread_bytes;
-        if limit != 0 && (self.full.of_loan_headroom || self.unread_bytes >= limit) {
+    /// Refuses a borrower's append of messages once borrowers have used up their headroom in the whole topic.
+    pub fn admit_borrower(&self, topic: &Topic) -> Result<(), Code> {
+        let is_full = topic.max_topic_unread_bytes != 0 && self.full.of_loan_headroom;
+        if is_full || is_loan_headroom_used_up(topic, self.unread_bytes, self.borrowed_bytes) {
             return Err(Code::TopicFull);
         }
         Ok(())

@@ -170,6 +170,26 @@ fn an_append_can_require_that_a_message_has_not_been_skipped() {
 }
 
 #[test]
+fn what_borrowers_have_added_counts_until_it_has_been_committed() {
+    let (mut channel, size) = (Channel::of(with_group()), u64::from(LOCATION.length));
+    for is_borrowed in [false, true, true, false] {
+        if is_borrowed {
+            channel.record.count_borrowed(LOCATION.length);
+        }
+        channel.send().unwrap();
+        channel.exists_at(1);
+    }
+    for (seq, messages, bytes) in [(1, 2, 2 * size), (2, 1, 2 * size), (3, 0, 0)] {
+        channel.record.skip(GroupId(1), Position::new(1, seq), 1).unwrap();
+        let borrowed = channel.record.borrowed();
+        assert_eq!((borrowed.messages, borrowed.bytes), (messages, bytes));
+    }
+    channel.record.count_borrowed(LOCATION.length);
+    channel.send().unwrap();
+    assert_eq!((channel.record.borrowed().messages, channel.record.borrowed().bytes), (1, size));
+}
+
+#[test]
 fn an_expected_position_must_be_the_last_of_the_present_life() {
     let mut channel = Channel::of(streams());
     let at = |life, seq, terms| Terms { expected_last: Some(Position::new(life, seq)), ..terms };

@@ -1,7 +1,8 @@
 //! What an append may give one life of a channel beyond its messages, and its bytes in the record.
 //!
 //! ```text
-//! extras  form | order | count, producer* | active_at - written_at, if the form has abandon_after
+//! extras  form | order | count, producer* | borrowed | active_at - written_at, if the form has abandon_after
+//! borrowed  last | messages and bytes, unless last is 0
 //! form    flags | the ttl or time, if any | abandon_after, if any | content type
 //! flags   closed + 2 * (0, 1 for a ttl, 2 for a time) + 8 if it has abandon_after + 16 if it is abandoned
 //! ```
@@ -9,8 +10,8 @@
 use runnel_proto::wire::form::Expiry;
 use runnel_proto::wire::{Form, Topic};
 
-use super::Record;
 use super::producers::Producers;
+use super::{Borrowed, Record};
 use crate::codec::{Malformed, Put, Reader};
 use crate::ids::LogTime;
 
@@ -24,6 +25,8 @@ pub(super) struct Extras {
     /// The last one that was accepted.
     pub order: Vec<u8>,
     pub producers: Producers,
+    /// Read it with [`Record::borrowed`], which leaves out what has been committed since.
+    pub borrowed: Borrowed,
     /// The latest accepted send or append, if the form has `abandon_after`. Otherwise 0.
     pub written_at: LogTime,
 }
@@ -141,6 +144,7 @@ impl Extras {
         encode_form(&self.form, out);
         out.string(&self.order);
         self.producers.encode(out);
+        self.borrowed.encode(out);
         if self.form.abandon_after != 0 {
             out.number(active_at - self.written_at);
         }
@@ -152,10 +156,11 @@ impl Extras {
         let reader = &mut Reader(bytes);
         let (form, order) = (decode_form(reader)?, reader.string()?.to_vec());
         let producers = Producers::decode(reader)?;
+        let borrowed = Borrowed::decode(reader)?;
         let written_at = match form.abandon_after {
             0 => 0,
             _ => active_at.checked_sub(reader.number()?).ok_or(Malformed)?,
         };
-        Ok((Box::new(Extras { form, order, producers, written_at }), reader.0))
+        Ok((Box::new(Extras { form, order, producers, borrowed, written_at }), reader.0))
     }
 }

@@ -8,6 +8,7 @@ mod append_tests;
 mod appending;
 mod attempts;
 mod backlog;
+mod borrowed;
 mod encoding;
 mod eras;
 mod form;
@@ -24,6 +25,7 @@ use smallvec::SmallVec;
 pub use appending::{Terms, is_accepted};
 pub use attempts::Evidence;
 pub use backlog::Backlog;
+pub use borrowed::Borrowed;
 pub use encoding::{decode_run, encode_run};
 pub use eras::{Era, Eras};
 pub(crate) use form::{decode_form, encode_form};
@@ -227,6 +229,7 @@ impl Record {
             kind,
             time,
             unread_bytes: self.backlog.bytes(),
+            borrowed_bytes: self.borrowed().bytes,
             suspended_until,
             leased_until: self.leased_until(),
             // One with nothing unread holds nothing up, and will die unseen.

@@ -59,9 +59,10 @@ impl State {
             if self.summary.disk_full && terms.count == 0 && record.would_grow(terms) {
                 return Err(Code::DiskFull);
             }
-            if terms.count != 0 && record.is_by_borrower(terms, session) {
-                let limits = with_loan_headroom(eras.topic());
-                eras.census.admit_borrower(&limits)?;
+            let is_by_borrower = terms.count != 0 && record.is_by_borrower(terms, session);
+            if is_by_borrower {
+                let limits = with_loan_headroom(eras.topic(), record.borrowed(), terms.count);
+                eras.census.admit_borrower(eras.topic())?;
                 record.accept(terms, &limits, (time, self.latest), &mut lives)?;
             } else {
                 eras.census.admit(eras.topic(), !record.is_in_use(), terms.count != 0, time)?;
@@ -71,6 +72,9 @@ impl State {
             let history = eras.topic().history;
             self.summary.lives = lives;
             for location in append.messages().map(|message| entry.locate(message)) {
+                if is_by_borrower {
+                    record.count_borrowed(location.length);
+                }
                 let run = record.push(history, time, location);
                 self.place(slot, topic, record, location, run);
             }

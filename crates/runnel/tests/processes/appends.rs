@@ -189,6 +189,40 @@ async fn a_borrower_passes_a_limit_only_by_its_headroom_and_only_where_history_i
     assert_eq!(append_as_borrower(&client, limits, &large, fit + 9).await, (fit, Some(Code::TopicFull)));
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backlog_from_before_a_limit_leaves_a_borrower_its_headroom() {
+    let cluster = Cluster::start(1);
+    let client = cluster.client().await;
+    let large = Append {
+        messages: vec![Send { body: vec![0; 1 << 19].into(), headers: vec![] }],
+        ..Append::default()
+    };
+    let (half, fit) = (numbers(0..LOAN_HEADROOM_MESSAGES / 2), LOAN_HEADROOM_BYTES >> 19);
+    let cases = [
+        (TopicChange { max_unread_messages: Some(1), ..topic("messages") }, &half, 2, Code::LimitReached),
+        (TopicChange { max_unread_bytes: Some(1), ..topic("bytes") }, &large, fit, Code::LimitReached),
+        (TopicChange { max_topic_unread_bytes: Some(1), ..topic("whole") }, &large, fit, Code::TopicFull),
+    ];
+    for (limits, append, fit, code) in cases {
+        let name = limits.name.clone();
+        client.create_topic(TopicChange { history: Some(NEVER), ..topic(&name) }).await.unwrap();
+        for _ in 0..=fit {
+            client.append((&*name, "chat"), append.clone()).await.unwrap();
+        }
+        client.set_topic(limits).await.unwrap();
+        let mut worker = client.join(Pool::new().in_topic(name.clone()).deadline(10 * PATIENCE)).unwrap();
+        let loan = in_time("a loan", worker.next()).await.unwrap();
+        let by_borrower = |seq| {
+            let producer = Some(Producer { id: "loan".into(), epoch: loan.lent().held.token.0, seq });
+            client.append((&*name, "chat"), Append { producer, ..append.clone() })
+        };
+        for seq in 0..fit {
+            by_borrower(seq).await.unwrap();
+        }
+        assert_refused(by_borrower(fit).await, code);
+    }
+}
+
 /// What a hold gets until it is told of the end, as each `seq`.
 fn until_finished(session: &mut Session) -> Vec<u64> {
     let mut seqs = Vec::new();

@@ -159,7 +159,7 @@ fn a_record_whose_writer_may_be_silent_only_for_a_while() {
     record.accept(&terms, &wire::Topic::default(), (1_000, 1_000), &mut 3).unwrap();
     record.active_at += 5;
     record.encode(&mut bytes);
-    assert_eq!(hex(&bytes), "000400ed070080010008ac0200000005");
+    assert_eq!(hex(&bytes), "000400ed070080010008ac020000000005");
 }
 
 #[test]
@@ -212,7 +212,7 @@ fn an_append_and_the_record_that_it_makes() {
         encoded,
         [
             "000401e8070101000009000709",
-            "000401e8070181010000090003ac0203612f6202303901879b441d19e520bedecc62a6b021b95d05000000000000000000000000000000e8030000000000000709"
+            "000401e8070181010000090003ac0203612f6202303901879b441d19e520bedecc62a6b021b95d05000000000000000000000000000000e803000000000000000709"
         ]
     );
 }
