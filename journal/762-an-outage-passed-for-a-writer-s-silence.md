@@ -8,6 +8,6 @@ although no call of the writer had failed.
 **Fix.** A reader closes the stream only after four empty answers in a row, each to a wait of a quarter of `abandonAfter`. An outage can use up only one of those waits.
 To start again after any late answer would count no outage at all, but a reader with a slow link would then never give up on a dead writer.
 
-**Test.** "A reader does not take an outage of the brokers for the writer's silence", in `resumable-stream.test.ts`. The tester's case then lost no stream in six outages.
+**Test.** "A reader does not take an outage of the brokers for the writer's silence", in `resumable-stream.test.ts`. The case `living-writer-abandoned` then lost no stream in six outages.
 
 **Cost.** While a model is silent, a reader makes up to twice as many follows. An outage fails a reader once it outlasts the client's timeout by at most a quarter of `abandonAfter`, where that was the whole of it.

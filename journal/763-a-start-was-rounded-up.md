@@ -6,9 +6,9 @@
 
 **Fix.** The start of a read is rounded down, in whole numbers, so that a message's own time also finds it.
 
-**Test.** `test_a_read_since_a_time_has_the_messages_of_that_millisecond`. The tester's case then missed none of 300.
+**Test.** `test_a_read_since_a_time_has_the_messages_of_that_millisecond`. The case `since-rounds-up` then missed none of 300.
 
 **Cost.** A read can begin with a message that was sent less than a millisecond before its start.
 
-**What remains.** A message's time is the earliest that the leader's clock allows. The tester found up to 2% of messages stamped a millisecond before their send, and none earlier.
+**What remains.** A message's time is the earliest that the leader's clock allows. The tester found up to 2% of messages stamped a millisecond before their send, and none earlier, so that case stays among the open ones.
 That is [the doubt that slow links make large](683-what-slow-links-cannot-tell.md). Starting every read earlier would return messages whose times are before the start that was asked for.
