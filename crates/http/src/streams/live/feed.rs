@@ -24,6 +24,9 @@ const ALL_BYTES: usize = 64 << 20;
 const STEP_COST: usize = 512;
 /// In milliseconds. A channel that has expired is noticed when a wait ends.
 const WAIT: u32 = 20_000;
+/// A reader that is still beyond the head after so many answers moves the head to itself. The first answer may be to a
+/// follow from before it came, and the second brings any feed to the end that is less than a step behind.
+const ANSWERS_BEFORE_SKIP: u32 = 2;
 
 /// A channel, and one life of it. The feed of life 0 only waits for the channel to be created.
 type Key = (Channel, u64);
@@ -110,22 +113,25 @@ impl Feeds {
 impl Subscription {
     /// Waits for the step that follows `at`. `None` means that the reader must read for itself.
     pub async fn after(&self, at: Position) -> Result<Option<Arc<Step>>, Problem> {
+        let mut answers = 0;
         loop {
             let changed = self.feed.changed.notified();
-            match self.find(at, true) {
+            match self.find(at, Some(answers)) {
                 Found::Step(step) => return Ok(Some(step)),
                 Found::Gone => return Ok(None),
                 Found::Failed(problem) => return Err(problem),
                 Found::NotYet => changed.await,
             }
+            answers = answers.saturating_add(1);
         }
     }
 
     pub fn look(&self, at: Position) -> Found {
-        self.find(at, false)
+        self.find(at, None)
     }
 
-    fn find(&self, at: Position, will_wait: bool) -> Found {
+    /// A reader that is going to wait says for how many of the feed's answers it has `waited` already.
+    fn find(&self, at: Position, waited: Option<u32>) -> Found {
         let (feed, state) = (&self.feed, &mut *self.feed.state.lock());
         // A closure without messages ends where it begins.
         let index = state.ring.partition_point(|Entry { step, .. }| {
@@ -146,9 +152,11 @@ impl Subscription {
                 Some(_) if at > state.head => Found::Gone,
                 Some(problem) => Found::Failed(problem.clone()),
                 None => {
-                    if will_wait && !std::mem::replace(&mut state.is_asking, true) {
-                        // Nobody else wants what lies between.
-                        if state.readers == 1 && at > state.head {
+                    if let Some(answers) = waited
+                        && !std::mem::replace(&mut state.is_asking, true)
+                    {
+                        // Nobody else wants what lies between, or only readers that are far behind.
+                        if at > state.head && (state.readers == 1 || answers >= ANSWERS_BEFORE_SKIP) {
                             (0..state.ring.len()).for_each(|_| state.drop_oldest(&feed.feeds));
                             state.head = at;
                         }
@@ -254,4 +262,33 @@ fn own(mut chunk: Chunk) -> Chunk {
 fn rest_of(chunk: &Chunk, at: Position) -> Step {
     let messages = chunk.messages.iter().filter(|message| message.position > Some(at)).cloned().collect();
     Step::new(Chunk { messages, form: chunk.form.clone(), after: at, end: chunk.end })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::pin::pin;
+
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    /// The test never yields, so the feed's follows are not made. It plays their answers itself.
+    #[tokio::test]
+    async fn a_reader_at_the_end_does_not_wait_for_a_stalled_reader_s_backlog() {
+        let client = Client::builder().servers(["127.0.0.1:1"]).build().unwrap();
+        let (feeds, channel) = (Arc::new(Feeds::default()), Channel::from("chat"));
+        let [behind, end] = [1, 1_000_000].map(|seq| Position::new(1, seq));
+        let [stalled, new] = [behind, end].map(|at| feeds.subscribe(&client, &channel, at).unwrap());
+        let mut waiting = pin!(new.after(end));
+        for _ in 0..ANSWERS_BEFORE_SKIP {
+            assert!(waiting.as_mut().now_or_never().is_none());
+            let mut state = new.feed.state.lock();
+            assert!(state.head < end, "readers that are only a step behind must keep their feed");
+            (state.head.seq, state.is_asking) = (state.head.seq + 1_000, false);
+            new.feed.changed.notify_waiters();
+        }
+        assert!(waiting.as_mut().now_or_never().is_none());
+        assert_eq!(new.feed.state.lock().head, end);
+        assert!(matches!(stalled.look(behind), Found::Gone));
+    }
 }
