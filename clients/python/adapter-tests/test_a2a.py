@@ -255,3 +255,15 @@ async def test_no_nesting_makes_a_task_or_its_owner_s_list_unreadable(store: Run
             await save(store, deep)
             saved += 1
     assert 0 < len((await store.list(ListTasksRequest(), CONTEXT)).tasks) == saved < 4
+
+
+async def test_a_task_that_has_lost_all_its_records_does_not_pass_for_absent(client: runnel.Client) -> None:
+    topic = uuid.uuid4().hex
+    await client.admin.create_topic(topic, groups=[], idle=math.inf, history=math.inf)
+    store = RunnelTaskStore(client, topic=topic)
+    await save(store, task(WORKING))
+    await client.admin.set_topic(topic, history=0.001)
+    while (await client.read(store._log("task", CONTEXT).channel, topic=topic)).messages:
+        await asyncio.sleep(0.1)
+    with pytest.raises(runnel.Refused, match="has lost its start"):
+        await store.get("task", CONTEXT)

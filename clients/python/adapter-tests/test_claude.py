@@ -152,3 +152,23 @@ async def test_a_batch_may_be_larger_than_the_topic_s_messages(client: runnel.Cl
     store = RunnelSessionStore(client, topic=topic)
     await store.append(KEY, entries)
     assert await store.load(KEY) == entries
+
+
+@pytest.mark.parametrize("is_begun_again", [False, True])
+async def test_a_transcript_that_has_gone_is_not_continued_as_a_new_one(
+    is_begun_again: bool, client: runnel.Client
+) -> None:
+    prefix = uuid.uuid4().hex
+    writer, resumer, other = (RunnelSessionStore(client, prefix=prefix) for _ in range(3))
+    await writer.append(KEY, [entry(1)])
+    await resumer.load(KEY)
+    # An expiry leaves the same as this does.
+    await other.delete(KEY)
+    if is_begun_again:
+        await other.append(KEY, [entry(3)])
+    for store in (writer, resumer):
+        with pytest.raises(runnel.Refused, match="has expired or been deleted"):
+            await store.append(KEY, [entry(2)])
+    assert await other.load(KEY) == ([entry(3)] if is_begun_again else None)
+    await writer.delete(KEY)
+    await writer.append(KEY, [entry(4)])

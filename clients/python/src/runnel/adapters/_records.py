@@ -106,7 +106,7 @@ class RecordLog:
                 raise
             records = []
         if not records or (start is None and records[0].position.seq > 1):
-            await self._check_start()
+            await self.check_start()
         return records
 
     async def tail(self, after: Position | None) -> AsyncIterator[Record]:
@@ -126,7 +126,7 @@ class RecordLog:
             if error.code not in GONE:
                 raise
 
-    async def _check_start(self) -> None:
+    async def check_start(self) -> None:
         """Refuses a channel that has lost messages, because its topic's history was shorter at some time."""
         try:
             page = await self.client.read(self.channel, limit=1, topic=self.topic)

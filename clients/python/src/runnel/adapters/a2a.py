@@ -214,8 +214,10 @@ async def _cancel(log: RecordLog, task: Task, event: Event | None) -> Position:
 
 
 async def _load(log: RecordLog) -> StoredTask | None:
-    last, _ = await log.last()
+    last, end = await log.last()
     if last is None:
+        if end.seq:
+            await log.check_start()
         return None
     snapshot_seq = _decode(last)[0]
     records = await log.replay(Position(last.position.life, snapshot_seq)) if snapshot_seq else [last]

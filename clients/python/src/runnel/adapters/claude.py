@@ -9,6 +9,7 @@ from __future__ import annotations
 import asyncio
 import json
 import weakref
+from collections import OrderedDict
 from urllib.parse import quote, unquote
 
 from claude_agent_sdk import (
@@ -22,13 +23,16 @@ from claude_agent_sdk import (
 )
 
 from .._client import Client
-from .._errors import ConditionFailed
+from .._errors import ConditionFailed, Refused
 from .._limits import Duration
 from .._values import ChannelInfo
 from ..wire.codes import Code
 from ._records import Record, RecordLog, digest, list_channels, pause_after_race, read_each
 
 __all__ = ["RunnelSessionStore"]
+
+# A store notices the loss of this many transcripts: those that it has loaded or written most recently.
+MAX_REMEMBERED_TRANSCRIPTS = 50_000
 
 
 class RunnelSessionStore(SessionStore):
@@ -52,6 +56,8 @@ class RunnelSessionStore(SessionStore):
         self._client, self._prefix, self._topic, self._expires = client, prefix, topic, expires
         # The SDK requires that one process's appends keep their order, and an asyncio lock is fair.
         self._locks: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
+        # The life of each channel that the SDK may be continuing.
+        self._lives: OrderedDict[str, int] = OrderedDict()
 
     async def append(self, key: SessionKey, entries: list[SessionStoreEntry]) -> None:
         """Stores a batch whole or not at all, and returns once it is synced on 2 of 3 replicas."""
@@ -61,13 +67,17 @@ class RunnelSessionStore(SessionStore):
         async with self._locks.setdefault(log.channel, asyncio.Lock()):
             while True:
                 last, end = await log.last()
+                if self._lives.get(log.channel, end.life) != end.life:
+                    why = "has expired or been deleted, and its rest would pass for the whole"
+                    advice = "call `delete` to use its key again"
+                    raise Refused(Code.NO_SUCH_CHANNEL, f"the transcript {log.channel!r} {why}; {advice}")
                 summary = None
                 if key.get("subpath") is None:
                     previous = _summary(key["session_id"], last, 0) if last else None
                     summary = fold_session_summary(previous, key, entries)["data"]
                 try:
-                    await log.append(json.dumps({"entries": entries, "summary": summary}).encode(), end)
-                    return
+                    end = await log.append(json.dumps({"entries": entries, "summary": summary}).encode(), end)
+                    return self._remember(log.channel, end.life)
                 except ConditionFailed as error:
                     if error.code != Code.WRONG_POSITION:
                         raise
@@ -77,7 +87,10 @@ class RunnelSessionStore(SessionStore):
         """Gives each `uuid` once, because the SDK repeats a batch whose append has raised an error."""
         entries: list[SessionStoreEntry] = []
         seen: set[str] = set()
-        for record in await self._log(self._channel(key)).replay():
+        log = self._log(self._channel(key))
+        if records := await log.replay():
+            self._remember(log.channel, records[0].position.life)
+        for record in records:
             for entry in json.loads(record.data)["entries"]:
                 if isinstance(uuid := entry.get("uuid"), str):
                     if uuid in seen:
@@ -106,7 +119,17 @@ class RunnelSessionStore(SessionStore):
         if key.get("subpath") is None:
             subagents = await self._list(self._subkeys_prefix(key))
             await read_each(lambda channel: self._log(channel.name).delete(), subagents)
+            prefix = self._subkeys_prefix(key)
+            for channel in [each for each in self._lives if each.startswith(prefix)]:
+                del self._lives[channel]
         await self._log(self._channel(key)).delete()
+        self._lives.pop(self._channel(key), None)
+
+    def _remember(self, channel: str, life: int) -> None:
+        self._lives[channel] = life
+        self._lives.move_to_end(channel)
+        if len(self._lives) > MAX_REMEMBERED_TRANSCRIPTS:
+            self._lives.popitem(last=False)
 
     def _channel(self, key: SessionKey) -> str:
         if (subpath := key.get("subpath")) is None:
