@@ -443,3 +443,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [764](764-an-old-backlog-used-up-the-headroom.md) Turns could not work off a backlog from before its limit. Open: their own records can still use the headroom up.
 - [765](765-a-stalled-reader-held-back-its-feed.md) A new live reader waited while its feed went through a stalled reader's backlog.
 - [766](766-a-session-s-tail-passed-for-the-whole.md) A Claude session that expired while in use came back as only its tail.
+- [767](767-an-ok-stop-left-its-conversation-paused.md) A stop or an interruption was ok although an outage had kept it from resuming its conversation.

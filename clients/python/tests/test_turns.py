@@ -702,6 +702,31 @@ async def test_a_late_stop_leaves_the_next_turn_s_pause_alone(
     assert [await paused()] == before
 
 
+@pytest.mark.parametrize("failures", [1, 3])
+async def test_an_interruption_is_ok_only_once_the_conversation_has_been_resumed(
+    failures: int, client: runnel.Client, topic: str, turns: Turns, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    left = [runnel.Code.HOLD_LOST] * failures
+
+    async def resume(_: runnel.Lease) -> None:
+        code = left.pop()
+        if not left:
+            monkeypatch.undo()
+        raise runnel.Refused(code)
+
+    await turns.send("c", "poison")
+    await client.admin.set_topic(topic, max_attempts=1)
+    async with client.attach("c", topic=topic) as hold:
+        await hold.next()
+        assert (await hold.fail()).parked
+    monkeypatch.setattr(runnel.Lease, "resume", resume)
+    if failures > 1:
+        with pytest.raises(runnel.Unknown, match="repeat the call"):
+            await turns.send("c", "hello", id="next", when_busy="interrupt")
+    await turns.send("c", "hello", id="next", when_busy="interrupt")
+    assert [turn["status"] for turn in await turns.read("c")] == ["interrupted", "queued"]
+
+
 async def test_the_output_of_a_turn_that_never_started_is_released(
     client: runnel.Client, topic: str, turns: Turns, spawn: Spawn, monkeypatch: pytest.MonkeyPatch
 ) -> None:

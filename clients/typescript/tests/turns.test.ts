@@ -8,7 +8,7 @@ import { join } from "node:path";
 import { type TestContext, after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { Loan } from "../dist/index.js";
+import { Lease, Loan, Refused, Unknown } from "../dist/index.js";
 import { Conversation } from "../dist/turns/browser.js";
 import type { Handler, ServeOptions, Turn, TurnEvent, TurnState } from "../dist/turns/index.js";
 import { Busy, Postpone, Turns, applyEvent, eventResponse, fetchHandler } from "../dist/turns/index.js";
@@ -751,6 +751,24 @@ for (const pause of ["attempts", "postponement"]) {
     });
     await turns.stop("c", "first");
     deepEqual(await paused(), before);
+  });
+}
+
+for (const times of [1, 3]) {
+  test(`an interruption is ok only once the conversation has been resumed, after ${times} failures`, async (t) => {
+    const { topic, turns } = await setUp(t);
+    await turns.send("c", "poison");
+    await client.admin.setTopic(topic, { maxAttempts: 1 });
+    const hold = await client.attach("c", { topic });
+    await hold.next();
+    ok((await hold.fail()).parked);
+    await hold.detach();
+    t.mock.method(Lease.prototype, "resume", () => Promise.reject(new Refused("HOLD_LOST")), { times });
+    const interrupt = () => turns.send("c", "hello", { id: "next", whenBusy: "interrupt" });
+    if (times > 1) await rejects(interrupt(), Unknown);
+    await interrupt();
+    const statuses = (await turns.read("c")).map(({ status }) => status);
+    deepEqual(statuses, ["interrupted", "queued"]);
   });
 }
 

@@ -4,51 +4,60 @@
  * The broker lends no paused channel, so no worker would ever see that stop. Whoever records it has to act.
  */
 
-import { RunnelError } from "../errors.js";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { RunnelError, Unknown } from "../errors.js";
 import { DEFAULT } from "../limits.js";
 import { type GroupInfo, type Held, Position } from "../values.js";
-import type { Transcript, Unfinished } from "./transcript.js";
+import { Transcript, type Unfinished, hasCode } from "./transcript.js";
 
 /** If the caller dies before it detaches, workers wait this long for its lease to lapse. */
 const LEASE_MS = 5_000;
+/** An outage can end one try, and so can another stop's lease. */
+const [MAX_TRIES, RETRY_MS] = [3, 200];
 
-/**
- * Resumes as a holder, which needs no `admin` and cannot end an operator's suspension. It throws no error of the
- * client's, because the caller's record has been stored whatever happens here.
- */
+/** Throws `Unknown` if the pause may remain. It never refuses, since the caller's record is stored. */
 export async function endNeedlessPause(transcript: Transcript<unknown>): Promise<void> {
   const { client, topic, conversation } = transcript;
-  try {
-    const group = (await client.inspect(conversation, { topic })).groups.get(DEFAULT);
-    if (!group || !(group.unread || group.paused.suspendedUntilMs)) return;
-    await transcript.catchUp();
-    if (!mayPause(group, transcript) || isNeeded(group, transcript.current)) return;
-    const lease = await client.lease(conversation, { span: LEASE_MS, topic });
+  for (let tries = 1; ; tries++) {
     try {
-      // The next turn may have paused the channel since the inspect. Now no worker can.
-      await transcript.catchUp();
-      const { current } = transcript;
-      if (isNeeded(lease.held!, current)) return;
-      // A holder can end a parking only by committing the message, which no turn may need any more.
-      const { committed, paused } = lease.held!;
-      if (
-        paused.parked &&
-        paused.attempts > 0 &&
-        (!current || committed.compare(current.message.position) < 0)
-      )
-        await lease.commit(new Position(committed.life, committed.seq + 1));
-      await lease.resume();
-    } finally {
-      await lease.detach();
+      return await tryToResume(transcript);
+    } catch (error) {
+      if (!(error instanceof RunnelError)) throw error;
+      if (hasCode(error, "SUSPENDED_BY_OPERATOR", "NO_SUCH_CHANNEL")) return;
+      // A repeat would not help.
+      if (hasCode(error, "FORBIDDEN", "BAD_REQUEST"))
+        return console.warn("runnel: the conversation %j may stay paused: %s", conversation, error.message);
+      if (tries === MAX_TRIES) {
+        const why = `the conversation ${conversation} may still be paused, so repeat the call: ${error.message}`;
+        throw new Unknown(error.code, why, { cause: error });
+      }
+      if (error.code === "NOT_HELD") transcript = new Transcript(client, topic, conversation);
     }
-  } catch (error) {
-    if (!(error instanceof RunnelError)) throw error;
-    if (error.code === "SUSPENDED_BY_OPERATOR" || error.code === "NO_SUCH_CHANNEL") return;
-    console.warn(
-      "runnel: the conversation %j may stay paused until it is stopped again: %s",
-      conversation,
-      error.message,
-    );
+    await sleep(RETRY_MS);
+  }
+}
+
+/** Resumes as a holder, which needs no `admin` and cannot end an operator's suspension. */
+async function tryToResume(transcript: Transcript<unknown>): Promise<void> {
+  const { client, topic, conversation } = transcript;
+  const group = (await client.inspect(conversation, { topic })).groups.get(DEFAULT);
+  if (!group || !(group.unread || group.paused.suspendedUntilMs)) return;
+  await transcript.catchUp();
+  if (!mayPause(group, transcript) || isNeeded(group, transcript.current)) return;
+  const lease = await client.lease(conversation, { span: LEASE_MS, topic });
+  try {
+    // The next turn may have paused the channel since the inspect. Now no worker can.
+    await transcript.catchUp();
+    const { current } = transcript;
+    if (isNeeded(lease.held!, current)) return;
+    // A holder can end a parking only by committing the message, which no turn may need any more.
+    const { committed, paused } = lease.held!;
+    if (paused.parked && paused.attempts > 0 && (!current || committed.compare(current.message.position) < 0))
+      await lease.commit(new Position(committed.life, committed.seq + 1));
+    await lease.resume();
+  } finally {
+    await lease.detach();
   }
 }
 
@@ -65,6 +74,8 @@ function hasFailed({ paused }: GroupInfo | Held): boolean {
 
 function isNeeded(group: GroupInfo | Held, current: Unfinished<unknown> | undefined): boolean {
   if (!current || current.stopStatus) return false;
+  // An earlier try has committed the parked message, but has not resumed.
+  if (group.paused.parked && !group.paused.attempts) return false;
   // Failures count against the first unread message, which a running turn's has become since.
   if (hasFailed(group))
     return current.state.status === "running" || current.message.position.seq <= group.committed.seq + 1;

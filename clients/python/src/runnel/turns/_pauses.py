@@ -5,9 +5,10 @@ The broker lends no paused channel, so no worker would ever see that stop. Whoev
 
 from __future__ import annotations
 
+import asyncio
 import logging
 
-from .._errors import Error
+from .._errors import Error, Unknown
 from .._limits import DEFAULT
 from .._values import GroupInfo, Held, Position
 from ..wire.codes import Code
@@ -17,40 +18,54 @@ log = logging.getLogger("runnel")
 
 # If the caller dies before it detaches, workers wait this long for its lease to lapse.
 LEASE_SECONDS = 5.0
+# An outage can end one try, and so can another stop's lease.
+MAX_TRIES = 3
+RETRY_SECONDS = 0.2
 
 
 async def end_needless_pause(transcript: Transcript) -> None:
-    """Resumes as a holder, which needs no `admin` and cannot end an operator's suspension.
-
-    It raises no error of the client's, because the caller's record has been stored whatever happens here.
-    """
+    """Raises `Unknown` if the pause may remain. It never refuses, since the caller's record is stored."""
     client, conversation, topic = transcript.client, transcript.conversation, transcript.topic
-    try:
-        group = (await client.inspect(conversation, topic=topic)).groups.get(DEFAULT)
-        if group is None or not (group.unread or group.paused.suspended_until_ms):
-            return
-        await transcript.catch_up()
-        if not _may_pause(group, transcript) or _is_needed(group, transcript):
-            return
-        lease = await client.lease(conversation, LEASE_SECONDS, topic=topic)
+    for tries in range(1, MAX_TRIES + 1):
         try:
-            # The next turn may have paused the channel since the inspect. Now no worker can.
-            await transcript.catch_up()
-            assert lease.held is not None
-            if not _is_needed(lease.held, transcript):
-                # A holder can end a parking only by committing the message, which no turn may need any more.
-                committed, current = lease.held.committed, transcript.current
-                is_parked = lease.held.paused.parked and lease.held.paused.attempts > 0
-                if is_parked and (current is None or committed < current.message.position):
-                    await lease.commit(Position(committed.life, committed.seq + 1))
-                await lease.resume()
-        finally:
-            await lease.detach()
-    except Error as error:
-        if error.code not in (Code.SUSPENDED_BY_OPERATOR, Code.NO_SUCH_CHANNEL):
-            log.warning(
-                "the conversation %r may stay paused until it is stopped again: %s", conversation, error
-            )
+            return await _try_to_resume(transcript)
+        except Error as error:
+            if error.code in (Code.SUSPENDED_BY_OPERATOR, Code.NO_SUCH_CHANNEL):
+                return
+            if error.code in (Code.FORBIDDEN, Code.BAD_REQUEST):
+                # A repeat would not help.
+                return log.warning("the conversation %r may stay paused: %s", conversation, error)
+            if tries == MAX_TRIES:
+                why = f"the conversation {conversation!r} may still be paused, so repeat the call: {error}"
+                raise Unknown(error.code, why) from error
+            if error.code == Code.NOT_HELD:
+                transcript = Transcript(client, topic, conversation)
+        await asyncio.sleep(RETRY_SECONDS)
+
+
+async def _try_to_resume(transcript: Transcript) -> None:
+    """Resumes as a holder, which needs no `admin` and cannot end an operator's suspension."""
+    client, conversation, topic = transcript.client, transcript.conversation, transcript.topic
+    group = (await client.inspect(conversation, topic=topic)).groups.get(DEFAULT)
+    if group is None or not (group.unread or group.paused.suspended_until_ms):
+        return
+    await transcript.catch_up()
+    if not _may_pause(group, transcript) or _is_needed(group, transcript):
+        return
+    lease = await client.lease(conversation, LEASE_SECONDS, topic=topic)
+    try:
+        # The next turn may have paused the channel since the inspect. Now no worker can.
+        await transcript.catch_up()
+        assert lease.held is not None
+        if not _is_needed(lease.held, transcript):
+            # A holder can end a parking only by committing the message, which no turn may need any more.
+            committed, current = lease.held.committed, transcript.current
+            is_parked = lease.held.paused.parked and lease.held.paused.attempts > 0
+            if is_parked and (current is None or committed < current.message.position):
+                await lease.commit(Position(committed.life, committed.seq + 1))
+            await lease.resume()
+    finally:
+        await lease.detach()
 
 
 def _may_pause(group: GroupInfo, transcript: Transcript) -> bool:
@@ -68,6 +83,9 @@ def _has_failed(group: GroupInfo | Held) -> bool:
 def _is_needed(group: GroupInfo | Held, transcript: Transcript) -> bool:
     current = transcript.current
     if current is None or current.stop_status:
+        return False
+    if group.paused.parked and not group.paused.attempts:
+        # An earlier try has committed the parked message, but has not resumed.
         return False
     if _has_failed(group):
         # Failures count against the first unread message, which a running turn's has become since.
