@@ -183,6 +183,7 @@ impl Engine<'_> {
                 match self.broker.distrust() {
                     Some(why) => Err(match self.broker.unreadable() {
                         Some(what) => runnel_store::Error::Unreadable(what).into(),
+                        None if self.broker.is_undone() => Error::Undone(why.to_owned()),
                         None => Error::Distrusted(why.to_owned()),
                     }),
                     None => Ok(self.broker.mark()),

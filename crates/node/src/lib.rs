@@ -95,6 +95,13 @@ pub enum Error {
         /// That member's address.
         address: String,
     },
+    /// The cluster has been restored from a backup, and this disk has what came after that.
+    #[error(
+        "this data folder is from after a backup that the cluster has been restored from: {0}. Its data has been kept. \
+         If another machine has taken this one's place, keep this one stopped. Otherwise move the folder away, and start \
+         the node on an empty one"
+    )]
+    Undone(String),
     /// The disk can't be trusted, and there are no two other nodes to rebuild it from.
     #[error(
         "{0}. With fewer than three nodes holding its shards it can't be rebuilt, and nothing has been changed: restore the folder from a backup"
@@ -123,6 +130,9 @@ pub fn run(config: Config, stop: Arc<AtomicBool>) -> Result<(), Error> {
         && let Some(node) = member_at(&first, &address).filter(|&node| latest.has_removed(node))
     {
         return Err(Error::Removed(node));
+    }
+    if let Some(why) = folder.why_undone()? {
+        return Err(Error::Undone(why));
     }
     let listener = TcpListener::bind(&config.listen)
         .map_err(|source| Error::Listen { address: config.listen.clone(), source })?;
@@ -153,6 +163,13 @@ pub fn run(config: Config, stop: Arc<AtomicBool>) -> Result<(), Error> {
             // The node that let it in had not heard that the last one at this address was removed.
             Err(Error::Removed(node)) if process.is_new && !config.join.is_empty() => {
                 tracing::info!("node {node}, which had this address, has been removed; joining as a new one");
+            }
+            // A later start could meet a restored node that is starting too, and that one would discard its disk.
+            Err(Error::Undone(why)) => {
+                if let Err(error) = process.folder.mark_undone(&why) {
+                    tracing::warn!(%error, "can't note in the data folder that it must not be started again");
+                }
+                return Err(Error::Undone(why));
             }
             ended => return ended,
         }

@@ -38,7 +38,9 @@ pub fn report(error: &anyhow::Error) -> ExitCode {
         None => {
             crate::log::last_words(format_args!("error: {error:#}"));
             match error.downcast_ref() {
-                Some(runnel_node::Error::Removed(_)) => ExitCode::from(REMOVED),
+                Some(runnel_node::Error::Removed(_) | runnel_node::Error::Undone(_)) => {
+                    ExitCode::from(REMOVED)
+                }
                 _ => ExitCode::FAILURE,
             }
         }

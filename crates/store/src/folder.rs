@@ -30,6 +30,8 @@ const IDENTITY: &str = "identity";
 const NEW_IDENTITY: &str = "identity.new";
 const LOG: &str = "log";
 const INDEX: &str = "index";
+/// While this file exists, no node starts on the folder. It says why.
+const UNDONE: &str = "undone";
 const SET_ASIDE: &str = "set-aside";
 /// In [`SET_ASIDE`]. While it exists, a move is unfinished.
 const MOVING: &str = "moving";
@@ -151,6 +153,23 @@ impl Folder {
 
     fn holds_files(&self, name: &str) -> io::Result<bool> {
         Ok(if_present(fs::read_dir(self.path.join(name)))?.is_some_and(|mut files| files.next().is_some()))
+    }
+
+    /// Notes that a restore of the cluster has undone what this folder has.
+    pub fn mark_undone(&self, why: &str) -> Result<(), Error> {
+        let mut file = fs::File::create(self.path.join(UNDONE))?;
+        // The name alone is enough, and needs less room.
+        let _ = file.write_all(why.as_bytes()).and_then(|()| file.sync_all());
+        Ok(sync_directory(&self.path)?)
+    }
+
+    /// What [`Folder::mark_undone`] has noted, if anything.
+    pub fn why_undone(&self) -> Result<Option<String>, Error> {
+        match fs::read(self.path.join(UNDONE)) {
+            Ok(why) => Ok(Some(String::from_utf8_lossy(&why).into())),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            Err(error) => Err(error.into()),
+        }
     }
 
     /// Replaces the identity, atomically and durably. A blank folder needs one before it is opened.

@@ -110,6 +110,16 @@ impl Broker {
             self.must_drop_replicas = true;
             self.start_afresh();
         }
+        if self.finds_itself_undone(from, &beat, moment.is_some()) {
+            return;
+        }
+        // The sender's own disk may be from a future that a restore has undone. If not, it repeats this once it has begun.
+        if self.host.health.serving
+            && beat.mark == Mark::default()
+            && self.witnessing.objection(from, beat.heard).is_some()
+        {
+            (beat.heard, beat.recorded) = Default::default();
+        }
         // One that has a newer description may no longer be a witness.
         let is_answer = moment.is_some() && beat.cluster_version <= self.followed.version;
         let answer = (is_answer && !self.host.health.serving).then(|| self.weigh(from, &beat));
@@ -190,6 +200,24 @@ impl Broker {
         }
     }
 
+    /// Stops the broker, and says so, if two nodes serve data on disks that have gone back. One would be a bad disk, but
+    /// two are a restored backup, and this disk's log would differ from theirs under the same terms.
+    fn finds_itself_undone(&mut self, from: NodeId, beat: &Beat, is_fresh: bool) -> bool {
+        let has_data = beat.health.serving && beat.replicas.iter().any(|report| report.last_index > 0);
+        if has_data && self.witnessing.has_gone_back(from, beat.mark, beat.heard) {
+            self.gone_back.insert(from, is_fresh);
+        } else {
+            self.gone_back.remove(&from);
+        }
+        let mut proven = self.gone_back.iter().filter(|(_, is_fresh)| **is_fresh).map(|(node, _)| node);
+        let (Some(first), Some(second)) = (proven.next(), proven.next()) else { return false };
+        self.host.distrust = Some(format!(
+            "nodes {first} and {second} serve from disks that were restored to an earlier state than this one knows"
+        ));
+        self.is_undone = true;
+        true
+    }
+
     fn weigh(&self, from: NodeId, beat: &Beat) -> Answer {
         let unproven = (beat.mark == Mark::default()).then_some(beat.at_start);
         // A node without replicas has nothing to be wrong about.
@@ -220,6 +248,7 @@ impl Broker {
     }
 
     pub(super) fn trust_disk(&mut self) {
+        self.gone_back.clear();
         self.must_note_start |= self.witnessing.begin(self.host.cluster.version);
     }
 
@@ -296,7 +325,10 @@ impl Broker {
             let is_there = peer.heard_within(now, FORGOTTEN);
             let is_often = peer.close || (peer.wants_beats || awaits_move) && is_there;
             peer.beat_due = if is_often { self.ticks.beat_at() } else { self.ticks.slow_beat_at() };
-            let is_behind = is_there && peer.cluster_version < self.host.cluster.version;
+            // A description from an undone future could delete a topic that the restore has brought back.
+            let is_behind = is_there
+                && peer.cluster_version < self.host.cluster.version
+                && !self.gone_back.contains_key(&node);
             if is_behind && peer.cluster_sent_at.is_none_or(|at| now >= at + 3 * BEAT) {
                 peer.cluster_sent_at = Some(now);
                 self.host.peers.send(node, Kind::Cluster(self.host.cluster.clone()));

@@ -138,6 +138,9 @@ pub struct Broker {
     host: Host,
     replicas: Replicas,
     witnessing: Witnessing,
+    /// Until a run begins, the serving nodes whose disks have gone back, and whether they said so after this start.
+    gone_back: BTreeMap<NodeId, bool>,
+    is_undone: bool,
     hearsay: Hearsay,
     steward: Steward,
     joiners: Joiners,
@@ -424,6 +427,12 @@ impl Broker {
     /// and the driver must set the data aside and start again with an empty disk.
     pub fn distrust(&self) -> Option<&str> {
         self.host.distrust.as_deref()
+    }
+
+    /// Whether the reason for [`Broker::distrust`] is that a restore has undone what this disk has. The driver must then
+    /// stop the node and leave the disk as it is, because only an operator knows which of the two histories is wanted.
+    pub fn is_undone(&self) -> bool {
+        self.is_undone
     }
 
     /// How far its disk has got, if it is serving and so knows that this disk is the node's latest.

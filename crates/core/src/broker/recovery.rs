@@ -115,6 +115,8 @@ impl Broker {
         let has_replicas = replicas.iter().next().is_some();
         let mut broker = Broker {
             witnessing: Witnessing::new(recovered.mark, has_replicas, excuse, marks),
+            gone_back: BTreeMap::new(),
+            is_undone: false,
             hearsay: Default::default(),
             steward: Default::default(),
             joiners: Default::default(),

@@ -94,6 +94,61 @@ async fn a_cluster_is_restored_from_a_backup_of_its_stopped_nodes_with_one_machi
     cluster.led_by(C, async || ledger.verify(&client).await).await;
 }
 
+/// Restores A and B from a backup, and writes to them. C is down, with a disk from three runs after the backup.
+async fn restore_without_c() -> (Cluster, Client, Ledger) {
+    let (mut cluster, client, mut ledger) = set(3, 2).await;
+    drop(client);
+    cluster.nodes().for_each(|node| assert!(cluster.stop(node, PATIENCE).unwrap().success()));
+    let backups = [A, B].map(|node| back_up(&cluster, node));
+    for run in 0..3 {
+        cluster.start_all();
+        operate(&cluster, &format!("topic create later-{run}")).await.ok();
+        cluster.kill_all();
+    }
+    for (node, backup) in [A, B].into_iter().zip(&backups) {
+        disk::copy(backup, &cluster.folder(node)).unwrap();
+        cluster.start_node(node).unwrap();
+    }
+    for node in [A, B] {
+        cluster.until_waiting(node).await;
+        operate(&cluster, &format!("node vouch {}", cluster.address(node))).await.ok();
+    }
+    let client = cluster.client().await;
+    ledger.write(&client).await;
+    (cluster, client, ledger)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_machine_that_missed_a_restore_stops_and_harms_no_restored_disk() {
+    let (mut cluster, client, mut ledger) = restore_without_c().await;
+    Running::start(&mut cluster.command(C)).end().await.failed(REMOVED, "from after a backup");
+    ledger.verify(&client).await;
+    assert!(!operate(&cluster, "topic list").await.ok().contains("later"));
+
+    // It stays stopped when there is nobody to show it why.
+    cluster.kill_all();
+    Running::start(&mut cluster.command(C)).end().await.failed(REMOVED, "from after a backup");
+    disk::wipe(&cluster.folder(C)).unwrap();
+    cluster.start_all();
+    ledger.write(&client).await;
+    ledger.verify(&client).await;
+}
+
+/// This bug is open, and is among the README's known issues.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a restored disk has been set aside")]
+async fn a_machine_that_missed_a_restore_harms_no_restored_node_that_is_starting() {
+    let (mut cluster, _, _) = restore_without_c().await;
+    cluster.kill_all();
+    let _returned = Running::start(&mut cluster.command(C));
+    cluster.start_node(A).unwrap();
+    let give_up_at = tokio::time::Instant::now() + PATIENCE;
+    while tokio::time::Instant::now() < give_up_at {
+        assert!(!cluster.folder(A).join("set-aside").exists(), "a restored disk has been set aside");
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_salvage_revives_no_lease_whose_displacement_was_lost() {
     let (mut cluster, client, _) = set(3, 1).await;
