@@ -424,7 +424,6 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [754](754-what-isolation-cannot-do.md) Open: why no rule fixes the three known issues of isolation.
 - [755](755-a-holder-ended-a-parking.md) A holder's `resume` set a parked message loose.
 - [756](756-damage-to-a-dead-copy.md) A seed waited for damage to be found in a copy that nobody reads.
-- [712](712-status-through-a-slow-balancer.md) Open: behind a slow load balancer, status says that no node answers.
 - [760](760-a-skip-during-a-stop.md) A turn that was skipped during its stop, or just before its start, did not stay failed.
 - [761](761-a-late-stop-resumed-the-next-turn.md) A stop that was held up cleared the next turn's attempts, or ended its suspension.
 - [762](762-an-outage-passed-for-a-writer-s-silence.md) Readers of a resumable stream closed a living writer's answer after an outage of the brokers.
