@@ -52,6 +52,10 @@ pub enum Command<'a> {
     Swept(TopicId, u64),
     /// Every channel of a topic that has not expired has been written in the era with this number, or in a later one.
     ForgetEras(TopicId, u32),
+    /// The messages of a channel's life up to this one were sent by this time.
+    Restamp(Key<'a>, Position, LogTime),
+    /// A topic's stamps have been split for the shorter `history` that began with the era of this number.
+    Restamped(TopicId, u32),
     /// The limits that a topic has reached in the whole cluster.
     Full(TopicId, Full),
     /// Whether a replica's disk is nearly full from here on.
@@ -132,6 +136,8 @@ mod tag {
     pub const SWEPT: u8 = 11;
     pub const FULL: u8 = 12;
     pub const FORGET_ERAS: u8 = 77;
+    pub const RESTAMP: u8 = 78;
+    pub const RESTAMPED: u8 = 79;
     pub const TOUCH: u8 = 14;
     pub const RENEW: u8 = 15;
     pub const APPEND: u8 = 16;
@@ -219,6 +225,17 @@ impl<'a> Command<'a> {
                 out.number(topic.0);
                 out.number(before);
             }
+            Command::Restamp(key, message, time) => {
+                out.push(tag::RESTAMP);
+                out.number(key.topic.0);
+                out.string(key.name);
+                [message.life, message.seq, time].into_iter().for_each(|number| out.number(number));
+            }
+            Command::Restamped(topic, era) => {
+                out.push(tag::RESTAMPED);
+                out.number(topic.0);
+                out.number(era);
+            }
             Command::Swept(topic, version) => {
                 out.push(tag::SWEPT);
                 out.number(topic.0);
@@ -296,6 +313,12 @@ impl<'a> Command<'a> {
             tag::DISK_FULL => return Ok(Command::DiskFull(reader.number::<u8>()? != 0)),
             tag::DOUBT => return Ok(Command::Doubt(reader.number()?)),
             tag::FORGET_ERAS => return Ok(Command::ForgetEras(TopicId(reader.number()?), reader.number()?)),
+            tag::RESTAMP => {
+                let key = Key { topic: TopicId(reader.number()?), name: reader.string()? };
+                let message = Position::new(reader.number()?, reader.number()?);
+                return Ok(Command::Restamp(key, message, reader.number()?));
+            }
+            tag::RESTAMPED => return Ok(Command::Restamped(TopicId(reader.number()?), reader.number()?)),
             tag::SWEPT => return Ok(Command::Swept(TopicId(reader.number()?), reader.number()?)),
             _ => {}
         }
@@ -329,7 +352,7 @@ impl<'a> Command<'a> {
     pub fn key(&self) -> Result<Option<Key<'a>>, Malformed> {
         Ok(match *self {
             Command::Call(_, Action::Change(key, ..)) | Command::Recall(key, ..) => Some(key),
-            Command::Touch(key) | Command::Renew(key, ..) => Some(key),
+            Command::Touch(key) | Command::Renew(key, ..) | Command::Restamp(key, ..) => Some(key),
             Command::Abandon(key, ..) | Command::Acquit(key, ..) => Some(key),
             Command::Call(_, Action::Send(message)) => {
                 let message = Stored::decode(message)?;
@@ -513,6 +536,8 @@ mod tests {
                 Command::Call(origin, Action::Change(key, GroupId(small), Token(0), Change::Lease { span: small })),
                 Command::Swept(TopicId(small), b),
                 Command::ForgetEras(TopicId(small), small),
+                Command::Restamp(key, Position::new(a, b), c),
+                Command::Restamped(TopicId(small), small),
                 Command::DiskFull(a % 2 == 0),
                 Command::Doubt(a),
                 Command::Full(TopicId(small), Full { of_channels: a % 2 == 0, of_bytes: b % 2 == 0, of_loan_headroom: b % 4 < 2 }),

@@ -73,6 +73,9 @@ pub struct Summary {
     /// The latest that the true time may have been at any entry whose time was in doubt, or 0.
     #[prost(uint64, tag = "25")]
     pub doubted_until: LogTime,
+    /// By how many milliseconds the true time may have been after any entry's.
+    #[prost(uint64, tag = "26")]
+    pub widest_doubt: u64,
     /// A replica's disk is nearly full, so calls that would create a record are refused.
     #[prost(bool, tag = "30")]
     pub disk_full: bool,
@@ -217,6 +220,11 @@ impl Summary {
             true => cursor.token.0 > self.tokens_at_salvage,
             false => self.has_session(cursor.session),
         }
+    }
+
+    /// The latest that the true time can have been while the log's time was at most `time`.
+    pub fn latest_for(&self, time: LogTime) -> LogTime {
+        time.saturating_add(self.widest_doubt).min(self.doubted_until).max(time)
     }
 
     /// Judges messages of one topic that were applied between two times, and that were all unread,

@@ -38,12 +38,15 @@ pub struct Eras {
     /// The eras before the one with this number have been forgotten, because no living channel was in them any more.
     #[prost(uint32, tag = "3")]
     pub(super) oldest_alive: u32,
+    /// The number of the last era that began with a shorter `history`, or 0 once the stamps have been split for that.
+    #[prost(uint32, tag = "79")]
+    pub shortened_in: u32,
 }
 
 impl Eras {
     /// The eras of a new topic.
     pub fn new(topic: Topic, now: LogTime) -> Eras {
-        Eras { all: vec![Era { from: now, topic, forgotten: 0 }], census: Census::default(), oldest_alive: 0 }
+        Eras { all: vec![Era { from: now, topic, forgotten: 0 }], ..Eras::default() }
     }
 
     /// The era that is in force.

@@ -211,6 +211,47 @@ impl Record {
         self.last.is_multiple_of(RUN_LENGTH).then(|| std::mem::take(&mut self.tail))
     }
 
+    /// The earliest time, from `from` on, at which a stamp may have to be split under the present `history`, and the first
+    /// message to search from. A stamp must not span two of the periods into which [`Record::push`] divides the time.
+    pub fn next_split(&self, eras: &Eras, now: LogTime, from: LogTime) -> Option<(u64, LogTime)> {
+        let (history, width) = (eras.topic().history, stamp_width(eras.topic().history));
+        // Whatever is older than this has left the history, so one split does for all of it.
+        let from = from.max(now.saturating_sub(history) / width * width);
+        let before = std::iter::once(&self.aged).chain(&self.stamps);
+        before.zip(&self.stamps).find_map(|(before, stamp)| {
+            let time = from.max(before.time + 1).checked_next_multiple_of(width)?;
+            let may_span = stamp.seq > before.seq + 1 && time <= stamp.time.min(eras.present().from);
+            may_span.then_some((before.seq + 1, time))
+        })
+    }
+
+    /// The place of the stamp that would be split by the news that the messages up to this one were sent by `time`.
+    pub fn stamp_to_split(&self, message: Position, time: LogTime) -> Option<usize> {
+        let at = self.stamps.iter().position(|stamp| stamp.seq >= message.seq)?;
+        let is_inside = (self.aged.seq + 1..self.stamps[at].seq).contains(&message.seq);
+        (message.life == self.life && is_inside && time < self.stamps[at].time).then_some(at)
+    }
+
+    /// Takes that news, and says whether it has changed the record. The bytes stay with the later part.
+    pub fn split_stamp(&mut self, history: u64, message: Position, time: LogTime) -> bool {
+        let Some(at) = self.stamp_to_split(message, time) else { return false };
+        let (width, before) = (stamp_width(history), self.stamps[..at].last().unwrap_or(&self.aged));
+        let (mut stamps, time) = (self.stamps.clone(), time.max(before.time));
+        stamps.insert(at, Stamp { seq: message.seq, time, bytes: 0 });
+        stamps.dedup_by(|later, earlier| {
+            let is_same = later.time / width == earlier.time / width;
+            if is_same {
+                *earlier = Stamp { bytes: earlier.bytes + later.bytes, ..*later };
+            }
+            is_same
+        });
+        let fits = stamps.len() <= MAX_STAMPS;
+        if fits {
+            self.stamps = stamps;
+        }
+        fits
+    }
+
     /// Makes `token` the group's hold, whoever had it.
     pub fn attach(
         &mut self,

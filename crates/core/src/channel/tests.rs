@@ -222,6 +222,27 @@ fn a_late_recall_does_not_end_the_next_loan() {
 }
 
 #[test]
+fn a_split_stamp_takes_neither_an_unread_message_nor_one_of_another_life() {
+    let mut shard = Shard::new();
+    shard.act("settings", [NEVER, NEVER, 1]).unwrap();
+    for time in [10, 20, 30, 1_000] {
+        shard.now = time;
+        shard.act("send", [0; 3]).unwrap();
+    }
+    for (verb, numbers) in [("attach", [0; 3]), ("commit", [1, 1, 1]), ("settings", [NEVER, 40, 1])] {
+        shard.act(verb, numbers).unwrap();
+    }
+    let mut record = shard.record();
+    assert_eq!(record.next_split(&shard.eras, shard.now, 0), Some((1, 960)));
+    assert!(!record.split_stamp(40, runnel_proto::Position::new(2, 3), 959));
+    assert!(record.split_stamp(40, record.position(3), 959));
+    shard.store(&record);
+    assert_eq!(shard.record().first(), 2);
+    shard.act("commit", [1, 1, 4]).unwrap();
+    assert_eq!(shard.record().first(), 4);
+}
+
+#[test]
 fn a_removed_group_leaves_no_failure_reason_behind() {
     let mut shard = Shard::new();
     for kind in [9, 12, 19, 6] {

@@ -28,6 +28,7 @@ mod queries;
 mod ration;
 mod recent;
 mod recount;
+mod restamp;
 mod rights;
 mod service;
 mod sessions;
@@ -66,6 +67,7 @@ use queries::Query;
 use ration::{Ration, TopicsRation};
 use recent::Recent;
 use recount::Recount;
+use restamp::Restamp;
 use service::Evidence;
 use sessions::Bindings;
 use stopwatch::Stopwatch;
@@ -117,6 +119,7 @@ pub struct Leader {
     /// The newest messages that no holder took at once.
     untaken: Recent,
     recount: Option<Recount>,
+    restamp: Option<Restamp>,
     /// What it has last said of each topic's limits.
     full: Map<TopicId, Full>,
     /// The shard's deaths that it has counted, and when.
@@ -171,6 +174,7 @@ impl Leader {
             departures: Departures::default(),
             untaken: Recent::default(),
             recount: None,
+            restamp: None,
             full: Map::default(),
             deaths: None,
             held_back: Vec::new(),
@@ -227,6 +231,7 @@ impl Leader {
             && self.put_off.is_empty()
             && self.held_back.is_empty()
             && self.recount.is_none()
+            && self.restamp.is_none()
             && !self.invitations.is_sweeping()
             && self.pools.is_empty()
             && self.departures.is_empty()
@@ -414,6 +419,7 @@ impl Leading<'_> {
         self.tick_invitations();
         self.tick_pools();
         self.tick_recount();
+        self.tick_restamp();
         if self.leader.deaths.is_none_or(|(_, at)| self.host.now >= at + SLOW_BEAT) {
             self.count_deaths();
         }
@@ -482,5 +488,6 @@ impl Leading<'_> {
             self.host.clients.send(connection, event::Kind::Closed(successor));
         }
         self.release_followed();
+        self.drop_restamp();
     }
 }

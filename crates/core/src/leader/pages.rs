@@ -174,10 +174,14 @@ impl Leading<'_> {
         read: storage::Read,
     ) -> JobId {
         let id = self.expect(connection, reading);
+        self.push_read(id, read);
+        id
+    }
+
+    pub(super) fn push_read(&mut self, id: JobId, read: storage::Read) {
         // The followers may have committed a message that this node has not written yet.
         let newest = read.known.iter().map(|(_, location)| location.address).max();
         self.host.jobs.push_after(newest.unwrap_or_default(), Job::Read(id, read));
-        id
     }
 
     fn expect(&mut self, connection: ConnectionId, reading: Reading) -> JobId {
@@ -195,7 +199,11 @@ impl Leading<'_> {
     /// Takes a read's result. If messages that are held were not there, the replica is damaged, and
     /// this gives what is needed to say so to a client that has no other replica to go to.
     pub fn read_done(&mut self, job: JobId, result: Result<Vec<wire::Message>, Missing>) -> Option<Stranded> {
-        match self.leader.reads.remove(&job)?.0 {
+        let Some((reading, _)) = self.leader.reads.remove(&job) else {
+            self.restamp_read(job, result);
+            return None;
+        };
+        match reading {
             Reading::Backlog(id, first) => {
                 self.backlog_read(job, id, first, result).then_some(Stranded::Hold(id))
             }
@@ -270,6 +278,7 @@ impl Leading<'_> {
             self.leader.reads.remove(&job)
         else {
             self.recount_page(job, stored);
+            self.restamp_page(job, stored);
             self.unread_page(job, stored);
             return self.pool_page(job, stored);
         };

@@ -226,12 +226,26 @@ impl State {
                 Command::ForgetEras(topic, before) => {
                     self.summary.eras_mut(topic).into_iter().for_each(|eras| eras.forget_before(before))
                 }
+                Command::Restamp(key, message, sent_by) => {
+                    let (_, slot) = slots.next().expect(CHECKED);
+                    let history = self.summary.eras(key.topic).map_or(0, |eras| eras.topic().history);
+                    self.amend(slot, |record, _| record.split_stamp(history, message, sent_by));
+                    // A recount passes over a record that has been written, so this must tell what that would have.
+                    let record = self.record(slot);
+                    observer.recalled(self, Subject { slot, record: &record });
+                }
+                Command::Restamped(topic, era) => {
+                    if let Some(eras) = self.summary.eras_mut(topic).filter(|eras| eras.shortened_in == era) {
+                        eras.shortened_in = 0;
+                    }
+                }
                 Command::Full(topic, full) => {
                     self.summary.eras_mut(topic).into_iter().for_each(|eras| eras.census.full = full)
                 }
                 Command::Doubt(millis) => {
                     self.latest = self.latest.max(time.saturating_add(millis));
                     self.summary.doubted_until = self.summary.doubted_until.max(self.latest);
+                    self.summary.widest_doubt = self.summary.widest_doubt.max(millis);
                 }
                 Command::DiskFull(is_full) => self.summary.disk_full = is_full,
                 Command::Call(origin, action @ (Action::Admin(_) | Action::Release)) => {
@@ -472,7 +486,11 @@ impl State {
                 if eras.topic().groups.iter().any(|group| !topic.groups.contains(group)) {
                     eras.census.forget_holds();
                 }
+                let is_shortened = topic.history < eras.topic().history;
                 eras.change(&topic, now);
+                if is_shortened && self.summary.lives != 0 {
+                    eras.shortened_in = eras.number();
+                }
                 // A shard that has never had a channel gets no recount, and needs none to know that.
                 if self.summary.lives == 0 {
                     eras.forget_before(eras.number());

@@ -66,6 +66,7 @@ pub struct Life {
     producers: BTreeMap<[u8; 16], (u64, u64)>,
     /// The last message that is older than `history`, and the later ones in their steps, each with its time.
     aged: u64,
+    aged_at: u64,
     steps: Vec<(u64, u64)>,
 }
 
@@ -215,7 +216,7 @@ impl Channel {
             self.die();
         }
         while self.life.steps.first().is_some_and(|(_, time)| time.saturating_add(self.topic.history) < now) {
-            self.life.aged = self.life.steps.remove(0).0;
+            (self.life.aged, self.life.aged_at) = self.life.steps.remove(0);
         }
     }
 
@@ -303,6 +304,21 @@ impl Channel {
 }
 
 impl Life {
+    /// Begins a new step after a message, and then keeps only the last step of each `width`.
+    pub fn split(&mut self, seq: u64, time: u64, width: u64) {
+        let (earlier, later) = self.steps.split_at(self.steps.partition_point(|step| step.0 < seq));
+        if seq <= self.aged || !later.first().is_some_and(|next| seq < next.0 && time < next.1) {
+            return;
+        }
+        let time = time.max(earlier.last().map_or(self.aged_at, |step| step.1));
+        let all = [earlier, &[(seq, time)], later].concat();
+        let steps =
+            Vec::from_iter(all.chunk_by(|a, b| a.1 / width == b.1 / width).map(|it| it[it.len() - 1]));
+        if steps.len() <= 8 {
+            self.steps = steps;
+        }
+    }
+
     /// Messages leave the history in steps of `width`, of which a channel has eight at most.
     fn add(&mut self, terms: &Terms, now: u64, width: u64) {
         let now = now.max(self.active_at);

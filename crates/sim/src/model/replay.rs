@@ -32,6 +32,7 @@ pub type Name = (u32, Bytes);
 pub struct Message {
     pub channel: Name,
     pub body: Body,
+    sent_at: u64,
     /// Its entry's place. Places count the log's entries from 0.
     pub place: usize,
 }
@@ -176,6 +177,15 @@ impl Replay {
                     channel.cursors.entry(group.0).and_modify(|cursor| cursor.renew(token.0, now, until));
                 })
             }
+            Command::Restamp(key, message, time) => {
+                let sent_at = self.messages[&message].sent_at;
+                assert!(sent_at <= time, "{message} was sent at {sent_at}, and is restamped with {time}");
+                self.amend(key, coverage, |channel| {
+                    if channel.life.number == message.life {
+                        channel.life.split(message.seq, time, (channel.topic.history / 4).max(1));
+                    }
+                })
+            }
             Command::DiskFull(is_full) => self.is_disk_full = is_full,
             Command::Call(origin, action) => {
                 let outcome = if origin.previous == 0
@@ -304,7 +314,13 @@ impl Replay {
         }
     }
 
-    fn append(&mut self, key: Key, terms: &Terms, bodies: Vec<Body>, coverage: &mut Coverage) -> Outcome {
+    fn append(
+        &mut self,
+        key: Key,
+        terms: &Terms,
+        bodies: Vec<(Body, u64)>,
+        coverage: &mut Coverage,
+    ) -> Outcome {
         let (name, mut channel) = self.load(key, coverage)?;
         let (before, order_bytes) = (channel.life.last, channel.life.order.len());
         let mut lives = self.lives;
@@ -316,12 +332,12 @@ impl Replay {
             return Err(Code::DiskFull);
         }
         self.lives = lives;
-        for (seq, body) in (before + 1..=channel.life.last).zip(bodies) {
+        for (seq, (body, sent_at)) in (before + 1..=channel.life.last).zip(bodies) {
             // A new life knows no producer, and so takes its first append again.
             let earlier = self.bodies.insert(body, channel.life.number);
             let is_once = earlier.is_none_or(|life| terms.producer.is_some() && life != channel.life.number);
             assert!(is_once, "a message is stored twice: {name:?} at {}", channel.at(seq));
-            let message = Message { channel: name.clone(), body, place: self.times.len() - 1 };
+            let message = Message { channel: name.clone(), body, sent_at, place: self.times.len() - 1 };
             self.messages.insert(channel.at(seq), message);
         }
         self.keep(name, channel, false);
@@ -468,8 +484,9 @@ pub fn is_leased(cursor: &Cursor) -> bool {
     cursor.hold.is_some_and(|hold| matches!(hold.owner, Owner::Lease { .. }))
 }
 
-fn body(message: &[u8], data: &Bytes) -> Body {
+/// A message's body, and its time.
+fn body(message: &[u8], data: &Bytes) -> (Body, u64) {
     let message = Stored::decode(message).and_then(|sent| sent.to_wire(Position::START, data));
     let message = message.expect("a leader encoded it");
-    record::body(&message.body, &message.headers)
+    (record::body(&message.body, &message.headers), message.time)
 }

@@ -9,6 +9,7 @@ mod excuses;
 mod failure_timers;
 mod found_here;
 mod found_in_moves;
+mod history;
 mod index_room;
 mod invitations;
 mod judge;

@@ -1,0 +1,157 @@
+//! Splitting a topic's stamps after its `history` has been shortened.
+//!
+//! A stamp has only the newest time of messages that were sent within a quarter of the `history` of their day, so under
+//! a shorter one its oldest messages would stay too long. Only the messages themselves say when they were sent. So the
+//! leader goes through the topic once, looks those times up, and puts them in the log for every replica.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use runnel_proto::{Position, wire};
+
+use super::Leading;
+use super::sweep::Sweep;
+use crate::channel::Key;
+use crate::command::Command;
+use crate::host::{Load, Purpose};
+use crate::ids::{LogTime, TopicId};
+use crate::state::SlotId;
+use crate::storage::{JobId, Missing, Records};
+
+/// A node looks at 20,000 records a second at most.
+const PER_TICK: usize = 500;
+/// So many records are loaded ahead of their turns.
+const MAX_PINNED: usize = 32;
+
+pub struct Restamp {
+    topic: TopicId,
+    /// The number of the era that called for it.
+    era: u32,
+    sweep: Sweep,
+    /// The channels that may have a stamp to split.
+    names: Vec<Box<[u8]>>,
+    /// The next of those. The first is being worked on, and is done up to the time `from`.
+    pinned: VecDeque<SlotId>,
+    from: LogTime,
+    /// The search that is with the disk, the time that it looks for, and the first message that it considers.
+    search: Option<(JobId, LogTime, Position)>,
+    has_ended: bool,
+}
+
+impl Leading<'_> {
+    pub(super) fn tick_restamp(&mut self) {
+        self.choose_restamp();
+        if let Some(Restamp { sweep, names, .. }) = &mut self.leader.restamp
+            && names.is_empty()
+            && !sweep.is_over()
+            && self.host.load == Load::Normal
+        {
+            sweep.ask(PER_TICK.div_ceil(self.host.leaders.max(1)), self.leader.shard, self.state, self.host);
+        }
+        self.continue_restamp();
+    }
+
+    /// Goes on with the present pass or begins the next. Topics take turns.
+    fn choose_restamp(&mut self) {
+        let present = self.leader.restamp.as_ref().map(|it| (it.topic, it.era));
+        let summary = &self.state.summary;
+        if present.is_some_and(|(topic, era)| summary.eras(topic).is_some_and(|it| it.shortened_in == era)) {
+            return;
+        }
+        let due = summary.topics.iter().filter(|eras| eras.shortened_in != 0);
+        let next = due.min_by_key(|eras| present.is_some_and(|(last, _)| eras.topic().id <= last.0));
+        let next = next.map(|eras| (TopicId(eras.topic().id), eras.shortened_in));
+        self.drop_restamp();
+        let Some((topic, era)) = next else { return };
+        let (sweep, unsaved) = Sweep::begin(topic, Bytes::new(), None, self.state);
+        let (names, pinned) = (self.names_to_restamp(&unsaved), VecDeque::new());
+        self.leader.restamp =
+            Some(Restamp { topic, era, sweep, names, pinned, from: 0, search: None, has_ended: false });
+    }
+
+    pub(super) fn drop_restamp(&mut self) {
+        for slot in self.leader.restamp.take().into_iter().flat_map(|restamp| restamp.pinned) {
+            self.state.table.unpin(slot);
+        }
+    }
+
+    /// Takes a page of a sweep, if it is for this.
+    pub(super) fn restamp_page(&mut self, job: JobId, page: &Records) {
+        let is_for_this = |it: &mut Restamp| it.sweep.awaits(job) && it.sweep.takes(page, self.state);
+        if self.leader.restamp.as_mut().is_some_and(is_for_this) {
+            let names = self.names_to_restamp(page);
+            self.leader.restamp.as_mut().expect("it took the page").names.extend(names);
+            self.continue_restamp();
+        }
+    }
+
+    fn names_to_restamp(&self, records: &Records) -> Vec<Box<[u8]>> {
+        let (summary, table) = (&self.state.summary, &self.state.table);
+        let may_split = |&(key, stored): &(Key, &[u8])| {
+            let record = summary.record(key.topic, table.peek(key).map_or(stored, |slot| table.get(slot).1));
+            let known = record.ok().zip(summary.eras(key.topic));
+            known.is_some_and(|(record, eras)| record.next_split(eras, summary.time, 0).is_some())
+        };
+        records.iter().filter(may_split).map(|(key, _)| key.name.into()).collect()
+    }
+
+    /// Begins the next search, or logs that the pass is over. A shard has one search at a time.
+    fn continue_restamp(&mut self) {
+        if self.host.load != Load::Normal || !self.has_room_for_upkeep() {
+            return;
+        }
+        while let Some(restamp) = self.leader.restamp.as_mut().filter(|it| it.search.is_none()) {
+            let topic = restamp.topic;
+            while restamp.pinned.len() < MAX_PINNED
+                && let Some(name) = restamp.names.pop()
+            {
+                restamp.pinned.push_back(self.state.table.pin(Key { topic, name: &name }));
+            }
+            let Some(&slot) = restamp.pinned.front() else {
+                if restamp.sweep.is_over() && !std::mem::replace(&mut restamp.has_ended, true) {
+                    self.leader.batches.push(Command::Restamped(topic, restamp.era), self.host.now);
+                }
+                return;
+            };
+            if !self.state.table.is_loaded(slot) {
+                return;
+            }
+            let (record, summary) = (self.state.record(slot), &self.state.summary);
+            let split = summary.eras(topic).and_then(|it| record.next_split(it, summary.time, restamp.from));
+            let Some((first, time)) = split else {
+                restamp.pinned.pop_front();
+                restamp.from = 0;
+                self.state.table.unpin(slot);
+                continue;
+            };
+            let job = self.host.jobs.expect(self.leader.shard, Purpose::Sweep);
+            restamp.search = Some((job, time, record.position(first)));
+            self.push_read(job, self.plan_read(slot, &record, first, 1, time));
+        }
+    }
+
+    /// Takes the result of a read, if it is for this. It has the first message that was sent at or after the time.
+    pub(super) fn restamp_read(&mut self, job: JobId, result: Result<Vec<wire::Message>, Missing>) {
+        let Some(restamp) = &mut self.leader.restamp else { return };
+        let Some((_, time, first)) = restamp.search.take_if(|(awaited, ..)| *awaited == job) else { return };
+        let slot = restamp.pinned[0];
+        let record = self.state.record(slot);
+        match result.as_deref() {
+            Ok([wire::Message { position: Some(found), time: sent_at, .. }, ..]) => {
+                restamp.from = sent_at + 1;
+                let (earlier, sent_by) =
+                    (Position::new(found.life, found.seq - 1), self.state.summary.latest_for(time - 1));
+                if record.stamp_to_split(earlier, sent_by).is_some() {
+                    self.charge_upkeep(self.upkeep_bytes(self.state.table.get(slot).0));
+                    let command = Command::Restamp(self.state.table.get(slot).0, earlier, sent_by);
+                    self.leader.batches.push(command, self.host.now);
+                }
+            }
+            // Messages have left the history during the search, so it is made again.
+            Err(Missing::Gone) if !record.holds(first) => {}
+            // No message is that late, or the channel is damaged. Its stamps then stay as they are.
+            _ => restamp.from = LogTime::MAX,
+        }
+        self.continue_restamp();
+    }
+}
