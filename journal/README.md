@@ -445,3 +445,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [766](766-a-session-s-tail-passed-for-the-whole.md) A Claude session that expired while in use came back as only its tail.
 - [767](767-an-ok-stop-left-its-conversation-paused.md) A stop or an interruption was ok although an outage had kept it from resuming its conversation.
 - [790](790-a-shorter-history-kept-old-messages.md) After `history` was shortened, far older messages stayed. Open: they still do until the leader has looked them up.
+- [791](791-a-status-outgrew-a-frame.md) With many topics and shards, a status outgrew a frame and could not be read.

@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use runnel_proto::grants::Grants;
+use runnel_proto::limits::MAX_FRAME_BYTES;
 use runnel_proto::wire::replica_status::Repair;
 use runnel_proto::wire::{
-    Empty, Hello, NodeStatus, ReplicaStatus, Request, Route, Welcome, event, node_status, request,
+    Empty, Hello, NodeStatus, ReplicaStatus, Request, Route, TopicCensus, Welcome, event, node_status,
+    request,
 };
 use runnel_proto::{Code, Error, NodeId, ShardId};
 
@@ -20,6 +22,8 @@ use crate::leader::Leading;
 use crate::replica::Replica;
 use crate::storage::Job;
 
+/// The most that a status says of the unread topics of single shards, so that it fits in a frame.
+const MAX_UNREAD_TOPICS_BYTES: usize = MAX_FRAME_BYTES / 2;
 /// Of a status or a renewal, in a connection's questions.
 const HEAVY_QUESTION: u32 = 10;
 /// A connection with holds is probed this long before it would be closed for its silence.
@@ -372,6 +376,7 @@ impl Broker {
         ];
         let counters =
             self.host.counters.named().into_iter().chain(sizes).chain(self.driver_counters.iter().copied());
+        let leaders = self.led().count();
         NodeStatus {
             node: self.host.node.0,
             disk: self.disk,
@@ -379,7 +384,7 @@ impl Broker {
             state: state.into(),
             detail,
             cluster_version: self.host.cluster.version,
-            replicas: self.replicas.iter().map(|replica| self.replica_status(replica)).collect(),
+            replicas: self.replicas.iter().map(|replica| self.replica_status(replica, leaders)).collect(),
             has_nothing_planned: self.has_nothing_planned(),
             peers: self.peer_statuses(),
             joiners: self.joiners.recent(self.host.now),
@@ -389,11 +394,11 @@ impl Broker {
         }
     }
 
-    fn replica_status(&self, replica: &Replica) -> ReplicaStatus {
+    fn replica_status(&self, replica: &Replica, leaders: usize) -> ReplicaStatus {
         let topics = self.host.cluster.topics.iter().filter(|_| replica.leader().is_some());
         let topics = topics.map(|topic| self.census(topic, [replica].into_iter()));
         ReplicaStatus {
-            unread_topics: topics.filter(|topic| topic.unread_channels > 0).collect(),
+            unread_topics: within_share(topics.filter(|topic| topic.unread_channels > 0).collect(), leaders),
             service: replica.service(&self.host).into(),
             ..replica.status()
         }
@@ -454,4 +459,37 @@ fn why_unrepaired(shards: &[ShardId]) -> String {
          start the nodes that are down",
         shards.join(", ")
     )
+}
+
+/// One shard's unread topics, on a node that leads so many. If they do not all fit, those that have waited longest.
+fn within_share(mut topics: Vec<TopicCensus>, leaders: usize) -> Vec<TopicCensus> {
+    let share = MAX_UNREAD_TOPICS_BYTES / leaders.max(1);
+    let size = |topic: &TopicCensus| prost::encoding::message::encoded_len(1, topic);
+    let mut bytes: usize = topics.iter().map(size).sum();
+    if bytes > share {
+        topics.sort_by_key(|topic| std::cmp::Reverse(topic.oldest_unread_age));
+    }
+    while let Some(topic) = topics.pop_if(|_| bytes > share) {
+        bytes -= size(&topic);
+    }
+    topics
+}
+
+#[cfg(test)]
+mod tests {
+    use prost::Message;
+
+    use super::*;
+
+    #[test]
+    fn a_status_fits_in_a_frame_and_keeps_each_shard_s_oldest_unread_topic() {
+        let topic =
+            |age| TopicCensus { topic: "x".repeat(255), oldest_unread_age: age, ..TopicCensus::default() };
+        for leaders in [64, crate::control::MAX_SHARDS as usize] {
+            let unread_topics = within_share((1..=256).map(topic).collect(), leaders);
+            let replica = ReplicaStatus { unread_topics, ..ReplicaStatus::default() };
+            assert!(leaders * replica.encoded_len() <= MAX_FRAME_BYTES / 2);
+            assert_eq!(replica.unread_topics[0].oldest_unread_age, 256);
+        }
+    }
 }
