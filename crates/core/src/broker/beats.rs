@@ -320,6 +320,7 @@ impl Broker {
         let due = self.host.peers.all.iter().filter(|(_, peer)| peer.beat_due <= now && is_listening(peer));
         for node in due.map(|(node, _)| *node).collect::<Vec<_>>() {
             let (beat, awaits_move) = (self.beat_for(node), self.awaits_move(node));
+            self.usages.told(node, &beat.usage);
             let peer = self.host.peers.all.get_mut(&node).expect("it was due");
             peer.must_probe = false;
             let is_there = peer.heard_within(now, FORGOTTEN);

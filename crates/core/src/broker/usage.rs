@@ -4,7 +4,8 @@
 //! limit may be passed by what is sent in about two seconds. A count stands until a newer one replaces it,
 //! and no limit is lifted on a sum that lacks a shard, so a failure lets nothing more through.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
 use runnel_proto::wire::{Topic, TopicCensus};
@@ -19,20 +20,44 @@ use crate::replica::Replica;
 
 /// For this long a shard's count gives way only to one of a later entry. A salvage may leave no such entry.
 const PREFERRED: Duration = SLOW_BEAT.saturating_mul(3);
+/// The most counts that a node makes in one heartbeat period, or puts in one beat. That is all 256 topics for 128
+/// replicas. Beyond it the topics take turns, since a node could not keep up, and a beat would outgrow a frame.
+const MAX_COUNTS: usize = 32_768;
 
 #[derive(Default)]
 pub struct Usages {
     /// Of this node's replicas, for each topic that has a limit.
-    own: Vec<Usage>,
+    own: BTreeMap<u32, Vec<Usage>>,
+    /// The last topic that has been counted, and the last that each seat has been told of.
+    last_counted: u32,
+    last_told: BTreeMap<NodeId, u32>,
     /// On a seat: the newest count by topic and shard, and when it came.
-    shards: BTreeMap<(u32, u32), (Usage, Instant)>,
+    shards: BTreeMap<u32, BTreeMap<u32, (Usage, Instant)>>,
     /// The sums that have every shard in them, by topic.
     sums: BTreeMap<u32, Usage>,
 }
 
 impl Usages {
+    /// The counts for a seat's next beat.
+    fn to_tell(&self, seat: NodeId) -> Vec<Usage> {
+        let last = self.last_told.get(&seat).copied().unwrap_or(0);
+        let mut counts = Vec::new();
+        for (_, own) in self.own.range((Excluded(last), Unbounded)).chain(self.own.range(..=last)) {
+            if counts.len() + own.len() > MAX_COUNTS {
+                break;
+            }
+            counts.extend(own);
+        }
+        counts
+    }
+
+    /// A beat with these counts is being sent.
+    pub(super) fn told(&mut self, seat: NodeId, counts: &[Usage]) {
+        self.last_told.extend(counts.last().map(|last| (seat, last.topic)));
+    }
+
     fn hear(&mut self, usage: Usage, now: Instant) {
-        let known = self.shards.entry((usage.topic, usage.shard)).or_insert((usage, now));
+        let known = self.shards.entry(usage.topic).or_default().entry(usage.shard).or_insert((usage, now));
         if usage.index >= known.0.index || now >= known.1 + PREFERRED {
             *known = (usage, now);
         }
@@ -81,36 +106,52 @@ impl Broker {
     /// For a beat to `node`: this one's counts if that has a seat, and else the sums if this one has.
     pub(super) fn usage_for(&self, node: NodeId) -> (Vec<Usage>, Vec<Usage>) {
         match (self.has_seat(node), self.has_seat(self.host.node)) {
-            (true, _) => (self.usages.own.clone(), Vec::new()),
+            (true, _) => (self.usages.to_tell(node), Vec::new()),
             (false, true) => (Vec::new(), self.usages.sums.values().copied().collect()),
             (false, false) => Default::default(),
         }
     }
 
+    fn limited_topics(&self) -> BTreeSet<u32> {
+        self.host.cluster.topics.iter().filter(is_limited).map(|topic| topic.id).collect()
+    }
+
     pub(super) fn usage_arrived(&mut self, usages: &[Usage]) {
-        let is_known = |usage: &&Usage| {
-            let cluster = &self.host.cluster;
-            (1..cluster.shards.len() as u32).contains(&usage.shard)
-                && cluster.topics.iter().filter(is_limited).any(|topic| topic.id == usage.topic)
-        };
-        usages.iter().filter(is_known).for_each(|&usage| self.usages.hear(usage, self.host.now));
+        if usages.is_empty() {
+            return;
+        }
+        let (topics, shards) = (self.limited_topics(), 1..self.host.cluster.shards.len() as u32);
+        for &usage in usages.iter().filter(|it| shards.contains(&it.shard) && topics.contains(&it.topic)) {
+            self.usages.hear(usage, self.host.now);
+        }
     }
 
     /// Has the leaders refuse what their topics have no room for, or take it again.
     pub(super) fn tick_usage(&mut self) {
-        let limited: Vec<Topic> = self.host.cluster.topics.iter().filter(is_limited).cloned().collect();
-        let is_kept = |id: u32| limited.iter().any(|topic| topic.id == id);
-        let has_seat = self.has_seat(self.host.node);
-        self.usages.shards.retain(|&(topic, _), _| has_seat && is_kept(topic));
-        self.usages.sums.retain(|&topic, _| is_kept(topic));
-        self.usages.own = limited.iter().flat_map(|topic| self.own_usage(topic)).collect();
-        if has_seat {
-            self.usage_arrived(&self.usages.own.clone());
+        let (limited, has_seat) = (self.limited_topics(), self.has_seat(self.host.node));
+        self.usages.shards.retain(|topic, _| has_seat && limited.contains(topic));
+        self.usages.sums.retain(|topic, _| limited.contains(topic));
+        self.usages.own.retain(|topic, _| limited.contains(topic));
+        let mut due = Vec::from_iter(self.host.cluster.topics.iter().filter(is_limited));
+        let count = MAX_COUNTS / self.replicas.iter().count().max(1);
+        if due.len() > count {
+            due.sort_by_key(|topic| (topic.id <= self.usages.last_counted, topic.id));
+            due.truncate(count);
         }
-        for topic in &limited {
+        for topic in &Vec::from_iter(due.into_iter().cloned()) {
+            let counts = self.own_usage(topic);
+            if has_seat {
+                let shards = 1..self.host.cluster.shards.len() as u32;
+                for &usage in counts.iter().filter(|usage| shards.contains(&usage.shard)) {
+                    self.usages.hear(usage, self.host.now);
+                }
+            }
+            let own = sum(topic.id, counts.iter());
+            self.usages.own.insert(topic.id, counts);
+            self.usages.last_counted = topic.id;
             let whole = if has_seat { self.sum_of_shards(topic.id) } else { self.sum_from_seats(topic.id) };
             self.usages.sums.extend(whole.map(|sum| (topic.id, sum)));
-            let (own, whole) = (sum(topic.id, self.usages.own.iter()), self.usages.sums.get(&topic.id));
+            let whole = self.usages.sums.get(&topic.id);
             let all = most(own, whole.unwrap_or(&own));
             let (full, is_sure) =
                 (Full::at(topic, all.channels, all.unread_bytes, all.borrowed_bytes), whole.is_some());
@@ -144,8 +185,9 @@ impl Broker {
     }
 
     fn sum_of_shards(&self, topic: u32) -> Option<Usage> {
-        let counts = || self.usages.shards.range((topic, 0)..=(topic, u32::MAX)).map(|(_, (usage, _))| usage);
-        (counts().count() + 1 == self.host.cluster.shards.len()).then(|| sum(topic, counts()))
+        let counts = self.usages.shards.get(&topic)?;
+        let is_whole = counts.len() + 1 == self.host.cluster.shards.len();
+        is_whole.then(|| sum(topic, counts.values().map(|(usage, _)| usage)))
     }
 
     /// A seat that is cut off from some nodes has old counts of them, so the most that any tells is taken.
@@ -163,5 +205,42 @@ fn most(one: Usage, other: &Usage) -> Usage {
         unread_bytes: one.unread_bytes.max(other.unread_bytes),
         borrowed_bytes: one.borrowed_bytes.max(other.borrowed_bytes),
         ..one
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use prost::Message;
+    use runnel_proto::limits::MAX_FRAME_BYTES;
+
+    use super::*;
+    use crate::control::MAX_SHARDS;
+    use crate::peer::Beat;
+
+    #[test]
+    fn the_most_counts_fit_in_frames_and_every_seat_gets_them_all() {
+        let [channels, unread_bytes, borrowed_bytes, index] = [u64::MAX; 4];
+        let counts = |topic| {
+            (1..=MAX_SHARDS).map(move |shard| Usage {
+                topic,
+                shard,
+                channels,
+                unread_bytes,
+                borrowed_bytes,
+                index,
+            })
+        };
+        let own = (1..=256).map(|topic| (topic, counts(topic).collect())).collect();
+        let mut usages = Usages { own, ..Usages::default() };
+        let mut heard = BTreeMap::new();
+        for seat in [NodeId(1), NodeId(2)].repeat(32) {
+            let beat = Beat { usage: usages.to_tell(seat), ..Beat::default() };
+            assert!(beat.encoded_len() < MAX_FRAME_BYTES / 2, "a beat has {} bytes", beat.encoded_len());
+            usages.told(seat, &beat.usage);
+            for topic in beat.usage.chunk_by(|a, b| a.topic == b.topic) {
+                heard.insert((seat, topic[0].topic), topic.len());
+            }
+        }
+        assert_eq!(Vec::from_iter(heard.into_values()), [MAX_SHARDS as usize; 2 * 256]);
     }
 }
