@@ -447,3 +447,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [790](790-a-shorter-history-kept-old-messages.md) After `history` was shortened, far older messages stayed. Open: they still do until the leader has looked them up.
 - [791](791-a-status-outgrew-a-frame.md) With many topics and shards, a status outgrew a frame and could not be read.
 - [792](792-limits-on-many-topics-stopped-a-cluster.md) The counts for limits on many topics stopped a cluster with very many shards.
+- [793](793-reclaiming-hid-a-full-disk.md) A long step of reclaiming kept a node from noticing that its disk was nearly full.

@@ -67,7 +67,10 @@ impl Disk {
         };
 
         let ((for_compact, compact_bell), (for_tidy, tidy_bell)) = (bounded(1), bounded(1));
-        let ring = move || [&for_compact, &for_tidy].into_iter().for_each(|bell| _ = bell.try_send(()));
+        let (for_room, room_bell) = bounded(1);
+        let has_reclaimed = for_room.clone();
+        let ring =
+            move || [&for_compact, &for_tidy, &for_room].into_iter().for_each(|bell| _ = bell.try_send(()));
 
         let has_synced = ring.clone();
         let sync = move || {
@@ -106,18 +109,22 @@ impl Disk {
         let compact = move || compactor.step(|store, _| store.compact());
         spawn("compact", Box::new(move || repeat(&stop, &compact_bell, compact)))?;
         let (mut scrubbed_at, mut logged) = (Instant::now(), 0);
-        // A step of reclaiming can be long, and the broker must know its room before it takes a backlog.
-        worker.step(|store, done| store.room(done).map(|()| false));
+        let (gauge, stop) = (worker.clone(), stopped.clone());
+        let report_room = move || gauge.step(|store, done| store.room(done).map(|()| false));
+        // The broker must know its room before it takes a backlog.
+        report_room();
+        spawn("room", Box::new(move || repeat(&stop, &room_bell, report_room)))?;
         let tidy = move || {
             let is_writing = worker.store.log_bytes() >= logged + SCRUB_AFTER_BYTES;
             if scrubbed_at.elapsed() >= if is_writing { SCRUB_PAUSES.0 } else { SCRUB_PAUSES.1 } {
                 worker.step(Store::scrub);
                 (scrubbed_at, logged) = (Instant::now(), worker.store.log_bytes());
             }
-            worker.step(|store, done| {
-                let has_work = store.reclaim(done)?;
-                store.room(done).map(|()| has_work)
-            })
+            let has_work = worker.step(Store::reclaim);
+            if has_work {
+                _ = has_reclaimed.try_send(());
+            }
+            has_work
         };
         spawn("tidy", Box::new(move || repeat(&stopped, &tidy_bell, tidy)))?;
         Ok(disk)

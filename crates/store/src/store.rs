@@ -16,7 +16,7 @@ use crate::ledger::{Ledger, View};
 use crate::log::{self, LogBuffer, LogWriter, Secret};
 use crate::options::Options;
 use crate::parts::Parts;
-use crate::reclaim::{Reclaimer, measure_room};
+use crate::reclaim::{Gauge, Reclaimer, measure_room};
 use crate::scrub::{Scrubber, Survey};
 use crate::segments::{SegmentId, Segments};
 use crate::spares::Spares;
@@ -43,6 +43,7 @@ pub struct Store {
     exports: Exports,
     imports: Imports,
     reclaimer: Mutex<Reclaimer>,
+    gauge: Gauge,
     scrubber: Mutex<Scrubber>,
     survey: Mutex<Survey>,
     /// About how much a sweep would write, if the survey has asked for one.
@@ -97,6 +98,7 @@ impl Store {
                 exports: Exports::default(),
                 imports: Imports::default(),
                 reclaimer: Mutex::default(),
+                gauge: Gauge::default(),
                 scrubber: Mutex::default(),
                 survey: Mutex::default(),
                 sweep_wanted: Mutex::default(),
@@ -190,15 +192,14 @@ impl Store {
     /// is waiting. What is held is judged by the last checkpoint, so only checkpoints make room.
     pub fn reclaim(&self, done: &mut Vec<Done>) -> Result<bool, Error> {
         let room_wanted = *self.room_wanted.lock();
-        self.reclaimer.lock().step(&self.parts, &self.kept, &self.exports, room_wanted, done)
+        self.reclaimer.lock().step(&self.parts, &self.kept, &self.exports, &self.gauge, room_wanted, done)
     }
 
-    /// Reports the free room and the sizes of the spaces, if they have changed or the disk is nearly full.
-    /// Call it after each step of reclaiming, which is what measures the spaces.
+    /// Reports when the disk becomes nearly full or stops being so. Also reports the free room and the sizes of the
+    /// spaces, if they have changed or the disk is nearly full. It never waits for reclaiming, which measures the spaces.
+    /// Call it from one thread, so that its news keeps its order.
     pub fn room(&self, done: &mut Vec<Done>) -> Result<(), Error> {
-        let room = self.reclaimer.lock().report_room(&self.parts, done)?;
-        done.extend(room.map(Done::Room));
-        Ok(())
+        self.gauge.report(&self.parts, done)
     }
 
     /// Checks about 1 MiB more of the disk, and looks for garbage in the index. It is never done,
@@ -230,4 +231,30 @@ impl Store {
 /// A job's result, or `damaged` once one space's damage has been reported.
 fn or_damaged<T>(result: Result<T, Fault>, damaged: T, done: &mut Vec<Done>) -> Result<T, Error> {
     result.or_else(|fault| fault.report(done).map(|()| damaged))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+    use crate::memory::Drive;
+
+    #[test]
+    fn a_nearly_full_disk_is_reported_during_a_step_of_reclaiming() {
+        let drive = Drive::new(0);
+        let store = drive.open(Options::default()).unwrap().store;
+        drive.set_capacity(1 << 20);
+        let (report, reported) = std::sync::mpsc::channel();
+        let news = std::thread::scope(|scope| {
+            let _step = store.reclaimer.lock();
+            scope.spawn(|| {
+                let mut done = Vec::new();
+                store.room(&mut done).unwrap();
+                report.send(done).unwrap();
+            });
+            reported.recv_timeout(Duration::from_secs(30))
+        });
+        assert!(matches!(news.as_deref(), Ok([Done::NearlyFull(true), Done::Room(_)])), "{news:?}");
+    }
 }

@@ -5,6 +5,7 @@
 //! the segment is not needed; only after that does its file go. Damage keeps the segment.
 
 mod assess;
+mod gauge;
 mod sizes;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -14,6 +15,7 @@ use runnel_core::storage::{Done, Room, RoomWanted};
 use runnel_core::summary::Fate;
 
 use self::assess::{Assessment, MAX_WAIT_MS, Pressure, assess, survivor};
+pub use self::gauge::Gauge;
 use self::sizes::Sizes;
 use crate::catalog::Catalog;
 use crate::contents::{self, Piece};
@@ -33,20 +35,14 @@ const USUAL_COMPACTION_BYTES: u64 = 512 << 20;
 /// The disk is short of room while less than so many times the threshold for a nearly full disk is free. The log is
 /// then no longer kept for transfers, so that no send is refused for it.
 const THRESHOLDS_WHEN_SHORT: u64 = 2;
-/// The room is reported again when it may have changed by the threshold divided by this.
-const REPORT_DIVISOR: u64 = 64;
 
 /// What reclaiming remembers. None of it need outlast the run.
 #[derive(Default)]
 pub struct Reclaimer {
-    nearly_full: bool,
-    has_watched_room: bool,
     pressure: Pressure,
     /// Room is wanted at once, so every segment is looked at after each checkpoint.
     is_impatient: bool,
     sizes: Sizes,
-    /// The last report of the room, and how much the log had written by then.
-    reported: Option<(Room, u64)>,
     has_room_for_transfers: bool,
     has_had_spaces: bool,
     /// Of the segments that had to stay.
@@ -73,11 +69,13 @@ impl Reclaimer {
         parts: &Parts,
         kept: &Kept,
         exports: &Exports,
+        gauge: &Gauge,
         room_wanted: RoomWanted,
         done: &mut Vec<Done>,
     ) -> Result<bool, Error> {
-        self.watch_room(parts, room_wanted, done)?;
+        self.watch_room(parts, gauge, room_wanted)?;
         let is_measuring = self.sizes.step(&parts.ledger.view())?;
+        gauge.set_sizes(self.sizes.totals());
         if self.due.is_empty() {
             self.plan(&parts.ledger.view().catalog);
         }
@@ -117,56 +115,18 @@ impl Reclaimer {
         Ok(true)
     }
 
-    /// See [`crate::Store::room`].
-    pub fn report_room(&mut self, parts: &Parts, done: &mut Vec<Done>) -> Result<Option<Room>, Error> {
-        let (view, logged) = (parts.ledger.view(), parts.counters.log_bytes.get());
-        let mut room = measure_room(parts)?;
-        // A node asks for its room before it serves, which can be long before the first step of reclaiming.
-        if !self.has_watched_room {
-            self.judge_fullness(room.free_bytes, room.threshold_bytes, done);
-        }
-        room.spaces = self.sizes.of_spaces(&view.catalog, view.index.bytes());
-        let is_news = self.reported.as_ref().is_none_or(|(before, logged_before)| {
-            let change = before.free_bytes.abs_diff(room.free_bytes).saturating_add(logged - logged_before);
-            change > room.threshold_bytes / REPORT_DIVISOR
-                || before.spaces != room.spaces
-                || before.checkpoints != room.checkpoints
-        });
-        if !is_news && !self.nearly_full {
-            return Ok(None);
-        }
-        room.segment_bytes = parts.segments.lengths(..).iter().map(|&(_, length)| u64::from(length)).sum();
-        self.reported = Some((room.clone(), logged));
-        Ok(Some(room))
-    }
-
-    /// It takes a quarter more room to stop being nearly full, so that the news does not flap.
-    fn judge_fullness(&mut self, free: u64, threshold: u64, done: &mut Vec<Done>) {
-        // The disk may have been nearly full before this start, and a restart must not end that.
-        let is_first_look = !std::mem::replace(&mut self.has_watched_room, true);
-        let needed = if self.nearly_full || is_first_look {
-            threshold.saturating_add(threshold / 4)
-        } else {
-            threshold
-        };
-        if self.nearly_full != (free < needed) {
-            self.nearly_full = !self.nearly_full;
-            done.push(Done::NearlyFull(self.nearly_full));
-        }
-    }
-
-    fn watch_room(&mut self, parts: &Parts, wanted: RoomWanted, done: &mut Vec<Done>) -> Result<(), Error> {
+    fn watch_room(&mut self, parts: &Parts, gauge: &Gauge, wanted: RoomWanted) -> Result<(), Error> {
         let Room {
             free_bytes: free, threshold_bytes: threshold, merge_bytes, reserve_bytes: reserve, ..
         } = measure_room(parts)?;
-        self.judge_fullness(free, threshold, done);
+        let nearly_full = gauge.judge_fullness(free, threshold);
         let headroom = free.saturating_sub(merge_bytes + reserve / 2);
         // A nearly full node leads only shards that refuse sends anyway, and moving those is what makes room.
         self.has_room_for_transfers =
-            free >= threshold.saturating_mul(THRESHOLDS_WHEN_SHORT) || self.nearly_full && headroom > 0;
-        self.is_impatient = self.nearly_full || wanted == RoomWanted::Here;
+            free >= threshold.saturating_mul(THRESHOLDS_WHEN_SHORT) || nearly_full && headroom > 0;
+        self.is_impatient = nearly_full || wanted == RoomWanted::Here;
         let pressure = Pressure {
-            is_urgent: self.nearly_full || wanted != RoomWanted::No,
+            is_urgent: nearly_full || wanted != RoomWanted::No,
             is_short: self.is_impatient || free < threshold.saturating_mul(THRESHOLDS_WHEN_SHORT),
         };
         if std::mem::replace(&mut self.pressure, pressure) != pressure {

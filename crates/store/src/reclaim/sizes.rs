@@ -9,7 +9,6 @@ use runnel_core::ids::SpaceId;
 use runnel_core::summary::Fate;
 
 use super::assess::cost;
-use crate::catalog::Catalog;
 use crate::contents::{self, Piece};
 use crate::error::Error;
 use crate::ledger::View;
@@ -90,10 +89,8 @@ impl Sizes {
         Ok(())
     }
 
-    /// The size of each space that has a checkpoint: its messages, and an equal share of the index.
-    pub fn of_spaces(&self, catalog: &Catalog, index_bytes: u64) -> Vec<(SpaceId, u64)> {
-        let index_share = index_bytes / catalog.summaries.len().max(1) as u64;
-        let size = |&space: &SpaceId| (space, self.totals.get(&space).copied().unwrap_or(0) + index_share);
-        catalog.summaries.keys().map(size).collect()
+    /// The bytes of each space's messages.
+    pub fn totals(&self) -> &BTreeMap<SpaceId, u64> {
+        &self.totals
     }
 }

@@ -172,22 +172,28 @@ fn damage_keeps_its_segment_until_the_space_is_given_up() {
 
 #[test]
 fn a_nearly_full_disk_says_so_and_recovers_by_itself() {
+    let fullness = |rig: &mut Rig, time| {
+        let mut news = age(rig, time);
+        rig.store.room(&mut news).unwrap();
+        news.retain(|done| !matches!(done, Done::Room(_)));
+        news
+    };
     let drive = Drive::new(0);
     drive.set_capacity(200 << 10);
     let mut rig = Rig::new(drive.open(Options { min_free_bytes: 20 << 10, ..TINY }).unwrap(), IDLE, 0);
     let mut news = Vec::new();
     for at in 0.. {
         rig.send(if at % 8 == 0 { "abandoned" } else { "backlog" }, 900);
-        news = age(&mut rig, 1);
+        news = fullness(&mut rig, 1);
         if !news.is_empty() {
             break;
         }
     }
     assert!(matches!(news[..], [Done::NearlyFull(true)]));
-    assert!(age(&mut rig, 1).is_empty());
+    assert!(fullness(&mut rig, 1).is_empty());
 
     rig.commit("backlog");
-    assert!(matches!(age(&mut rig, 0)[..], [Done::NearlyFull(false)]));
+    assert!(matches!(fullness(&mut rig, 0)[..], [Done::NearlyFull(false)]));
     assert!(rig.check() > 10 && rig.counter("relocated_messages") > 0);
 }
 
