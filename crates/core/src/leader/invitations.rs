@@ -253,9 +253,8 @@ impl Leading<'_> {
     /// Takes a page of a sweep, if it is for the invitations.
     pub(super) fn unread_page(&mut self, job: JobId, page: &Records) {
         let Some(sweeps) = &mut self.leader.invitations.sweeps else { return };
-        if !sweeps.front_mut().is_some_and(|sweep| sweep.awaits(job) && sweep.takes(page, self.state)) {
-            return;
-        }
+        let Some(sweep) = sweeps.front_mut().filter(|sweep| sweep.awaits(job)) else { return };
+        sweep.take(page, self.state);
         if sweeps.pop_front_if(|sweep| sweep.is_over()).is_some() {
             self.ask_for_unread();
         }

@@ -477,7 +477,7 @@ impl Leading<'_> {
     /// Tells the clients to look elsewhere, and lets go of the table. The leader must then be dropped.
     pub fn resign(mut self, successor: Route) {
         self.host.counters.deposed_in_flight += u64::from(!self.leader.in_flight.is_empty());
-        self.leader.pools = Pools::default();
+        self.drop_pools();
         self.drop_all_holds();
         let held_back = std::mem::take(&mut self.leader.held_back).into_iter().map(|(_, query)| query);
         for query in self.leader.batches.take_queries().into_iter().chain(held_back) {

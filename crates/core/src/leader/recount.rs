@@ -86,8 +86,8 @@ impl Leading<'_> {
     pub(super) fn recount_page(&mut self, job: JobId, page: &Records) {
         if let Some(Recount { topic, version, era, sweep, .. }) = &mut self.leader.recount
             && sweep.awaits(job)
-            && sweep.takes(page, self.state)
         {
+            sweep.take(page, self.state);
             let end = sweep.is_over().then_some((*topic, *version, *era));
             for (key, record) in page.iter() {
                 if self.is_uncounted(key, record) {

@@ -77,8 +77,8 @@ impl Leading<'_> {
 
     /// Takes a page of a sweep, if it is for this.
     pub(super) fn restamp_page(&mut self, job: JobId, page: &Records) {
-        let is_for_this = |it: &mut Restamp| it.sweep.awaits(job) && it.sweep.takes(page, self.state);
-        if self.leader.restamp.as_mut().is_some_and(is_for_this) {
+        if let Some(restamp) = self.leader.restamp.as_mut().filter(|it| it.sweep.awaits(job)) {
+            restamp.sweep.take(page, self.state);
             let names = self.names_to_restamp(page);
             self.leader.restamp.as_mut().expect("it took the page").names.extend(names);
             self.continue_restamp();

@@ -74,16 +74,16 @@ impl Sweep {
         self.asked.is_some_and(|(asked, ..)| asked == job)
     }
 
-    /// Says whether the awaited page can be used. If so, each of its records is the latest, unless the
-    /// table has one. That is not sure once a checkpoint has let records leave the table.
-    pub fn takes(&mut self, page: &Records, state: &State) -> bool {
-        let Some((_, limit, _)) = self.asked.take().filter(|(.., saved)| *saved == state.saved_index())
-        else {
-            return false;
-        };
+    /// Takes the awaited page, and says whether each of its records is the latest, unless the table has one.
+    ///
+    /// That is not sure once a checkpoint has let records leave the table. The sweep goes on all the same, because a
+    /// slow disk may never give a page between two checkpoints. An outdated record is one that was unsaved when the
+    /// sweep began or has changed since, so the caller has had its news.
+    pub fn take(&mut self, page: &Records, state: &State) -> bool {
+        let (_, limit, saved) = self.asked.take().expect("a page is awaited");
         self.is_over = page.len() < limit;
         page.iter().last().into_iter().for_each(|(key, _)| self.after = Bytes::copy_from_slice(key.name));
-        true
+        saved == state.saved_index()
     }
 
     pub fn is_over(&self) -> bool {

@@ -162,6 +162,39 @@ fn a_sweep_s_page_that_a_checkpoint_has_overtaken_hides_no_channel() {
 }
 
 #[test]
+fn sweeps_end_although_a_checkpoint_overtakes_every_page() {
+    let mut node = Node::new();
+    node.connect(BYSTANDER, 1);
+    node.call(BYSTANDER, "", "chat", call::Kind::Send(wire::Send::default()));
+    node.run(500);
+    node.late_listings = Some(Vec::new());
+    let longer = TopicChange { name: "default".into(), idle: Some(86_400_000), ..TopicChange::default() };
+    node.call(
+        BYSTANDER,
+        "",
+        "",
+        call::Kind::Admin(wire::Admin { kind: Some(admin::Kind::SetTopic(longer)) }),
+    );
+    node.call(BYSTANDER, "", "", join(1, ""));
+    let mut events = Vec::new();
+    for _ in 0..2 {
+        events.extend(node.run(10));
+        let checkpoints = node.broker.status().counters["checkpoints"];
+        node.call(BYSTANDER, "streams", "busy", call::Kind::Send(wire::Send::default()));
+        events.extend(node.run(500));
+        assert!(node.broker.status().counters["checkpoints"] > checkpoints);
+        for page in node.late_listings.replace(Vec::new()).unwrap() {
+            node.broker.handle_done(page);
+        }
+    }
+    assert!(events.iter().any(|event| matches!(event, event::Kind::Offer(_))), "the pool has found nothing");
+    assert!(
+        node.broker.status().topics.iter().all(|topic| !topic.is_incomplete),
+        "the recount has not ended"
+    );
+}
+
+#[test]
 fn one_frame_of_small_questions_with_large_answers_ends_its_connection() {
     let (mut node, greedy) = (Node::new(), ConnectionId(1));
     node.connect(greedy, 1);

@@ -74,6 +74,8 @@ pub struct Pool {
 pub struct Pools {
     all: Vec<Pool>,
     offers: u64,
+    /// The channels of sweeps' pages that a checkpoint has overtaken. Each is pinned until its record is loaded.
+    reloading: VecDeque<SlotId>,
 }
 
 impl Pools {
@@ -227,15 +229,18 @@ impl Leading<'_> {
     /// Call whenever a channel's record has changed, or a hold on it has ended.
     #[inline]
     pub(super) fn reconsider(&mut self, slot: SlotId, record: &Record) {
-        if self.leader.pools.is_empty() {
-            return;
+        if !self.leader.pools.is_empty() {
+            self.tell_pools(slot, record, false);
         }
+    }
+
+    fn tell_pools(&mut self, slot: SlotId, record: &Record, is_swept: bool) {
         let (now, key) = (self.now(), self.state.table.get(slot).0);
         for at in 0..self.leader.pools.all.len() {
             let scope = &self.leader.pools.all[at].scope;
             if scope.covers(key) {
                 let candidate = self.candidate(key.topic, record, Some(slot), scope.group);
-                self.leader.pools.all[at].waiting.set(key.name, candidate, now, false);
+                self.leader.pools.all[at].waiting.set(key.name, candidate, now, is_swept);
             }
         }
     }
@@ -312,7 +317,8 @@ impl Leading<'_> {
         for at in 0..self.leader.pools.all.len() {
             self.continue_sweep(at);
             let now = self.now();
-            let Leader { shard, pools: Pools { all, offers }, invitations, bindings, .. } = &mut *self.leader;
+            let Leader { shard, pools: Pools { all, offers, .. }, invitations, bindings, .. } =
+                &mut *self.leader;
             let pool = &mut all[at];
             while pool.members.in_turn().next().is_some() && pool.waiting.has_any(|_| true) {
                 pool.waiting
@@ -350,6 +356,7 @@ impl Leading<'_> {
     }
 
     pub(super) fn tick_pools(&mut self) {
+        self.take_reloaded();
         let (both, now) = (self.now(), self.host.now);
         for pool in &mut self.leader.pools.all {
             while let Some(offer) = pool.offers.pop_front_if(|offer| now >= offer.at + OFFER_PATIENCE) {
@@ -366,7 +373,7 @@ impl Leading<'_> {
 
     fn continue_sweep(&mut self, at: usize) {
         let Pool { sweep, waiting, .. } = &self.leader.pools.all[at];
-        if sweep.is_none() && waiting.sweep_at.is_none() {
+        if sweep.is_none() && waiting.sweep_at.is_none() || !self.leader.pools.reloading.is_empty() {
             return;
         }
         let time = self.time();
@@ -389,11 +396,30 @@ impl Leading<'_> {
         let awaits = |pool: &Pool| pool.sweep.as_ref().is_some_and(|sweep| sweep.awaits(job));
         let Some(at) = self.leader.pools.all.iter().position(awaits) else { return };
         let sweep = &mut self.leader.pools.all[at].sweep;
-        if sweep.as_mut().is_some_and(|sweep| sweep.takes(page, self.state)) {
-            sweep.take_if(|sweep| sweep.is_over());
+        let is_current = sweep.as_mut().is_some_and(|sweep| sweep.take(page, self.state));
+        sweep.take_if(|sweep| sweep.is_over());
+        if is_current {
             self.swept(at, page);
+        } else {
+            // An outdated record would overwrite what the pool has heard since.
+            self.leader.pools.reloading.extend(page.iter().map(|(key, _)| self.state.table.pin(key)));
+            self.take_reloaded();
         }
         self.lend();
+    }
+
+    fn take_reloaded(&mut self) {
+        while let Some(slot) = self.leader.pools.reloading.pop_front_if(|it| self.state.table.is_loaded(*it))
+        {
+            self.tell_pools(slot, &self.state.record(slot), true);
+            self.state.table.unpin(slot);
+        }
+    }
+
+    pub(super) fn drop_pools(&mut self) {
+        for slot in std::mem::take(&mut self.leader.pools).reloading {
+            self.state.table.unpin(slot);
+        }
     }
 
     fn swept(&mut self, at: usize, records: &Records) {
