@@ -449,3 +449,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [792](792-limits-on-many-topics-stopped-a-cluster.md) The counts for limits on many topics stopped a cluster with very many shards.
 - [793](793-reclaiming-hid-a-full-disk.md) A long step of reclaiming kept a node from noticing that its disk was nearly full.
 - [794](794-checkpoints-starved-sweeps.md) On a slow disk, checkpoints kept recounts and the sweeps of pools from ever ending.
+- [807](807-a-stop-ended-an-event-source.md) That fix made an EventSource give up at a stopping node.

@@ -44,6 +44,11 @@ impl Exchange {
         self.seat.trust();
     }
 
+    /// Whether the process is about to end. If not, it will wait for this request's answer, since that has been counted.
+    pub fn is_too_late(&self) -> bool {
+        self.seat.roster.is_closed()
+    }
+
     /// Makes it a live read, which no other caller displaces, and which is over once the condition fails or the node
     /// stops. It may be called once.
     pub fn keep(

@@ -21,7 +21,6 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::http::{HeaderValue, Request, Response, Version, header};
-use axum::response::IntoResponse;
 use hyper::body::{Body, Incoming};
 use hyper::server::conn::{http1, http2};
 use hyper::service::{Service, service_fn};
@@ -36,8 +35,6 @@ pub use exchange::Exchange;
 use outflow::{Heir, Paced};
 use roster::Seat;
 pub use roster::{Figures, Roster};
-
-use crate::problem::Problem;
 
 const MAX_HEAD_BYTES: usize = 32 << 10;
 /// Under way on one HTTP/2 connection.
@@ -153,11 +150,7 @@ async fn answer(
     if let Some(host) = request.uri().authority().and_then(|host| HeaderValue::from_str(host.as_str()).ok()) {
         request.headers_mut().insert(header::HOST, host);
     }
-    // The exchange has been counted, so either the process waits for its answer or it is refused here.
-    let mut response = match exchange.seat.roster.is_closed() {
-        true => Problem::unavailable("the node is stopping; ask another").into_response(),
-        false => TowerToHyperService::new(routes).call(request).await?,
-    };
+    let mut response = TowerToHyperService::new(routes).call(request).await?;
     let is_in_chunks = version == Version::HTTP_11 && response.size_hint().exact().is_none();
     let heir = heir.filter(|_| is_in_chunks && exchange.is_live());
     if heir.is_some() || exchange.seat.roster.is_stopping() {

@@ -51,7 +51,7 @@ pub struct Roster {
     limit: usize,
     sockets: Arc<Sockets>,
     stop: Arc<AtomicBool>,
-    /// Set when the process is about to end. No connection or request is taken after that.
+    /// Set when the process is about to end. No connection, and no request for a stream, is taken after that.
     closed: watch::Sender<bool>,
     pub(super) unwritten: Mutex<Unwritten>,
     state: Mutex<State>,

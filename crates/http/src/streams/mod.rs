@@ -90,6 +90,14 @@ async fn answer(State(streams): State<Arc<Streams>>, request: Request) -> Result
     // What arrives of a body is kept until somebody takes it, and those of other methods are never asked for.
     let body = Some(body).filter(|_| matches!(head.method, Method::PUT | Method::POST)).unwrap_or_default();
     let asked = Asked::new(head, &streams.tokens).await?;
+    if asked.exchange.is_too_late() {
+        let refusal = Problem::unavailable("the node is stopping; go on at another");
+        return if asked.method == Method::GET {
+            live::resume(&asked, async { Err(refusal) }).await
+        } else {
+            Err(refusal)
+        };
+    }
     if let Some(call) = extensions::call(&asked)? {
         preconditions::allow_only(&asked.headers, &[])?;
         return extensions::make_call(&streams, &asked, call, body).await;

@@ -70,8 +70,9 @@ fn a_node_that_stops_answers_the_http_request_under_way_and_refuses_later_ones()
         lines.for_each(drop);
         first
     };
-    let [slow, late] = [(); 2].map(|()| TcpStream::connect(http[0]).unwrap());
+    let [slow, late, reader] = [(); 3].map(|()| TcpStream::connect(http[0]).unwrap());
     assert!(status(&late, &format!("{head}ab")).contains("204"));
+    assert!(status(&reader, "HEAD /v1/stream/answer HTTP/1.1\r\nHost: localhost\r\n\r\n").contains("200"));
     assert!(status(&slow, &head.replace("\r\n\r\n", "\r\nExpect: 100-continue\r\n\r\n")).contains("100"));
 
     std::thread::scope(|scope| {
@@ -81,6 +82,9 @@ fn a_node_that_stops_answers_the_http_request_under_way_and_refuses_later_ones()
             std::thread::sleep(Duration::from_millis(10));
         }
         assert!(status(&late, &format!("{head}ef")).contains("503"));
+        // An `EventSource` that has come back gives up for good at any other status.
+        let resume = "GET /v1/stream/answer?offset=-1&live=sse HTTP/1.1\r\nHost: localhost\r\nLast-Event-ID: -1\r\n\r\n";
+        assert!(status(&reader, resume).contains("200"));
         assert!(status(&slow, "cd").contains("204"));
     });
     assert_eq!(web::expect(200, http[1], "GET /v1/stream/answer", &[], "").body, "abcd");
