@@ -170,3 +170,28 @@ async def test_a_failed_message_is_shown_with_its_reason_and_skipped(page: Page,
         await expect(card(page, "Readers")).to_contain_text("Skipped.")
         group = (await client.inspect("refund-3")).groups["default"]
         assert (group.committed, group.unread, group.failure_reason) == (bad, 1, "")
+
+
+async def test_the_skip_button_acts_on_the_message_that_it_names_now(page: Page, demo: list[Node]) -> None:
+    async with runnel.Client([demo[0].address], timeout=PATIENCE) as client:
+        await page.goto(demo[0].console)
+        first = await client.send("refund-4", "bad")
+        second = await client.send("refund-4", "bad too")
+        async with client.attach("refund-4") as hold:
+            await hold.fail("first")
+        await page.get_by_label("Topic", exact=True).select_option("default")
+        await page.get_by_role("searchbox").fill("refund-4")
+        await page.get_by_role("button", name="Find").click()
+        await card(page, "In default").get_by_role("link", name="refund-4").click()
+        await expect(page.get_by_role("button", name=f"Skip message {first.life}-1")).to_be_visible()
+
+        # The page must not see the channel between the two failures, or it would make a new button.
+        await page.context.set_offline(True)
+        await client.skip("refund-4", first)
+        async with client.attach("refund-4") as hold:
+            await hold.fail("second")
+        await page.context.set_offline(False)
+        page.once("dialog", lambda dialog: dialog.accept())
+        await page.get_by_role("button", name=f"Skip message {first.life}-2").click()
+        await expect(card(page, "Readers")).to_contain_text("Skipped.")
+        assert (await client.inspect("refund-4")).groups["default"].committed == second

@@ -1,7 +1,7 @@
 // The only way in which the page makes elements. A string is always text and never markup, since names and bodies
 // come from anyone who may send.
 
-/** `h("p.note", {title}, "text", child)`. An attribute that is a function listens for that event. */
+/** `h("p.note", {title}, "text", child)`. The attribute `click` is a function that handles clicks. */
 export function h(selector, ...children) {
   const [tag, ...classes] = selector.split(".");
   const isDrawn = ["svg", "path", "line", "text"].includes(tag);
@@ -9,7 +9,7 @@ export function h(selector, ...children) {
   element.classList.add(...classes.filter(Boolean));
   if (children[0]?.constructor === Object) {
     for (const [name, value] of Object.entries(children.shift())) {
-      if (typeof value === "function") element.addEventListener(name, value);
+      if (name === "click") element.onclick = value;
       else if (value !== false) element.setAttribute(name, value);
     }
   }
@@ -25,9 +25,12 @@ export function fill(parent, ...children) {
   wanted.forEach((child, at) => {
     const old = parent.childNodes[at];
     if (!old) parent.append(child);
-    else if (old.isEqualNode(child)) return;
-    else if (old instanceof Element && old.cloneNode().isEqualNode(child.cloneNode())) fill(old, [...child.childNodes]);
-    else old.replaceWith(child);
+    else if (!old.cloneNode().isEqualNode(child.cloneNode())) old.replaceWith(child);
+    else if (old instanceof Element && old !== child) {
+      // An element that looks the same may now stand for something else, so it takes the new handler.
+      old.onclick = child.onclick;
+      fill(old, [...child.childNodes]);
+    }
   });
   while (parent.childNodes.length > wanted.length) parent.lastChild.remove();
 }
