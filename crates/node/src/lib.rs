@@ -84,17 +84,12 @@ pub enum Error {
          a new node, empty the folder and start it with --join"
     )]
     Removed(NodeId),
-    /// Another process has taken its place.
+    /// Another process has taken its place at this address.
     #[error(
-        "this machine has been replaced: another one answers as node {node} at {address}, and this data folder is older. \
+        "this machine has been replaced: another one has answered in its place at {0}, and this data folder is older. \
          Keep this one stopped. To use it as a new node, empty the folder and start it with --join and another address"
     )]
-    Replaced {
-        /// The member that both take themselves for.
-        node: NodeId,
-        /// That member's address.
-        address: String,
-    },
+    Replaced(String),
     /// The cluster has been restored from a backup, and this disk has what came after that.
     #[error(
         "this data folder is from after a backup that the cluster has been restored from: {0}. Its data has been kept. \
@@ -133,6 +128,9 @@ pub fn run(config: Config, stop: Arc<AtomicBool>) -> Result<(), Error> {
     }
     if let Some(why) = folder.why_undone()? {
         return Err(Error::Undone(why));
+    }
+    if folder.is_replaced()? {
+        return Err(Error::Replaced(config.address().clone()));
     }
     let listener = TcpListener::bind(&config.listen)
         .map_err(|source| Error::Listen { address: config.listen.clone(), source })?;
@@ -289,7 +287,11 @@ impl Process<'_> {
             .ok_or_else(|| Error::Foreign(format!("{why}, and the cluster has no node at {address}")))?;
         // A rebuilt disk would prove the replacement's disk old, and the two would discard their data in turns.
         if self.config.advertise.is_some() && self.is_replaced(cluster, node)? {
-            return Err(Error::Replaced { node, address: address.clone() });
+            // A later start may come while the replacement is down, and would find nobody at the address.
+            if let Err(error) = self.folder.mark_replaced() {
+                tracing::warn!(%error, "can't note in the data folder that this machine has been replaced");
+            }
+            return Err(Error::Replaced(address.clone()));
         }
         if !membership::can_rebuild(cluster, node) {
             return Err(Error::NoRebuild(why));

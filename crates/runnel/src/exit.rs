@@ -13,7 +13,7 @@ pub const HELP: &str = "Exit status:
   2  wrong usage
   3  refused: the call certainly had no effect
   4  unknown: the call may or may not have taken effect
-  5  `serve`: the node has been removed from its cluster";
+  5  `serve`: the node has been removed from its cluster, or another machine has replaced it";
 
 const REFUSED: u8 = 3;
 const UNKNOWN: u8 = 4;
@@ -38,9 +38,11 @@ pub fn report(error: &anyhow::Error) -> ExitCode {
         None => {
             crate::log::last_words(format_args!("error: {error:#}"));
             match error.downcast_ref() {
-                Some(runnel_node::Error::Removed(_) | runnel_node::Error::Undone(_)) => {
-                    ExitCode::from(REMOVED)
-                }
+                Some(
+                    runnel_node::Error::Removed(_)
+                    | runnel_node::Error::Undone(_)
+                    | runnel_node::Error::Replaced(_),
+                ) => ExitCode::from(REMOVED),
                 _ => ExitCode::FAILURE,
             }
         }
