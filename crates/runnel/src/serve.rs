@@ -244,7 +244,14 @@ impl Settings {
         }
     }
 
-    fn or(self, fallback: Settings) -> Settings {
+    /// `has_variable` says whether an environment variable has a value, since a switch that is off does not show why.
+    fn or(mut self, mut fallback: Settings, has_variable: impl Fn(&str) -> bool) -> Settings {
+        fallback.insecure &= !has_variable("RUNNEL_INSECURE");
+        fallback.open_metrics &= !has_variable("RUNNEL_OPEN_METRICS");
+        // An empty variable must not hide the file's addresses, or an empty folder would found a cluster of its own.
+        self.advertise.take_if(|address| address.is_empty());
+        self.peers.retain(|address| !address.is_empty());
+        self.join.retain(|address| !address.is_empty());
         Settings {
             listen: self.listen.or(fallback.listen),
             advertise: self.advertise.or(fallback.advertise),
@@ -289,7 +296,8 @@ impl Settings {
 
 pub fn run(Args { mut settings, config }: Args) -> Result<()> {
     if let Some(file) = config {
-        settings = settings.or(Settings::read(&file).with_context(|| format!("reading {}", file.display()))?);
+        let fallback = Settings::read(&file).with_context(|| format!("reading {}", file.display()))?;
+        settings = settings.or(fallback, |name| env::var_os(name).is_some_and(|value| !value.is_empty()));
     }
     log_to_stderr(settings.log_format.unwrap_or_default())?;
     let config = configure(settings.clone())?;
@@ -403,5 +411,22 @@ fn raise_open_file_limit() {
     let wanted = maximum.unwrap_or(OPEN_FILES_WITHOUT_CEILING).max(current);
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: Some(wanted), maximum }) {
         tracing::warn!(%error, "the limit on open files stays at {current}");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_variable_turns_off_a_switch_of_the_file_and_an_empty_one_hides_no_address() {
+        let file: Settings = toml::from_str("insecure = true\nopen_metrics = true\njoin = ['a:1']").unwrap();
+        for variable in ["RUNNEL_INSECURE", "RUNNEL_OPEN_METRICS"] {
+            let given = Settings { join: vec![String::new()], ..Settings::default() };
+            let settings = given.or(file.clone(), |name| name == variable);
+            assert_eq!(settings.insecure, variable != "RUNNEL_INSECURE");
+            assert_eq!(settings.open_metrics, variable != "RUNNEL_OPEN_METRICS");
+            assert_eq!(settings.join, ["a:1"]);
+        }
     }
 }
