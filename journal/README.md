@@ -450,3 +450,9 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [793](793-reclaiming-hid-a-full-disk.md) A long step of reclaiming kept a node from noticing that its disk was nearly full.
 - [794](794-checkpoints-starved-sweeps.md) On a slow disk, checkpoints kept recounts and the sweeps of pools from ever ending.
 - [807](807-a-stop-ended-an-event-source.md) That fix made an EventSource give up at a stopping node.
+- [780](780-a-salvage-that-left-a-survivor-waiting.md) A salvage gave a survivor a removed witness, or counted on one that its witnesses had forgotten.
+- [781](781-a-replaced-machine-was-restarted.md) A supervisor restarted a replaced machine until its successor was down, which then lost its copy.
+- [782](782-too-few-copies-looked-healthy.md) After a salvage, status called shards with one copy healthy.
+- [783](783-a-paced-rebuild-after-a-salvage.md) After a salvage, `--move-rate` held back the rebuilding of lost copies.
+- [784](784-a-button-with-an-old-handler.md) The console's skip button kept the message and the group that it was first drawn for.
+- [785](785-the-file-won-over-the-environment.md) `insecure = true` in the file won over `RUNNEL_INSECURE=false`.

@@ -21,6 +21,14 @@ use runnel_proto::wire::{Cluster, NodeStatus, ReplicaStatus, Shard};
 pub use causes::Cause;
 use causes::{Causes, Nodes};
 
+/// How many copies a shard has in a cluster with enough nodes.
+const REPLICAS: usize = 3;
+
+/// How many copies each shard should have: three, or one on each node of a smaller cluster. Dead nodes do not count.
+pub fn wanted_copies(cluster: &Cluster) -> usize {
+    cluster.members.iter().filter(|member| !member.dead).take(REPLICAS).count()
+}
+
 /// The state of every shard, and what an operator should know.
 #[derive(Clone, Debug, Default)]
 pub struct Diagnosis {
@@ -275,7 +283,8 @@ impl<'a> ShardView<'a> {
             true => serving.len() >= self.shard.nodes.len(),
             false => self.shard.nodes.iter().all(|node| serving.contains(node)),
         };
-        let is_whole = leader.is_some() && has_enough;
+        // A salvage takes the lost nodes out of the placement, so that alone does not show what is missing.
+        let is_whole = leader.is_some() && has_enough && serving.len() >= wanted_copies(nodes.cluster);
         ShardHealth { id: self.shard.id, state, leader, serving, waiting, is_whole }
     }
 }

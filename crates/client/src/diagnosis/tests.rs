@@ -173,3 +173,14 @@ fn a_stalled_disk_is_called_full_only_if_its_writes_wait_for_room() {
     assert_eq!(cause(&["disk_nearly_full", "disk_stalled"]), Cause::SlowDisk);
     assert_eq!(cause(&["disk_stalled", "writes_waiting_for_room"]), Cause::DiskFull);
 }
+
+#[test]
+fn a_shard_that_a_salvage_has_left_on_one_node_is_not_whole() {
+    let (mut cluster, mut statuses) = (cluster(), statuses());
+    cluster.shards[4].nodes = vec![4];
+    statuses[3].replicas[0].voters = vec![4];
+    statuses[4..].iter_mut().for_each(|status| status.replicas.clear());
+    let diagnosis = Diagnosis::new(&cluster, &statuses);
+    assert_eq!(diagnosis.shards[4].state, ShardState::Serving);
+    assert!(!diagnosis.shards[4].is_whole && !diagnosis.is_healthy());
+}

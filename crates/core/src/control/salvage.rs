@@ -23,6 +23,10 @@ const MAX_EXACT: u64 = 1 << 53;
 /// A salvage leaves room for at least so many nodes, topics and groups that the survivors have not heard of.
 const IDS: u32 = 1_000;
 
+/// How a node's detail begins if all of its witnesses have answered, and too many of them have forgotten it.
+/// Waiting may never mend that, so `runnel cluster salvage` vouches for such a survivor.
+pub const FORGOTTEN: &str = "waiting, since nobody can tell whether this disk is the node's latest";
+
 /// The number from which a generation that begins `now` counts. No shard gives out a million of anything in each second,
 /// so earlier generations have stayed below it. A clock that is plainly wrong is not used.
 fn first_version(before: &Cluster, now: LogTime) -> u64 {
@@ -176,6 +180,15 @@ mod tests {
         };
         assert_eq!(losses(NodeState::Waiting), Some((1, Some(Source { shard: 1, node: 3, disk: 7 }))));
         assert_eq!(losses(NodeState::Serving), None);
+    }
+
+    #[test]
+    fn a_salvage_beside_a_drain_leaves_no_lost_node_as_a_witness() {
+        let mut before = crate::control::found(1, vec![Member::default(); 4], 1);
+        before.members[3].draining = true;
+        let sources = vec![Source { shard: 0, node: 4, disk: 8 }, Source { shard: 1, node: 3, disk: 7 }];
+        let order = Salvage { cluster_id: 1, cluster_version: before.version, lost: vec![1, 2], sources };
+        assert_eq!(describe(&before, &order, NOW).unwrap().member(NodeId(3)).unwrap().witnesses, [4]);
     }
 
     #[test]

@@ -60,7 +60,9 @@ pub fn choose(cluster: &Cluster, present: impl Fn(&Member) -> bool) -> Vec<Vec<u
         let others = (0..count).filter(|&other| present[other]).map(|other| members[other].id);
         let seats = cluster.shards[0].nodes.iter().copied().filter(|&id| id != member.id);
         let least = seats.clone().count().min(LEAST_WITNESSES);
-        for id in member.witnesses.iter().copied().chain(others).chain(seats) {
+        // A salvage has just removed the lost nodes, which are still named here.
+        let former = member.witnesses.iter().copied().filter(|&id| place(id).is_some());
+        for id in former.chain(others).chain(seats) {
             if ids.len() < least && id != member.id && !ids.contains(&id) {
                 ids.push(id);
             }

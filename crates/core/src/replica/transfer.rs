@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use runnel_proto::wire::Cluster;
 use runnel_proto::{NodeId, ShardId};
 
 use super::Replica;
@@ -18,6 +19,7 @@ use crate::ids::SpaceId;
 use crate::message::Address;
 use crate::notes::Note;
 use crate::peer::{Chunk, Kind};
+use crate::placement::REPLICAS;
 use crate::state::State;
 use crate::storage::{Job, JobId, Log, Saved};
 
@@ -98,10 +100,13 @@ impl Transfer {
 }
 
 /// Whether the shard is moving here while it has all of its copies, so that there is no hurry.
-fn is_planned(shard: ShardId, host: &Host) -> bool {
-    let is_dead = |node| host.cluster.member(node).is_some_and(|member| member.dead);
-    let shard = host.cluster.shard(shard);
-    shard.is_some_and(|shard| shard.joining.contains(&host.node.0) && !shard.all_node_ids().any(is_dead))
+fn is_planned(shard: ShardId, node: NodeId, cluster: &Cluster) -> bool {
+    let Some(shard) = cluster.shard(shard) else { return false };
+    let is_dead = |node| cluster.member(node).is_some_and(|member| member.dead);
+    // A salvage removes the lost nodes, so only the count shows the loss. A small cluster that grows has lost nothing.
+    let copies = shard.all_node_ids().filter(|node| !shard.joining.contains(&node.0)).count();
+    let has_lost_copies = copies < REPLICAS && cluster.shards[0].salvaged_version > 0;
+    shard.joining.contains(&node.0) && !shard.all_node_ids().any(is_dead) && !has_lost_copies
 }
 
 impl Replica {
@@ -214,8 +219,11 @@ impl Replica {
                 self.transfer.repeat_after = 2 * (host.now - pull.asked_at.take().unwrap_or(host.now));
                 pull.received_bytes += chunk.data.len() as u64;
                 host.room.count_bytes(chunk.data.len() as u64);
-                pull.ask_at =
-                    if is_planned(self.shard, host) { host.pace_move(chunk.data.len()) } else { host.now };
+                pull.ask_at = if is_planned(self.shard, host.node, &host.cluster) {
+                    host.pace_move(chunk.data.len())
+                } else {
+                    host.now
+                };
                 let job = *pull.importing.insert(host.jobs.expect(self.shard, Purpose::Import));
                 host.jobs.push_after(noted, Job::Import(job, pull.space, chunk.data));
             }
@@ -327,5 +335,19 @@ mod tests {
             replica.imported(job, Ok(None), &mut host);
         }
         assert_eq!(pulls, 12);
+    }
+
+    #[test]
+    fn a_copy_that_replaces_one_lost_in_a_salvage_is_not_a_planned_move() {
+        let is_paced = |salvaged_version, nodes: &[u32], leaving: &[u32]| {
+            let mut cluster = crate::control::found(1, vec![Member::default(); 4], 1);
+            cluster.shards[0].salvaged_version = salvaged_version;
+            let shard = &mut cluster.shards[1];
+            (shard.nodes, shard.joining, shard.leaving) = (nodes.into(), vec![4], leaving.into());
+            is_planned(ShardId(1), NodeId(4), &cluster)
+        };
+        assert!(!is_paced(9, &[1, 4], &[]) && !is_paced(9, &[1, 2, 4], &[]));
+        assert!(is_paced(9, &[1, 2, 4], &[3]), "a later move is paced again");
+        assert!(is_paced(0, &[1, 4], &[]), "the growth of a single node is paced");
     }
 }

@@ -3,12 +3,13 @@
 //! It changes nothing unless every member either answers or is named as lost, something is beyond the
 //! cluster's own mending, and the operator has repeated the cluster's id.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use futures_util::future::join_all;
-use runnel_client::{Cluster, Code, Error, Failure, Member, NodeStatus, ReplicaRole};
-use runnel_core::control::salvage::Losses;
+use runnel_client::{Cluster, Code, Error, Failure, Member, NodeState, NodeStatus, ReplicaRole};
+use runnel_core::control::salvage::{FORGOTTEN, Losses};
 use runnel_proto::wire::{Salvage, Source};
 use serde_json::json;
 
@@ -18,6 +19,8 @@ use crate::output::note;
 const NODE_PATIENCE: Duration = Duration::from_secs(3);
 /// How long the shards are given to have leaders again.
 const RECOVERY_PATIENCE: Duration = Duration::from_secs(60);
+/// How long a survivor's witnesses are given to learn of it again from each other.
+const RELEARNING_PATIENCE: Duration = Duration::from_secs(3);
 const POLL: Duration = Duration::from_millis(250);
 
 #[derive(Debug, clap::Args)]
@@ -46,7 +49,7 @@ pub async fn salvage(args: Args, connection: &Connection) -> Result<()> {
     // The control group's leader, if there is one, knows first of any change.
     let rank = |status: &&NodeStatus| (status.cluster_version, leads(status, 0), status.replicas.len());
     let seat = survivors.iter().max_by_key(rank).expect("one has given the description");
-    explain(&cluster, &lost, &losses);
+    explain(&cluster, &lost, &losses, &survivors);
     let id = format!("{:016x}", cluster.id);
     if args.accept_data_loss.as_ref() != Some(&id) {
         let message = format!("nothing has been changed. To go ahead, add --accept-data-loss {id}");
@@ -65,7 +68,7 @@ pub async fn salvage(args: Args, connection: &Connection) -> Result<()> {
     let members: Vec<&Member> = cluster.members.iter().filter(|member| !lost.contains(&member.id)).collect();
     let address = &members.iter().find(|member| member.id == seat.node).expect("it has survived").address;
     let version = connection.builder()?.salvage(address, order).await?.cluster_version;
-    until_led(connection, &cluster, &members, version).await?;
+    until_led(connection, &cluster, &members, &survivors, version).await?;
     let text = "Salvaged: every shard has a leader. `runnel cluster status` shows which have too few copies.";
     connection.answer(text, json!({ "outcome": "ok", "lost": lost }))
 }
@@ -117,7 +120,7 @@ fn lost_nodes(named: &[String], cluster: &Cluster, survivors: &[NodeStatus]) -> 
     Ok(lost)
 }
 
-fn explain(cluster: &Cluster, lost: &[u32], losses: &Losses) {
+fn explain(cluster: &Cluster, lost: &[u32], losses: &Losses, survivors: &[NodeStatus]) {
     let list =
         |ids: &mut dyn Iterator<Item = u32>| ids.map(|id| id.to_string()).collect::<Vec<_>>().join(", ");
     let channels = || losses.shards.iter().filter(|(shard, _)| *shard != 0);
@@ -140,6 +143,11 @@ fn explain(cluster: &Cluster, lost: &[u32], losses: &Losses) {
             "These shards have no copy left, and will start again WITHOUT ANY OF THEIR CHANNELS: {shards}."
         );
     }
+    for NodeStatus { node, .. } in survivors.iter().filter(|status| status.state() == NodeState::Waiting) {
+        note!(
+            "Node {node} is waiting. Its disk will count as its latest, unless a survivor knows a later one."
+        );
+    }
     note!("The control group and all witnesses will be chosen anew.");
     if channels().next().is_some() {
         note!(
@@ -153,14 +161,31 @@ async fn until_led(
     connection: &Connection,
     cluster: &Cluster,
     members: &[&Member],
+    survivors: &[NodeStatus],
     version: u64,
 ) -> Result<()> {
     let began = Instant::now();
+    let mut forgotten_since = BTreeMap::new();
     while began.elapsed() < RECOVERY_PATIENCE {
         let statuses = ask(connection, members).await;
+        // The salvage has counted on these nodes' votes. Only the disks that the operator was told of are vouched for.
+        let is_forgotten = |status: &NodeStatus| {
+            let was_surveyed = survivors.iter().any(|it| (it.node, it.disk) == (status.node, status.disk));
+            was_surveyed && status.cluster_version >= version && status.detail.starts_with(FORGOTTEN)
+        };
+        let forgotten: Vec<_> = statuses.iter().filter(|(_, status)| is_forgotten(status)).collect();
+        for (address, status) in &forgotten {
+            let since = forgotten_since.entry(status.node).or_insert_with(Instant::now);
+            // A survivor that is silent may be the one that knows of a later disk.
+            if since.elapsed() >= RELEARNING_PATIENCE && statuses.len() == members.len() {
+                // The next look shows whether it has to be repeated.
+                let _ = connection.builder()?.deadline(NODE_PATIENCE).vouch(address).await;
+            }
+        }
         let informed =
             || statuses.iter().map(|(_, status)| status).filter(|of| of.cluster_version >= version);
-        if cluster.shards.iter().all(|shard| informed().any(|status| leads(status, shard.id))) {
+        let is_led = cluster.shards.iter().all(|shard| informed().any(|status| leads(status, shard.id)));
+        if is_led && forgotten.is_empty() {
             return Ok(());
         }
         tokio::time::sleep(POLL).await;

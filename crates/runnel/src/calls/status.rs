@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures_util::future::join_all;
-use runnel_client::diagnosis::{Cause, Diagnosis, Problem, ShardHealth, ShardState};
+use runnel_client::diagnosis::{Cause, Diagnosis, Problem, ShardHealth, ShardState, wanted_copies};
 use runnel_client::{
     Builder, Cluster, Code, Error, Failure, Member, NEVER, NodeId, NodeState, NodeStatus, Outcome,
     ReplicaRole, Shard, Survey,
@@ -167,6 +167,8 @@ fn summary(cluster: &Cluster, diagnosis: &Diagnosis) -> String {
         format!("does not serve {stopped} of its {} shards", shards.len())
     } else if diagnosis.is_healthy() && cluster.members.len() == 1 {
         "is healthy, and keeps one copy of each message".into()
+    } else if diagnosis.is_healthy() && wanted_copies(cluster) == 2 {
+        "is healthy, but keeps only two copies of each message, and stops if either node does".into()
     } else if diagnosis.is_healthy() {
         "is healthy".into()
     } else if shards.iter().all(|shard| shard.state == ShardState::Serving) {

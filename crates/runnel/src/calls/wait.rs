@@ -1,4 +1,5 @@
-//! `runnel cluster wait`: ends with status 0 only once any one node could be stopped at no cost.
+//! `runnel cluster wait`: ends with status 0 only once any one node could be stopped at no cost. A cluster of one or two
+//! nodes never gets that far, so there it ends at rest and says that no node can be spared.
 //!
 //! It takes the same survey as `cluster status`, and waits while that has a problem or anything is still moving.
 
@@ -6,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
-use runnel_client::diagnosis::{Cause, Problem};
+use runnel_client::diagnosis::{Cause, Problem, wanted_copies};
 use runnel_client::{Cluster, NodeId, NodeState, NodeStatus, ReplicaRole, ReplicaStatus, Shard};
 use serde_json::json;
 
@@ -31,6 +32,8 @@ pub struct Args {
 /// What every member that is not dead said, of a cluster in which nothing moves.
 struct Look {
     version: u64,
+    /// Every shard has three copies, so it keeps its majority without any one node.
+    can_spare_a_node: bool,
     /// By shard: how far its leader has applied, and its slowest replica with that one's node.
     applied: BTreeMap<u32, (u64, (u64, u32))>,
 }
@@ -48,8 +51,11 @@ pub async fn wait(Args { timeout }: Args, connection: &Connection) -> Result<()>
                 let since = earlier.as_ref().map_or_else(Instant::now, |(_, since)| *since);
                 let lag = earlier.and_then(|(earlier, _)| look.lag_behind(&earlier));
                 if lag.is_none() && since.elapsed() >= STEADY {
-                    let text = "The cluster is at rest, and every replica has caught up.";
-                    return connection.answer(text, json!({ "outcome": "ok" }));
+                    let mut text = String::from("The cluster is at rest, and every replica has caught up.");
+                    if !look.can_spare_a_node {
+                        text += " It has fewer than three nodes, so it stops if any node does.";
+                    }
+                    return connection.answer(&text, json!({ "outcome": "ok" }));
                 }
                 previous = Some((look, since));
                 lag.unwrap_or_else(|| "it has only just come to rest".into())
@@ -119,6 +125,10 @@ impl Look {
         if moving > 0 {
             return Err(format!("{moving} shards are being moved"));
         }
+        let copies = wanted_copies(cluster);
+        if let Some(shard) = cluster.shards.iter().find(|shard| shard.nodes.len() < copies) {
+            return Err(format!("shard {} has only {} of {copies} copies", shard.id, shard.nodes.len()));
+        }
         if let Some(status) =
             statuses.iter().find(|it| it.state() != NodeState::Serving || it.lacks_witnesses())
         {
@@ -143,7 +153,7 @@ impl Look {
                     .into(),
             );
         }
-        Ok(Look { version: cluster.version, applied })
+        Ok(Look { version: cluster.version, can_spare_a_node: copies > 2, applied })
     }
 
     /// Names a replica that has not yet applied what its leader had at an earlier look.

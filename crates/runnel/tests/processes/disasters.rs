@@ -316,6 +316,16 @@ async fn of_seven_nodes_a_shards_three_are_lost_and_only_its_channels_go() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn two_survivors_are_said_to_have_too_few_copies() {
+    let (mut cluster, _client, _) = set(4, 4).await;
+    [B, C].into_iter().for_each(|node| cluster.kill(node).unwrap());
+    salvage(&cluster, &[B, C]).await;
+    assert!(operate(&cluster, "cluster wait").await.ok().contains("it stops if any node does"));
+    let says_so = async || operate(&cluster, "cluster status").await.ok().contains("only two copies");
+    until("status counts the copies", says_so).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_salvage_deletes_nothing_that_was_set_aside() {
     let (mut cluster, client, _) = set(3, 1).await;
     drop(client);
@@ -331,4 +341,25 @@ async fn a_salvage_deletes_nothing_that_was_set_aside() {
         until("the node says that it keeps the data", has_decided).await;
         assert!(cluster.folder(node).join("set-aside/1/index").exists());
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_salvage_starts_a_survivor_that_is_no_source_although_its_witnesses_have_forgotten_it() {
+    let (mut cluster, client, _) = set(5, 2).await;
+    // These two are a majority of the first shard. Only C has the second, so it is the only source.
+    let (kept, emptied) = ([A, C], [NodeId(4), NodeId(5)]);
+    let name = names_in(&client, ShardId(1), "default", "kept").next().unwrap();
+    let sent = send_numbers(&client, &name, 5).await;
+    operate(&cluster, "cluster wait").await.ok();
+
+    cluster.kill_all();
+    emptied.iter().for_each(|&node| disk::wipe(&cluster.folder(node)).unwrap());
+    kept.iter().chain(&emptied).for_each(|&node| cluster.start_node(node).unwrap());
+    for &node in &kept {
+        let is_forgotten = async || cluster.until_waiting(node).await.contains("lost what they knew");
+        until("its witnesses have answered", is_forgotten).await;
+    }
+    salvage(&cluster, &[B]).await;
+    until_healthy(&cluster, 4).await;
+    assert_eq!(positions(&read_all(&client, &name).await), sent);
 }
