@@ -456,3 +456,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [783](783-a-paced-rebuild-after-a-salvage.md) After a salvage, `--move-rate` held back the rebuilding of lost copies.
 - [784](784-a-button-with-an-old-handler.md) The console's skip button kept the message and the group that it was first drawn for.
 - [785](785-the-file-won-over-the-environment.md) `insecure = true` in the file won over `RUNNEL_INSECURE=false`.
+- [821](821-an-attack-on-probes-and-parking.md) An attack on probes and parking: a short cut parked a turn, and a busy shard hid a vanished machine.
