@@ -213,6 +213,11 @@ impl Summary {
         Ok(())
     }
 
+    /// Whether the index's unread keys, with the table's flags, lead to all of a group's unread channels.
+    pub fn lists_unread(&self, topic: TopicId, group: GroupId) -> bool {
+        self.eras(topic).is_none_or(|eras| eras.census.lists(group))
+    }
+
     /// A salvage ends leases as it does sessions, since the attach that displaced one may have been lost.
     #[inline]
     fn has_owner(&self, cursor: &Cursor) -> bool {

@@ -17,7 +17,7 @@ use runnel_proto::wire::{Topic, TopicCensus};
 use runnel_proto::{Code, NEVER};
 
 use crate::channel::Borrowed;
-use crate::ids::{LogTime, SessionId};
+use crate::ids::{GroupId, LogTime, SessionId};
 use deadlines::Deadlines;
 use timeline::Timeline;
 
@@ -58,6 +58,9 @@ pub struct Census {
     /// The part of `unread_bytes` that borrowers have added.
     #[prost(uint64, tag = "760")]
     borrowed_bytes: u64,
+    /// The groups that have been added since the last recount ended.
+    #[prost(uint32, repeated, tag = "11")]
+    new_groups: Vec<u32>,
 }
 
 /// The limits of a topic that have been reached.
@@ -203,10 +206,23 @@ impl Census {
         self.ending.pass(now);
     }
 
-    /// Begins again under new settings.
-    pub fn reset(&mut self, version: u64) {
-        let holds = std::mem::take(&mut self.holds);
-        *self = Census { recount: version, deaths: self.deaths, full: self.full, holds, ..Census::default() };
+    /// Begins again under new settings. `new_groups` are the groups that [`Census::lists`] must deny until a recount ends.
+    pub fn reset(&mut self, version: u64, new_groups: Vec<u32>) {
+        let Census { deaths, full, holds, .. } = std::mem::take(self);
+        *self = Census { recount: version, deaths, full, holds, new_groups, ..Census::default() };
+    }
+
+    /// Every record in use has been written under the settings of `version`.
+    pub fn end_recount(&mut self, version: u64) {
+        if self.recount == version {
+            (self.recount, self.new_groups) = (0, Vec::new());
+        }
+    }
+
+    /// Whether the index lists all of a group's unread channels. It lists only records that have been written since the
+    /// group was added, so until a recount ends, a new group's channels must be sought among all records.
+    pub fn lists(&self, group: GroupId) -> bool {
+        !self.new_groups.contains(&group.0)
     }
 
     /// Refuses an attach to a name with no channel or holder, if the shard has far more holds than the topic may have channels.

@@ -249,8 +249,9 @@ impl Leading<'_> {
 
     fn list(&mut self, asker: Asker, topic: TopicId, unread_by: Option<GroupId>, list: wire::List) {
         let wire::List { prefix, after, limit, .. } = list;
+        let listed = unread_by.filter(|&group| self.state.summary.lists_unread(topic, group));
         let mut unsaved = Records::default();
-        for (key, record) in self.state.table.unsaved(unread_by.is_some()) {
+        for (key, record) in self.state.table.unsaved(listed.is_some()) {
             if key.topic == topic && key.name > &after[..] && key.name.starts_with(&prefix) {
                 unsaved.push(key, record);
             }
@@ -267,7 +268,7 @@ impl Leading<'_> {
                 prefix,
                 after,
                 limit,
-                unread_by,
+                unread_by: listed,
                 so_far: Records::default(),
             },
         ));

@@ -2,7 +2,8 @@
 //!
 //! New settings take effect without that. But the census, and the index's list of what each group has to
 //! read, follow only records that are written. So the leader goes through the topic once, at its leisure.
-//! That can make the index many times larger, so it waits while the disks are nearly full.
+//! That can make the index many times larger, so it waits while the disks are nearly full. Until it ends, a new
+//! group's listings and pools go through all of the topic's records.
 //!
 //! Afterwards no living channel is in an era from before the recount, so a topic that has many can forget those.
 

@@ -27,12 +27,15 @@ pub struct Sweep {
 impl Sweep {
     /// Also gives the records with unread messages that the index does not have yet. For a sweep of all
     /// channels, it gives all that the index does not have.
+    ///
+    /// A sweep for a group that the index does not list yet goes through all channels.
     pub fn begin(
         topic: TopicId,
         prefix: Bytes,
         unread_by: Option<GroupId>,
         state: &State,
     ) -> (Sweep, Records) {
+        let unread_by = unread_by.filter(|&group| state.summary.lists_unread(topic, group));
         let mut unsaved = Records::default();
         for (key, record) in state.table.unsaved(unread_by.is_some()) {
             if key.topic == topic && key.name.starts_with(&prefix) {

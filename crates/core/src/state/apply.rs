@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use prost::Message;
-use runnel_proto::wire::{Admin, Cluster, Paused};
+use runnel_proto::wire::{Admin, Cluster, Group, Paused};
 use runnel_proto::{Code, Token};
 
 use super::table::WARM_AT_ONCE;
@@ -220,8 +220,7 @@ impl State {
                     observer.renewed(self, Subject { slot, record: &record });
                 }
                 Command::Swept(topic, version) => {
-                    let swept = self.summary.eras_mut(topic).filter(|eras| eras.census.recount == version);
-                    swept.into_iter().for_each(|eras| eras.census.recount = 0);
+                    self.summary.eras_mut(topic).into_iter().for_each(|eras| eras.census.end_recount(version))
                 }
                 Command::ForgetEras(topic, before) => {
                     self.summary.eras_mut(topic).into_iter().for_each(|eras| eras.forget_before(before))
@@ -487,6 +486,10 @@ impl State {
                     eras.census.forget_holds();
                 }
                 let is_shortened = topic.history < eras.topic().history;
+                let is_listed = |group: &&Group| {
+                    eras.topic().groups.contains(group) && eras.census.lists(GroupId(group.id))
+                };
+                let new_groups = topic.groups.iter().filter(|it| !is_listed(it)).map(|it| it.id).collect();
                 eras.change(&topic, now);
                 if is_shortened && self.summary.lives != 0 {
                     eras.shortened_in = eras.number();
@@ -497,7 +500,7 @@ impl State {
                 }
                 let may_have_records = self.summary.lives != 0 || eras.census.channels(now) != 0;
                 if eras.number() != era && may_have_records {
-                    eras.census.reset(cluster.version);
+                    eras.census.reset(cluster.version, new_groups);
                 }
                 eras
             }

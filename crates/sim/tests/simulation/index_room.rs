@@ -115,6 +115,37 @@ fn new_groups_are_listed_only_as_far_as_there_is_room() {
     assert_a_merge_fits_and_a_delete_makes_room(world, client);
 }
 
+/// Gives a channel that the recount for 31 new groups has no room to reach.
+fn starve_a_recount() -> (World, ClientId, Subject) {
+    let ((mut world, client), channels) = (start(), channels(1_500, 250));
+    send_to_each(&mut world, client, &channels);
+    world.run_for(seconds(25));
+    add_groups(&mut world, client);
+    // A later change must not make the groups pass for old ones.
+    let change = TopicChange { name: TOPIC.into(), history: Some(1), ..TopicChange::default() };
+    assert_eq!(world.ask(client, Operation::SetTopic(change)), Ok(()));
+    (world, client, channels[1_499].clone())
+}
+
+#[test]
+fn a_new_group_s_unread_channels_are_listed_before_the_recount_reaches_them() {
+    let (mut world, client, last) = starve_a_recount();
+    let (topic, prefix) = (TOPIC.into(), last.channel.as_bytes().to_vec().into());
+    let shard = world.cluster().shard_of(TOPIC.as_bytes(), last.channel.as_bytes()).unwrap();
+    let list = Operation::List { shard, topic, prefix, after: "".into(), unread_by: Some("g0".into()) };
+    let list = world.administer(client, list);
+    let Ok(Reply::Listing { channels, .. }) = world.outcome(list) else { panic!("a listing has failed") };
+    assert_eq!(channels.len(), 1);
+}
+
+#[test]
+fn a_new_group_s_pool_is_lent_a_channel_that_the_recount_has_no_room_for() {
+    let (mut world, client, last) = starve_a_recount();
+    world.run_for(seconds(5));
+    let worker = world.join_pool(client, Terms { prefix: last.channel, ..Terms::new(TOPIC, "g0") });
+    world.run_until("it is lent", seconds(10), |world| world.worker(worker).loans.len() == 1);
+}
+
 #[test]
 fn sends_are_refused_before_their_checkpoint_outgrows_the_disk() {
     let (mut world, client) = start();
