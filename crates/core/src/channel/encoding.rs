@@ -12,6 +12,7 @@
 //! deaths  worker_deaths + 256 * doubtful_deaths + 65536 * awaits_parking
 //! rare    0, or 1 + parked | round | suspended_until | retry_at | attempts,
 //!         or under an operator's suspension 4 + parked | the same | operator_suspended_until,
+//!         with 8 in place of 4 if that is for every group,
 //!         or for a loan 3 | round | lent_until | attempts
 //! run     (address - previous address | length)*
 //! ```
@@ -32,6 +33,8 @@ const SUSPENDED_BY_OPERATOR: u8 = 4;
 const FAILURE: u8 = 6;
 /// Precedes the other tags of a cursor whose holder has had a message skipped or deleted.
 const SKIP: u8 = 7;
+/// Like [`SUSPENDED_BY_OPERATOR`], if the operator named no group.
+const SUSPENDED_WITH_EVERY_GROUP: u8 = 8;
 /// Above any count of stamps and parts, so that only a record with extras takes a second byte for it.
 const HAS_EXTRAS: u8 = 128;
 
@@ -112,7 +115,12 @@ impl Record {
             } else if rare[0] | rare[1] | rare[2] | rare[3] == 0 && !cursor.parked {
                 out.push(0);
             } else if cursor.operator_suspended_until != 0 {
-                out.push(SUSPENDED_BY_OPERATOR + u8::from(cursor.parked));
+                let tag = if cursor.suspends_new_groups {
+                    SUSPENDED_WITH_EVERY_GROUP
+                } else {
+                    SUSPENDED_BY_OPERATOR
+                };
+                out.push(tag + u8::from(cursor.parked));
                 rare.into_iter().for_each(|number| out.number(number));
                 out.number(cursor.operator_suspended_until);
             } else {
@@ -200,7 +208,9 @@ impl Record {
             } else if paused != 0 {
                 (cursor.round, cursor.suspended_until) = (reader.number()?, reader.number()?);
                 (cursor.retry_at, cursor.attempts) = (reader.number()?, reader.number()?);
-                cursor.parked = paused == 2 || paused == SUSPENDED_BY_OPERATOR + 1;
+                cursor.parked =
+                    [2, SUSPENDED_BY_OPERATOR + 1, SUSPENDED_WITH_EVERY_GROUP + 1].contains(&paused);
+                cursor.suspends_new_groups = paused >= SUSPENDED_WITH_EVERY_GROUP;
                 if paused >= SUSPENDED_BY_OPERATOR {
                     cursor.operator_suspended_until = reader.number()?;
                 }

@@ -106,6 +106,8 @@ pub struct Cursor {
     /// The end of an operator's suspension, or 0 if there is none. A holder cannot bring
     /// `suspended_until` forward to before this time.
     pub operator_suspended_until: LogTime,
+    /// Whether that suspension was for every group, so that a group which is added while it lasts has it too.
+    pub suspends_new_groups: bool,
     /// The end of the latest back-off.
     pub retry_at: LogTime,
     /// Failed attempts since the position last advanced.

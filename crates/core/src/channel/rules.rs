@@ -63,6 +63,8 @@ impl Record {
     /// would lose no unread message.
     #[cold]
     fn end_forgotten_life(&mut self, topic: &Topic) {
+        // Nor was the name suspended any more, so no group may inherit that.
+        self.cursors.iter_mut().for_each(|cursor| cursor.suspends_new_groups = false);
         let still_exists = |group: GroupId| topic.groups.iter().any(|it| it.id == group.0);
         if self.exists() && !self.unread_groups().any(still_exists) {
             self.end_life();
@@ -99,14 +101,16 @@ impl Record {
         }
     }
 
-    /// A new group starts at the oldest message that is held.
+    /// A new group starts at the oldest message that is held, under what is left of an operator's suspension of every group.
     fn regroup(&mut self, topic: &Topic) {
         if self.cursors.iter().map(|cursor| cursor.group.0).eq(topic.groups.iter().map(|group| group.id)) {
             return;
         }
-        let committed = self.first() - 1;
-        let cursor =
-            |group| self.cursor(group).copied().unwrap_or(Cursor { group, committed, ..Cursor::default() });
+        let mut new = Cursor { committed: self.first() - 1, ..Cursor::default() };
+        if let Some(suspended) = self.cursors.iter().find(|cursor| cursor.suspends_new_groups) {
+            new.suspend_with_every_group(suspended.operator_suspended_until);
+        }
+        let cursor = |group| self.cursor(group).copied().unwrap_or(Cursor { group, ..new });
         self.cursors = topic.groups.iter().map(|group| cursor(GroupId(group.id))).collect();
         self.reasons.retain(|(group, _)| self.cursors.iter().any(|cursor| cursor.group == *group));
     }
@@ -367,16 +371,23 @@ impl Cursor {
                 *end = 0;
             }
         }
+        self.suspends_new_groups &= self.operator_suspended_until != 0;
     }
 
     /// Replaces any earlier suspension, and hands back what is uncommitted. A holder's suspension lasts at
     /// least until an operator's ends.
     pub fn suspend(&mut self, by: Requester, until: LogTime) {
         if by == Requester::Operator {
-            self.operator_suspended_until = until;
+            (self.operator_suspended_until, self.suspends_new_groups) = (until, false);
         }
         self.suspended_until = until.max(self.operator_suspended_until);
         self.hand_back();
+    }
+
+    /// Takes an operator's suspension that names no group.
+    pub fn suspend_with_every_group(&mut self, until: LogTime) {
+        self.suspend(Requester::Operator, until);
+        self.suspends_new_groups = until != 0;
     }
 
     /// Only a hold has rounds. A count without one would be lost on a replica that has dropped the
@@ -405,6 +416,7 @@ impl Cursor {
         }
         *self =
             Cursor { suspended_until: 0, operator_suspended_until: 0, retry_at: 0, parked: false, ..*self };
+        self.suspends_new_groups = false;
         self.clear_attempts();
         Ok(())
     }

@@ -82,6 +82,7 @@ impl Shard {
             "commit" => record.commit(hold, runnel_proto::Position::new(b, c), now, self.lives)?,
             "suspend" => record.held(hold.0, hold.1, hold.2)?.suspend(Requester::Holder, b),
             "operator_suspend" => record.cursors[0].suspend(Requester::Operator, a),
+            "suspend_all" => record.cursors.iter_mut().for_each(|it| it.suspend_with_every_group(a)),
             "operator_resume" => record.cursors[0].resume(Requester::Operator)?,
             "resume" => record.held(hold.0, hold.1, hold.2)?.resume(Requester::Holder)?,
             "fail" => drop(record.fail(hold, "", &settings, now)?),
@@ -125,6 +126,9 @@ impl Shard {
             14 => record.lease(cursor.group, next_token, b as u32, now)?,
             15 => record.borrow((cursor.group, next_token, SESSION), cursor.token, b, now)?,
             16 | 17 => record.commit(hold, record.position(record.last * b / 80), now, self.lives)?,
+            18 if b.is_multiple_of(2) => {
+                record.cursors.iter_mut().for_each(|it| it.suspend_with_every_group(now + 1 + 9 * b))
+            }
             18 => record.held(hold.0, hold.1, hold.2)?.suspend(Requester::Operator, now + 1 + b),
             19 => drop(record.fail(hold, "it broke", &settings, now)?),
             20 => drop(record.abandon(
@@ -268,6 +272,18 @@ fn forgotten_eras_bring_no_expired_channel_back_and_take_no_unread_one() {
 }
 
 #[test]
+fn forgotten_eras_bring_no_suspension_back_that_went_with_the_last_group() {
+    let mut shard = Shard::new();
+    shard.act("suspend_all", [NEVER, 0, 0]).unwrap();
+    shard.act("settings", [100, 40, 0]).unwrap();
+    let groups = vec![Group { id: 2, name: "2".into() }];
+    shard.eras.change(&Topic { groups, ..topic(100, 40, 0) }, shard.now);
+    assert!(shard.record().is_vacant());
+    shard.eras.forget_before(2);
+    assert!(shard.record().is_vacant());
+}
+
+#[test]
 fn settings_that_change_back_and_forth_leave_few_eras() {
     let cycles = [
         vec![topic(100, 40, 1), topic(5_000, 9_000, 1)],
@@ -297,6 +313,7 @@ proptest! {
                 3 | 4 => ("send", [0; 3]),
                 5 => ("attach", [0; 3]),
                 6 | 7 => ("commit", [token, record.life, record.last.saturating_sub(a % 2)]),
+                8 if b % 2 == 0 => ("suspend_all", [now + 1 + 9 * a, 0, 0]),
                 8 => ("suspend", [token, now + a, 0]),
                 9 => ("resume", [token, 0, 0]),
                 15 | 16 => ("create", [a, b, 0]),
@@ -331,6 +348,7 @@ proptest! {
                 3 => ("send", [0; 3]),
                 4 => ("attach", [0; 3]),
                 5 | 6 => ("commit", [token, record.life, record.last]),
+                7 if b % 2 == 0 => ("suspend_all", [now + 1 + 9 * a, 0, 0]),
                 7 => ("suspend", [token, now + a, 0]),
                 8 => ("lease", [1 + a, 0, 0]),
                 9 => ("create", [a, b, 0]),

@@ -494,12 +494,11 @@ impl State {
                 if is_shortened && self.summary.lives != 0 {
                     eras.shortened_in = eras.number();
                 }
-                // A shard that has never had a channel gets no recount, and needs none to know that.
-                if self.summary.lives == 0 {
+                // A shard that has never had a channel can still have names that are suspended or leased.
+                let has_names = eras.census.channels(now) != 0 || eras.census.recount != 0;
+                if self.summary.lives == 0 && !has_names {
                     eras.forget_before(eras.number());
-                }
-                let may_have_records = self.summary.lives != 0 || eras.census.channels(now) != 0;
-                if eras.number() != era && may_have_records {
+                } else if eras.number() != era {
                     eras.census.reset(cluster.version, new_groups);
                 }
                 eras
@@ -543,7 +542,11 @@ fn suspend(
     eras.census.admit(eras.topic(), is_new_name, false, now)?;
     let mut paused = Paused::default();
     for cursor in cursors {
-        cursor.suspend(by, until);
+        if hold.0 == EVERY_GROUP {
+            cursor.suspend_with_every_group(until);
+        } else {
+            cursor.suspend(by, until);
+        }
         paused = cursor.paused();
     }
     Ok(paused.into())

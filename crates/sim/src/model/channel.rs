@@ -41,6 +41,8 @@ pub struct Cursor {
     pub paused: Paused,
     /// The end of the latest suspension by an operator, which may have passed.
     pub operator_until: u64,
+    /// Whether that operator named no group.
+    pub is_for_all: bool,
     /// How many of the attempts were deaths of workers.
     pub deaths: u32,
     /// The fencing token of the loan that the first of those deaths ended. Earlier ones have been cleared.
@@ -228,7 +230,11 @@ impl Channel {
     }
 
     pub fn set_topic(&mut self, topic: Rc<Topic>) {
-        let new = Cursor { committed: self.gone(), ..Cursor::default() };
+        let mut new = Cursor { committed: self.gone(), ..Cursor::default() };
+        if let Some(old) = self.cursors.values().find(|it| it.is_for_all) {
+            (new.paused.suspended_until, new.operator_until) = (old.operator_until, old.operator_until);
+            new.is_for_all = true;
+        }
         let cursor = |id| (id, self.cursors.get(&id).copied().unwrap_or(new));
         self.cursors = topic.groups.iter().map(|group| cursor(group.id)).collect();
         self.topic = topic;

@@ -360,7 +360,9 @@ impl Replay {
         if token == 0 && group == EVERY_GROUP.0 {
             let groups: Vec<u32> = channel.topic.groups.iter().map(|group| group.id).collect();
             let outcomes = groups.into_iter().map(|group| self.change(channel, (group, 0, session), change));
-            return Vec::from_iter(outcomes).pop().unwrap_or(Err(Code::UnknownGroup));
+            let outcome = Vec::from_iter(outcomes).pop().unwrap_or(Err(Code::UnknownGroup));
+            channel.cursors.values_mut().for_each(|cursor| cursor.is_for_all = true);
+            return outcome;
         }
         let Channel { topic, life, cursors } = channel;
         let cursor = cursors.get_mut(&group).ok_or(Code::UnknownGroup)?;
@@ -458,7 +460,8 @@ impl Replay {
         };
         match change {
             Change::Resume => {
-                (cursor.paused, cursor.operator_until, cursor.deaths) = (Paused::default(), 0, 0)
+                (cursor.paused, cursor.operator_until, cursor.deaths) = (Paused::default(), 0, 0);
+                cursor.is_for_all = false;
             }
             Change::Detach => cursor.hold = None,
             _ => {}
@@ -472,7 +475,7 @@ impl Replay {
 
 fn suspend(cursor: &mut Cursor, until: u64, is_operator: bool, now: u64) -> answer::Kind {
     if is_operator {
-        cursor.operator_until = until;
+        (cursor.operator_until, cursor.is_for_all) = (until, false);
     }
     let until = until.max(cursor.operator_until);
     cursor.paused.suspended_until = if until > now { until } else { 0 };

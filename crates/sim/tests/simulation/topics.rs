@@ -1,7 +1,7 @@
 //! A change of topics while one shard's leader does not hear of it. D leads a shard and has no seat in the control
 //! group, so it hears of topics only from other nodes.
 
-use runnel_client::protocol::Operation;
+use runnel_client::protocol::{Operation, Suspension};
 use runnel_client::{Append, Code, Expiry, Failure, Form, ReplicaRole, Reply, TopicChange};
 use runnel_sim::{ClientId, Setup, Subject, World};
 
@@ -166,5 +166,41 @@ fn an_idle_that_gets_longer_and_longer_leaves_few_eras() {
         assert!((1..=1_000).contains(&world.most_eras), "eras pile up: {}", world.most_eras);
         assert!(!exists(&mut world, "expired"), "an expired channel has come back");
         assert!((0..channels).all(|number| exists(&mut world, &number.to_string())), "a channel has gone");
+    }
+}
+
+#[test]
+fn a_suspension_of_every_group_holds_for_later_groups_and_one_of_a_named_group_does_not() {
+    for exists in [false, true] {
+        let mut world = World::ready(Setup { shards: 1, has_model: true, ..Setup::plain(3, 0) });
+        let client = world.add_client();
+        assert_eq!(world.ask(client, Operation::CreateTopic(jobs())), Ok(()));
+        let [all, one] = ["all", "one"].map(|name| Subject::new(TOPIC, name));
+        for (subject, group) in [(&all, None), (&one, Some(&"default".into()))] {
+            if exists {
+                let send = world.send(client, subject, 1);
+                world.outcome(send).unwrap();
+            }
+            let suspend = |it| Operation::Suspend(it, Suspension::For(seconds(600)));
+            let suspend = world.call(client, subject, group, suspend);
+            world.outcome(suspend).unwrap();
+        }
+        let replace_group = |world: &mut World, old: &str, new: &str| {
+            let change =
+                TopicChange { add_groups: vec![new.into()], remove_groups: vec![old.into()], ..jobs() };
+            assert_eq!(world.ask(client, Operation::SetTopic(change)), Ok(()));
+        };
+        let is_suspended = |world: &mut World, subject| {
+            world.inspect(client, subject).unwrap().groups[0].paused.unwrap().suspended_until != 0
+        };
+        for (old, new) in [("default", "second"), ("second", "third"), ("third", "fourth")] {
+            replace_group(&mut world, old, new);
+            assert_eq!([&all, &one].map(|it| is_suspended(&mut world, it)), [true, false]);
+        }
+
+        let resume = world.call(client, &all, Some(&"fourth".into()), Operation::Resume);
+        world.outcome(resume).unwrap();
+        replace_group(&mut world, "fourth", "fifth");
+        assert!(!is_suspended(&mut world, &all));
     }
 }
