@@ -459,3 +459,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [821](821-an-attack-on-probes-and-parking.md) An attack on probes and parking: a short cut parked a turn, and a busy shard hid a vanished machine.
 - [810](810-a-new-group-s-channels-were-not-found.md) A new group's unread channels were missing from its listings, and on full disks from its pools.
 - [811](811-a-new-group-escaped-a-suspension.md) A new group escaped an operator's suspension of the whole channel.
+- [812](812-a-raised-limit-still-refused.md) A raised limit still refused sends by its old value.

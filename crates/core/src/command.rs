@@ -212,8 +212,9 @@ impl<'a> Command<'a> {
             Command::Full(topic, full) => {
                 out.push(tag::FULL);
                 out.number(topic.0);
-                let bytes = u8::from(full.of_bytes) | u8::from(full.of_loan_headroom) << 1;
-                out.extend([u8::from(full.of_channels), bytes]);
+                out.number(full.of_channels);
+                out.number(full.of_bytes);
+                out.number(full.of_loan_headroom);
             }
             Command::DiskFull(is_full) => out.extend([tag::DISK_FULL, u8::from(is_full)]),
             Command::Doubt(millis) => {
@@ -302,11 +303,11 @@ impl<'a> Command<'a> {
                 return Ok(Command::Renew(key, group, token, reader.number()?));
             }
             tag::FULL => {
-                let (topic, [channels, bytes]) = (TopicId(reader.number()?), reader.array()?);
+                let topic = TopicId(reader.number()?);
                 let full = Full {
-                    of_channels: channels != 0,
-                    of_bytes: bytes & 1 != 0,
-                    of_loan_headroom: bytes & 2 != 0,
+                    of_channels: reader.number()?,
+                    of_bytes: reader.number()?,
+                    of_loan_headroom: reader.number()?,
                 };
                 return Ok(Command::Full(topic, full));
             }
@@ -540,7 +541,7 @@ mod tests {
                 Command::Restamped(TopicId(small), small),
                 Command::DiskFull(a % 2 == 0),
                 Command::Doubt(a),
-                Command::Full(TopicId(small), Full { of_channels: a % 2 == 0, of_bytes: b % 2 == 0, of_loan_headroom: b % 4 < 2 }),
+                Command::Full(TopicId(small), Full { of_channels: a, of_bytes: b, of_loan_headroom: c }),
                 Command::Call(origin, Action::Send(&bytes)),
                 Command::Call(Origin { previous: c, ..origin }, Action::Send(&bytes)),
                 Command::Call(origin, Action::Append(&bytes)),

@@ -155,13 +155,22 @@ impl Broker {
             let all = most(own, whole.unwrap_or(&own));
             let (full, is_sure) =
                 (Full::at(topic, all.channels, all.unread_bytes, all.borrowed_bytes), whole.is_some());
-            self.replicas.touch_all(|replica| {
-                let leading = replica.leading(&mut self.host);
-                leading
-                    .into_iter()
-                    .for_each(|mut leading| leading.set_full(TopicId(topic.id), full, is_sure));
-            });
+            self.set_full(topic.id, full, is_sure);
         }
+        // What a topic reached before its limits were removed must not count against later ones.
+        let topics = self.led().flat_map(|replica| &replica.state.summary.topics);
+        let full = topics.filter(|eras| eras.census.full != Full::default()).map(|eras| eras.topic().id);
+        for topic in full.filter(|&id| !limited.contains(&id)).collect::<BTreeSet<_>>() {
+            self.set_full(topic, Full::default(), true);
+        }
+    }
+
+    fn set_full(&mut self, topic: u32, full: Full, is_sure: bool) {
+        self.replicas.touch_all(|replica| {
+            if let Some(mut leading) = replica.leading(&mut self.host) {
+                leading.set_full(TopicId(topic), full, is_sure);
+            }
+        });
     }
 
     fn own_usage(&self, topic: &Topic) -> Vec<Usage> {

@@ -63,18 +63,19 @@ pub struct Census {
     new_groups: Vec<u32>,
 }
 
-/// The limits of a topic that have been reached.
+/// The limits of a topic that have been reached, each with the value that it had then, or 0. A limit that has been
+/// raised above that value since has not been reached.
 #[derive(Clone, Copy, PartialEq, Eq, prost::Message)]
 pub struct Full {
     /// `max_channels`.
-    #[prost(bool, tag = "1")]
-    pub of_channels: bool,
+    #[prost(uint64, tag = "1")]
+    pub of_channels: u64,
     /// `max_topic_unread_bytes`.
-    #[prost(bool, tag = "2")]
-    pub of_bytes: bool,
+    #[prost(uint64, tag = "2")]
+    pub of_bytes: u64,
     /// `max_topic_unread_bytes` as it applies to borrowers.
-    #[prost(bool, tag = "3")]
-    pub of_loan_headroom: bool,
+    #[prost(uint64, tag = "3")]
+    pub of_loan_headroom: u64,
 }
 
 /// A limit on what is unread as it applies to borrowers, or 0 if it does not. They have added `borrowed` themselves.
@@ -104,18 +105,28 @@ pub fn with_loan_headroom(topic: &Topic, borrowed: Borrowed, count: u64) -> Topi
     }
 }
 
-fn is_loan_headroom_used_up(topic: &Topic, unread_bytes: u64, borrowed_bytes: u64) -> bool {
-    let limit = with_headroom(topic, topic.max_topic_unread_bytes, LOAN_HEADROOM_BYTES, borrowed_bytes);
-    (1..=unread_bytes).contains(&limit)
+/// `max_topic_unread_bytes` as it applies to borrowers that have added `borrowed_bytes`, or 0 if it does not.
+fn borrowers_limit(topic: &Topic, borrowed_bytes: u64) -> u64 {
+    with_headroom(topic, topic.max_topic_unread_bytes, LOAN_HEADROOM_BYTES, borrowed_bytes)
 }
 
 impl Full {
     /// What so many channels and unread bytes come to, of which borrowers have added `borrowed_bytes`.
     pub fn at(topic: &Topic, channels: u64, unread_bytes: u64, borrowed_bytes: u64) -> Full {
+        let reached = |limit, count| if count >= limit { limit } else { 0 };
         Full {
-            of_channels: (1..=channels).contains(&topic.max_channels),
-            of_bytes: (1..=unread_bytes).contains(&topic.max_topic_unread_bytes),
-            of_loan_headroom: is_loan_headroom_used_up(topic, unread_bytes, borrowed_bytes),
+            of_channels: reached(topic.max_channels, channels),
+            of_bytes: reached(topic.max_topic_unread_bytes, unread_bytes),
+            of_loan_headroom: reached(borrowers_limit(topic, borrowed_bytes), unread_bytes),
+        }
+    }
+
+    /// All that either has reached.
+    pub fn or(self, other: Full) -> Full {
+        Full {
+            of_channels: self.of_channels.max(other.of_channels),
+            of_bytes: self.of_bytes.max(other.of_bytes),
+            of_loan_headroom: self.of_loan_headroom.max(other.of_loan_headroom),
         }
     }
 }
@@ -288,11 +299,11 @@ impl Census {
         now: LogTime,
     ) -> Result<(), Code> {
         let counts_channels = is_new_name && topic.max_channels != 0;
-        if counts_channels && (self.full.of_channels || self.channels(now) >= topic.max_channels) {
+        if counts_channels && self.full.of_channels.max(self.channels(now)) >= topic.max_channels {
             return Err(Code::TooManyChannels);
         }
         let limit = topic.max_topic_unread_bytes;
-        if limit != 0 && has_messages && (self.full.of_bytes || self.unread_bytes >= limit) {
+        if limit != 0 && has_messages && self.full.of_bytes.max(self.unread_bytes) >= limit {
             return Err(Code::TopicFull);
         }
         Ok(())
@@ -300,8 +311,8 @@ impl Census {
 
     /// Refuses a borrower's append of messages once borrowers have used up their headroom in the whole topic.
     pub fn admit_borrower(&self, topic: &Topic) -> Result<(), Code> {
-        let is_full = topic.max_topic_unread_bytes != 0 && self.full.of_loan_headroom;
-        if is_full || is_loan_headroom_used_up(topic, self.unread_bytes, self.borrowed_bytes) {
+        let is_full = (1..=self.full.of_loan_headroom).contains(&borrowers_limit(topic, u64::MAX));
+        if is_full || (1..=self.unread_bytes).contains(&borrowers_limit(topic, self.borrowed_bytes)) {
             return Err(Code::TopicFull);
         }
         Ok(())

@@ -456,13 +456,11 @@ impl Leading<'_> {
     }
 
     /// Says in the log which limits a topic has reached, if that is news. Unless it `is_sure`, none is lifted.
-    pub fn set_full(&mut self, topic: TopicId, mut full: Full, is_sure: bool) {
+    pub fn set_full(&mut self, topic: TopicId, full: Full, is_sure: bool) {
         let takes_sends = self.leader.announced && self.leader.shard != ShardId::CONTROL;
         let Some(eras) = self.state.summary.eras(topic).filter(|_| takes_sends) else { return };
         let said = self.leader.full.entry(topic).or_insert(eras.census.full);
-        full.of_channels |= said.of_channels && !is_sure;
-        full.of_bytes |= said.of_bytes && !is_sure;
-        full.of_loan_headroom |= said.of_loan_headroom && !is_sure;
+        let full = if is_sure { full } else { full.or(*said) };
         if std::mem::replace(said, full) != full {
             self.leader.batches.push(Command::Full(topic, full), self.host.now);
         }

@@ -204,3 +204,39 @@ fn a_suspension_of_every_group_holds_for_later_groups_and_one_of_a_named_group_d
         assert!(!is_suspended(&mut world, &all));
     }
 }
+
+#[test]
+fn a_limit_that_was_reached_refuses_nothing_once_it_is_raised_or_set_anew() {
+    let limits: [fn(u64) -> TopicChange; 2] = [
+        |count| TopicChange { max_channels: Some(count), ..jobs() },
+        |count| TopicChange { max_topic_unread_bytes: Some(100 * count), ..jobs() },
+    ];
+    for limit in limits {
+        let mut world = World::ready(Setup::plain(3, 0));
+        let client = world.add_client();
+        let set = |world: &mut World, count| {
+            assert_eq!(world.ask(client, Operation::SetTopic(limit(count))), Ok(()))
+        };
+        let takes = |world: &mut World, name| {
+            let send = world.send(client, &Subject::new(TOPIC, name), 100);
+            world.outcome(send).is_ok()
+        };
+        assert_eq!(world.ask(client, Operation::CreateTopic(limit(1))), Ok(()));
+        assert!(takes(&mut world, "first"));
+        world.run_for(seconds(3));
+        assert!(!takes(&mut world, "second"));
+        set(&mut world, 2);
+        assert!(takes(&mut world, "second"), "the old limit still refuses");
+
+        world.run_for(seconds(3));
+        set(&mut world, 0);
+        for name in ["first", "second"] {
+            let delete = |channel| Operation::Delete { channel, force: true };
+            let delete = world.call(client, &Subject::new(TOPIC, name), None, delete);
+            world.outcome(delete).unwrap();
+        }
+        world.run_for(seconds(3));
+        set(&mut world, 1);
+        assert!(takes(&mut world, "third"), "a limit that was removed still refuses");
+    }
+}

@@ -105,7 +105,7 @@ fn the_commands_of_an_entry() {
         Command::ForgetEras(TopicId(1), 2),
         Command::Restamp(key, Position::new(3, 4), 5),
         Command::Restamped(TopicId(1), 2),
-        Command::Full(TopicId(1), Full { of_channels: true, of_bytes: false, of_loan_headroom: false }),
+        Command::Full(TopicId(1), Full { of_channels: 5, of_bytes: 0, of_loan_headroom: 0 }),
         change(Change::Fail { reason: "r", round: None }),
         change(Change::Skip(Position::new(5, 6))),
         Command::Abandon(key, GroupId(2), Token(4), runnel_core::channel::Evidence::Certain),
