@@ -460,3 +460,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [810](810-a-new-group-s-channels-were-not-found.md) A new group's unread channels were missing from its listings, and on full disks from its pools.
 - [811](811-a-new-group-escaped-a-suspension.md) A new group escaped an operator's suspension of the whole channel.
 - [812](812-a-raised-limit-still-refused.md) A raised limit still refused sends by its old value.
+- [813](813-a-skip-dropped-an-untried-message.md) After a commit of a parked message, a `skip` dropped the next one.

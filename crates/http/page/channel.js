@@ -20,7 +20,8 @@ function pause(group, now) {
 
 /** The latest reason why a group's attempts failed, and a button to give up that message. */
 function failure(group, channel, skip) {
-  if (!group.unread || !(group.attempts || group.parked)) return [];
+  if (group.parked && !group.attempts) return [h(".note", "Its holder has committed the message that failed. Resume it to go on.")];
+  if (!group.unread || !group.attempts) return [];
   const message = position({ life: channel.last.life, seq: readUpTo(group, channel.last) + 1 });
   return [
     h(".note", h("bdi", group.failure_reason || "No reason was given.")),

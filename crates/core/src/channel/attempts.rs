@@ -146,6 +146,7 @@ impl Record {
     /// Commits a group's first unread message for an operator, and ends the back-off or parking that it caused.
     ///
     /// The operator names the message, so that two operators who skip the same one do not skip two.
+    /// A channel stays parked when its holder commits the message that failed. The next is not to blame, so it is not skipped.
     pub fn skip(&mut self, group: GroupId, message: Position, now: LogTime) -> Result<(), Code> {
         let cursor =
             self.cursors.iter_mut().find(|cursor| cursor.group == group).ok_or(Code::UnknownGroup)?;
@@ -154,6 +155,9 @@ impl Record {
         }
         if message != Position::new(self.life, cursor.committed + 1) {
             return Err(Code::WrongPosition);
+        }
+        if cursor.parked && cursor.attempts == 0 {
+            return Err(Code::SuspendedByOperator);
         }
         cursor.hand_back_after_skip(true);
         *cursor = Cursor { committed: message.seq, retry_at: 0, parked: false, ..*cursor };

@@ -429,6 +429,9 @@ impl Replay {
             Change::Skip(it) if (it.life, it.seq) != (life.number, cursor.committed + 1) => {
                 return Err(Code::WrongPosition);
             }
+            Change::Skip(_) if cursor.paused.parked && cursor.paused.attempts == 0 => {
+                return Err(Code::SuspendedByOperator);
+            }
             Change::Skip(message) => {
                 cursor.hand_back_after_skip(true);
                 cursor.paused =

@@ -165,3 +165,20 @@ fn a_fail_without_a_round_counts_after_a_parked_message_has_been_skipped_or_dele
         assert_eq!(fail_lease(world, client, token, None), Ok(1));
     });
 }
+
+#[test]
+fn a_skip_does_not_drop_the_untried_message_after_a_parked_one_that_was_committed() {
+    play(|world, client, hold, [poison, next, _]| {
+        let limit = TopicChange { name: "feeds".into(), max_attempts: Some(1), ..TopicChange::default() };
+        assert_eq!(world.ask(client, Operation::SetTopic(limit)), Ok(()));
+        assert_eq!(fail(world, hold), Ok(()));
+        world.committed(hold, poison);
+        let refused = world.call(client, &feed(), Some(&GROUP.into()), |feed| Operation::Skip(feed, next));
+        assert_eq!(world.outcome(refused).err().map(|it| it.code()), Some(Code::SuspendedByOperator));
+        assert!(world.inspect(client, &feed()).unwrap().groups[0].paused.unwrap().parked);
+
+        let resume = world.call(client, &feed(), None, Operation::Resume);
+        world.outcome(resume).unwrap();
+        skip(world, client, next);
+    });
+}
