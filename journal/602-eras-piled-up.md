@@ -15,7 +15,7 @@ every replica takes a record from an earlier era for expired, whether or not it 
 
 - A record with a message that a present group has not read cannot have expired, so it is kept. Even a recount that missed a channel would lose nothing unread.
 - With that many eras, a recount goes on through further changes instead of beginning again, or a steady stream of them would keep it from ending. Topics now take turns at recounts.
-- A shard that has never had a channel gets no recount, and forgets each era at once.
+- A shard that has never had a channel, and has no suspended or leased name, gets no recount and forgets each era at once.
 
 **Tests.** `topics::an_idle_that_gets_longer_and_longer_leaves_few_eras` has the same changes and limit as the unit test of that name, which it replaces because forgetting takes a leader.
 `forgetting_eras_after_a_recount_changes_no_record` compares with a shard that forgets nothing. Two thirds of the simulator's seeds keep only one or two eras.
