@@ -462,3 +462,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [812](812-a-raised-limit-still-refused.md) A raised limit still refused sends by its old value.
 - [813](813-a-skip-dropped-an-untried-message.md) After a commit of a parked message, a `skip` dropped the next one.
 - [823](823-an-attack-on-paused-reads-and-stops.md) An attack on paused reads, stops and shared feeds, which found three regressions.
+- [786](786-a-disk-from-before-growth.md) A disk from before its cluster grew served stale answers, and was never rebuilt.

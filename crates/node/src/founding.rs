@@ -34,6 +34,9 @@ const LISTEN_FIRST: Duration = Duration::from_millis(500);
 /// A joiner prefers the cluster that it has named, and gives that so long to answer.
 const NAMED_FIRST: Duration = Duration::from_secs(2);
 
+/// How long a node that names no other waits to be called by a member with a later description.
+const LISTEN_FOR_UPDATE: Duration = Duration::from_secs(1);
+
 const INIT_HINT: &str = "If the cluster has never existed, found it with `runnel cluster init`";
 
 /// What a node looks for.
@@ -43,6 +46,8 @@ pub enum Aim {
     Belong,
     /// The cluster that it was in, whose description it has lost.
     Remember,
+    /// A later description of its cluster than the one that it has. It gives up soon, since there may be none.
+    Update,
 }
 
 struct Search<'a> {
@@ -61,8 +66,8 @@ struct Search<'a> {
     trouble: String,
 }
 
-/// `newest` is what the node knows already of a cluster that it is not a member of. The answer is nothing
-/// if the node was stopped first, or has nobody to ask what it can't remember.
+/// `newest` is what the node knows already of a cluster that it is not a member of, or wants an update of. The answer
+/// is nothing if the node was stopped first, has nobody to ask what it can't remember, or hears of no update.
 pub fn find_cluster(
     config: &Config,
     aim: Aim,
@@ -128,7 +133,16 @@ impl Search<'_> {
                 None => self.join(round)?,
                 offer => offer,
             };
-            if let Some(cluster) = found {
+            if self.aim == Aim::Update {
+                let is_later =
+                    |found: &Cluster| self.newest.as_ref().is_some_and(|it| found.version > it.version);
+                let patience =
+                    if self.config.named().next().is_some() { NAMED_FIRST } else { LISTEN_FOR_UPDATE };
+                let later = found.filter(is_later);
+                if later.is_some() || self.started.elapsed() >= patience {
+                    return Ok(later);
+                }
+            } else if let Some(cluster) = found {
                 self.refuse_twin(&cluster)?;
                 return Ok(Some(cluster));
             }
@@ -245,7 +259,7 @@ impl Search<'_> {
         {
             return Ok(None);
         }
-        if self.own_member(&cluster).is_some() || self.aim == Aim::Remember {
+        if self.own_member(&cluster).is_some() || self.aim != Aim::Belong {
             return Ok(Some(cluster));
         }
         if let Some(Member { address, .. }) =

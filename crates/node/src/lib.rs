@@ -208,6 +208,19 @@ impl Process<'_> {
             identity.had_join = true;
             self.folder.save_identity(&identity)?;
         }
+        // A node that is alone has no witness, and serves at once. But its disk may be a copy from before the cluster
+        // grew, which takes --join or --peers.
+        let may_have_grown = !(self.config.join.is_empty() && self.config.peers.is_empty());
+        if latest.members.len() == 1 && may_have_grown && !self.is_new && self.known.is_none() {
+            self.known = self.find_rebuilders(&latest, node)?;
+            if self.known.is_some() {
+                let why = "it is from when its node was alone, and the cluster has grown since";
+                return Err(Error::Distrusted(why.into()));
+            }
+            if self.stop.load(std::sync::atomic::Ordering::Relaxed) {
+                return Ok(());
+            }
+        }
         if latest.members.len() == 1 {
             tracing::warn!(
                 "this is a single node, which keeps one copy of the data: if its disk is lost, so is everything"
@@ -293,13 +306,24 @@ impl Process<'_> {
             }
             return Err(Error::Replaced(address.clone()));
         }
+        // An old disk's description is old too, and may be from before the other copies were made.
         if !membership::can_rebuild(cluster, node) {
-            return Err(Error::NoRebuild(why));
+            let Some(later) = self.find_rebuilders(cluster, node)? else { return Err(Error::NoRebuild(why)) };
+            self.known = Some(later);
         }
         tracing::error!(
             "this disk can't be trusted: {why}. Setting its data aside, and rebuilding from other nodes"
         );
         Ok(true)
+    }
+
+    /// Asks around briefly for a later description than `known`, by which two other nodes have all that this one has.
+    fn find_rebuilders(&self, known: &Cluster, node: NodeId) -> Result<Option<Cluster>, Error> {
+        let known = Some(known.clone());
+        let later = founding::find_cluster(self.config, Aim::Update, known, 0, &self.listener, self.stop)?;
+        Ok(later.filter(|later| {
+            member_at(later, self.config.address()) == Some(node) && membership::can_rebuild(later, node)
+        }))
     }
 
     /// Whether the node's address leads to another process that is this node. Call only while this one accepts no

@@ -363,3 +363,40 @@ async fn a_salvage_starts_a_survivor_that_is_no_source_although_its_witnesses_ha
     until_healthy(&cluster, 4).await;
     assert_eq!(positions(&read_all(&client, &name).await), sent);
 }
+
+/// Grows a single node to three, and rolls its disk back to when the cluster had `members`. Gives that node's log.
+async fn roll_back_to_before_growth(members: usize) -> String {
+    let (mut cluster, client, mut ledger) = set(1, 2).await;
+    cluster.switch_to_join(A, PATIENCE).unwrap();
+    let mut copy = None;
+    for count in 1..3 {
+        if count == members {
+            cluster.kill(A).unwrap();
+            copy = Some(back_up(&cluster, A));
+            cluster.start_node(A).unwrap();
+        }
+        cluster.add_node().unwrap();
+        let has_joined = async || client.describe().await.is_ok_and(|it| it.members.len() > count);
+        until("the new node has joined", has_joined).await;
+        operate(&cluster, "cluster wait").await.ok();
+    }
+    ledger.write(&client).await;
+
+    cluster.kill(A).unwrap();
+    disk::copy(&copy.unwrap(), &cluster.folder(A)).unwrap();
+    cluster.start_node(A).unwrap();
+    until("the old disk is set aside", async || cluster.folder(A).join("set-aside/1").exists()).await;
+    until_healthy(&cluster, 3).await;
+    ledger.verify(&client).await;
+    std::fs::read_to_string(cluster.log(A)).unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_disk_from_when_its_node_was_alone_is_rebuilt_before_it_serves() {
+    assert!(roll_back_to_before_growth(1).await.contains("it is from when its node was alone"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_disk_from_when_there_were_two_nodes_is_rebuilt() {
+    roll_back_to_before_growth(2).await;
+}
