@@ -464,3 +464,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [823](823-an-attack-on-paused-reads-and-stops.md) An attack on paused reads, stops and shared feeds, which found three regressions.
 - [786](786-a-disk-from-before-growth.md) A disk from before its cluster grew served stale answers, and was never rebuilt.
 - [822](822-an-attack-on-missed-restores.md) An attack on the fix for a missed restore: the undone description still spread, and a frozen machine was not stopped.
+- [820](820-an-attack-on-forgotten-eras.md) An attack on forgotten eras: nothing was lost, but a slow listing left out living channels.
