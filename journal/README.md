@@ -465,3 +465,8 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [786](786-a-disk-from-before-growth.md) A disk from before its cluster grew served stale answers, and was never rebuilt.
 - [822](822-an-attack-on-missed-restores.md) An attack on the fix for a missed restore: the undone description still spread, and a frozen machine was not stopped.
 - [820](820-an-attack-on-forgotten-eras.md) An attack on forgotten eras: nothing was lost, but a slow listing left out living channels.
+- [808](808-a-crawling-disk-kept-its-shards.md) A disk that crawled kept its shards.
+- [809](809-a-slow-listing-missed-channels.md) A slow listing left out living channels.
+- [757](757-a-short-cut-parked-a-turn.md) A short cut parked a healthy turn.
+- [758](758-only-the-first-loans-were-probed.md) Only the first loans' workers were probed.
+- [814](814-paused-reads-all-ended-late.md) Paused reads all ended together, and too late.

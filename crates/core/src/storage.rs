@@ -117,6 +117,17 @@ pub enum Job {
     Import(JobId, SpaceId, Bytes),
 }
 
+impl Job {
+    /// Whether this is the rest of an [unfinished](Done::Unfinished) job.
+    pub fn has_paused(&self) -> bool {
+        match self {
+            Job::Read(_, read) => !read.so_far.is_empty(),
+            Job::List(_, list) => !list.so_far.is_empty(),
+            _ => false,
+        }
+    }
+}
+
 /// News from the disk.
 #[derive(Debug)]
 #[allow(clippy::large_enum_variant, reason = "each is moved once, and stands for a disk's work")]
@@ -209,6 +220,8 @@ pub struct Read {
     pub limit: u32,
     /// Stops once the messages' window costs add up to this.
     pub budget: u32,
+    /// On a slow disk it gives what it has, instead of pausing.
+    pub may_end_early: bool,
     /// Locations that the index may not have yet, by rising seq.
     pub known: Vec<(u64, Location)>,
     /// What an [unfinished](Done::Unfinished) job has read so far. It counts towards `limit`, but not `budget`.

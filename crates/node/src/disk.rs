@@ -143,6 +143,7 @@ impl Disk {
             (Job::Checkpoint(_) | Job::Import(..), _) => {
                 self.writes.send(job).expect("the disk's threads outlive this")
             }
+            (_, Some(subject)) if job.has_paused() => self.reads.resume_for(subject.0, job),
             (_, Some(subject)) => self.reads.push_for(subject.0, job),
             // Each kind is an owner, so that entries wait for one chunk and one sweep at most.
             (Job::Entries(..), None) => self.own_reads.push_for(0, job),

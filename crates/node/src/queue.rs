@@ -50,12 +50,21 @@ impl<T> Queue<T> {
 
     /// The same for any owner.
     pub fn push_for(&self, owner: u64, job: T) {
+        self.add(owner, job, VecDeque::push_back);
+    }
+
+    /// Adds the rest of a job that has paused, ahead of its owner's others. Behind them, all would end at the same late time.
+    pub fn resume_for(&self, owner: u64, job: T) {
+        self.add(owner, job, VecDeque::push_front);
+    }
+
+    fn add(&self, owner: u64, job: T, push: fn(&mut VecDeque<T>, T)) {
         let state = &mut *self.state.lock();
         let jobs = state.jobs.entry(owner).or_default();
         if jobs.is_empty() {
             state.owners.push_back(owner);
         }
-        jobs.push_back(job);
+        push(jobs, job);
         state.waiting += 1;
         state.new += 1;
     }
@@ -139,5 +148,15 @@ mod tests {
             queue.close();
             assert!(all.iter().all(Result::is_ok), "{all:?}");
         });
+    }
+
+    #[test]
+    fn a_job_that_has_paused_goes_on_before_its_owner_s_others_but_in_its_owner_s_turn() {
+        let queue = Queue::new();
+        queue.push_for(8, 10);
+        queue.push_for(7, 1);
+        queue.resume_for(7, 0);
+        queue.close();
+        assert_eq!(Vec::from_iter(std::iter::from_fn(|| queue.take())), [10, 0, 1]);
     }
 }

@@ -24,6 +24,31 @@ use crate::segments::{SegmentId, offset_of};
 
 /// A read or a listing pauses after this long. See [`runnel_core::storage::Done::Unfinished`].
 const TURN: Duration = Duration::from_millis(100);
+/// A turn reads at least so many items, so that a disk which hardly moves is still found to have stalled.
+const LEAST_ITEMS: u32 = 8;
+/// At a slower pace a full page would outlast its caller's patience, so a pause would only hide a stall.
+const SLOWEST_ITEM: Duration = Duration::from_millis(15);
+
+/// One turn of a read or a listing at the disk.
+struct Turn {
+    clock: fn() -> Duration,
+    began: Duration,
+    items: u32,
+}
+
+impl Turn {
+    fn begin(parts: &Parts) -> Turn {
+        let clock = parts.options.clock;
+        Turn { clock, began: clock(), items: 0 }
+    }
+
+    /// Call after each item.
+    fn is_over(&mut self, may_end_early: bool) -> bool {
+        let took = (self.clock)() - self.began;
+        self.items += 1;
+        took >= TURN && self.items >= LEAST_ITEMS && (may_end_early || took <= SLOWEST_ITEM * self.items)
+    }
+}
 
 /// See [`runnel_core::storage::Job::Load`].
 pub fn load(parts: &Parts, space: SpaceId, names: &Records) -> Result<Records, Error> {
@@ -44,7 +69,7 @@ pub fn list(parts: &Parts, list: &mut List) -> Result<Option<Records>, Error> {
         Some(group) => IndexKey::Unread(space, group, name),
         None => IndexKey::Record(space, Key { topic, name }),
     };
-    let (mut records, due) = (take(&mut list.so_far), (parts.options.clock)() + TURN);
+    let (mut records, mut turn) = (take(&mut list.so_far), Turn::begin(parts));
     for entry in index.range(keys::names(key, &list.prefix, &list.after)).take(list.limit as usize) {
         let (key, value) = entry?;
         let name = match IndexKey::decode(&key) {
@@ -60,7 +85,7 @@ pub fn list(parts: &Parts, list: &mut List) -> Result<Option<Records>, Error> {
             _ => return Err(Error::malformed("key")),
         };
         list.limit -= 1;
-        if (parts.options.clock)() >= due {
+        if turn.is_over(false) {
             (list.after, list.so_far) = (Bytes::copy_from_slice(name), records);
             return Ok(None);
         }
@@ -90,7 +115,7 @@ pub fn messages(
     parts: &Parts,
     read: &mut Read,
 ) -> Result<Option<Result<Vec<wire::Message>, Missing>>, Fault> {
-    let (index, due) = (parts.ledger.view().index, (parts.options.clock)() + TURN);
+    let index = parts.ledger.view().index;
     let mut finder = Finder::new(read.space, Key { topic: read.topic, name: &read.name }, &read.known);
     let mut message = |seq| finder.find(parts, &*index, Position::new(read.first.life, seq));
 
@@ -102,7 +127,7 @@ pub fn messages(
         if found.stored().time < read.since { first = middle + 1 } else { late = middle }
     }
 
-    let (mut messages, mut cost) = (take(&mut read.so_far), 0);
+    let (mut messages, mut cost, mut turn) = (take(&mut read.so_far), 0, Turn::begin(parts));
     for seq in first..=read.last {
         let Some(found) = message(seq)? else {
             return Ok(Some(if messages.is_empty() { Err(Missing::Gone) } else { Ok(messages) }));
@@ -116,7 +141,10 @@ pub fn messages(
         if messages.len() >= read.limit as usize || cost >= read.budget.into() {
             break;
         }
-        if (parts.options.clock)() >= due {
+        if turn.is_over(read.may_end_early) {
+            if read.may_end_early {
+                break;
+            }
             (read.first, read.since, read.so_far) = (position.next(), 0, messages);
             read.budget -= cost as u32;
             return Ok(None);

@@ -8,13 +8,15 @@ use std::collections::BTreeSet;
 use super::run::Retry;
 use super::steps::Step;
 use super::{Channel, Group};
-use crate::history::{Operation, Outcome};
-use crate::timeline::{FOREVER, Micros, Span};
+use crate::history::{Operation, Outcome, Paused};
+use crate::timeline::{FOREVER, Micros, Span, millis};
 
 /// From this many deaths on, a channel backs off and its loans are isolated.
 const DEATHS_TO_BACK_OFF: usize = 2;
 /// Only this death, or a later one, can park a channel.
 const DEATHS_TO_PARK: usize = 3;
+/// How long a doubtful death holds a channel back before it is parked.
+const DOUBT_MS: u64 = 600_000;
 
 /// One death that may have been counted.
 struct Death {
@@ -70,6 +72,12 @@ impl<'d, 'a> Deaths<'d, 'a> {
             .count()
     }
 
+    /// Whether a back-off is long enough to be the one with which a doubtful death puts off a parking.
+    pub fn may_await_parking(&self, paused: &Paused) -> bool {
+        let began = millis(paused.retry_at_ms) - millis(DOUBT_MS) + self.channel.run.cluster_tolerance;
+        paused.retry_at_ms != 0 && self.possible.iter().any(|death| death.span.start <= began)
+    }
+
     /// Whether the group's loans may have been isolated in the span.
     pub fn may_isolate(&self, span: Span) -> bool {
         self.most_counted(span) >= DEATHS_TO_BACK_OFF
@@ -96,7 +104,7 @@ impl<'d, 'a> Deaths<'d, 'a> {
     }
 
     /// Parking lasts until a resume or a delete. So it did not outlast the death if the channel was seen unparked before those.
-    /// A back-off shows nothing, because a long one comes before the parking if a death is doubtful.
+    /// The long back-off that comes before the parking if a death is doubtful shows nothing.
     fn parked_until(&self, death: &Death) -> Span {
         let lifts = || self.steps().filter(|step| is_lift(step) && step.may_have_effect());
         let may_lift = lifts().filter(|lift| lift.span.end >= death.span.start).map(|lift| lift.span.start);
@@ -107,7 +115,7 @@ impl<'d, 'a> Deaths<'d, 'a> {
                 *it.name == *self.group.name
                     && it.unread > 0
                     && !it.paused.parked
-                    && it.paused.retry_at_ms == 0
+                    && !self.may_await_parking(&it.paused)
             }),
             _ => false,
         };

@@ -122,7 +122,8 @@ fn check_attempts<'a>(
             let is_fail = matches!(step.operation(), Operation::Fail { .. });
             let is_last_chance = paused.attempts <= retry.max_attempts.max(2) || possible().next().is_some();
             // If a death is doubtful, the channel is held back in place of that attempt, and parked later.
-            let awaits_parking = paused.attempts == retry.max_attempts.max(2) + 1 && paused.retry_at_ms != 0;
+            let awaits_parking =
+                paused.attempts == retry.max_attempts.max(2) + 1 && deaths.may_await_parking(paused);
             !is_fail && (is_last_chance || awaits_parking) && deaths.most_counted(step.span) > 0
         }
         _ => true,

@@ -124,10 +124,12 @@ impl Jobs {
         (shard, purpose)
     }
 
-    /// Queues the rest of a leader's read. The part that is done counts as a read that has finished.
+    /// Queues the rest of a leader's read. The part that is done counts as a read that has finished, even if it was
+    /// not watched, because the rest goes ahead of reads that are.
     pub fn go_on(&mut self, id: JobId, rest: Job) {
         self.last_id += 1;
         let (.., queued) = self.purposes.get_mut(&id).expect("the job has had no result");
+        self.watched.finished += usize::from(*queued > self.watched.last_id);
         self.watched.finish(std::mem::replace(queued, self.last_id));
         self.push(rest);
     }
@@ -212,11 +214,12 @@ mod tests {
     fn a_long_read_that_makes_progress_is_no_stall_until_it_hangs() {
         let (mut jobs, mut now) = (Jobs::default(), Instant::ZERO);
         let id = jobs.expect(ShardId(1), Purpose::Sweep);
+        jobs.expect(ShardId(1), Purpose::Sweep);
         while now < 3 * STALL {
             assert!(!jobs.has_stalled_read(now));
             jobs.go_on(id, Job::Entries(id, Vec::new()));
-            now += 4 * TICK;
+            now += 2 * TICK;
         }
-        assert!(!jobs.has_stalled_read(now) && jobs.has_stalled_read(now + STALL));
+        assert!(!jobs.has_stalled_read(now) && jobs.is_stalled(now + STALL));
     }
 }

@@ -1,4 +1,4 @@
-//! Finding out why a pool worker is silent, shortly before one of its loans overruns.
+//! Finding out why a pool worker is silent, before one of its loans overruns.
 //!
 //! The node sends the worker a `Pong`, and the driver says whether TCP acknowledges it. A process that has frozen still has
 //! a system that does. A machine that has vanished or is cut off does not. Only the last relay would acknowledge for a
@@ -14,6 +14,8 @@ use crate::ids::ConnectionId;
 
 /// A machine that leaves a probe unacknowledged for this long has vanished or is cut off.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A probe whose answer takes this long may have been lost in a cut, and sent again.
+const PROBE_MISSED: Duration = Duration::from_millis(400);
 /// How long a node exchanges heartbeats with a relay for the sake of one probe.
 const RELAY_PATIENCE: Duration = Duration::from_secs(2);
 
@@ -58,6 +60,9 @@ impl Host {
                 false => is_acknowledged(*id, now - probe.sent_at),
             };
             if is_answered {
+                if client.acknowledged_at <= client.heard_at || now >= probe.sent_at + PROBE_MISSED {
+                    client.reachable_since = now;
+                }
                 client.acknowledged_at = probe.sent_at;
             }
             !is_answered && (!client.is_relayed || now < probe.sent_at + RELAY_PATIENCE)

@@ -155,6 +155,20 @@ impl Leading<'_> {
         }
     }
 
+    /// Whether a loan's worker has promised to extend it.
+    pub(super) fn is_kept_alive(&self, id: HoldId) -> bool {
+        let (hold, bindings) = (&self.leader.holds[id], &self.leader.bindings);
+        let key = self.state.table.get(hold.slot).0;
+        bindings.by_connection.get(&hold.connection).is_some_and(|session| {
+            self.leader.pools.keeps_alive(
+                hold.connection,
+                &bindings.by_session[session].members,
+                key,
+                hold.group,
+            )
+        })
+    }
+
     /// The evidence, if any, that a loan of this `length` has overrun because its worker has frozen or vanished.
     pub(super) fn judge_overrun(&self, id: HoldId, session: SessionId, length: Duration) -> Option<Evidence> {
         let (hold, binding) = (&self.leader.holds[id], &self.leader.bindings.by_session[&session]);
@@ -166,8 +180,7 @@ impl Leading<'_> {
         {
             return None;
         }
-        let key = self.state.table.get(hold.slot).0;
-        if !self.leader.pools.keeps_alive(hold.connection, &binding.members, key, hold.group) {
+        if !self.is_kept_alive(id) {
             return self.host.has_vanished(hold.connection).then_some(Evidence::Doubtful);
         }
         // Silence during this node's own pause proves nothing.
@@ -175,7 +188,10 @@ impl Leading<'_> {
         let has_answered =
             client.acknowledged_at > client.heard_at && now <= client.acknowledged_at + length * 3 / 4;
         let may_have_lost_relay = client.is_relayed && !has_answered;
-        let is_certain = has_answered && !client.is_relayed;
+        // After a cut, TCP may wait as long as the cut took before it sends a lost `extend` again.
+        let has_had_time =
+            client.reachable_since + client.reachable_since.saturating_sub(client.heard_at) <= now;
+        let is_certain = has_answered && has_had_time && !client.is_relayed;
         (is_silent && !may_have_lost_relay).then_some(if is_certain {
             Evidence::Certain
         } else {

@@ -27,8 +27,11 @@ const GRACE: Duration = Duration::from_secs(1);
 const MAX_OVERRUNS: usize = 1_024;
 /// A silent worker is probed this long before its loan's deadline, or half way through a short one.
 const PROBE_LEAD: Duration = Duration::from_millis(1_500);
-/// A tick looks at so many of the loans that are due next, to see whether their workers must be probed.
-const PROBED_PER_TICK: usize = 256;
+
+/// When a silent worker is probed. The first time is just after a server of turns should have extended its loan.
+fn probe_times(length: Duration, end: Instant) -> [Instant; 2] {
+    [length * 11 / 16, PROBE_LEAD.min(length / 2)].map(|lead| end.saturating_sub(lead))
+}
 
 fn length_of(millis: u32) -> Duration {
     if millis == 0 { DEFAULT_DEADLINE } else { Duration::from_millis(millis.into()) }
@@ -44,6 +47,8 @@ pub struct Loans {
     /// How long each may go without progress, and when that is up. Never, once it has been recalled.
     terms: Map<HoldId, (Duration, Option<Instant>)>,
     due: BTreeSet<(Instant, HoldId)>,
+    /// The next of each loan's [`probe_times`].
+    probes: BTreeSet<(Instant, HoldId)>,
     /// The milliseconds that each waiting `reattach` says have passed. A commit can overtake it, and voids that.
     claims: Map<(SessionId, Token), u32>,
     /// The session and call number of each loan's latest commit.
@@ -70,8 +75,10 @@ impl Loans {
     pub fn renew(&mut self, id: HoldId, millis: Option<u32>, now: Instant) -> bool {
         let Some((length, Some(end))) = self.terms.get_mut(&id) else { return false };
         self.due.remove(&(*end, id));
+        probe_times(*length, *end).into_iter().any(|at| self.probes.remove(&(at, id)));
         *length = millis.map_or(*length, length_of);
         *end = now + *length;
+        self.probes.insert((probe_times(*length, *end)[0], id));
         self.due.insert((*end, id))
     }
 
@@ -83,6 +90,7 @@ impl Loans {
             let end = now + length.saturating_sub(Duration::from_millis(elapsed.into()) * 9 / 10);
             self.terms.insert(id, (length, Some(end)));
             self.due.insert((end, id));
+            self.probes.insert((probe_times(length, end)[0], id));
         }
     }
 
@@ -104,12 +112,13 @@ impl Loans {
 
     #[inline]
     pub fn remove(&mut self, id: HoldId) {
-        let Some((_, end)) = self.terms.remove(&id) else { return };
+        let Some((length, end)) = self.terms.remove(&id) else { return };
         self.last_commits.remove(&id);
         self.extensions.remove(&id);
         self.put_off.remove(&id);
         if let Some(end) = end {
             self.due.remove(&(end, id));
+            probe_times(length, end).into_iter().any(|at| self.probes.remove(&(at, id)));
         }
     }
 
@@ -139,6 +148,20 @@ impl Loans {
             self.spared_since = Some(now);
             spared_for
         })
+    }
+
+    /// The next loan whose worker must be probed, with the time for that, and whether it is the loan's last.
+    fn next_probe(&mut self, now: Instant) -> Option<(HoldId, Instant, bool)> {
+        loop {
+            let (at, id) = self.probes.first().copied().filter(|&(at, _)| at <= now)?;
+            self.probes.pop_first();
+            let Some(&(length, Some(end))) = self.terms.get(&id) else { continue };
+            let [_, last] = probe_times(length, end);
+            if at < last {
+                self.probes.insert((last, id));
+            }
+            return Some((id, at, at >= last));
+        }
     }
 
     /// Marks an overdue loan as recalled, and says whether it did.
@@ -177,12 +200,9 @@ impl Loans {
 
 impl Leading<'_> {
     fn probe_silent_workers(&mut self) {
-        let (holds, now) = (&self.leader.holds, self.host.now);
-        let due = holds.loans.due.iter().take_while(|&&(end, _)| end <= now + PROBE_LEAD);
-        for &(end, id) in due.take(PROBED_PER_TICK) {
-            let probe_at = end.saturating_sub(PROBE_LEAD.min(holds.loans.terms[&id].0 / 2));
-            if probe_at <= now {
-                self.host.probe_client(holds[id].connection, probe_at);
+        while let Some((id, at, is_last)) = self.leader.holds.loans.next_probe(self.host.now) {
+            if is_last || self.is_kept_alive(id) {
+                self.host.probe_client(self.leader.holds[id].connection, at);
             }
         }
     }

@@ -71,7 +71,14 @@ pub enum Reading {
     /// A `read`, with the channel's name, the first message to consider and the channel's end.
     Messages { asker: Asker, topic: TopicId, name: Bytes, first: Position, end: Position, gone_since: bool },
     /// A `list`, with the records that the index did not have yet.
-    Names { asker: Asker, topic: TopicId, unread_by: Option<GroupId>, limit: usize, unsaved: Records },
+    Names {
+        asker: Asker,
+        topic: TopicId,
+        unread_by: Option<GroupId>,
+        list: Box<wire::List>,
+        unsaved: Records,
+        saved_index: u64,
+    },
 }
 
 impl Leading<'_> {
@@ -164,6 +171,7 @@ impl Leading<'_> {
             budget: PAGE_BYTES as u32,
             known: self.state.known_locations(record, first, last),
             so_far: Vec::new(),
+            may_end_early: false,
         }
     }
 
@@ -173,8 +181,9 @@ impl Leading<'_> {
         reading: Reading,
         read: storage::Read,
     ) -> JobId {
+        let may_end_early = !self.is_page(&reading);
         let id = self.expect(connection, reading);
-        self.push_read(id, read);
+        self.push_read(id, storage::Read { may_end_early, ..read });
         id
     }
 
@@ -184,12 +193,17 @@ impl Leading<'_> {
         self.host.jobs.push_after(newest.unwrap_or_default(), Job::Read(id, read));
     }
 
-    fn expect(&mut self, connection: ConnectionId, reading: Reading) -> JobId {
-        let is_page = match reading {
+    /// Whether a caller asked for the whole of it. The others take their messages in turns of any size.
+    fn is_page(&self, reading: &Reading) -> bool {
+        match *reading {
             Reading::Backlog(..) => false,
             Reading::Follow(id, _) => !self.goes_on(id),
             Reading::Messages { .. } | Reading::Names { .. } => true,
-        };
+        }
+    }
+
+    fn expect(&mut self, connection: ConnectionId, reading: Reading) -> JobId {
+        let is_page = self.is_page(&reading);
         let id = self.host.jobs.expect(self.leader.shard, Purpose::Client { connection, is_page });
         self.host.clients.read_started(connection, is_page);
         self.leader.reads.insert(id, (reading, self.host.now));
@@ -248,7 +262,7 @@ impl Leading<'_> {
     }
 
     fn list(&mut self, asker: Asker, topic: TopicId, unread_by: Option<GroupId>, list: wire::List) {
-        let wire::List { prefix, after, limit, .. } = list;
+        let wire::List { prefix, after, limit, .. } = list.clone();
         let listed = unread_by.filter(|&group| self.state.summary.lists_unread(topic, group));
         let mut unsaved = Records::default();
         for (key, record) in self.state.table.unsaved(listed.is_some()) {
@@ -258,7 +272,14 @@ impl Leading<'_> {
         }
         let id = self.expect(
             asker.connection,
-            Reading::Names { asker, topic, unread_by, limit: limit as usize, unsaved },
+            Reading::Names {
+                asker,
+                topic,
+                unread_by,
+                list: Box::new(list),
+                unsaved,
+                saved_index: self.state.saved_index(),
+            },
         );
         self.host.jobs.push(Job::List(
             id,
@@ -275,7 +296,7 @@ impl Leading<'_> {
     }
 
     pub fn list_done(&mut self, job: JobId, stored: &Records) {
-        let Some((Reading::Names { asker, topic, unread_by, limit, unsaved }, _)) =
+        let Some((Reading::Names { asker, topic, unread_by, list, unsaved, saved_index }, _)) =
             self.leader.reads.remove(&job)
         else {
             self.recount_page(job, stored);
@@ -285,12 +306,17 @@ impl Leading<'_> {
         };
         let all: BTreeMap<&[u8], &[u8]> =
             stored.iter().chain(unsaved.iter()).map(|(key, record)| (key.name, record)).collect();
-        let (mut listing, mut bytes) = (Listing::default(), 0);
+        let (mut listing, mut bytes, limit) = (Listing::default(), 0, list.limit as usize);
         // The first `limit` of them can't pass the end of what the index gave, unless that was all.
         for (count, (&name, &record)) in (1..=limit).zip(&all) {
             let (key, table) = (Key { topic, name }, &self.state.table);
             let slot = table.peek(key);
             let record = self.state.summary.record(topic, slot.map_or(record, |slot| table.get(slot).1));
+            // Since a checkpoint the table may have dropped a newer record than this copy, which only seems to have expired.
+            let may_be_stale = slot.is_none() && saved_index != self.state.saved_index();
+            if may_be_stale && record.as_ref().is_ok_and(|record| !record.is_in_use()) {
+                return self.list(asker, topic, unread_by, *list);
+            }
             let record = record.ok().filter(|record| {
                 record.is_in_use()
                     && unread_by.is_none_or(|wanted| record.unread_groups().any(|group| group == wanted))

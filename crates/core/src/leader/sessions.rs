@@ -65,7 +65,7 @@ impl Binding {
 
 pub struct Bindings {
     pub by_session: Map<SessionId, Binding>,
-    by_connection: Map<ConnectionId, SessionId>,
+    pub by_connection: Map<ConnectionId, SessionId>,
     /// A session without a binding has been away at least since then.
     since: Instant,
     swept_at: Instant,

@@ -81,6 +81,7 @@ fn a_node_that_stops_answers_the_http_request_under_way_and_refuses_later_ones()
         while TcpStream::connect(http[0]).is_ok() && began.elapsed() < PATIENCE {
             std::thread::sleep(Duration::from_millis(10));
         }
+        std::thread::sleep(Duration::from_millis(200));
         assert!(status(&late, &format!("{head}ef")).contains("503"));
         // An `EventSource` that has come back gives up for good at any other status.
         let resume = "GET /v1/stream/answer?offset=-1&live=sse HTTP/1.1\r\nHost: localhost\r\nLast-Event-ID: -1\r\n\r\n";

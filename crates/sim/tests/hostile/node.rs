@@ -192,18 +192,30 @@ impl Node {
         self.call_with_token(connection, ("", channel), self.newest_token, kind)
     }
 
-    fn call_with_token(
+    /// Makes a call without awaiting its answer, and gives its shard and number.
+    pub fn begin_call(
         &mut self,
         connection: ConnectionId,
         (topic, channel): (&str, &str),
         token: u64,
         kind: call::Kind,
-    ) -> answer::Kind {
+    ) -> (u32, u64) {
         self.calls += 1;
         let (shard, number) = (if matches!(kind, call::Kind::Admin(_)) { 0 } else { SHARD }, self.calls);
         let (topic, channel) = (topic.to_owned().into(), channel.to_owned().into());
         let call = Call { shard, number, topic, channel, token, kind: Some(kind), ..Call::default() };
         self.request(connection, request::Kind::Call(call));
+        (shard, number)
+    }
+
+    fn call_with_token(
+        &mut self,
+        connection: ConnectionId,
+        subject: (&str, &str),
+        token: u64,
+        kind: call::Kind,
+    ) -> answer::Kind {
+        let (shard, number) = self.begin_call(connection, subject, token, kind);
         let answer = self.run(ANSWER_TURNS).into_iter().find_map(|event| match event {
             event::Kind::Answer(answer) if (answer.shard, answer.number) == (shard, number) => answer.kind,
             _ => None,

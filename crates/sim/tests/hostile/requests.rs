@@ -162,6 +162,40 @@ fn a_sweep_s_page_that_a_checkpoint_has_overtaken_hides_no_channel() {
 }
 
 #[test]
+fn a_listing_that_a_checkpoint_has_overtaken_hides_no_channel() {
+    let mut node = Node::with(runnel_core::config::Config { retained_eras: 1, ..Default::default() });
+    node.connect(BYSTANDER, 1);
+    let lengthen_idle = |node: &mut Node, days: u64| {
+        let longer =
+            TopicChange { name: "streams".into(), idle: Some(days * 86_400_000), ..TopicChange::default() };
+        node.call(
+            BYSTANDER,
+            "",
+            "",
+            call::Kind::Admin(wire::Admin { kind: Some(admin::Kind::SetTopic(longer)) }),
+        );
+        node.run(500);
+    };
+    lengthen_idle(&mut node, 2);
+    node.call(BYSTANDER, "streams", "chat", call::Kind::Send(wire::Send::default()));
+    node.run(5);
+    node.late_listings = Some(Vec::new());
+    node.begin_call(BYSTANDER, ("streams", ""), 0, call::Kind::List(wire::List::default()));
+    node.run(5);
+    let [page] = node.late_listings.take().unwrap().try_into().expect("one page was asked for");
+    // The record is written again, stored and evicted, and its former era is forgotten.
+    (3..6).for_each(|days| lengthen_idle(&mut node, days));
+    node.broker.handle_done(page);
+    let listed = node.run(10).into_iter().find_map(|event| match event {
+        event::Kind::Answer(wire::Answer { kind: Some(wire::answer::Kind::Listing(listing)), .. }) => {
+            Some(listing.channels.len())
+        }
+        _ => None,
+    });
+    assert_eq!(listed, Some(1));
+}
+
+#[test]
 fn sweeps_end_although_a_checkpoint_overtakes_every_page() {
     let mut node = Node::new();
     node.connect(BYSTANDER, 1);

@@ -594,6 +594,48 @@ fn slow_worker(world: &mut World, deadline: Duration) -> ClientId {
 }
 
 #[test]
+fn a_short_cut_parks_nothing_although_the_lost_extend_is_sent_again_only_much_later() {
+    for (start, end) in [(900, 2_400), (900, 3_300), (1_400, 3_300)] {
+        play_so_often(1, modelled, |world, client| {
+            limit_attempts(world, client, 2);
+            world.sent(client);
+            for _ in 0..2 {
+                let (server, _) = busy_server(world);
+                world.freeze(server);
+                world.run_for(millis(4_200));
+            }
+            let (server, _) = busy_server(world);
+            world.run_for(millis(start));
+            vanish(world, server);
+            world.run_for(millis(end - start));
+            world.unstall(server);
+            world.freeze(server);
+            world.run_for(millis(4_200 - end));
+            assert!(awaits_parking(world, client), "{start} to {end} ms");
+        });
+    }
+}
+
+#[test]
+fn machines_that_vanish_together_all_cost_their_attempts() {
+    play_so_often(1, modelled, |world, client| {
+        let subjects =
+            Vec::from_iter((0..600).map(|number| Subject::new("default", &format!("job-{number}"))));
+        subjects.iter().for_each(|subject| _ = world.send(client, subject, 10));
+        let members = [(); 2].map(|()| {
+            let member = world.add_client();
+            let terms = Terms { deadline: seconds(10), room: 300, ..Terms::new("default", GROUP) };
+            let worker = world.join_pool(member, terms);
+            await_loans(world, worker, 300, seconds(2));
+            member
+        });
+        members.into_iter().for_each(|member| vanish(world, member));
+        world.run_for(seconds(11));
+        assert!(subjects.iter().step_by(25).all(|subject| paused(world, client, subject).attempts == 1));
+    });
+}
+
+#[test]
 fn a_message_that_takes_machines_down_is_parked() {
     play_so_often(1, modelled, |world, client| {
         limit_attempts(world, client, 2);

@@ -31,10 +31,10 @@ pub const TINY: Options = Options {
     min_free_bytes: 0,
 };
 
-/// A clock by which each step of a job takes 40 ms.
-pub fn slow_disk() -> Duration {
+/// A clock by which each step of a job takes so many milliseconds.
+pub fn slow_disk<const MILLIS: u64>() -> Duration {
     thread_local!(static NOW: Cell<Duration> = Cell::default());
-    NOW.replace(NOW.get() + Duration::from_millis(40))
+    NOW.replace(NOW.get() + Duration::from_millis(MILLIS))
 }
 
 /// The same numbers for the same seed.
@@ -101,6 +101,7 @@ impl Shard {
             budget: u32::MAX,
             known: record.tail().collect(),
             so_far: Vec::new(),
+            may_end_early: false,
         }
     }
 

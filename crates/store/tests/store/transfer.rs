@@ -257,7 +257,7 @@ proptest! {
 
 #[test]
 fn a_chunk_from_a_slow_disk_ends_in_time_however_small_it_is() {
-    let options = Options { chunk_bytes: 1 << 20, clock: crate::rig::slow_disk, ..TINY };
+    let options = Options { chunk_bytes: 1 << 20, clock: crate::rig::slow_disk::<40>, ..TINY };
     let mut rig = Rig::new(Drive::new(0).open(options).unwrap(), HISTORY, HISTORY);
     for _ in 0..100 {
         rig.send("tokens", 4);
