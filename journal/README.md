@@ -471,3 +471,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [758](758-only-the-first-loans-were-probed.md) Only the first loans' workers were probed.
 - [814](814-paused-reads-all-ended-late.md) Paused reads all ended together, and too late.
 - [825](825-an-attack-on-stops-and-adapters.md) An attack on stops and adapters: a flood starved a stop, and an expired session's id was refused.
+- [824](824-an-attack-on-split-stamps-and-sweeps.md) An attack on split stamps and sweeps: doubt about the time undid a split, and limits on many topics came late.
