@@ -924,6 +924,37 @@ async def test_a_skipped_turn_stays_failed_after_a_stop_that_cannot_read(
     assert await turns.read("c") == before
 
 
+@pytest.mark.parametrize("id", [None, "first"])
+@pytest.mark.parametrize("is_skipped", [False, True])
+async def test_a_stop_gets_in_although_records_keep_coming(
+    id: str | None,
+    is_skipped: bool,
+    client: runnel.Client,
+    topic: str,
+    turns: Turns,
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    append, races = Transcript.append, iter(range(10))
+
+    async def lose_race(transcript: Transcript, *arguments: Any, **conditions: Any) -> None:
+        assert next(races, None) is not None, "the stop is starved"
+        await client.append("c", "{}", topic=topic)
+        if is_skipped and conditions.keys() == {"expected_unread"}:
+            await client.skip("c", conditions["expected_unread"], topic=topic)
+        await append(transcript, *arguments, **conditions)
+
+    await turns.send("c", "?", id="first")
+    await turns.send("c", "?")
+    with monkeypatch.context() as patch:
+        patch.setattr(Transcript, "append", lose_race)
+        await turns.stop("c", id, key="once")
+    await turns.stop("c", id, key="once")
+    assert [turn["status"] for turn in await turns.read("c")] == [
+        "failed" if is_skipped else "stopped",
+        "queued",
+    ]
+
+
 async def test_a_conversation_that_has_lost_its_start_does_not_pass_for_whole(
     client: runnel.Client, topic: str, turns: Turns, spawn: Spawn
 ) -> None:

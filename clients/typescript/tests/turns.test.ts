@@ -772,6 +772,34 @@ for (const times of [1, 3]) {
   });
 }
 
+for (const id of [undefined, "first"])
+  for (const status of ["stopped", "failed"])
+    test(`a stop with the id ${id} gets in although records keep coming, and its turn is ${status}`, async (t) => {
+      const { topic, turns } = await setUp(t);
+      await turns.send("c", "?", { id: "first" });
+      await turns.send("c", "?");
+      const append = client.append.bind(client);
+      let races = 0;
+      const racing = t.mock.method(
+        client,
+        "append",
+        async (...[channel, records, options]: Parameters<typeof append>) => {
+          ok(++races <= 10, "the stop is starved");
+          await append("c", ["{}"], { topic });
+          if (status === "failed" && options?.expectedUnread && !options.expectedLast)
+            await client.skip("c", options.expectedUnread, { topic });
+          return append(channel, records, options);
+        },
+      );
+      await turns.stop("c", id, { key: "once" });
+      racing.mock.restore();
+      await turns.stop("c", id, { key: "once" });
+      deepEqual(
+        (await turns.read("c")).map((turn) => turn.status),
+        [status, "queued"],
+      );
+    });
+
 test("a conversation that has lost its start does not pass for whole", async (t) => {
   const { topic, turns, serve } = await setUp(t);
   serve(echo, { onError: () => {} });

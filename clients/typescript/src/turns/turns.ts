@@ -32,6 +32,10 @@ const DEFAULT_IDLE_MS = 30 * 24 * HOUR_MS;
 const DEFAULT_MAX_BYTES = 16 << 20;
 /** An output channel's name is the conversation's, a slash and a fencing token, and has to fit in 255 bytes. */
 const MAX_NAME_BYTES = 230;
+/** After other records have got in first this often, a stop no longer requires the last position. */
+const MAX_STOP_RACES = 3;
+/** No turn has this id, so a stop that names it only records its key. */
+const NO_TURN = "";
 
 /** "queue" answers the message afterwards, "interrupt" stops all earlier turns, and "reject" throws `Busy`. */
 export type WhenBusy = "queue" | "interrupt" | "reject";
@@ -197,13 +201,22 @@ export class Turns<Content = unknown> {
     if (id !== undefined) limits.name("a turn's id", id, 1);
     const transcript = this.#transcript(conversation);
     await this.#inOrder(conversation, async () => {
-      await this.#addStop(transcript, id, encode({ type: "stop", id: id ?? null, key }));
+      await this.#addStop(transcript, id, key);
       await endNeedlessPause(transcript);
     });
   }
 
-  async #addStop(transcript: Transcript<Content>, id: string | undefined, record: string): Promise<void> {
-    for (;;) {
+  async #addStop(transcript: Transcript<Content>, id?: string, key?: string): Promise<void> {
+    const tryAppend = async (id: string | undefined, conditions = {}) => {
+      try {
+        await transcript.append([encode({ type: "stop", id: id ?? null, key })], conditions);
+      } catch (error) {
+        if (!hasCode(error, "WRONG_POSITION")) throw error;
+        return false;
+      }
+      return true;
+    };
+    for (let races = 0; races < MAX_STOP_RACES; races++) {
       let conditions = {};
       try {
         await transcript.catchUp();
@@ -215,12 +228,12 @@ export class Turns<Content = unknown> {
         // A stop is stored even if the conversation cannot be read, as with a token that may only send.
         if (!(error instanceof Refused)) throw error;
       }
-      try {
-        return await transcript.append([record], conditions);
-      } catch (error) {
-        if (!hasCode(error, "WRONG_POSITION")) throw error;
-      }
+      if (await tryAppend(id, conditions)) return;
     }
+    // Records keep coming. A stop that names the turn which it has found does not depend on them.
+    const turn = transcript.targetOfStop(id);
+    const expectedUnread = turn?.state.status === "queued" ? turn.message.position : undefined;
+    if (!turn || !(await tryAppend(turn.state.id, { expectedUnread }))) await tryAppend(NO_TURN);
   }
 
   /** The conversation's turns as they are now, oldest first. */

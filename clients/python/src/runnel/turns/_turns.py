@@ -16,10 +16,21 @@ from .._client import Client
 from .._errors import ConditionFailed, Refused
 from .._pool import Loan
 from .._streams import Outgoing
+from .._values import Position
 from ..wire.codes import Code
 from ._outputs import keep_sweeping
 from ._pauses import end_needless_pause
-from ._transcript import MAX_DEPTH, Event, Shared, Transcript, TurnState, encode, output_topic, size_of_turn
+from ._transcript import (
+    MAX_DEPTH,
+    Event,
+    Record,
+    Shared,
+    Transcript,
+    TurnState,
+    encode,
+    output_topic,
+    size_of_turn,
+)
 from ._worker import Handler, Worker
 
 WhenBusy = Literal["queue", "interrupt", "reject"]
@@ -33,6 +44,10 @@ DEFAULT_DEADLINE = 4.0
 OUTPUT_IDLE = timedelta(hours=1)
 # An output channel's name is the conversation's, a slash and a fencing token, and has to fit in 255 bytes.
 MAX_NAME_BYTES = 230
+# After other records have got in first this often, a stop no longer requires the last position.
+MAX_STOP_RACES = 3
+# No turn has this id, so a stop that names it only records its key.
+NO_TURN = ""
 
 
 class Busy(Exception):
@@ -180,11 +195,21 @@ class Turns:
             record["key"] = key
         transcript = self._transcript(conversation)
         async with self._locks.setdefault(conversation, asyncio.Lock()):
-            await self._add_stop(transcript, id, encode(record))
+            await self._add_stop(transcript, record)
             await end_needless_pause(transcript)
 
-    async def _add_stop(self, transcript: Transcript, id: str | None, record: bytes) -> None:
-        while True:
+    async def _add_stop(self, transcript: Transcript, record: Record) -> None:
+        async def try_append(id: str | None, **conditions: Position) -> bool:
+            try:
+                await transcript.append([encode(record | {"id": id})], **conditions)
+            except ConditionFailed as error:
+                if error.code != Code.WRONG_POSITION:
+                    raise
+                return False
+            return True
+
+        id = record["id"]
+        for _ in range(MAX_STOP_RACES):
             conditions = {}
             # A stop is stored even if the conversation cannot be read, as with a token that may only send.
             with contextlib.suppress(Refused):
@@ -193,11 +218,15 @@ class Turns:
                 # A skip changes the status only of a queued turn, and no turn is queued twice.
                 if id not in transcript.turns or transcript.turns[id]["status"] == "queued":
                     conditions = transcript.as_it_stands()
-            try:
-                return await transcript.append([record], **conditions)
-            except ConditionFailed as error:
-                if error.code != Code.WRONG_POSITION:
-                    raise
+            if await try_append(id, **conditions):
+                return
+        # Records keep coming. A stop that names the turn which it has found does not depend on them.
+        if turn := transcript.target_of_stop(id):
+            is_queued = turn.state["status"] == "queued"
+            conditions = {"expected_unread": turn.message.position} if is_queued else {}
+            if await try_append(turn.state["id"], **conditions):
+                return
+        await try_append(NO_TURN)
 
     async def read(self, conversation: str) -> list[TurnState]:
         """The conversation's turns as they are now, oldest first."""
