@@ -172,3 +172,21 @@ async def test_a_transcript_that_has_gone_is_not_continued_as_a_new_one(
     assert await other.load(KEY) == ([entry(3)] if is_begun_again else None)
     await writer.delete(KEY)
     await writer.append(KEY, [entry(4)])
+
+
+async def test_a_key_that_loads_nothing_can_be_begun_again_but_not_continued(client: runnel.Client) -> None:
+    prefix = uuid.uuid4().hex
+    store, other = (RunnelSessionStore(client, prefix=prefix) for _ in range(2))
+    await store.append(KEY, [entry(1)])
+    await other.delete(KEY)
+    assert await store.load(KEY) is None
+    note, rest = {"type": "queue-operation"}, entry(2) | {"uuid": "2", "parentUuid": "1"}
+    with pytest.raises(runnel.Refused, match="has expired or been deleted"):
+        await store.append(KEY, [note, rest])
+    await store.append(KEY, [note])
+    with pytest.raises(runnel.Refused, match="has expired or been deleted"):
+        await store.append(KEY, [rest])
+    first, second = entry(3) | {"uuid": "3", "parentUuid": None}, entry(4) | {"uuid": "4", "parentUuid": "3"}
+    await store.append(KEY, [first])
+    await store.append(KEY, [second])
+    assert await other.load(KEY) == [note, first, second]

@@ -56,8 +56,8 @@ class RunnelSessionStore(SessionStore):
         self._client, self._prefix, self._topic, self._expires = client, prefix, topic, expires
         # The SDK requires that one process's appends keep their order, and an asyncio lock is fair.
         self._locks: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
-        # The life of each channel that the SDK may be continuing.
-        self._lives: OrderedDict[str, int] = OrderedDict()
+        # The life of each channel that the SDK may be continuing, or None if `load` has since found it gone.
+        self._lives: OrderedDict[str, int | None] = OrderedDict()
 
     async def append(self, key: SessionKey, entries: list[SessionStoreEntry]) -> None:
         """Stores a batch whole or not at all, and returns once it is synced on 2 of 3 replicas."""
@@ -67,7 +67,10 @@ class RunnelSessionStore(SessionStore):
         async with self._locks.setdefault(log.channel, asyncio.Lock()):
             while True:
                 last, end = await log.last()
-                if self._lives.get(log.channel, end.life) != end.life:
+                life = self._lives.get(log.channel, end.life)
+                # After such a `load`, only its first message tells a new session from the old one's rest.
+                first = next((entry for entry in entries if "uuid" in entry), None)
+                if _has_parent(first) if life is None else life != end.life:
                     why = "has expired or been deleted, and its rest would pass for the whole"
                     advice = "call `delete` to use its key again"
                     raise Refused(Code.NO_SUCH_CHANNEL, f"the transcript {log.channel!r} {why}; {advice}")
@@ -77,7 +80,7 @@ class RunnelSessionStore(SessionStore):
                     summary = fold_session_summary(previous, key, entries)["data"]
                 try:
                     end = await log.append(json.dumps({"entries": entries, "summary": summary}).encode(), end)
-                    return self._remember(log.channel, end.life)
+                    return self._remember(log.channel, end.life if first or life is not None else None)
                 except ConditionFailed as error:
                     if error.code != Code.WRONG_POSITION:
                         raise
@@ -88,8 +91,11 @@ class RunnelSessionStore(SessionStore):
         entries: list[SessionStoreEntry] = []
         seen: set[str] = set()
         log = self._log(self._channel(key))
+        life = self._lives.get(log.channel)
         if records := await log.replay():
             self._remember(log.channel, records[0].position.life)
+        elif life is not None and self._lives.get(log.channel) == life:
+            self._remember(log.channel, None)
         for record in records:
             for entry in json.loads(record.data)["entries"]:
                 if isinstance(uuid := entry.get("uuid"), str):
@@ -125,7 +131,7 @@ class RunnelSessionStore(SessionStore):
         await self._log(self._channel(key)).delete()
         self._lives.pop(self._channel(key), None)
 
-    def _remember(self, channel: str, life: int) -> None:
+    def _remember(self, channel: str, life: int | None) -> None:
         self._lives[channel] = life
         self._lives.move_to_end(channel)
         if len(self._lives) > MAX_REMEMBERED_TRANSCRIPTS:
@@ -148,6 +154,11 @@ class RunnelSessionStore(SessionStore):
 
     async def _list(self, prefix: str) -> list[ChannelInfo]:
         return await list_channels(self._client, self._topic, prefix)
+
+
+def _has_parent(entry: SessionStoreEntry | None) -> bool:
+    """The entry that follows a compaction has only a logical parent."""
+    return entry is not None and bool(entry.get("parentUuid") or entry.get("logicalParentUuid"))
 
 
 def _summary(session_id: str, last: Record, mtime: int) -> SessionSummaryEntry:
