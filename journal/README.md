@@ -474,3 +474,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [824](824-an-attack-on-split-stamps-and-sweeps.md) An attack on split stamps and sweeps: doubt about the time undid a split, and limits on many topics came late.
 - [840](840-a-flood-starved-a-stop.md) A stop never got in while other records kept coming.
 - [841](841-an-expired-session-s-id-was-refused.md) A new Claude session under an expired session's id was refused.
+- [842](842-a-stop-during-a-suspension.md) A stop during an operator's suspension was ok, but left its conversation parked.

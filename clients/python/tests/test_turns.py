@@ -955,6 +955,25 @@ async def test_a_stop_gets_in_although_records_keep_coming(
     ]
 
 
+async def test_a_stop_is_not_ok_while_a_suspension_keeps_it_from_ending_a_parking(
+    client: runnel.Client, topic: str, turns: Turns, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("runnel.turns._pauses.SUSPENDED_RETRY_SECONDS", 0, raising=False)
+    await turns.send("c", "poison", id="first")
+    lease = await client.lease("c", 60, topic=topic)
+    while not (await lease.fail("poison")).parked:
+        pass
+    await lease.detach()
+    await client.suspend("c", 3600, topic=topic)
+    with pytest.raises(runnel.Unknown, match="repeat the call"):
+        await turns.stop("c", "first")
+    await client.suspend("c", 0.001, topic=topic)
+    await asyncio.sleep(0.05)
+    monkeypatch.undo()
+    await turns.stop("c", "first")
+    assert not (await client.inspect("c", topic=topic)).groups["default"].paused.parked
+
+
 async def test_a_conversation_that_has_lost_its_start_does_not_pass_for_whole(
     client: runnel.Client, topic: str, turns: Turns, spawn: Spawn
 ) -> None:

@@ -800,6 +800,19 @@ for (const id of [undefined, "first"])
       );
     });
 
+test("a stop is not ok while a suspension keeps it from ending a parking", async (t) => {
+  const { topic, turns } = await setUp(t);
+  await turns.send("c", "poison", { id: "first" });
+  const lease = await client.lease("c", { span: 60_000, topic });
+  while (!(await lease.fail("poison")).parked);
+  await lease.detach();
+  await client.suspend("c", 3_600_000, { topic });
+  await rejects(turns.stop("c", "first"), /repeat the call/);
+  await client.suspend("c", 1, { topic });
+  await turns.stop("c", "first");
+  equal((await client.inspect("c", { topic })).groups.get("default")!.paused.parked, false);
+});
+
 test("a conversation that has lost its start does not pass for whole", async (t) => {
   const { topic, turns, serve } = await setUp(t);
   serve(echo, { onError: () => {} });

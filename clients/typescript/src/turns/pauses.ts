@@ -15,6 +15,8 @@ import { Transcript, type Unfinished, hasCode } from "./transcript.js";
 const LEASE_MS = 5_000;
 /** An outage can end one try, and so can another stop's lease. */
 const [MAX_TRIES, RETRY_MS] = [3, 200];
+/** A parking cannot be ended during an operator's suspension. The tries outlast a short one. */
+const SUSPENDED_RETRY_MS = 2_000;
 
 /** Throws `Unknown` if the pause may remain. It never refuses, since the caller's record is stored. */
 export async function endNeedlessPause(transcript: Transcript<unknown>): Promise<void> {
@@ -24,7 +26,7 @@ export async function endNeedlessPause(transcript: Transcript<unknown>): Promise
       return await tryToResume(transcript);
     } catch (error) {
       if (!(error instanceof RunnelError)) throw error;
-      if (hasCode(error, "SUSPENDED_BY_OPERATOR", "NO_SUCH_CHANNEL")) return;
+      if (hasCode(error, "NO_SUCH_CHANNEL")) return;
       // A repeat would not help.
       if (hasCode(error, "FORBIDDEN", "BAD_REQUEST"))
         return console.warn("runnel: the conversation %j may stay paused: %s", conversation, error.message);
@@ -33,8 +35,8 @@ export async function endNeedlessPause(transcript: Transcript<unknown>): Promise
         throw new Unknown(error.code, why, { cause: error });
       }
       if (error.code === "NOT_HELD") transcript = new Transcript(client, topic, conversation);
+      await sleep(error.code === "SUSPENDED_BY_OPERATOR" ? SUSPENDED_RETRY_MS : RETRY_MS);
     }
-    await sleep(RETRY_MS);
   }
 }
 
@@ -55,7 +57,10 @@ async function tryToResume(transcript: Transcript<unknown>): Promise<void> {
     const { committed, paused } = lease.held!;
     if (paused.parked && paused.attempts > 0 && (!current || committed.compare(current.message.position) < 0))
       await lease.commit(new Position(committed.life, committed.seq + 1));
-    await lease.resume();
+    await lease.resume().catch((error) => {
+      // Of all pauses, only a parking outlasts an operator's suspension for good.
+      if (!hasCode(error, "SUSPENDED_BY_OPERATOR") || paused.parked) throw error;
+    });
   } finally {
     await lease.detach();
   }

@@ -21,6 +21,8 @@ LEASE_SECONDS = 5.0
 # An outage can end one try, and so can another stop's lease.
 MAX_TRIES = 3
 RETRY_SECONDS = 0.2
+# A parking cannot be ended during an operator's suspension. The tries outlast a short one.
+SUSPENDED_RETRY_SECONDS = 2.0
 
 
 async def end_needless_pause(transcript: Transcript) -> None:
@@ -30,7 +32,7 @@ async def end_needless_pause(transcript: Transcript) -> None:
         try:
             return await _try_to_resume(transcript)
         except Error as error:
-            if error.code in (Code.SUSPENDED_BY_OPERATOR, Code.NO_SUCH_CHANNEL):
+            if error.code == Code.NO_SUCH_CHANNEL:
                 return
             if error.code in (Code.FORBIDDEN, Code.BAD_REQUEST):
                 # A repeat would not help.
@@ -40,7 +42,8 @@ async def end_needless_pause(transcript: Transcript) -> None:
                 raise Unknown(error.code, why) from error
             if error.code == Code.NOT_HELD:
                 transcript = Transcript(client, topic, conversation)
-        await asyncio.sleep(RETRY_SECONDS)
+            is_suspended = error.code == Code.SUSPENDED_BY_OPERATOR
+        await asyncio.sleep(SUSPENDED_RETRY_SECONDS if is_suspended else RETRY_SECONDS)
 
 
 async def _try_to_resume(transcript: Transcript) -> None:
@@ -63,7 +66,12 @@ async def _try_to_resume(transcript: Transcript) -> None:
             is_parked = lease.held.paused.parked and lease.held.paused.attempts > 0
             if is_parked and (current is None or committed < current.message.position):
                 await lease.commit(Position(committed.life, committed.seq + 1))
-            await lease.resume()
+            try:
+                await lease.resume()
+            except Error as error:
+                # Of all pauses, only a parking outlasts an operator's suspension for good.
+                if error.code != Code.SUSPENDED_BY_OPERATOR or lease.held.paused.parked:
+                    raise
     finally:
         await lease.detach()
 
