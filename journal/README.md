@@ -475,3 +475,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [840](840-a-flood-starved-a-stop.md) A stop never got in while other records kept coming.
 - [841](841-an-expired-session-s-id-was-refused.md) A new Claude session under an expired session's id was refused.
 - [842](842-a-stop-during-a-suspension.md) A stop during an operator's suspension was ok, but left its conversation parked.
+- [843](843-a-skipped-start-stayed-running.md) A started turn stayed running after all its records had been skipped.

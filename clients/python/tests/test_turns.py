@@ -974,6 +974,26 @@ async def test_a_stop_is_not_ok_while_a_suspension_keeps_it_from_ending_a_parkin
     assert not (await client.inspect("c", topic=topic)).groups["default"].paused.parked
 
 
+@pytest.mark.parametrize("is_postponed", [False, True])
+async def test_a_started_turn_fails_after_all_its_records_were_skipped(
+    is_postponed: bool, client: runnel.Client, topic: str, turns: Turns, spawn: Spawn
+) -> None:
+    await turns.send("c", "poison", id="first")
+    await client.append("c", '{"type":"start","id":"first","epoch":0,"text":"so far"}', topic=topic)
+    await client.append("c/0", '{"text":""}', topic=f"{topic}.output")
+    if is_postponed:
+        end = '{"type":"end","id":"first","status":"postponed","text":"so far","until":1}'
+        await client.append("c", end, topic=topic)
+    for message in (await client.read("c", topic=topic)).messages:
+        await client.skip("c", message.position, topic=topic)
+    spawn(turns.serve(echo))
+    deadline = time.monotonic() + PATIENCE
+    while (turn := (await turns.read("c"))[0])["status"] != "failed":
+        assert time.monotonic() < deadline
+        await asyncio.sleep(0.02)
+    assert turn["text"] == "so far"
+
+
 async def test_a_conversation_that_has_lost_its_start_does_not_pass_for_whole(
     client: runnel.Client, topic: str, turns: Turns, spawn: Spawn
 ) -> None:

@@ -804,7 +804,7 @@ test("a stop is not ok while a suspension keeps it from ending a parking", async
   const { topic, turns } = await setUp(t);
   await turns.send("c", "poison", { id: "first" });
   const lease = await client.lease("c", { span: 60_000, topic });
-  while (!(await lease.fail("poison")).parked);
+  while (!(await lease.fail()).parked);
   await lease.detach();
   await client.suspend("c", 3_600_000, { topic });
   await rejects(turns.stop("c", "first"), /repeat the call/);
@@ -812,6 +812,21 @@ test("a stop is not ok while a suspension keeps it from ending a parking", async
   await turns.stop("c", "first");
   equal((await client.inspect("c", { topic })).groups.get("default")!.paused.parked, false);
 });
+
+for (const status of ["running", "postponed"])
+  test(`a ${status} turn fails after all its records were skipped`, async (t) => {
+    const { topic, turns, serve, sees } = await setUp(t);
+    await turns.send("c", "poison", { id: "first" });
+    const turn = { id: "first", text: "" };
+    await client.append("c", [JSON.stringify({ type: "start", epoch: 0, ...turn })], { topic });
+    await client.append("c/0", ['{"text":""}'], { topic: `${topic}.output` });
+    if (status === "postponed")
+      await client.append("c", [JSON.stringify({ type: "end", status, until: 1, ...turn })], { topic });
+    for (const { position } of (await client.read("c", { topic })).messages)
+      await client.skip("c", position, { topic });
+    serve(echo);
+    await sees("first", { status: "failed" });
+  });
 
 test("a conversation that has lost its start does not pass for whole", async (t) => {
   const { topic, turns, serve } = await setUp(t);

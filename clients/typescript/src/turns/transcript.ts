@@ -227,6 +227,7 @@ export class Transcript<Content> {
 
   /** Whether a turn is unfinished, and has not been skipped. */
   async isBusy(): Promise<boolean> {
+    if (this.current && this.current.state.status !== "queued") await this.#inspect();
     const skipped = await this.#findSkipped();
     return this.#unfinished.size > skipped.length;
   }
@@ -328,11 +329,21 @@ export class Transcript<Content> {
 
   /** Whether a turn is waiting for a worker or running. */
   #mayBeParked(): boolean {
-    return this.current !== undefined && this.current.state.status !== "postponed";
+    return this.current !== undefined && (this.current.state.until ?? 0) <= Date.now();
   }
 
-  #inspect(): Promise<ChannelInfo> {
-    return this.client.inspect(this.conversation, { topic: this.topic, signal: this.signal });
+  /** Also wakes a worker. Only one can end a turn that has started, and none comes once all its records are skipped. */
+  async #inspect(): Promise<ChannelInfo> {
+    const info = await this.client.inspect(this.conversation, { topic: this.topic, signal: this.signal });
+    const hasStarted = this.current !== undefined && this.current.state.status !== "queued";
+    if (hasStarted && info.groups.get(DEFAULT)?.committed.compare(this.position) === 0)
+      await this.append([JSON.stringify({ type: "wake" })], { expectedLast: this.position }).catch(
+        (error) => {
+          // The token may only read, or another record may have come first.
+          if (!(error instanceof RunnelError)) throw error;
+        },
+      );
+    return info;
   }
 
   /** The queued turns that an operator has skipped. Readers show them as failed. */

@@ -12,6 +12,7 @@ import contextlib
 import itertools
 import json
 import math
+import time
 from collections import deque
 from collections.abc import AsyncGenerator
 from dataclasses import dataclass
@@ -228,6 +229,8 @@ class Transcript:
 
     async def is_busy(self) -> bool:
         """Whether a turn is unfinished, and has not been skipped."""
+        if self.current and self.current.state["status"] != "queued":
+            await self._inspect_and_wake()
         skipped = await self._find_skipped()
         return len(self._unfinished) > len(skipped)
 
@@ -369,9 +372,19 @@ class Transcript:
 
     def _inspect(self) -> asyncio.Future[ChannelInfo] | None:
         """Asks whether the conversation is parked, unless no turn is waiting for a worker or running."""
-        if self.current is None or self.current.state["status"] == "postponed":
+        if self.current is None or (self.current.state["until"] or 0) > time.time() * 1000:
             return None
-        return self.client.inspect(self.conversation, topic=self.topic)
+        return asyncio.ensure_future(self._inspect_and_wake())
+
+    async def _inspect_and_wake(self) -> ChannelInfo:
+        """Only a worker can end a turn that has started, and none comes once all its records are skipped."""
+        info = await self.client.inspect(self.conversation, topic=self.topic)
+        has_started = self.current is not None and self.current.state["status"] != "queued"
+        if has_started and (group := info.groups.get(DEFAULT)) and group.committed == self.position:
+            # The token may only read, or another record may have come first.
+            with contextlib.suppress(Error):
+                await self.append([encode({"type": "wake"})], expected_last=group.committed)
+        return info
 
     def _apply_parking(self, info: ChannelInfo) -> list[Event]:
         group, before = info.groups.get(DEFAULT), self._parked
