@@ -21,6 +21,4 @@ A leap of the restored nodes' runs would also have kept their data, but would ha
 **Tests.** `disasters::a_machine_that_missed_a_restore_stops_and_harms_no_restored_disk`, with the mutant `restore-undone-by-a-waiting-node`. The cases `old-machine-after-restore`, also with `STOPPED=1`,
 and `missing-machine-returns`, also with `RESTARTS=2`.
 
-**Still open.** A restored node that is itself starting when the old machine first calls still sets its disk aside. So does one that serves, if the old machine is vouched for before it has heard two of them.
-To the starting node, this looks just like a copy of its disk from a time when that witness was down, which must be discarded. Telling them apart needs a name for each history in the marks, which
-a restore of stopped nodes has no step to give. That was not tried. `a_machine_that_missed_a_restore_harms_no_restored_node_that_is_starting` is expected to fail.
+**Since then.** This left a restored node that was starting unprotected, and [822](822-an-attack-on-missed-restores.md) found more gaps. [830](830-a-restore-forks-the-history.md) has replaced the first three rules, and kept the file `undone`.

@@ -395,7 +395,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [595](595-an-excuse-for-a-witness-that-fell-silent-first.md) A node that heard no witness excused the one that fell silent first.
 - [596](596-seeds-and-scripts-that-were-wrong.md) Seeds and scripts whose failures were not the broker's.
 - [740](740-relays-only-through-the-balancer.md) A client sought relays only through a load balancer. One that has no other way still depends on chance.
-- [741](741-a-machine-that-missed-a-restore.md) A machine that missed a restore made the restored nodes discard their disks. It still can while they are starting.
+- [741](741-a-machine-that-missed-a-restore.md) A machine that missed a restore made the restored nodes discard their disks.
 - [597](597-the-storm-test-on-a-starved-machine.md) The test of a storm of handshakes fails on a starved machine.
 - [616](616-a-vanished-worker.md) A worker whose machine vanished cost no attempt, until 752.
 - [650](650-a-released-loan-went-on-delivering.md) A Python handler that released its loan in an `except` block was given the next message, and its commit passed over the failed one.
@@ -476,3 +476,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [841](841-an-expired-session-s-id-was-refused.md) A new Claude session under an expired session's id was refused.
 - [842](842-a-stop-during-a-suspension.md) A stop during an operator's suspension was ok, but left its conversation parked.
 - [843](843-a-skipped-start-stayed-running.md) A started turn stayed running after all its records had been skipped.
+- [830](830-a-restore-forks-the-history.md) A machine that missed a restore could still delete restored topics and disks. Nodes now compare their histories first.

@@ -26,6 +26,7 @@ pub mod control;
 pub mod counters;
 mod excuse;
 pub mod fingerprint;
+pub mod history;
 mod host;
 pub mod ids;
 mod leader;

@@ -7,6 +7,7 @@
 use prost::Message;
 use runnel_proto::wire::Cluster;
 
+use crate::history::Run;
 use crate::ids::SpaceId;
 use crate::message::Address;
 use crate::peer::Reckoning;
@@ -41,6 +42,9 @@ pub struct Note {
     /// In the note that ends a checkpoint, the address from which recovery must read the log.
     #[prost(uint64, optional, tag = "121")]
     pub replay_from: Option<u64>,
+    /// Runs of this node and of others, which add to those of earlier notes.
+    #[prost(message, repeated, tag = "830")]
+    pub runs: Vec<Run>,
 }
 
 /// The durable part of a node's excuse for its absent disk witnesses.

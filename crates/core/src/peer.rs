@@ -9,6 +9,7 @@ use bytes::Bytes;
 use raft::eraftpb::{self, EntryType, MessageType};
 use runnel_proto::wire::Cluster;
 
+use crate::history::Run;
 use crate::notes::{LogEnd, Witnessed};
 use crate::storage::Mark;
 
@@ -157,6 +158,9 @@ pub struct Beat {
     /// For the control group: which topics are in force in the shards that the sender leads.
     #[prost(message, repeated, tag = "31")]
     pub topics_in_force: Vec<TopicsInForce>,
+    /// The runs that the sender has learnt of since its last beat on this link.
+    #[prost(message, repeated, tag = "830")]
+    pub runs: Vec<Run>,
 }
 
 /// A shard has committed a version of the topics, and no earlier leader can still be serving it under older ones.

@@ -15,9 +15,7 @@
 //!
 //! A node whose witnesses are half down [excuses](crate::excuse) that half, so that it can restart without them.
 //!
-//! After a backup has been restored, a machine that was missing may return with a disk from the future that the restore
-//! has undone. Its records would condemn every restored disk. So a node that serves heeds no record of one that has yet
-//! to begin a run, and that one stops if it finds that two serving nodes have gone back.
+//! A machine that has missed the restore of a backup is kept out by its [history](crate::history), before any of this applies.
 //!
 //! All of this compares marks, so a copy of a disk must never get ahead of a later one without being noticed.
 //! Hence a mark stands still until its run has been recorded, and leaps only on a disk without replicas.
@@ -41,8 +39,6 @@ const LACKING_AFTER: Duration = Duration::from_secs(3);
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Testimony {
     pub heard: Mark,
-    /// What this node's disk had of it at the start.
-    at_start: Mark,
     /// Appended to the log.
     pub noted: Mark,
     pub noted_at: Instant,
@@ -146,16 +142,7 @@ impl Witnessing {
         others: BTreeMap<NodeId, Mark>,
     ) -> Witnessing {
         let testimony = |(node, mark)| {
-            (
-                node,
-                Testimony {
-                    heard: mark,
-                    at_start: mark,
-                    noted: mark,
-                    noted_at: Instant::ZERO,
-                    recorded: mark,
-                },
-            )
+            (node, Testimony { heard: mark, noted: mark, noted_at: Instant::ZERO, recorded: mark })
         };
         Witnessing {
             others: others.into_iter().map(testimony).collect(),
@@ -296,13 +283,6 @@ impl Witnessing {
         Some(&heard) < self.entrusted.get(&node) || unproven.is_some() && unproven < reached
     }
 
-    /// Whether a serving node, whose disk is at `mark` and which has `heard` so much of this one, has less than this disk
-    /// knew it to have. That counts only until a run begins. A node that has heard nothing was emptied, not restored.
-    pub fn has_gone_back(&self, node: NodeId, mark: Mark, heard: Mark) -> bool {
-        let is_behind = self.others.get(&node).is_some_and(|testimony| mark < testimony.at_start);
-        !self.has_begun() && (is_behind || heard != Mark::default() && self.has_forgotten(node, heard, None))
-    }
-
     /// Takes the disk as current, and begins a run. Says whether that is new.
     pub fn begin(&mut self, cluster_version: u64) -> bool {
         let is_new = !self.has_begun();
@@ -358,22 +338,15 @@ impl Witnessing {
         self.has_begun() && self.witnessed.run == self.mark.run
     }
 
+    /// Whether witnesses or a salvage have ruled out that a copy of this disk has served in a run of the same number.
+    /// A blank disk may have asked the wrong witnesses, and then begins again.
+    pub fn is_run_unique(&self, is_salvage_source: bool) -> bool {
+        self.is_established() && !self.blank && (is_salvage_source || !self.sets[0].is_empty())
+    }
+
     pub fn hear(&mut self, from: NodeId, mark: Mark) {
         let heard = &mut self.others.entry(from).or_default().heard;
         *heard = mark.max(*heard);
-    }
-
-    /// Why this disk must be an old one, if a node has `heard` so much of it.
-    pub fn objection(&self, from: NodeId, heard: Mark) -> Option<String> {
-        let is_of_this_run = self.has_begun() && heard.run == self.mark.run && heard <= self.mark;
-        let is_of_a_former_disk = self.blank && (!self.has_begun() || heard.run < self.mark.run);
-        (heard > self.at_start && !is_of_this_run && !is_of_a_former_disk).then(|| {
-            let Mark { run, writes } = self.at_start;
-            format!(
-                "node {from} saw this node at write {} of run {}, but the disk ends at write {writes} of run {run}",
-                heard.writes, heard.run
-            )
-        })
     }
 
     /// Takes what a node says of this one's disk. It is an `answer` if it said so after this start.
@@ -385,8 +358,14 @@ impl Witnessing {
         recorded: Mark,
         answer: Option<Answer>,
     ) -> Result<(), String> {
-        if let Some(why) = self.objection(from, heard) {
-            return Err(why);
+        let is_of_this_run = self.has_begun() && heard.run == self.mark.run && heard <= self.mark;
+        let is_of_a_former_disk = self.blank && (!self.has_begun() || heard.run < self.mark.run);
+        if heard > self.at_start && !is_of_this_run && !is_of_a_former_disk {
+            let Mark { run, writes } = self.at_start;
+            return Err(format!(
+                "node {from} saw this node at write {} of run {}, but the disk ends at write {writes} of run {run}",
+                heard.writes, heard.run
+            ));
         }
         self.highest_heard = self.highest_heard.max(heard);
         self.mine.insert(from, recorded);

@@ -106,6 +106,7 @@ pub fn run(
         StartError::Unreadable(what) => runnel_store::Error::Unreadable(what).into(),
         StartError::Distrusted(why) => Error::Distrusted(why),
     })?;
+    broker.inherit(&membership.runs);
     if let Some(proven) = membership.proven_mark {
         broker.succeed(proven);
     }
@@ -142,6 +143,7 @@ pub fn run(
             Engine { broker, network, disk, sentry, store, folder, poll, mailbox, news, may_have_set_aside };
         let ended = folder.waiting_for_room(|| engine.run(membership, &config.vitals, stop));
         membership.proven_mark = engine.broker.proven_mark();
+        membership.runs = engine.broker.history().runs;
         ended
     })
 }

@@ -16,6 +16,7 @@ use std::time::{Duration, Instant};
 use bytes::BytesMut;
 use parking_lot::Mutex;
 use runnel_core::control;
+use runnel_core::history::Run;
 use runnel_proto::frame::{Caller, PREAMBLE_BYTES};
 use runnel_proto::wire::{Cluster, Member};
 
@@ -59,7 +60,9 @@ struct Search<'a> {
     /// The newest description of the cluster that it is joining.
     newest: Option<Cluster>,
     /// From a member that has called this node.
-    offered: &'a Mutex<Option<Cluster>>,
+    offered: &'a Mutex<Option<Greeting>>,
+    /// Those of the node whose description it has taken last.
+    runs: Vec<Run>,
     /// Some member has passed its request to join on to the control group.
     is_heeded: bool,
     /// What it waits for, in words.
@@ -68,6 +71,7 @@ struct Search<'a> {
 
 /// `newest` is what the node knows already of a cluster that it is not a member of, or wants an update of. The answer
 /// is nothing if the node was stopped first, has nobody to ask what it can't remember, or hears of no update.
+/// A description comes with its sender's runs, since it may be from a future that a restore has undone.
 pub fn find_cluster(
     config: &Config,
     aim: Aim,
@@ -75,7 +79,7 @@ pub fn find_cluster(
     disk: u64,
     listener: &TcpListener,
     stop: &AtomicBool,
-) -> Result<Option<Cluster>, Error> {
+) -> Result<Option<(Cluster, Vec<Run>)>, Error> {
     let is_founder = aim == Aim::Belong && config.join.is_empty();
     let peers = if is_founder { config.peers.clone() } else { Vec::new() };
     let own = &Greeting {
@@ -117,15 +121,26 @@ pub fn find_cluster(
             }
         });
         let (started, trouble) = (Instant::now(), String::new());
-        let found = Search { config, own, own_ip, aim, started, newest, offered, is_heeded: false, trouble }
-            .run(is_founder, stop);
+        let found = Search {
+            config,
+            own,
+            own_ip,
+            aim,
+            started,
+            newest,
+            offered,
+            runs: Vec::new(),
+            is_heeded: false,
+            trouble,
+        }
+        .run(is_founder, stop);
         done.store(true, Ordering::Relaxed);
         found
     })
 }
 
 impl Search<'_> {
-    fn run(mut self, is_founder: bool, stop: &AtomicBool) -> Result<Option<Cluster>, Error> {
+    fn run(mut self, is_founder: bool, stop: &AtomicBool) -> Result<Option<(Cluster, Vec<Run>)>, Error> {
         let mut reminded = self.started;
         for round in (0..).take_while(|_| !stop.load(Ordering::Relaxed)) {
             let found = match self.take_offer() {
@@ -140,11 +155,11 @@ impl Search<'_> {
                     if self.config.named().next().is_some() { NAMED_FIRST } else { LISTEN_FOR_UPDATE };
                 let later = found.filter(is_later);
                 if later.is_some() || self.started.elapsed() >= patience {
-                    return Ok(later);
+                    return Ok(later.map(|later| (later, self.runs)));
                 }
             } else if let Some(cluster) = found {
                 self.refuse_twin(&cluster)?;
-                return Ok(Some(cluster));
+                return Ok(Some((cluster, self.runs)));
             }
             let is_alone = self.aim == Aim::Remember && self.config.named().next().is_none();
             if is_alone && self.started.elapsed() >= NAMED_FIRST {
@@ -160,7 +175,9 @@ impl Search<'_> {
     }
 
     fn take_offer(&mut self) -> Option<Cluster> {
-        let offer = self.offered.lock().take().filter(|offer| self.own_member(offer).is_some())?;
+        let Greeting { cluster, history, .. } = self.offered.lock().take()?;
+        let offer = cluster.filter(|offer| self.own_member(offer).is_some())?;
+        self.runs = history.unwrap_or_default().runs;
         let names_one = !self.config.join.is_empty() && self.config.named().next().is_some();
         // Only the founding of a new cluster can have named this disk.
         let names_this_disk = self.own.disk != 0 && self.own_member(&offer)?.founding_disk == self.own.disk;
@@ -190,7 +207,10 @@ impl Search<'_> {
         let (mut founders, mut silent) = (vec![founder(address, self.own)], Vec::new());
         for peer in asked {
             match self.ask(peer, self.own)? {
-                Ok(Greeting { cluster: Some(cluster), .. }) if self.own_member(&cluster).is_some() => {
+                Ok(Greeting { cluster: Some(cluster), history, .. })
+                    if self.own_member(&cluster).is_some() =>
+                {
+                    self.runs = history.unwrap_or_default().runs;
                     return Ok(Some(cluster));
                 }
                 Ok(Greeting { cluster: Some(_), .. }) => {
@@ -220,6 +240,7 @@ impl Search<'_> {
         }
         let shards = config.shards.unwrap_or(control::default_shards(founders.len() as u32));
         tracing::info!(nodes = founders.len(), shards, "founding a cluster");
+        self.runs.clear();
         Ok(Some(control::found(rand::random::<u64>().max(1), founders, shards)))
     }
 
@@ -238,7 +259,8 @@ impl Search<'_> {
         let resolved: Vec<_> = lead.to_socket_addrs().into_iter().flatten().collect();
         let pick = resolved.get(rand::random_range(0..resolved.len().max(1)));
         let why = match self.ask(&pick.map_or(lead.clone(), ToString::to_string), &request)? {
-            Ok(Greeting { cluster: Some(cluster), admits, .. }) => {
+            Ok(Greeting { cluster: Some(cluster), admits, history, .. }) => {
+                self.runs = history.unwrap_or_default().runs;
                 self.is_heeded |= admits;
                 return self.consider(cluster);
             }
@@ -311,7 +333,7 @@ impl Search<'_> {
 }
 
 /// Says that this node has no cluster. A member of one replies with its description.
-fn answer(mut line: Line, own: &Greeting, offered: &Mutex<Option<Cluster>>) -> io::Result<()> {
+fn answer(mut line: Line, own: &Greeting, offered: &Mutex<Option<Greeting>>) -> io::Result<()> {
     line.stream.set_nonblocking(false)?;
     line.stream.set_read_timeout(Some(PATIENCE))?;
     let received = &mut BytesMut::new();
@@ -323,8 +345,8 @@ fn answer(mut line: Line, own: &Greeting, offered: &Mutex<Option<Cluster>>) -> i
     }
     let is_member = Greeting::read(&mut line, received)?.cluster_id != 0;
     line.send(&own.to_frame())?;
-    if is_member && let Some(cluster) = Greeting::read(&mut line, received)?.cluster {
-        *offered.lock() = Some(cluster);
+    if is_member && let offer @ Greeting { cluster: Some(_), .. } = Greeting::read(&mut line, received)? {
+        *offered.lock() = Some(offer);
     }
     Ok(())
 }

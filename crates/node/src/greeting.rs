@@ -6,6 +6,7 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use bytes::BytesMut;
+use runnel_core::history::History;
 use runnel_proto::frame::{self, Caller};
 use runnel_proto::versions::{NODE_PROTOCOL, Versions};
 use runnel_proto::wire::{Cluster, Event, event};
@@ -70,6 +71,9 @@ pub struct Greeting {
     /// From a member: it passes every request to join on to the control group.
     #[prost(bool, tag = "82")]
     pub admits: bool,
+    /// From a member. Nothing else that it says counts if this has forked from the receiver's.
+    #[prost(message, optional, tag = "830")]
+    pub history: Option<History>,
 }
 
 impl Greeting {

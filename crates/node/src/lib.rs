@@ -37,6 +37,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use runnel_core::Proof;
+use runnel_core::history::Run;
 use runnel_proto::NodeId;
 use runnel_proto::wire::Cluster;
 use runnel_store::{Folder, Identity};
@@ -144,6 +145,7 @@ pub fn run(config: Config, stop: Arc<AtomicBool>) -> Result<(), Error> {
         folder,
         stop: &stop,
         known: None,
+        runs: Vec::new(),
         is_new: false,
         proven_mark: None,
     };
@@ -162,7 +164,7 @@ pub fn run(config: Config, stop: Arc<AtomicBool>) -> Result<(), Error> {
             Err(Error::Removed(node)) if process.is_new && !config.join.is_empty() => {
                 tracing::info!("node {node}, which had this address, has been removed; joining as a new one");
             }
-            // A later start could meet a restored node that is starting too, and that one would discard its disk.
+            // A later start could meet only machines that have missed the restore too, and serve with them.
             Err(Error::Undone(why)) => {
                 if let Err(error) = process.folder.mark_undone(&why) {
                     tracing::warn!(%error, "can't note in the data folder that it must not be started again");
@@ -188,6 +190,8 @@ struct Process<'a> {
     stop: &'a AtomicBool,
     /// The newest description of the cluster.
     known: Option<Cluster>,
+    /// The runs that show which history that description is of.
+    runs: Vec<Run>,
     /// This process found the node's id, and has not served under it.
     is_new: bool,
     /// How far the log had got when the last broker of this process ended, if that was serving.
@@ -230,7 +234,7 @@ impl Process<'_> {
         let (to_remember, changes) = crossbeam_channel::unbounded();
         let mut membership =
             Membership::new(self.config, node, listener.local_addr()?.ip(), latest, to_remember);
-        membership.proven_mark = self.proven_mark;
+        (membership.proven_mark, membership.runs) = (self.proven_mark, self.runs.clone());
         let remember = || {
             for change in &changes {
                 let latest = changes.try_iter().last().or(Some(change));
@@ -252,6 +256,7 @@ impl Process<'_> {
             );
             self.is_new &= !membership.has_served;
             self.proven_mark = membership.proven_mark;
+            self.runs = std::mem::take(&mut membership.runs);
             self.known = Some(membership.end());
             ended
         })
@@ -291,7 +296,7 @@ impl Process<'_> {
             );
             self.known = self.find_cluster(Aim::Remember, 0)?;
         }
-        let Some(cluster) = &self.known else {
+        let Some(cluster) = &self.known.clone() else {
             let is_stopped = self.stop.load(std::sync::atomic::Ordering::Relaxed);
             return if is_stopped { Ok(false) } else { Err(Error::NoRebuild(why)) };
         };
@@ -318,12 +323,13 @@ impl Process<'_> {
     }
 
     /// Asks around briefly for a later description than `known`, by which two other nodes have all that this one has.
-    fn find_rebuilders(&self, known: &Cluster, node: NodeId) -> Result<Option<Cluster>, Error> {
+    fn find_rebuilders(&mut self, known: &Cluster, node: NodeId) -> Result<Option<Cluster>, Error> {
         let known = Some(known.clone());
         let later = founding::find_cluster(self.config, Aim::Update, known, 0, &self.listener, self.stop)?;
-        Ok(later.filter(|later| {
+        let later = later.filter(|(later, _)| {
             member_at(later, self.config.address()) == Some(node) && membership::can_rebuild(later, node)
-        }))
+        });
+        Ok(self.keep_runs(later))
     }
 
     /// Whether the node's address leads to another process that is this node. Call only while this one accepts no
@@ -358,8 +364,16 @@ impl Process<'_> {
         }
     }
 
-    fn find_cluster(&self, aim: Aim, disk: u64) -> Result<Option<Cluster>, Error> {
-        founding::find_cluster(self.config, aim, self.known.clone(), disk, &self.listener, self.stop)
+    fn find_cluster(&mut self, aim: Aim, disk: u64) -> Result<Option<Cluster>, Error> {
+        let found =
+            founding::find_cluster(self.config, aim, self.known.clone(), disk, &self.listener, self.stop)?;
+        Ok(self.keep_runs(found))
+    }
+
+    fn keep_runs(&mut self, found: Option<(Cluster, Vec<Run>)>) -> Option<Cluster> {
+        let cluster;
+        (cluster, self.runs) = found?;
+        Some(cluster)
     }
 }
 

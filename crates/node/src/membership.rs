@@ -10,6 +10,7 @@ use crossbeam_channel::{Receiver, Sender};
 use runnel_core::Broker;
 use runnel_core::Proof;
 use runnel_core::control::REPLICAS;
+use runnel_core::history::Run;
 use runnel_core::peer::{Item, Kind};
 use runnel_proto::NodeId;
 use runnel_proto::wire::node_status::State;
@@ -33,6 +34,8 @@ pub struct Membership<'a> {
     pub has_served: bool,
     /// The [`Broker::proven_mark`] of the broker that ended last, for the one that starts next.
     pub proven_mark: Option<Proof>,
+    /// Likewise its runs, or those that came with the description.
+    pub runs: Vec<Run>,
     in_touch_at: Instant,
     zone_asked_at: Instant,
     /// The answer to the question that is under way, and how many there have been.
@@ -58,6 +61,7 @@ impl<'a> Membership<'a> {
             to_remember,
             has_served,
             proven_mark: None,
+            runs: Vec::new(),
             in_touch_at,
             zone_asked_at,
             asking,
@@ -108,7 +112,10 @@ impl<'a> Membership<'a> {
     fn ask_around(&mut self, broker: &mut Broker, now: Instant) {
         match self.asking.as_ref().map(Receiver::try_recv) {
             Some(Err(error)) if error.is_empty() => return,
-            Some(Ok(Greeting { node, cluster: Some(cluster), .. })) if cluster.id == broker.cluster().id => {
+            Some(Ok(Greeting { node, cluster: Some(cluster), ref history, .. }))
+                if cluster.id == broker.cluster().id
+                    && broker.meet(NodeId(node), history.as_ref().unwrap_or(&Default::default())).is_ok() =>
+            {
                 broker.handle_peer(NodeId(node), Item { kind: Some(Kind::Cluster(cluster)) });
             }
             _ => {}

@@ -68,6 +68,7 @@ impl Broker {
 
     /// A connection to a node has been made, and what was polled for it before may have been lost.
     pub fn handle_peer_connected(&mut self, node: NodeId) {
+        self.runs.tell_again(node);
         self.host.peers.beat_soon(node);
     }
 
@@ -110,16 +111,7 @@ impl Broker {
             self.must_drop_replicas = true;
             self.start_afresh();
         }
-        if self.finds_itself_undone(from, &beat, moment.is_some()) {
-            return;
-        }
-        // The sender's own disk may be from a future that a restore has undone. If not, it repeats this once it has begun.
-        if self.host.health.serving
-            && beat.mark == Mark::default()
-            && self.witnessing.objection(from, beat.heard).is_some()
-        {
-            (beat.heard, beat.recorded) = Default::default();
-        }
+        self.inherit(&beat.runs);
         // One that has a newer description may no longer be a witness.
         let is_answer = moment.is_some() && beat.cluster_version <= self.followed.version;
         let answer = (is_answer && !self.host.health.serving).then(|| self.weigh(from, &beat));
@@ -200,24 +192,6 @@ impl Broker {
         }
     }
 
-    /// Stops the broker, and says so, if two nodes serve data on disks that have gone back. One would be a bad disk, but
-    /// two are a restored backup, and this disk's log would differ from theirs under the same terms.
-    fn finds_itself_undone(&mut self, from: NodeId, beat: &Beat, is_fresh: bool) -> bool {
-        let has_data = beat.health.serving && beat.replicas.iter().any(|report| report.last_index > 0);
-        if has_data && self.witnessing.has_gone_back(from, beat.mark, beat.heard) {
-            self.gone_back.insert(from, is_fresh);
-        } else {
-            self.gone_back.remove(&from);
-        }
-        let mut proven = self.gone_back.iter().filter(|(_, is_fresh)| **is_fresh).map(|(node, _)| node);
-        let (Some(first), Some(second)) = (proven.next(), proven.next()) else { return false };
-        self.host.distrust = Some(format!(
-            "nodes {first} and {second} serve from disks that were restored to an earlier state than this one knows"
-        ));
-        self.is_undone = true;
-        true
-    }
-
     fn weigh(&self, from: NodeId, beat: &Beat) -> Answer {
         let unproven = (beat.mark == Mark::default()).then_some(beat.at_start);
         // A node without replicas has nothing to be wrong about.
@@ -248,7 +222,6 @@ impl Broker {
     }
 
     pub(super) fn trust_disk(&mut self) {
-        self.gone_back.clear();
         self.must_note_start |= self.witnessing.begin(self.host.cluster.version);
     }
 
@@ -267,6 +240,7 @@ impl Broker {
     fn begin_serving(&mut self) {
         tracing::info!(node = self.host.node.0, run = self.witnessing.mark.run, "serving");
         self.host.health.serving = true;
+        self.name_run();
         self.make_replicas();
         self.replicas.touch_all(|replica| replica.begin(&mut self.host));
         self.spread_cluster();
@@ -287,10 +261,16 @@ impl Broker {
         });
         let witnessed: Vec<Witnessed> = witnessed.collect();
         let excuse = take(&mut self.witnessing.must_note_excuse).then(|| self.witnessing.excuse().to_note());
-        if take(&mut self.must_note_start) || !witnessed.is_empty() || excuse.is_some() {
+        let runs = self.runs.take_unnoted();
+        if take(&mut self.must_note_start) || !witnessed.is_empty() || excuse.is_some() || !runs.is_empty() {
             self.checkpoints.has_garbage = true;
-            let note =
-                Note { witnessed: witnessed.clone(), entrusted: self.entrusted(), excuse, ..Note::default() };
+            let note = Note {
+                witnessed: witnessed.clone(),
+                entrusted: self.entrusted(),
+                excuse,
+                runs,
+                ..Note::default()
+            };
             let address = note.append(self.host.next_space, log);
             self.recording
                 .extend(witnessed.into_iter().map(|Witnessed { node, mark }| (address, NodeId(node), mark)));
@@ -321,15 +301,13 @@ impl Broker {
         for node in due.map(|(node, _)| *node).collect::<Vec<_>>() {
             let (beat, awaits_move) = (self.beat_for(node), self.awaits_move(node));
             self.usages.told(node, &beat.usage);
+            self.runs.mark_told(node);
             let peer = self.host.peers.all.get_mut(&node).expect("it was due");
             peer.must_probe = false;
             let is_there = peer.heard_within(now, FORGOTTEN);
             let is_often = peer.close || (peer.wants_beats || awaits_move) && is_there;
             peer.beat_due = if is_often { self.ticks.beat_at() } else { self.ticks.slow_beat_at() };
-            // A description from an undone future could delete a topic that the restore has brought back.
-            let is_behind = is_there
-                && peer.cluster_version < self.host.cluster.version
-                && !self.gone_back.contains_key(&node);
+            let is_behind = is_there && peer.cluster_version < self.host.cluster.version;
             if is_behind && peer.cluster_sent_at.is_none_or(|at| now >= at + 3 * BEAT) {
                 peer.cluster_sent_at = Some(now);
                 self.host.peers.send(node, Kind::Cluster(self.host.cluster.clone()));
@@ -363,6 +341,7 @@ impl Broker {
         Beat {
             usage,
             sums,
+            runs: self.runs.untold(node),
             needed: peer.is_needed(host.now),
             witnessed_version: self.witnessing.witnessed_version(),
             durable_version: self.witnessing.durable_version,

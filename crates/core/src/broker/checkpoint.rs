@@ -93,6 +93,7 @@ impl Broker {
             replicas: self.replicas.iter().map(Replica::identity).collect(),
             witnessed: witnessed.collect(),
             entrusted: self.entrusted(),
+            runs: self.runs.all(),
             excuse: Some(self.witnessing.excuse().to_note()),
             cluster: Some(self.followed.clone()),
             has_served: true,

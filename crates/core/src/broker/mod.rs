@@ -9,6 +9,7 @@ mod beats;
 mod checkpoint;
 mod description;
 mod disk;
+mod forks;
 mod guard;
 mod health;
 mod hearsay;
@@ -28,7 +29,7 @@ mod usage;
 #[cfg(test)]
 mod witness_model;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use runnel_proto::wire::Cluster;
@@ -40,6 +41,7 @@ pub use relay::Relay;
 
 use crate::config::Instant;
 use crate::counters::Counters;
+use crate::history::Runs;
 use crate::host::{Host, Load, Turn};
 use crate::ids::ConnectionId;
 use crate::message::Address;
@@ -138,8 +140,11 @@ pub struct Broker {
     host: Host,
     replicas: Replicas,
     witnessing: Witnessing,
-    /// Until a run begins, the serving nodes whose disks have gone back, and whether they said so after this start.
-    gone_back: BTreeMap<NodeId, bool>,
+    runs: Runs,
+    /// A salvage has gone on from this disk since the start.
+    is_salvage_source: bool,
+    /// The nodes that have shown a history in which a restore has undone this one's.
+    restored_peers: BTreeSet<NodeId>,
     is_undone: bool,
     hearsay: Hearsay,
     steward: Steward,

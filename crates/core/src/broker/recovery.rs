@@ -9,6 +9,7 @@ use runnel_proto::{NodeId, ShardId};
 use super::{Broker, Replicas, Timekeeping};
 use crate::config::{Boot, Config, Instant};
 use crate::excuse::Excuse;
+use crate::history::Runs;
 use crate::host::{Clock, Host};
 use crate::ids::SpaceId;
 use crate::notes::Note;
@@ -51,7 +52,7 @@ impl Broker {
         let (mut identities, mut marks) = (BTreeMap::new(), BTreeMap::new());
         let (mut replays, mut replayed_bytes) = (BTreeMap::<SpaceId, Replay>::new(), 0);
         let (mut has_served, mut noted_version, mut entrusted) = (false, 0, Vec::new());
-        let mut saved_clock = None;
+        let (mut saved_clock, mut runs) = (None, Vec::new());
         let mut excuse = Excuse::default();
         for logged in recovered.log {
             match logged {
@@ -75,6 +76,7 @@ impl Broker {
                     for noted in note.checkpoints {
                         replays.entry(SpaceId(noted.space)).or_default().note_checkpoint(noted);
                     }
+                    runs.extend(note.runs);
                     saved_clock = note.clock.or(saved_clock);
                     excuse = note.excuse.map_or(excuse, Excuse::from_note);
                     if let Some(cluster) = &note.cluster {
@@ -115,7 +117,9 @@ impl Broker {
         let has_replicas = replicas.iter().next().is_some();
         let mut broker = Broker {
             witnessing: Witnessing::new(recovered.mark, has_replicas, excuse, marks),
-            gone_back: BTreeMap::new(),
+            runs: Runs::recover(runs),
+            is_salvage_source: false,
+            restored_peers: Default::default(),
             is_undone: false,
             hearsay: Default::default(),
             steward: Default::default(),

@@ -60,7 +60,10 @@ impl Broker {
                 self.witnessing.gain_data();
                 // The operator has chosen this disk, knowing that the others have lost theirs.
                 self.witnessing.entrusted.values_mut().for_each(|mark| *mark = Mark::default());
-                self.must_note_start = true;
+                (self.must_note_start, self.is_salvage_source) = (true, true);
+                if self.host.health.serving {
+                    self.name_run();
+                }
             }
         }
     }

@@ -35,7 +35,7 @@ impl Network {
         self.connections[key].party = Party::Leaving;
         if dialled.is_none() {
             // So that the other end can say what is wrong, too.
-            self.send(key, self.greeting(broker).to_frame(), broker);
+            self.send(key, Greeting { history: None, ..self.greeting(broker) }.to_frame(), broker);
         }
         true
     }
@@ -77,6 +77,13 @@ impl Network {
             connection.party = Party::Leaving;
             return Ok(());
         }
+        if let Err(why) = broker.meet(node, &greeting.history.unwrap_or_default()) {
+            connection.party = Party::Leaving;
+            if self.complaints.is_due(&why, self.now) {
+                tracing::error!("{why}");
+            }
+            return Ok(());
+        }
         connection.party = Party::Node(node);
         self.leave_lobby(key);
         // Both ends prefer the link that the lower node dialled, so that replies carry TCP's
@@ -109,7 +116,12 @@ impl Network {
     }
 
     fn greeting(&self, broker: &Broker) -> Greeting {
-        Greeting { cluster_id: broker.cluster().id, node: self.node.0, ..Greeting::default() }
+        Greeting {
+            cluster_id: broker.cluster().id,
+            node: self.node.0,
+            history: Some(broker.history()),
+            ..Greeting::default()
+        }
     }
 
     /// Writes what the broker has for other nodes. `report` is called, on another thread, with the

@@ -94,17 +94,21 @@ async fn a_cluster_is_restored_from_a_backup_of_its_stopped_nodes_with_one_machi
     cluster.led_by(C, async || ledger.verify(&client).await).await;
 }
 
-/// Restores A and B from a backup, and writes to them. C is down, with a disk from three runs after the backup.
-async fn restore_without_c() -> (Cluster, Client, Ledger) {
+/// Restores A and B from a backup, and writes to them. C is away as `lose` leaves it, three runs after the backup.
+async fn restore_without_c<E: std::fmt::Debug>(
+    lose: impl Fn(&mut Cluster, NodeId) -> Result<(), E>,
+) -> (Cluster, Client, Ledger) {
     let (mut cluster, client, mut ledger) = set(3, 2).await;
     drop(client);
     cluster.nodes().for_each(|node| assert!(cluster.stop(node, PATIENCE).unwrap().success()));
     let backups = [A, B].map(|node| back_up(&cluster, node));
     for run in 0..3 {
+        cluster.kill_all();
         cluster.start_all();
         operate(&cluster, &format!("topic create later-{run}")).await.ok();
-        cluster.kill_all();
     }
+    lose(&mut cluster, C).unwrap();
+    [A, B].into_iter().for_each(|node| cluster.kill(node).unwrap());
     for (node, backup) in [A, B].into_iter().zip(&backups) {
         disk::copy(backup, &cluster.folder(node)).unwrap();
         cluster.start_node(node).unwrap();
@@ -120,7 +124,7 @@ async fn restore_without_c() -> (Cluster, Client, Ledger) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_machine_that_missed_a_restore_stops_and_harms_no_restored_disk() {
-    let (mut cluster, client, mut ledger) = restore_without_c().await;
+    let (mut cluster, client, mut ledger) = restore_without_c(|cluster, node| cluster.kill(node)).await;
     Running::start(&mut cluster.command(C)).end().await.failed(REMOVED, "from after a backup");
     ledger.verify(&client).await;
     assert!(!operate(&cluster, "topic list").await.ok().contains("later"));
@@ -134,19 +138,39 @@ async fn a_machine_that_missed_a_restore_stops_and_harms_no_restored_disk() {
     ledger.verify(&client).await;
 }
 
-/// This bug is open, and is among the README's known issues.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "a restored disk has been set aside")]
 async fn a_machine_that_missed_a_restore_harms_no_restored_node_that_is_starting() {
-    let (mut cluster, _, _) = restore_without_c().await;
+    let (mut cluster, client, ledger) = restore_without_c(|cluster, node| cluster.kill(node)).await;
     cluster.kill_all();
-    let _returned = Running::start(&mut cluster.command(C));
+    let returned = Running::start(&mut cluster.command(C));
     cluster.start_node(A).unwrap();
-    let give_up_at = tokio::time::Instant::now() + PATIENCE;
-    while tokio::time::Instant::now() < give_up_at {
+    let has_refused_c = async || {
         assert!(!cluster.folder(A).join("set-aside").exists(), "a restored disk has been set aside");
-        tokio::time::sleep(Duration::from_millis(50)).await;
+        std::fs::read_to_string(cluster.log(A)).unwrap().contains("has missed the restore")
+    };
+    until("A has refused C", has_refused_c).await;
+
+    // A vouch does not let it in either.
+    operate(&cluster, &format!("node vouch {}", cluster.address(C))).await.ok();
+    cluster.start_node(B).unwrap();
+    returned.end().await.failed(REMOVED, "from after a backup");
+    for node in [A, B] {
+        operate(&cluster, &format!("node vouch {}", cluster.address(node))).await.ok();
     }
+    ledger.verify(&client).await;
+    assert!(!operate(&cluster, "topic list").await.ok().contains("later"));
+    assert!([A, B].iter().all(|&node| !cluster.folder(node).join("set-aside").exists()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_machine_that_was_frozen_during_a_restore_stops_when_it_wakes() {
+    let (mut cluster, client, mut ledger) = restore_without_c(|cluster, node| cluster.pause(node)).await;
+    cluster.resume(C).unwrap();
+    until("it has stopped for good", async || cluster.folder(C).join("undone").exists()).await;
+    cluster.kill(C).unwrap();
+    ledger.write(&client).await;
+    ledger.verify(&client).await;
+    assert!(!operate(&cluster, "topic list").await.ok().contains("later"));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -17,6 +17,8 @@ const WALL: u64 = 1 << 40;
 
 #[derive(Clone)]
 pub struct Disk {
+    /// Copies share it.
+    id: u64,
     /// The description that it got when it was empty.
     pub given: Cluster,
     notes: Vec<Bytes>,
@@ -29,9 +31,17 @@ pub struct Disk {
 }
 
 impl Disk {
-    pub fn empty(given: &Cluster) -> Disk {
+    pub fn empty(given: &Cluster, wipes: u64) -> Disk {
         let (notes, mark, replicas, writes) = Default::default();
-        Disk { given: given.clone(), notes, mark, replicas, writes, may_skip: Vec::new() }
+        Disk {
+            id: u64::MAX - wipes,
+            given: given.clone(),
+            notes,
+            mark,
+            replicas,
+            writes,
+            may_skip: Vec::new(),
+        }
     }
 }
 
@@ -59,7 +69,7 @@ pub struct Machine {
 impl Machine {
     pub fn start(node: NodeId, disk: Disk, seed: u64) -> Machine {
         let (config, cluster) = (Config::default(), disk.given.clone());
-        let start = Start { config, cluster, node, disk: u64::MAX, seed, now: Instant::ZERO, boot: None };
+        let start = Start { config, cluster, node, disk: disk.id, seed, now: Instant::ZERO, boot: None };
         let log = disk.notes.iter().cloned().map(Logged::Note).collect();
         let broker = Broker::start(start, Recovered { mark: disk.mark, spaces: Vec::new(), log }).unwrap();
         let mut machine = Machine { notes: Notes(disk.notes.clone()), disk, broker, unsynced: Vec::new() };

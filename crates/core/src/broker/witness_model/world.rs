@@ -40,6 +40,8 @@ pub struct World {
     writes: Vec<Write>,
     /// By replica, how many writes were made before it. It would have got those from its shard.
     births: BTreeMap<u64, usize>,
+    /// The name of each of the node's runs, by disk and number.
+    names: BTreeMap<(u64, u64), u64>,
     /// Counts the node's starts.
     starts: u64,
     has_begun: bool,
@@ -61,20 +63,22 @@ impl World {
         let mut cluster = control::found(1, (0..count).map(founder).collect(), [1, 1, 3, 6][chance.below(4)]);
         // Uneven zones leave a node with fewer.
         cluster.members[0].witnesses.truncate(2 + chance.below(3));
-        let start = |at| Machine::start(node_at(at), Disk::empty(&cluster), chance.below(usize::MAX) as u64);
+        let start =
+            |at| Machine::start(node_at(at), Disk::empty(&cluster, 0), chance.below(usize::MAX) as u64);
         World {
             seed,
             machines: (0..count).map(start).collect(),
             chance,
             reachable: (1..count).collect(),
             delayed: Vec::new(),
-            copies: vec![Disk::empty(&cluster)],
+            copies: vec![Disk::empty(&cluster, 0)],
             descriptions: vec![cluster],
             sighting: Sighting { is_serving: true, has_room: true, ..Sighting::default() },
             given_up: 0,
             writes: Vec::new(),
             put_by: None,
             births: BTreeMap::new(),
+            names: BTreeMap::new(),
             starts: 0,
             has_begun: false,
             found_out: 0,
@@ -314,7 +318,7 @@ impl World {
     fn wipe(&mut self) {
         let asked = &self.machines[self.chance.below(self.machines.len())];
         let any = &self.descriptions[self.chance.recent(self.descriptions.len())];
-        let disk = Disk::empty([asked.broker.cluster(), any][self.chance.below(2)]);
+        let disk = Disk::empty([asked.broker.cluster(), any][self.chance.below(2)], self.starts + 1);
         self.start(0, disk);
     }
 
@@ -333,6 +337,15 @@ impl World {
         replicas.iter().for_each(|&id| _ = self.births.entry(id).or_insert(self.writes.len()));
         for write in self.writes.iter_mut().filter(|write| write.by.0 == self.starts && is_own(write)) {
             write.is_witnessed |= write.by.1 <= witnessing.witnessed();
+        }
+        for run in node.broker.history().runs.iter().filter(|run| run.node == NODE.0) {
+            let name = *self.names.entry((run.disk, run.number)).or_insert(run.name);
+            assert!(
+                name == run.name,
+                "{}\nseed {}: one bad disk passes for a restore",
+                self.story.join("\n"),
+                self.seed
+            );
         }
         if !witnessing.has_begun() || std::mem::replace(&mut self.has_begun, true) {
             return;

@@ -1,0 +1,64 @@
+//! A node's part in keeping the branches of a forked [history](crate::history) apart.
+
+use runnel_proto::NodeId;
+
+use super::Broker;
+use crate::history::{History, Run};
+use crate::notes::Witnessed;
+
+impl Broker {
+    /// What another node must be shown before it heeds this one.
+    pub fn history(&self) -> History {
+        let heard =
+            self.witnessing.others.iter().map(|(node, it)| Witnessed { node: node.0, mark: it.heard });
+        History { runs: self.runs.all(), heard: heard.collect() }
+    }
+
+    /// Compares another node's history with this one's. If they have forked, this says how, and the driver must pass on
+    /// nothing that the node says, and send it nothing but this node's history.
+    pub fn meet(&mut self, node: NodeId, theirs: &History) -> Result<(), String> {
+        let ours = self.history();
+        let restore = match (ours.first_run_undoing(theirs), theirs.first_run_undoing(&ours)) {
+            (None, None) => {
+                self.restored_peers.remove(&node);
+                self.inherit(&theirs.runs);
+                return Ok(());
+            }
+            (own, Some(restore)) if own.is_none_or(|own| restore.began_at < own.began_at) => restore,
+            _ => return Err(format!("node {node} has missed the restore of a backup, and is ignored")),
+        };
+        let why = format!(
+            "node {node} goes on from an earlier copy of node {}'s disk than this node has known",
+            restore.node
+        );
+        // One node may be a single old disk that was vouched for in error, which must not stop all the others.
+        self.restored_peers.insert(node);
+        if self.restored_peers.len() > 1 || restore.salvaged_from.is_some() {
+            (self.host.distrust, self.is_undone) = (Some(why.clone()), true);
+        }
+        Err(why)
+    }
+
+    /// Takes on the runs of the node from which it has its description, and so that node's side of any fork.
+    pub fn inherit(&mut self, runs: &[Run]) {
+        runs.iter().for_each(|&run| self.runs.learn(run));
+    }
+
+    /// Names the run in which this node serves, if no other start of its disk can have served in it.
+    pub(super) fn name_run(&mut self) {
+        if !self.witnessing.is_run_unique(self.is_salvage_source) {
+            return;
+        }
+        let named = self.runs.all().into_iter().find(|run| run.name == self.process);
+        let run = named.unwrap_or(Run {
+            node: self.host.node.0,
+            disk: self.disk,
+            number: self.witnessing.mark.run,
+            name: self.process,
+            began_at: self.host.clock.wall().max(self.host.clock.earliest(self.host.now)),
+            salvaged_from: None,
+        });
+        self.runs
+            .learn(Run { salvaged_from: self.is_salvage_source.then(|| self.witnessing.at_start()), ..run });
+    }
+}

@@ -1,0 +1,210 @@
+//! How nodes tell that one of them has missed the restore of a backup.
+//!
+//! A restore forks the cluster's history. Both branches go on to use the same runs, terms and versions for different
+//! things, so nothing that a node of one branch says may count in the other. Its records would condemn the restored
+//! disks, its description would delete their topics, and its entries would pass for theirs.
+//!
+//! The witnesses see to it that no disk serves twice in a run of the same number, unless their own disks have gone back
+//! with it. So each node names every run in which it serves, all nodes pass these names on, and two names for one run
+//! prove a restore. Nodes compare their histories before they make a link, and make none across a fork.
+//!
+//! A snapshot of a running node forks within a run, which need not have ended in the other branch. But that restore takes a
+//! salvage, which makes the snapshot's last mark final. A node that has heard a later one is of the other branch.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use runnel_proto::NodeId;
+
+use crate::notes::Witnessed;
+use crate::storage::Mark;
+
+/// How many runs a node remembers, of all nodes together. They take about 45 bytes each, in every greeting and checkpoint.
+const MAX_RUNS: usize = 512;
+
+/// A run in which a node has served, on a disk that already had replicas.
+#[derive(Clone, Copy, PartialEq, Eq, prost::Message)]
+pub struct Run {
+    /// The node.
+    #[prost(uint32, tag = "1")]
+    pub node: u32,
+    /// Its disk, whose id a backup shares.
+    #[prost(fixed64, tag = "2")]
+    pub disk: u64,
+    /// The `run` of its marks.
+    #[prost(uint64, tag = "3")]
+    pub number: u64,
+    /// Random for each start.
+    #[prost(fixed64, tag = "4")]
+    pub name: u64,
+    /// The time of day at which it began to serve. This decides only which side of a fork stops.
+    #[prost(uint64, tag = "5")]
+    pub began_at: u64,
+    /// If a salvage has gone on from this disk, where the disk ended before the run.
+    #[prost(message, optional, tag = "6")]
+    pub salvaged_from: Option<Mark>,
+}
+
+impl Run {
+    fn is_numbered_like(&self, other: &Run) -> bool {
+        (self.node, self.disk, self.number) == (other.node, other.disk, other.number)
+    }
+
+    fn age_order(&self) -> (u64, u64) {
+        (self.began_at, self.name)
+    }
+}
+
+/// What a node shows another of its past, before either heeds the other.
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct History {
+    /// The latest runs that it knows of.
+    #[prost(message, repeated, tag = "1")]
+    pub runs: Vec<Run>,
+    /// How far it has heard other nodes' disks get.
+    #[prost(message, repeated, tag = "2")]
+    pub heard: Vec<Witnessed>,
+}
+
+impl History {
+    /// The first of this history's runs that went back on something in `other`, and so began a restore.
+    pub fn first_run_undoing(&self, other: &History) -> Option<Run> {
+        let numbered: BTreeMap<_, _> =
+            other.runs.iter().map(|it| ((it.node, it.disk, it.number), it)).collect();
+        let undoes = |run: &&Run| match numbered.get(&(run.node, run.disk, run.number)) {
+            Some(twin) => twin.name != run.name && twin.age_order() < run.age_order(),
+            None => run.salvaged_from.is_some_and(|end| other.has_heard_beyond(run, end)),
+        };
+        self.runs.iter().filter(undoes).min_by_key(|run| run.age_order()).copied()
+    }
+
+    /// Whether this history, which lacks `run`, has that run's disk going on from `end` in some other way.
+    fn has_heard_beyond(&self, run: &Run, end: Mark) -> bool {
+        // A node that knows no older run is new. What it has heard may have come after this one.
+        self.runs.iter().any(|older| older.age_order() < run.age_order())
+            // A run's first mark is heard before the run has a name.
+            && self.heard.iter().any(|it| it.node == run.node && it.mark > end && it.mark.run != run.number)
+    }
+}
+
+/// The runs that a node knows of, each with a serial number that says when it learnt of it. Those from its disk have 0.
+#[derive(Default)]
+pub(crate) struct Runs {
+    known: Vec<(u64, Run)>,
+    last_serial: u64,
+    /// The last serial number that is in the log.
+    noted: u64,
+    /// The last that each peer has been sent since its link was made.
+    told: BTreeMap<NodeId, u64>,
+}
+
+impl Runs {
+    pub fn recover(noted: Vec<Run>) -> Runs {
+        let mut runs = Runs::default();
+        noted.into_iter().for_each(|run| runs.learn(run));
+        Runs { known: runs.all().into_iter().map(|run| (0, run)).collect(), ..Runs::default() }
+    }
+
+    /// Adds a run, or the news of its salvage. The first name for a run stays.
+    pub fn learn(&mut self, run: Run) {
+        if let Some(at) = self.known.iter().position(|(_, known)| known.is_numbered_like(&run)) {
+            let known = self.known[at].1;
+            if known.name != run.name || known.salvaged_from >= run.salvaged_from {
+                return;
+            }
+            self.known.remove(at);
+        }
+        self.last_serial += 1;
+        self.known.push((self.last_serial, run));
+        if self.known.len() > MAX_RUNS {
+            self.forget_one();
+        }
+    }
+
+    /// Forgets the oldest run of the node with the most, so that one which keeps crashing pushes out only its own.
+    /// Salvages go last, because a history that lacks one is taken to have missed it.
+    fn forget_one(&mut self) {
+        let mut counts = BTreeMap::<u32, usize>::new();
+        for (_, run) in &self.known {
+            *counts.entry(run.node).or_default() += 1;
+        }
+        let worth = |run: &Run| (run.salvaged_from.is_some(), Reverse(counts[&run.node]), run.age_order());
+        let least = (0..self.known.len()).min_by_key(|&at| worth(&self.known[at].1));
+        self.known.remove(least.expect("there are many"));
+    }
+
+    pub fn all(&self) -> Vec<Run> {
+        self.known.iter().map(|&(_, run)| run).collect()
+    }
+
+    fn since(&self, serial: u64) -> Vec<Run> {
+        let first = self.known.partition_point(|&(learnt, _)| learnt <= serial);
+        self.known[first..].iter().map(|&(_, run)| run).collect()
+    }
+
+    /// The runs that must go into the log now.
+    pub fn take_unnoted(&mut self) -> Vec<Run> {
+        let noted = std::mem::replace(&mut self.noted, self.last_serial);
+        self.since(noted)
+    }
+
+    /// The runs that the next beat to a peer must carry.
+    pub fn untold(&self, peer: NodeId) -> Vec<Run> {
+        self.since(self.told.get(&peer).copied().unwrap_or(0))
+    }
+
+    pub fn mark_told(&mut self, peer: NodeId) {
+        self.told.insert(peer, self.last_serial);
+    }
+
+    /// Beats to a peer may have been lost, and the greeting of its new link may be older than they were.
+    pub fn tell_again(&mut self, peer: NodeId) {
+        self.told.remove(&peer);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn run(number: u64, began_at: u64) -> Run {
+        Run { node: 1, disk: 7, number, name: began_at, began_at, salvaged_from: None }
+    }
+
+    fn history(runs: &[Run], (run, writes): (u64, u64)) -> History {
+        History { runs: runs.to_vec(), heard: vec![Witnessed { node: 1, mark: Mark { run, writes } }] }
+    }
+
+    #[test]
+    fn the_later_of_two_runs_with_one_number_undoes_the_other_however_far_either_has_got() {
+        let undone = history(&[run(1, 10), run(2, 20), run(3, 30)], (3, 5));
+        let restored = [run(1, 10), run(2, 40), run(3, 50), run(4, 60)];
+        for length in 2..=4 {
+            let restored = history(&restored[..length], (0, 0));
+            assert_eq!(restored.first_run_undoing(&undone), Some(run(2, 40)));
+            assert_eq!(undone.first_run_undoing(&restored), None);
+        }
+        let old_copy = history(&restored[..1], (0, 0));
+        assert_eq!((old_copy.first_run_undoing(&undone), undone.first_run_undoing(&old_copy)), (None, None));
+    }
+
+    #[test]
+    fn a_salvage_undoes_only_what_came_after_its_disk_without_it() {
+        let salvage = Run { salvaged_from: Some(Mark { run: 1, writes: 9 }), ..run(2, 40) };
+        let salvaged = history(&[run(1, 10), salvage], (0, 0));
+        let undoes = |runs: &[Run], heard| salvaged.first_run_undoing(&history(runs, heard)).is_some();
+        assert!(undoes(&[run(1, 10)], (1, 10)) && undoes(&[run(1, 10)], (3, 0)));
+        assert!(!undoes(&[run(1, 10)], (1, 9)) && !undoes(&[run(1, 10)], (2, 0)));
+        assert!(!undoes(&[run(1, 10), run(2, 40)], (3, 0)) && !undoes(&[run(3, 50)], (3, 0)));
+    }
+
+    #[test]
+    fn a_node_that_keeps_restarting_pushes_out_only_its_own_runs_and_they_are_not_news_again() {
+        let other = Run { node: 2, ..run(1, 0) };
+        let restarts = (1..=MAX_RUNS as u64).map(|number| run(number, number));
+        let mut runs = Runs::recover([other].into_iter().chain(restarts).collect());
+        assert!(runs.all().contains(&other));
+        runs.learn(run(1, 1));
+        assert_eq!((runs.all().len(), runs.take_unnoted()), (MAX_RUNS, vec![]));
+    }
+}
