@@ -479,3 +479,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [830](830-a-restore-forks-the-history.md) A machine that missed a restore could still delete restored topics and disks. Nodes now compare their histories first.
 - [826](826-an-attack-on-the-operator-s-tools.md) An attack on the operator's tools: a salvage trusted an old disk, and a successor was marked as replaced.
 - [827](827-an-attack-on-new-groups-and-mended-reads.md) An attack on new groups, limits and mended reads: replicas agreed, but pages and listings on slow disks did not end.
+- [831](831-status-beside-a-frozen-node.md) Through a load balancer, status called a living node unreachable while another was frozen.

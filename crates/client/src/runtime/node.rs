@@ -6,7 +6,7 @@
 use std::fmt::Display;
 use std::io;
 use std::pin::pin;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
@@ -25,9 +25,10 @@ use crate::outcome::{Failure, Outcome};
 
 /// How much room each read is given.
 const READ_BYTES: usize = 16 << 10;
-/// How long the direct connection has before a relay is tried too. Each relay has twice as long before the next.
+/// How long the direct connection has before a relay is tried too. Each relay has as long before the next.
 const RELAY_STAGGER: Duration = Duration::from_millis(250);
-const RELAY_ATTEMPTS: usize = 6;
+/// A load balancer may give any attempt to a node that is frozen or dead.
+const RELAY_ATTEMPTS: usize = 16;
 
 /// [`Builder::node_status`], for a node that needs no credentials.
 pub async fn node_status(address: &str, deadline: Duration) -> Outcome<NodeStatus> {
@@ -195,7 +196,7 @@ async fn reach(settings: &Builder, address: &str, limit: &Limit) -> Result<Line,
 async fn reach_by_relay(settings: &Builder, address: &str, hello: &Hello, limit: &Limit) -> Option<Line> {
     let servers = settings.config.servers.iter().filter(|server| *server != address);
     let mut servers = servers.cycle().take(RELAY_ATTEMPTS);
-    let mut attempts = JoinSet::new();
+    let (mut attempts, relay_hello) = (JoinSet::new(), Arc::new(OnceLock::new()));
     loop {
         match servers.next() {
             Some(server) => {
@@ -204,38 +205,47 @@ async fn reach_by_relay(settings: &Builder, address: &str, hello: &Hello, limit:
                     server.clone(),
                     address.into(),
                     hello.clone(),
+                    relay_hello.clone(),
                     limit.clone(),
                 ));
             }
             None if attempts.is_empty() => return None,
             None => {}
         }
-        if let Ok(Some(Ok(Ok(verdict)))) = timeout(2 * RELAY_STAGGER, attempts.join_next()).await {
+        if let Ok(Some(Ok(Ok(verdict)))) = timeout(RELAY_STAGGER, attempts.join_next()).await {
             return verdict;
         }
     }
 }
 
 /// An error means that the server did not answer. `None` means that it answered, and has no way to that address.
+/// The first attempt that finds the member leaves its `Hello` in `relay_hello`, so that later ones need only one connection.
 async fn ask_to_relay(
     tls: Option<Tls>,
     server: String,
     address: String,
     hello: Hello,
+    relay_hello: Arc<OnceLock<Hello>>,
     limit: Limit,
 ) -> Result<Option<Line>, Error> {
-    let (_, welcome) =
-        Line::open(tls.as_ref(), &server, Hello { cluster_version: 0, ..hello.clone() }, &limit).await?;
-    let cluster = welcome.cluster.unwrap_or_default();
-    let Some(member) = cluster.members.iter().find(|member| member.address == address) else {
-        return Ok(None);
+    let hello = match relay_hello.get() {
+        Some(hello) => hello,
+        None => {
+            let (_, welcome) =
+                Line::open(tls.as_ref(), &server, Hello { cluster_version: 0, ..hello.clone() }, &limit)
+                    .await?;
+            let cluster = welcome.cluster.unwrap_or_default();
+            let Some(member) = cluster.members.iter().find(|member| member.address == address) else {
+                return Ok(None);
+            };
+            limit.reach(Step::RelayFound);
+            relay_hello.get_or_init(|| Hello { relay_to: member.id, cluster_id: cluster.id, ..hello })
+        }
     };
-    limit.reach(Step::RelayFound);
-    let hello = Hello { relay_to: member.id, cluster_id: cluster.id, ..hello };
-    let welcomed = Line::greet(tls.as_ref(), &server, hello, &limit)
+    let welcomed = Line::greet(tls.as_ref(), &server, hello.clone(), &limit)
         .await
         .map_err(|error| unavailable(&server, error))?;
-    Ok(welcomed.ok().filter(|(_, welcome)| welcome.node == member.id).map(|(line, _)| line))
+    Ok(welcomed.ok().filter(|(_, welcome)| welcome.node == hello.relay_to).map(|(line, _)| line))
 }
 
 /// A connection for one question at a time.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::Result;
-use futures_util::future::join_all;
+use futures_util::future::{join_all, select_ok};
 use runnel_client::diagnosis::{Cause, Diagnosis, Problem, ShardHealth, ShardState, wanted_copies};
 use runnel_client::{
     Builder, Cluster, Code, Error, Failure, Member, NEVER, NodeId, NodeState, NodeStatus, Outcome,
@@ -19,6 +19,10 @@ use crate::units;
 
 /// A node is reported as unreachable once one step of asking it has taken this long.
 const NODE_PATIENCE: Duration = Duration::from_secs(3);
+/// A server that has not answered by then may be a load balancer that has picked a frozen node.
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
+/// So many more connections then give it other picks.
+const MORE_PICKS: usize = 4;
 
 /// What became of asking one node.
 struct Node {
@@ -154,9 +158,18 @@ async fn ask_servers(connection: &Connection) -> Result<Vec<Node>> {
         address: address.clone(),
         member: None,
         placed: 0,
-        status: asker.probe_node(address).await,
+        status: ask_server(&asker, address).await,
     });
     Ok(join_all(asked).await)
+}
+
+async fn ask_server(asker: &Builder, address: &str) -> Outcome<NodeStatus> {
+    let ask = || Box::pin(asker.probe_node(address));
+    let mut first = ask();
+    match tokio::time::timeout(ASK_AGAIN_AFTER, &mut first).await {
+        Ok(status) => status,
+        Err(_) => Ok(select_ok((0..MORE_PICKS).map(|_| ask()).chain([first])).await?.0),
+    }
 }
 
 /// The verdict, and then each problem with those of its remedies that have not been given above it.

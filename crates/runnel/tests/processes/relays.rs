@@ -79,6 +79,20 @@ async fn behind_a_balancer_with_tls_and_tokens_traffic_survives_too() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_node_is_asked_through_a_balancer_that_gives_every_other_connection_to_a_frozen_one() {
+    isolated(async |namespaces| {
+        let cluster = Cluster::start(3);
+        let frozen = TcpListener::bind((CLIENT_IP, 0)).unwrap();
+        let balancer = balancer::start(&[cluster.address(NodeId(1)), frozen.local_addr().unwrap()]).await;
+        let asked = cluster.address(NodeId(2));
+        namespaces.cut(CLIENT_IP, asked.ip());
+        let asker = cluster.builder().servers([balancer.to_string()]);
+        assert_eq!(asker.node_status(&asked.to_string()).await.unwrap().node, 2);
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn commands_work_through_a_balancer() {
     isolated(async |namespaces| {
         let cluster = Cluster::start(3);
