@@ -12,7 +12,7 @@ After a change to 30 days, a message of a year ago would have stayed for 30 days
 
 **Fix.** After a shortening, each shard's leader goes through the topic once. Where a stamp may span two quarters of the new `history`, it searches the messages for the boundary,
 as a read since a time does. It then logs `Restamp`, which says that the messages up to a position were sent by a time, so replicas need only the log.
-That time is never before the messages' own, and allows for the widest doubt that the log has had about its clock. A new leader begins the pass again, until `Restamped` ends it.
+That time is never before the messages' own, and allows for doubt about the clock ([860](860-a-split-refused-a-read-since-a-time.md), [861](861-doubt-undid-a-split.md)). A new leader begins the pass again, until `Restamped` ends it.
 
 **Cost.** The log has two more commands, and the summary two more fields. No record grows unless `history` is shortened, and it still has at most eight stamps.
 A channel with several messages costs up to six searches and as many commands. A shard makes one search at a time, and none under overload or without headroom.
@@ -21,4 +21,4 @@ A channel with several messages costs up to six searches and as many commands. A
 A split leaves the stamp's bytes with its later part, since their division is not known. So in a topic without groups they count towards `max_unread_bytes` for as long as they did.
 
 **Tests.** `history::messages_leave_by_their_own_times_after_the_history_is_shortened` in the simulator, with the mutant `history-stamps-are-never-split`, and the same through a failover.
-In every seed, the model checks each `Restamp` against the message's own time. `a_shorter_history_is_exact_as_soon_as_it_is_answered` is expected to fail.
+The model checks each `Restamp` against the message's own time. `a_shorter_history_is_exact_as_soon_as_it_is_answered` is expected to fail.

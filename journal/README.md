@@ -487,3 +487,5 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [847](847-a-flood-starves-a-start.md) Open: no turn starts while other records keep coming.
 - [848](848-a-flood-starves-a-stop-after-a-skip.md) Open: after an operator's skip, a stop waits while other records keep coming.
 - [849](849-readers-cannot-end-a-skipped-turn.md) Open: a skipped turn stays running if its readers cannot send.
+- [860](860-a-split-refused-a-read-since-a-time.md) After a stamp was split, a read since a time was refused although it would have missed nothing.
+- [861](861-doubt-undid-a-split.md) Doubt about the time undid a split, and an old doubt was added again.

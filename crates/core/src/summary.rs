@@ -73,15 +73,35 @@ pub struct Summary {
     /// The latest that the true time may have been at any entry whose time was in doubt, or 0.
     #[prost(uint64, tag = "25")]
     pub doubted_until: LogTime,
-    /// By how many milliseconds the true time may have been after any entry's.
-    #[prost(uint64, tag = "26")]
-    pub widest_doubt: u64,
+    /// How far the true time may have been after the log's, and until when. Each ends later than the one before, and is narrower.
+    #[prost(message, repeated, tag = "26")]
+    pub doubts: Vec<Doubt>,
     /// A replica's disk is nearly full, so calls that would create a record are refused.
     #[prost(bool, tag = "30")]
     pub disk_full: bool,
     /// The latest deaths that were counted, oldest first, in case their workers come back under another leader.
     #[prost(message, repeated, tag = "180")]
     pub verdicts: Vec<Verdict>,
+}
+
+/// A summary remembers so many doubts about the time. Beyond that, the two that are most alike become one.
+const MAX_DOUBTS: usize = 8;
+
+/// What is remembered of some entries whose time was in doubt.
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub struct Doubt {
+    /// The latest that the true time may have been at any of them.
+    #[prost(uint64, tag = "1")]
+    pub until: LogTime,
+    /// By how many milliseconds the true time may have been after an entry's.
+    #[prost(uint64, tag = "2")]
+    pub width: u64,
+}
+
+impl Doubt {
+    fn covers(&self, other: &Doubt) -> bool {
+        self.until >= other.until && self.width >= other.width
+    }
 }
 
 /// An attempt that was counted against a message because a session's worker was taken for dead.
@@ -227,9 +247,32 @@ impl Summary {
         }
     }
 
+    /// An entry's time is in doubt.
+    pub fn note_doubt(&mut self, doubt: Doubt) {
+        self.doubted_until = self.doubted_until.max(doubt.until);
+        let doubts = &mut self.doubts;
+        if doubts.iter().any(|known| known.covers(&doubt)) {
+            return;
+        }
+        doubts.retain(|known| !doubt.covers(known));
+        doubts.insert(doubts.partition_point(|known| known.until < doubt.until), doubt);
+        if doubts.len() > MAX_DOUBTS
+            && let Some(at) = (0..MAX_DOUBTS).min_by_key(|&at| doubts[at].width - doubts[at + 1].width)
+        {
+            doubts[at].until = doubts.remove(at + 1).until;
+        }
+    }
+
     /// The latest that the true time can have been while the log's time was at most `time`.
     pub fn latest_for(&self, time: LogTime) -> LogTime {
-        time.saturating_add(self.widest_doubt).min(self.doubted_until).max(time)
+        self.doubts.iter().map(|doubt| time.saturating_add(doubt.width).min(doubt.until)).fold(time, u64::max)
+    }
+
+    /// The earliest time of the log for which [`Summary::latest_for`] reaches `time`.
+    pub fn earliest_for(&self, time: LogTime) -> LogTime {
+        time.saturating_sub(
+            self.doubts.iter().find(|doubt| doubt.until >= time).map_or(0, |doubt| doubt.width),
+        )
     }
 
     /// Judges messages of one topic that were applied between two times, and that were all unread,
@@ -253,6 +296,33 @@ mod tests {
 
     use super::*;
     use crate::message::Location;
+
+    #[test]
+    fn a_wide_doubt_is_not_added_to_times_after_its_end() {
+        let mut summary = Summary::default();
+        summary.note_doubt(Doubt { until: 4_000_000, width: 3_600_000 });
+        for step in 0..100 {
+            summary.note_doubt(Doubt { until: 9_000_000 + step, width: 400 - step });
+        }
+        assert_eq!(summary.latest_for(400_000), 4_000_000);
+        assert_eq!(summary.latest_for(5_000_000), 5_000_400);
+        assert_eq!(summary.latest_for(9_000_100), 9_000_100);
+    }
+
+    #[test]
+    fn no_doubt_is_forgotten_however_many_there_are() {
+        let mut summary = Summary::default();
+        let entries = Vec::from_iter((0..200).map(|at| (30 * at, 1_000 - 4 * at + at * at % 47)));
+        for &(time, width) in &entries {
+            summary.note_doubt(Doubt { until: time + width, width });
+            assert!(summary.doubts.len() <= MAX_DOUBTS);
+        }
+        assert!(entries.iter().all(|&(time, width)| summary.latest_for(time) >= time + width));
+        for time in 2_000..7_000 {
+            let earliest = summary.earliest_for(time);
+            assert!(summary.latest_for(earliest - 1) < time && time <= summary.latest_for(earliest));
+        }
+    }
 
     #[test]
     fn a_message_that_was_sent_while_the_time_was_in_doubt_is_not_reclaimed_while_its_record_holds_it() {

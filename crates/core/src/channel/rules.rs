@@ -217,14 +217,21 @@ impl Record {
 
     /// The earliest time, from `from` on, at which a stamp may have to be split under the present `history`, and the first
     /// message to search from. A stamp must not span two of the periods into which [`Record::push`] divides the time.
-    pub fn next_split(&self, eras: &Eras, now: LogTime, from: LogTime) -> Option<(u64, LogTime)> {
+    /// Stamps after `until` were made under the present `history`.
+    pub fn next_split(
+        &self,
+        eras: &Eras,
+        now: LogTime,
+        from: LogTime,
+        until: LogTime,
+    ) -> Option<(u64, LogTime)> {
         let (history, width) = (eras.topic().history, stamp_width(eras.topic().history));
         // Whatever is older than this has left the history, so one split does for all of it.
         let from = from.max(now.saturating_sub(history) / width * width);
         let before = std::iter::once(&self.aged).chain(&self.stamps);
         before.zip(&self.stamps).find_map(|(before, stamp)| {
             let time = from.max(before.time + 1).checked_next_multiple_of(width)?;
-            let may_span = stamp.seq > before.seq + 1 && time <= stamp.time.min(eras.present().from);
+            let may_span = stamp.seq > before.seq + 1 && time <= stamp.time.min(until);
             may_span.then_some((before.seq + 1, time))
         })
     }

@@ -237,7 +237,7 @@ fn a_split_stamp_takes_neither_an_unread_message_nor_one_of_another_life() {
         shard.act(verb, numbers).unwrap();
     }
     let mut record = shard.record();
-    assert_eq!(record.next_split(&shard.eras, shard.now, 0), Some((1, 960)));
+    assert_eq!(record.next_split(&shard.eras, shard.now, 0, shard.now), Some((1, 960)));
     assert!(!record.split_stamp(40, runnel_proto::Position::new(2, 3), 959));
     assert!(record.split_stamp(40, record.position(3), 959));
     shard.store(&record);

@@ -11,12 +11,13 @@ use runnel_proto::{Position, wire};
 
 use super::Leading;
 use super::sweep::Sweep;
-use crate::channel::Key;
+use crate::channel::{Key, Record};
 use crate::command::Command;
 use crate::host::{Load, Purpose};
 use crate::ids::{LogTime, TopicId};
 use crate::state::SlotId;
 use crate::storage::{JobId, Missing, Records};
+use crate::summary::Summary;
 
 /// A node looks at 20,000 records a second at most.
 const PER_TICK: usize = 500;
@@ -33,9 +34,19 @@ pub struct Restamp {
     /// The next of those. The first is being worked on, and is done up to the time `from`.
     pinned: VecDeque<SlotId>,
     from: LogTime,
-    /// The search that is with the disk, the time that it looks for, and the first message that it considers.
-    search: Option<(JobId, LogTime, Position)>,
+    /// The search that is with the disk.
+    search: Option<(JobId, Search)>,
     has_ended: bool,
+}
+
+/// The two reads that one split takes.
+enum Search {
+    /// For the first message, from `first` on, that may have been sent at or after `boundary`. Its own time is at least
+    /// `since`, which is earlier by the doubt that there was about the time.
+    Boundary { boundary: LogTime, since: LogTime, first: Position },
+    /// For the time of the message ahead of that one, which is known to be before `before`. The new stamp needs the
+    /// exact time, because once it has aged, it decides whether a read since a time would miss anything.
+    Time { message: Position, before: LogTime },
 }
 
 impl Leading<'_> {
@@ -89,8 +100,7 @@ impl Leading<'_> {
         let (summary, table) = (&self.state.summary, &self.state.table);
         let may_split = |&(key, stored): &(Key, &[u8])| {
             let record = summary.record(key.topic, table.peek(key).map_or(stored, |slot| table.get(slot).1));
-            let known = record.ok().zip(summary.eras(key.topic));
-            known.is_some_and(|(record, eras)| record.next_split(eras, summary.time, 0).is_some())
+            record.is_ok_and(|record| next_split(&record, summary, key.topic, 0).is_some())
         };
         records.iter().filter(may_split).map(|(key, _)| key.name.into()).collect()
     }
@@ -117,41 +127,56 @@ impl Leading<'_> {
                 return;
             }
             let (record, summary) = (self.state.record(slot), &self.state.summary);
-            let split = summary.eras(topic).and_then(|it| record.next_split(it, summary.time, restamp.from));
-            let Some((first, time)) = split else {
+            let Some((first, boundary)) = next_split(&record, summary, topic, restamp.from) else {
                 restamp.pinned.pop_front();
                 restamp.from = 0;
                 self.state.table.unpin(slot);
                 continue;
             };
             let job = self.host.jobs.expect(self.leader.shard, Purpose::Sweep);
-            restamp.search = Some((job, time, record.position(first)));
-            self.push_read(job, self.plan_read(slot, &record, first, 1, time));
+            let since = summary.earliest_for(boundary);
+            restamp.search = Some((job, Search::Boundary { boundary, since, first: record.position(first) }));
+            self.push_read(job, self.plan_read(slot, &record, first, 1, since));
         }
     }
 
-    /// Takes the result of a read, if it is for this. It has the first message that was sent at or after the time.
+    /// Takes the result of a read, if it is for this.
     pub(super) fn restamp_read(&mut self, job: JobId, result: Result<Vec<wire::Message>, Missing>) {
         let Some(restamp) = &mut self.leader.restamp else { return };
-        let Some((_, time, first)) = restamp.search.take_if(|(awaited, ..)| *awaited == job) else { return };
+        let Some((_, search)) = restamp.search.take_if(|(awaited, _)| *awaited == job) else { return };
         let slot = restamp.pinned[0];
-        let record = self.state.record(slot);
-        match result.as_deref() {
-            Ok([wire::Message { position: Some(found), time: sent_at, .. }, ..]) => {
-                restamp.from = sent_at + 1;
-                let (earlier, sent_by) =
-                    (Position::new(found.life, found.seq - 1), self.state.summary.latest_for(time - 1));
-                if record.stamp_to_split(earlier, sent_by).is_some() {
-                    self.charge_upkeep(self.upkeep_bytes(self.state.table.get(slot).0));
-                    let command = Command::Restamp(self.state.table.get(slot).0, earlier, sent_by);
-                    self.leader.batches.push(command, self.host.now);
+        let (record, summary) = (self.state.record(slot), &self.state.summary);
+        let found =
+            result.as_deref().map(|messages| messages.first().and_then(|it| Some((it.position?, it.time))));
+        match (search, found) {
+            (Search::Boundary { boundary, since, .. }, Ok(Some((found, sent_at)))) => {
+                restamp.from = summary.latest_for(sent_at).max(boundary) + 1;
+                let message = Position::new(found.life, found.seq - 1);
+                if record.stamp_to_split(message, 0).is_some() {
+                    let job = self.host.jobs.expect(self.leader.shard, Purpose::Sweep);
+                    restamp.search = Some((job, Search::Time { message, before: since }));
+                    self.push_read(job, self.plan_read(slot, &record, message.seq, 1, 0));
                 }
             }
             // Messages have left the history during the search, so it is made again.
-            Err(Missing::Gone) if !record.holds(first) => {}
+            (Search::Boundary { first, .. }, Err(Missing::Gone)) if !record.holds(first) => {}
             // No message is that late, or the channel is damaged. Its stamps then stay as they are.
-            _ => restamp.from = LogTime::MAX,
+            (Search::Boundary { .. }, _) => restamp.from = LogTime::MAX,
+            (Search::Time { message, before }, found) => {
+                let sent_at = found.ok().flatten().map_or(before.saturating_sub(1), |(_, sent_at)| sent_at);
+                let sent_by = summary.latest_for(sent_at);
+                if record.stamp_to_split(message, sent_by).is_some() {
+                    self.charge_upkeep(self.upkeep_bytes(self.state.table.get(slot).0));
+                    let command = Command::Restamp(self.state.table.get(slot).0, message, sent_by);
+                    self.leader.batches.push(command, self.host.now);
+                }
+            }
         }
         self.continue_restamp();
     }
+}
+
+fn next_split(record: &Record, summary: &Summary, topic: TopicId, from: LogTime) -> Option<(u64, LogTime)> {
+    let eras = summary.eras(topic)?;
+    record.next_split(eras, summary.time, from, summary.latest_for(eras.present().from))
 }

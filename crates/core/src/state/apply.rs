@@ -14,7 +14,7 @@ use crate::control;
 use crate::counters::Counters;
 use crate::ids::{GroupId, LogTime, Map, ReplicaId, SessionId, TopicId};
 use crate::storage::EntryHeader;
-use crate::summary::Verdict;
+use crate::summary::{Doubt, Verdict};
 
 /// A call that has just been applied.
 pub struct Applied<'a> {
@@ -243,8 +243,7 @@ impl State {
                 }
                 Command::Doubt(millis) => {
                     self.latest = self.latest.max(time.saturating_add(millis));
-                    self.summary.doubted_until = self.summary.doubted_until.max(self.latest);
-                    self.summary.widest_doubt = self.summary.widest_doubt.max(millis);
+                    self.summary.note_doubt(Doubt { until: self.latest, width: millis });
                 }
                 Command::DiskFull(is_full) => self.summary.disk_full = is_full,
                 Command::Call(origin, action @ (Action::Admin(_) | Action::Release)) => {

@@ -32,7 +32,8 @@ pub type Name = (u32, Bytes);
 pub struct Message {
     pub channel: Name,
     pub body: Body,
-    sent_at: u64,
+    /// The latest that it, or a message ahead of it, can have been sent, given the doubt about the time in their entries.
+    sent_by: u64,
     /// Its entry's place. Places count the log's entries from 0.
     pub place: usize,
 }
@@ -178,8 +179,11 @@ impl Replay {
                 })
             }
             Command::Restamp(key, message, time) => {
-                let sent_at = self.messages[&message].sent_at;
-                assert!(sent_at <= time, "{message} was sent at {sent_at}, and is restamped with {time}");
+                let sent_by = self.messages[&message].sent_by;
+                assert!(
+                    sent_by <= time,
+                    "{message} may have been sent at {sent_by}, and is restamped with {time}"
+                );
                 self.amend(key, coverage, |channel| {
                     if channel.life.number == message.life {
                         channel.life.split(message.seq, time, (channel.topic.history / 4).max(1));
@@ -337,7 +341,9 @@ impl Replay {
             let earlier = self.bodies.insert(body, channel.life.number);
             let is_once = earlier.is_none_or(|life| terms.producer.is_some() && life != channel.life.number);
             assert!(is_once, "a message is stored twice: {name:?} at {}", channel.at(seq));
-            let message = Message { channel: name.clone(), body, sent_at, place: self.times.len() - 1 };
+            let ahead = self.messages.get(&channel.at(seq - 1)).map_or(0, |message| message.sent_by);
+            let sent_by = ahead.max(sent_at + (self.latest - self.now));
+            let message = Message { channel: name.clone(), body, sent_by, place: self.times.len() - 1 };
             self.messages.insert(channel.at(seq), message);
         }
         self.keep(name, channel, false);

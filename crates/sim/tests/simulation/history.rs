@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use runnel_client::protocol::Operation;
-use runnel_client::{Position, TopicChange};
+use runnel_client::{Position, Reply, Start, TopicChange};
 use runnel_proto::NEVER;
-use runnel_sim::{ClientId, Setup, World};
+use runnel_sim::{ClientId, EPOCH, Setup, World};
 
 use crate::cast::{A, B, C, Script, chat, play_so_often, seconds, with_short_memory};
 
@@ -50,7 +50,7 @@ fn assert_each_leaves_in_time(world: &mut World, client: ClientId, sent: &[(Posi
 
 #[test]
 fn messages_leave_by_their_own_times_after_the_history_is_shortened() {
-    play_so_often(3, with_short_memory, |world, client| {
+    play_so_often(3, with_model, |world, client| {
         let sent = fill(world, client);
         set_history(world, client, 20_000);
         world.run_for(seconds(1));
@@ -60,12 +60,99 @@ fn messages_leave_by_their_own_times_after_the_history_is_shortened() {
 
 #[test]
 fn the_next_leader_splits_the_stamps_if_the_first_dies() {
-    play_so_often(3, with_short_memory, |world, client| {
+    play_so_often(3, with_model, |world, client| {
         let sent = fill(world, client);
         set_history(world, client, 20_000);
         world.kill(A);
         world.run_for(seconds(4));
         assert_each_leaves_in_time(world, client, &sent);
+    });
+}
+
+fn with_model(seed: u64) -> Setup {
+    Setup { has_model: true, ..with_short_memory(seed) }
+}
+
+/// Sends a message just after a multiple of 5 s, and another 9 s later, at the end of the next such period.
+/// Gives each with the moment at which it was sent.
+fn send_two_periods_apart(world: &mut World, client: ClientId) -> [(Position, Duration); 2] {
+    set_history(world, client, NEVER);
+    world.run_for(Duration::from_millis(5_500 - (EPOCH + world.now()).as_millis() as u64 % 5_000));
+    let old = (world.sent(client), world.now());
+    world.run_for(seconds(9));
+    [old, (world.sent(client), world.now())]
+}
+
+fn commit(world: &mut World, client: ClientId, last: Position) {
+    let hold = world.attached(client);
+    world.await_message(hold, last);
+    world.committed(hold, last);
+}
+
+#[test]
+fn a_split_refuses_no_read_since_a_time_that_would_miss_nothing() {
+    play_so_often(1, with_model, |world, client| {
+        let [(old, old_at), (new, _)] = send_two_periods_apart(world, client);
+        commit(world, client, new);
+        set_history(world, client, 20_000);
+        world.run_for(seconds(17));
+        assert_eq!(first(world, client), Some(old.next()));
+        let mut read_since = |moment: Duration| {
+            let since = Start::Since((EPOCH + moment).as_millis() as u64);
+            let read = world.call(client, &chat(), None, |chat| Operation::Read(chat, since, 9));
+            world.outcome(read)
+        };
+        assert!(read_since(old_at - seconds(1)).is_err(), "a read misses a message");
+        let Ok(Reply::Page(page)) = read_since(old_at + seconds(1)) else { panic!("a read is refused") };
+        assert_eq!(Vec::from_iter(page.messages.iter().map(|it| it.position)), [new]);
+    });
+}
+
+/// Has an entry logged whose time is in doubt.
+fn send_in_doubt(world: &mut World, client: ClientId) -> (Position, Duration) {
+    world.slow_links(None, Duration::from_millis(1_000));
+    world.run_for(seconds(20));
+    let at = world.now();
+    let message = world.sent(client);
+    world.slow_links(None, Duration::ZERO);
+    world.run_for(seconds(3));
+    (message, at)
+}
+
+#[test]
+fn doubt_about_the_time_delays_a_split_stamp_by_no_more_than_itself() {
+    play_so_often(1, with_model, |world, client| {
+        set_history(world, client, NEVER);
+        // A history of 80 s has periods of 20 s. The messages are at the start of one, at its very end, and late in the next.
+        world.run_for(Duration::from_millis(20_500 - (EPOCH + world.now()).as_millis() as u64 % 20_000));
+        let (old, old_at) = (world.sent(client), world.now());
+        world.run_for(old_at + Duration::from_millis(19_350) - world.now());
+        let at_end = world.sent(client);
+        world.run_for(seconds(18));
+        world.sent(client);
+        let (last, _) = send_in_doubt(world, client);
+        commit(world, client, last);
+        set_history(world, client, 80_000);
+        world.run_for(old_at + seconds(79) - world.now());
+        assert_eq!(first(world, client), Some(old));
+        world.run_for(seconds(3));
+        assert_eq!(first(world, client), Some(at_end));
+    });
+}
+
+#[test]
+fn a_message_that_was_sent_in_doubt_does_not_leave_early_after_a_split() {
+    play_so_often(1, with_model, |world, client| {
+        set_history(world, client, NEVER);
+        let (old, old_at) = send_in_doubt(world, client);
+        world.run_for(seconds(8));
+        let new = world.sent(client);
+        commit(world, client, new);
+        set_history(world, client, 20_000);
+        world.run_for(old_at + Duration::from_millis(19_950) - world.now());
+        assert_eq!(first(world, client), Some(old));
+        world.run_for(seconds(3));
+        assert_eq!(first(world, client), Some(new));
     });
 }
 
