@@ -489,3 +489,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [849](849-readers-cannot-end-a-skipped-turn.md) Open: a skipped turn stays running if its readers cannot send.
 - [860](860-a-split-refused-a-read-since-a-time.md) After a stamp was split, a read since a time was refused although it would have missed nothing.
 - [861](861-doubt-undid-a-split.md) Doubt about the time undid a split, and an old doubt was added again.
+- [862](862-limits-take-turns-too-slowly.md) Open: with limits on many topics and very many shards, a limit is passed by more than two seconds' births.
