@@ -8,4 +8,4 @@
 
 **Test.** `a_listing_that_a_checkpoint_has_overtaken_hides_no_channel`, with the mutant `reads-listing-trusts-a-stale-copy`.
 
-**Cost.** A page that has expired records, and always takes longer than the time between checkpoints, ends at its deadline as unavailable.
+**Cost.** A page that has expired records, and always takes longer than the time between checkpoints, ends at its deadline as unavailable. [816](816-a-busy-listing-never-ended.md) has since removed that.

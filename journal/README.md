@@ -490,3 +490,6 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [860](860-a-split-refused-a-read-since-a-time.md) After a stamp was split, a read since a time was refused although it would have missed nothing.
 - [861](861-doubt-undid-a-split.md) Doubt about the time undid a split, and an old doubt was added again.
 - [862](862-limits-take-turns-too-slowly.md) Open: with limits on many topics and very many shards, a limit is passed by more than two seconds' births.
+- [815](815-pages-on-slow-disks-again.md) A page on disks slower than 15 ms moved leaderships again.
+- [816](816-a-busy-listing-never-ended.md) A listing on busy disks never ended.
+- [817](817-expiries-before-a-handover-were-not-counted.md) Expiries just before a handover were not counted.

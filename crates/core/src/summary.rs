@@ -224,6 +224,14 @@ impl Summary {
         self.read_record(topic, bytes, &mut record).map(|()| record)
     }
 
+    /// The same as it was at an earlier time, since which the topic's settings have not changed.
+    pub(crate) fn record_at(&self, topic: TopicId, bytes: &[u8], time: LogTime) -> Result<Record, Malformed> {
+        let Some(eras) = self.eras(topic) else { return Ok(Record::default()) };
+        let mut record = Record::decode(bytes)?;
+        record.settle(eras, time, |cursor| self.has_owner(cursor));
+        Ok(record)
+    }
+
     /// [`Summary::record`], in place.
     #[inline]
     pub fn read_record(&self, topic: TopicId, bytes: &[u8], record: &mut Record) -> Result<(), Malformed> {

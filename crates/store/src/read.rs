@@ -26,8 +26,8 @@ use crate::segments::{SegmentId, offset_of};
 const TURN: Duration = Duration::from_millis(100);
 /// A turn reads at least so many items, so that a disk which hardly moves is still found to have stalled.
 const LEAST_ITEMS: u32 = 8;
-/// At a slower pace a full page would outlast its caller's patience, so a pause would only hide a stall.
-const SLOWEST_ITEM: Duration = Duration::from_millis(15);
+/// A caller waits 15 s by default. If the rest of a page would take longer, a pause would only hide a stall.
+const PATIENCE: Duration = Duration::from_secs(15);
 
 /// One turn of a read or a listing at the disk.
 struct Turn {
@@ -42,11 +42,11 @@ impl Turn {
         Turn { clock, began: clock(), items: 0 }
     }
 
-    /// Call after each item.
-    fn is_over(&mut self, may_end_early: bool) -> bool {
+    /// Call after each item, with how many more the caller needs before it gets anything.
+    fn is_over(&mut self, needed: u32) -> bool {
         let took = (self.clock)() - self.began;
         self.items += 1;
-        took >= TURN && self.items >= LEAST_ITEMS && (may_end_early || took <= SLOWEST_ITEM * self.items)
+        took >= TURN && self.items >= LEAST_ITEMS && took / self.items * needed <= PATIENCE
     }
 }
 
@@ -85,7 +85,7 @@ pub fn list(parts: &Parts, list: &mut List) -> Result<Option<Records>, Error> {
             _ => return Err(Error::malformed("key")),
         };
         list.limit -= 1;
-        if turn.is_over(false) {
+        if turn.is_over(list.limit) {
             (list.after, list.so_far) = (Bytes::copy_from_slice(name), records);
             return Ok(None);
         }
@@ -141,7 +141,9 @@ pub fn messages(
         if messages.len() >= read.limit as usize || cost >= read.budget.into() {
             break;
         }
-        if turn.is_over(read.may_end_early) {
+        let affordable = (u64::from(read.budget) - cost) * u64::from(turn.items + 1) / cost.max(1);
+        let left = affordable.min(read.last - seq).min(u64::from(read.limit) - messages.len() as u64);
+        if turn.is_over(if read.may_end_early { 0 } else { left as u32 }) {
             if read.may_end_early {
                 break;
             }

@@ -214,12 +214,23 @@ mod tests {
     fn a_long_read_that_makes_progress_is_no_stall_until_it_hangs() {
         let (mut jobs, mut now) = (Jobs::default(), Instant::ZERO);
         let id = jobs.expect(ShardId(1), Purpose::Sweep);
+        while now < 3 * STALL {
+            assert!(!jobs.has_stalled_read(now));
+            jobs.go_on(id, Job::Entries(id, Vec::new()));
+            now += 4 * TICK;
+        }
+        assert!(!jobs.has_stalled_read(now) && jobs.has_stalled_read(now + STALL));
+    }
+
+    #[test]
+    fn a_read_that_waits_behind_one_that_makes_progress_is_no_stall() {
+        let (mut jobs, mut now) = (Jobs::default(), Instant::ZERO);
+        let id = jobs.expect(ShardId(1), Purpose::Sweep);
         jobs.expect(ShardId(1), Purpose::Sweep);
         while now < 3 * STALL {
             assert!(!jobs.has_stalled_read(now));
             jobs.go_on(id, Job::Entries(id, Vec::new()));
             now += 2 * TICK;
         }
-        assert!(!jobs.has_stalled_read(now) && jobs.is_stalled(now + STALL));
     }
 }

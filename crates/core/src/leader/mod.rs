@@ -439,8 +439,9 @@ impl Leading<'_> {
         }
     }
 
-    fn count_deaths(&mut self) {
-        let time = self.time();
+    /// The first call only notes where to count from. So call it as the leadership begins and ends, and in between.
+    pub fn count_deaths(&mut self) {
+        let time = self.host.clock.confirmed(self.host.now).max(self.state.summary.time);
         let deaths = self.state.summary.topics.iter().map(|eras| eras.census.deaths(time)).sum();
         let before = self.leader.deaths.replace((deaths, self.host.now));
         self.host.counters.deaths += before.map_or(0, |(before, _)| deaths.saturating_sub(before));
@@ -474,6 +475,7 @@ impl Leading<'_> {
 
     /// Tells the clients to look elsewhere, and lets go of the table. The leader must then be dropped.
     pub fn resign(mut self, successor: Route) {
+        self.count_deaths();
         self.host.counters.deposed_in_flight += u64::from(!self.leader.in_flight.is_empty());
         self.drop_pools();
         self.drop_all_holds();

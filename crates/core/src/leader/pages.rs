@@ -77,11 +77,25 @@ pub enum Reading {
         unread_by: Option<GroupId>,
         list: Box<wire::List>,
         unsaved: Records,
-        saved_index: u64,
+        began: Began,
     },
 }
 
+/// How things stood when a listing began.
+#[derive(Clone, Copy)]
+pub struct Began {
+    saved_index: u64,
+    time: LogTime,
+    /// The number of the topic's era, and how many it remembered.
+    eras: Option<(u32, usize)>,
+}
+
 impl Leading<'_> {
+    fn began(&self, topic: TopicId) -> Began {
+        let eras = self.state.summary.eras(topic).map(|eras| (eras.number(), eras.count()));
+        Began { saved_index: self.state.saved_index(), time: self.state.summary.time, eras }
+    }
+
     pub(super) fn queue_page(&mut self, page: PageCall) {
         let Asker { connection, number, .. } = page.asker;
         let waiting = &mut self.leader.bindings.of(connection).expect("it is bound").1.pages;
@@ -278,7 +292,7 @@ impl Leading<'_> {
                 unread_by,
                 list: Box::new(list),
                 unsaved,
-                saved_index: self.state.saved_index(),
+                began: self.began(topic),
             },
         );
         self.host.jobs.push(Job::List(
@@ -296,7 +310,7 @@ impl Leading<'_> {
     }
 
     pub fn list_done(&mut self, job: JobId, stored: &Records) {
-        let Some((Reading::Names { asker, topic, unread_by, list, unsaved, saved_index }, _)) =
+        let Some((Reading::Names { asker, topic, unread_by, list, unsaved, began }, _)) =
             self.leader.reads.remove(&job)
         else {
             self.recount_page(job, stored);
@@ -311,11 +325,15 @@ impl Leading<'_> {
         for (count, (&name, &record)) in (1..=limit).zip(&all) {
             let (key, table) = (Key { topic, name }, &self.state.table);
             let slot = table.peek(key);
-            let record = self.state.summary.record(topic, slot.map_or(record, |slot| table.get(slot).1));
+            let copy = slot.map_or(record, |slot| table.get(slot).1);
+            let mut record = self.state.summary.record(topic, copy);
             // Since a checkpoint the table may have dropped a newer record than this copy, which only seems to have expired.
-            let may_be_stale = slot.is_none() && saved_index != self.state.saved_index();
+            let may_be_stale = slot.is_none() && began.saved_index != self.state.saved_index();
             if may_be_stale && record.as_ref().is_ok_and(|record| !record.is_in_use()) {
-                return self.list(asker, topic, unread_by, *list);
+                if began.eras != self.began(topic).eras {
+                    return self.list(asker, topic, unread_by, *list);
+                }
+                record = self.state.summary.record_at(topic, copy, began.time);
             }
             let record = record.ok().filter(|record| {
                 record.is_in_use()

@@ -277,6 +277,9 @@ impl Replica {
             let term = self.consensus.term();
             let fence = self.leases.others_end_at();
             self.leader = Some(Leader::new(self.shard, term, self.consensus.last_index(), fence, host.now));
+            if let Some(mut leading) = self.leading(host) {
+                leading.count_deaths();
+            }
             self.fit_lease(host);
             self.watch_disks(host);
             if self.followers.begin(term, host.now) {

@@ -196,6 +196,23 @@ fn a_listing_that_a_checkpoint_has_overtaken_hides_no_channel() {
 }
 
 #[test]
+fn a_listing_ends_although_a_checkpoint_has_overtaken_it_and_a_channel_has_expired() {
+    let mut node = Node::new();
+    node.connect(BYSTANDER, 1);
+    let brief = TopicChange { name: "streams".into(), idle: Some(2_000), ..TopicChange::default() };
+    node.call(BYSTANDER, "", "", call::Kind::Admin(wire::Admin { kind: Some(admin::Kind::SetTopic(brief)) }));
+    node.run(50);
+    node.call(BYSTANDER, "streams", "chat", call::Kind::Send(wire::Send::default()));
+    node.late_listings = Some(Vec::new());
+    node.begin_call(BYSTANDER, ("streams", ""), 0, call::Kind::List(wire::List::default()));
+    node.run(1_500);
+    for page in node.late_listings.replace(Vec::new()).unwrap() {
+        node.broker.handle_done(page);
+    }
+    assert!(node.run(10).iter().any(|event| matches!(event, event::Kind::Answer(_))));
+}
+
+#[test]
 fn sweeps_end_although_a_checkpoint_overtakes_every_page() {
     let mut node = Node::new();
     node.connect(BYSTANDER, 1);

@@ -5,7 +5,7 @@ use runnel_client::protocol::{Operation, Suspension};
 use runnel_client::{Append, Code, Expiry, Failure, Form, ReplicaRole, Reply, TopicChange};
 use runnel_sim::{ClientId, Setup, Subject, World};
 
-use crate::cast::{A, D, SHARD, Script, play, play_so_often, seconds};
+use crate::cast::{A, B, C, D, PLAYS, SHARD, Script, chat, play, play_so_often, seconds};
 
 const TOPIC: &str = "jobs";
 
@@ -239,4 +239,26 @@ fn a_limit_that_was_reached_refuses_nothing_once_it_is_raised_or_set_anew() {
         set(&mut world, 1);
         assert!(takes(&mut world, "third"), "a limit that was removed still refuses");
     }
+}
+
+#[test]
+fn expiries_just_before_a_handover_are_counted() {
+    let exact = std::cell::Cell::new(0);
+    play(3, |world, client| {
+        let brief = TopicChange { name: "streams".into(), idle: Some(6_000), ..TopicChange::default() };
+        assert_eq!(world.ask(client, Operation::SetTopic(brief)), Ok(()));
+        for number in 0..50 {
+            world.send(client, &Subject::new("streams", &format!("stream-{number}")), 1);
+            world.run_for(seconds(1) / 10);
+        }
+        world.run_for(seconds(2));
+        world.hang_disk(A);
+        world.send(client, &chat(), 1);
+        world.run_for(seconds(10));
+        assert_ne!(world.leader(SHARD), Some(A));
+        let deaths: u64 = [A, B, C].map(|node| world.status(node).unwrap().counters["deaths"]).iter().sum();
+        exact.set(exact.get() + u64::from(deaths == 50));
+    });
+    // Those in the few milliseconds between two leaders are still missed.
+    assert!(exact.get() >= PLAYS - 3, "{} of {PLAYS} plays counted all", exact.get());
 }
