@@ -493,3 +493,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [815](815-pages-on-slow-disks-again.md) A page on disks slower than 15 ms moved leaderships again.
 - [816](816-a-busy-listing-never-ended.md) A listing on busy disks never ended.
 - [817](817-expiries-before-a-handover-were-not-counted.md) Expiries just before a handover were not counted.
+- [818](818-a-summary-without-eras.md) A forged summary could make a transfer's receiver panic.

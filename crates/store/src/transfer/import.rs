@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use prost::Message;
-use runnel_core::channel::{Eras, Record};
+use runnel_core::channel::{Record};
 use runnel_core::codec::Malformed;
 use runnel_core::ids::{SpaceId, TopicId};
 use runnel_core::message::Stored;
@@ -114,7 +114,7 @@ impl Import {
         if matches!(item, Item::Summary(_)) {
             let summary = Summary::decode(&std::mem::take(&mut self.summary_pieces)[..])?;
             // Every topic has an era.
-            if summary.topics.contains(&Eras::default()) {
+            if summary.topics.iter().any(|eras| eras.count() == 0) {
                 return Err(Malformed);
             }
             self.summary = Some(summary);

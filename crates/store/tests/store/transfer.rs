@@ -232,26 +232,36 @@ fn damage_is_not_sent() {
     assert!(matches!(done[..], [Done::Damaged(SPACE, _), Done::Exported(_, None)]));
 }
 
+/// The checksum is put right, as a hostile sender would.
+fn import_changed(change: impl FnOnce(&mut [u8])) {
+    let mut rig = Rig::on(&Drive::new(0));
+    (0..12).for_each(|at| _ = rig.send(["a", "b"][at % 2], 2));
+    rig.checkpoint().unwrap();
+    let mut chunk = export(&rig.store, 1, 0).unwrap()[4..].to_vec();
+    change(&mut chunk);
+    let chunk = [&crc32fast::hash(&chunk).to_le_bytes()[..], &chunk].concat();
+
+    if let Ok(Some(_)) = import(&rig.store, COPY, &chunk.into()).unwrap() {
+        rig.store.scrub(&mut Vec::new()).unwrap();
+        rig.live(&mut random(0), 3).unwrap();
+    }
+    rig.check();
+}
+
+/// Among these is the change that turns a topic's eras into an unknown field.
+#[test]
+fn no_byte_of_a_summary_harms_the_receiver() {
+    for (at, byte) in (0..200).flat_map(|at| [(at, 122), (at, 229)]) {
+        import_changed(|chunk| chunk[at] = byte);
+    }
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(2_000))]
 
-    /// The checksum is put right, as a hostile sender would.
     #[test]
     fn no_chunk_harms_the_receiver(changes in prop::collection::vec(any::<(prop::sample::Index, u8)>(), 1..4)) {
-        let mut rig = Rig::on(&Drive::new(0));
-        (0..12).for_each(|at| _ = rig.send(["a", "b"][at % 2], 2));
-        rig.checkpoint().unwrap();
-        let mut chunk = export(&rig.store, 1, 0).unwrap()[4..].to_vec();
-        for (at, byte) in changes {
-            *at.get_mut(&mut chunk) = byte;
-        }
-        let chunk = [&crc32fast::hash(&chunk).to_le_bytes()[..], &chunk].concat();
-
-        if let Ok(Some(_)) = import(&rig.store, COPY, &chunk.into()).unwrap() {
-            rig.store.scrub(&mut Vec::new()).unwrap();
-            rig.live(&mut random(0), 3).unwrap();
-        }
-        rig.check();
+        import_changed(|chunk| changes.into_iter().for_each(|(at, byte)| *at.get_mut(chunk) = byte));
     }
 }
 
