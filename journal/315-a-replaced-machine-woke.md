@@ -7,7 +7,7 @@ new one set its data aside five times in 30 s, while status mostly said healthy.
 replacement's disk old, and so on in turns.
 
 **Fix.** Before a node with `--advertise` sets its data aside, it calls that address. It accepts no connections just then, so if the same node of the same
-cluster answers, another process has the name. It then stops with an error and leaves its data alone. [781](781-a-replaced-machine-was-restarted.md) makes that last. An empty folder was checked in this way already.
+cluster answers, another process has the name. It then stops with an error and leaves its data alone. [781](781-a-replaced-machine-was-restarted.md) gives it a status that systemd does not restart. An empty folder was checked in this way already.
 
 **Test.** `names::a_machine_that_wakes_after_it_was_replaced_stops`, with the mutant `replaced-machine-rebuilds`.
 

@@ -11,3 +11,5 @@ witnesses applies nothing, so it reported itself as the only voter, and the comm
 **Test.** `control::salvage::tests::a_restored_node_whose_checkpoint_is_from_when_it_was_the_only_voter_is_a_source`, with the mutant `salvage-trusts-unapplied-voters`.
 
 **Cost.** A shard that really has one voter, on a waiting node, is salvaged too. That ends its holds and loses no message.
+
+**Later.** [870](870-a-salvage-trusted-a-waiting-node.md) replaces this rule with a wider one: a waiting node's vote never counts.

@@ -19,3 +19,5 @@ with mutants that are named as the cases are.
 
 **Cost.** A survivor whose disk was rolled back, and whose later writes no survivor knows of, now takes part with the operator's one consent. It used to need a second.
 A salvage that is ordered through a client library vouches for nobody.
+
+**Later.** The command's vouch hid a loss, and has been undone. [870](870-a-salvage-trusted-a-waiting-node.md) takes the second of the rejected fixes, and renames the test.

@@ -11,3 +11,5 @@ to start while that is there. The mark is not part of the identity file, because
 **Test.** `names::a_machine_that_wakes_after_it_was_replaced_stops` now expects status 5, and starts the old machine while the new one is down. The mutant is `replaced-machine-forgets`.
 
 **Cost.** The folder has one more kind of file. If the successor goes for good, the old machine rebuilds only once an operator has emptied its folder.
+
+**Later.** The file could land on the successor. [871](871-a-successor-was-marked-as-replaced.md) undoes it, with its mutant and its part of the test. Status 5 stays.

@@ -494,3 +494,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [816](816-a-busy-listing-never-ended.md) A listing on busy disks never ended.
 - [817](817-expiries-before-a-handover-were-not-counted.md) Expiries just before a handover were not counted.
 - [818](818-a-summary-without-eras.md) A forged summary could make a transfer's receiver panic.
+- [870](870-a-salvage-trusted-a-waiting-node.md) A salvage counted a rolled-back node's vote, and did not name shards that had lost messages.
+- [871](871-a-successor-was-marked-as-replaced.md) A stale name put the file `replaced` on the successor, so that file is gone again.
+- [872](872-a-removed-lone-disk-served.md) A disk from when its node was alone served after that node had been removed.
+- [873](873-cluster-wait-on-a-small-cluster.md) `cluster wait` ends well on one or two nodes, which cannot spare one.

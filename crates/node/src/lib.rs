@@ -130,9 +130,6 @@ pub fn run(config: Config, stop: Arc<AtomicBool>) -> Result<(), Error> {
     if let Some(why) = folder.why_undone()? {
         return Err(Error::Undone(why));
     }
-    if folder.is_replaced()? {
-        return Err(Error::Replaced(config.address().clone()));
-    }
     let listener = TcpListener::bind(&config.listen)
         .map_err(|source| Error::Listen { address: config.listen.clone(), source })?;
     // The standard library's queue is too short for every agent server connecting at once.
@@ -305,10 +302,6 @@ impl Process<'_> {
             .ok_or_else(|| Error::Foreign(format!("{why}, and the cluster has no node at {address}")))?;
         // A rebuilt disk would prove the replacement's disk old, and the two would discard their data in turns.
         if self.config.advertise.is_some() && self.is_replaced(cluster, node)? {
-            // A later start may come while the replacement is down, and would find nobody at the address.
-            if let Err(error) = self.folder.mark_replaced() {
-                tracing::warn!(%error, "can't note in the data folder that this machine has been replaced");
-            }
             return Err(Error::Replaced(address.clone()));
         }
         // An old disk's description is old too, and may be from before the other copies were made.
@@ -323,9 +316,14 @@ impl Process<'_> {
     }
 
     /// Asks around briefly for a later description than `known`, by which two other nodes have all that this one has.
+    /// Fails if that description has removed this node.
     fn find_rebuilders(&mut self, known: &Cluster, node: NodeId) -> Result<Option<Cluster>, Error> {
         let known = Some(known.clone());
         let later = founding::find_cluster(self.config, Aim::Update, known, 0, &self.listener, self.stop)?;
+        // Nobody calls a removed node, so nothing else would ever stop it.
+        if later.as_ref().is_some_and(|(later, _)| later.has_removed(node)) {
+            return Err(Error::Removed(node));
+        }
         let later = later.filter(|(later, _)| {
             member_at(later, self.config.address()) == Some(node) && membership::can_rebuild(later, node)
         });

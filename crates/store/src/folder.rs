@@ -33,8 +33,6 @@ const INDEX: &str = "index";
 /// While this file exists, no node starts on the folder. It says why.
 const UNDONE: &str = "undone";
 const SET_ASIDE: &str = "set-aside";
-/// An empty file. It is apart from the identity, since that may be what is damaged.
-const REPLACED: &str = "replaced";
 /// In [`SET_ASIDE`]. While it exists, a move is unfinished.
 const MOVING: &str = "moving";
 /// In each place that has been set aside: the cluster's id and the version of its description at that time, in decimal.
@@ -181,17 +179,6 @@ impl Folder {
         file.sync_all()?;
         fs::rename(self.path.join(NEW_IDENTITY), self.path.join(IDENTITY))?;
         Ok(sync_directory(&self.path)?)
-    }
-
-    /// Notes durably that another machine has taken the place of this folder's node.
-    pub fn mark_replaced(&self) -> Result<(), Error> {
-        private_file().create(true).truncate(true).open(self.path.join(REPLACED))?.sync_all()?;
-        Ok(sync_directory(&self.path)?)
-    }
-
-    /// Whether [`Folder::mark_replaced`] has been called, by any process.
-    pub fn is_replaced(&self) -> Result<bool, Error> {
-        Ok(self.path.join(REPLACED).try_exists()?)
     }
 
     /// Recovers the store that is in the folder, or makes an empty one.
@@ -374,8 +361,7 @@ fn refuse_foreign(path: &Path) -> Result<(), Error> {
     if names.iter().any(|name| name == IDENTITY || name == SET_ASIDE) {
         return Ok(());
     }
-    let expected =
-        |name: &str| [LOCK, NEW_IDENTITY, LOG, INDEX, RESERVE_FILE, REPLACED, "lost+found"].contains(&name);
+    let expected = |name: &str| [LOCK, NEW_IDENTITY, LOG, INDEX, RESERVE_FILE, "lost+found"].contains(&name);
     match names.into_iter().find(|name| !expected(name) && !name.starts_with('.')) {
         Some(file) => Err(Error::Foreign { path: path.to_owned(), file }),
         None => Ok(()),

@@ -23,10 +23,6 @@ const MAX_EXACT: u64 = 1 << 53;
 /// A salvage leaves room for at least so many nodes, topics and groups that the survivors have not heard of.
 const IDS: u32 = 1_000;
 
-/// How a node's detail begins if all of its witnesses have answered, and too many of them have forgotten it.
-/// Waiting may never mend that, so `runnel cluster salvage` vouches for such a survivor.
-pub const FORGOTTEN: &str = "waiting, since nobody can tell whether this disk is the node's latest";
-
 /// The number from which a generation that begins `now` counts. No shard gives out a million of anything in each second,
 /// so earlier generations have stayed below it. A clock that is plainly wrong is not used.
 fn first_version(before: &Cluster, now: LogTime) -> u64 {
@@ -79,12 +75,13 @@ fn loss(shard: &Shard, survivors: &[NodeStatus]) -> Option<(u32, Option<Source>)
         Repair::Copying => true,
         Repair::Waiting => false,
     };
-    let votes = |node: NodeId| replicas.iter().any(|(status, of)| status.node == node.0 && will_vote(of));
+    // A node that waits may have an old disk, which lacks what it has acknowledged. Its copy may still be the best one.
+    let is_trusted = |status: &NodeStatus| status.state() != NodeState::Waiting;
+    let votes = |node: NodeId| {
+        replicas.iter().any(|(status, of)| status.node == node.0 && is_trusted(status) && will_vote(of))
+    };
     let source = Source { shard: shard.id, node: holder.node, disk: holder.disk };
-    // A node that waits has not applied the end of its log, in which the shard may have gained its other voters.
-    let may_have_grown = holder.state() == NodeState::Waiting && best.voters.len() < shard.nodes.len();
-    let lacks_placed_majority = 2 * shard.node_ids().filter(|&node| votes(node)).count() <= shard.nodes.len();
-    let is_lost = !best.has_majority(votes) || may_have_grown && lacks_placed_majority;
+    let is_lost = !best.has_majority(votes);
     is_lost.then_some((shard.id, Some(source)))
 }
 
@@ -180,6 +177,21 @@ mod tests {
         };
         assert_eq!(losses(NodeState::Waiting), Some((1, Some(Source { shard: 1, node: 3, disk: 7 }))));
         assert_eq!(losses(NodeState::Serving), None);
+    }
+
+    #[test]
+    fn a_shard_whose_majority_needs_a_waiting_node_goes_on_from_its_best_copy() {
+        let survivor = |node, state: NodeState, last_index| {
+            let replica = ReplicaStatus { shard: 1, last_index, voters: vec![1, 2, 3], ..Default::default() };
+            NodeStatus { node, disk: 7, state: state.into(), replicas: vec![replica], ..Default::default() }
+        };
+        let shard = &snapshot().shards[1];
+        let from = |node| Some((1, Some(Source { shard: 1, node, disk: 7 })));
+        let serving = |node| survivor(node, NodeState::Serving, 5);
+        let waiting = |last_index| survivor(3, NodeState::Waiting, last_index);
+        assert_eq!(loss(shard, &[serving(2), waiting(4)]), from(2));
+        assert_eq!(loss(shard, &[serving(2), waiting(6)]), from(3));
+        assert_eq!(loss(shard, &[serving(1), serving(2), waiting(4)]), None);
     }
 
     #[test]

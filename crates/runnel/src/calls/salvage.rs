@@ -3,13 +3,12 @@
 //! It changes nothing unless every member either answers or is named as lost, something is beyond the
 //! cluster's own mending, and the operator has repeated the cluster's id.
 
-use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use futures_util::future::join_all;
 use runnel_client::{Cluster, Code, Error, Failure, Member, NodeState, NodeStatus, ReplicaRole};
-use runnel_core::control::salvage::{FORGOTTEN, Losses};
+use runnel_core::control::salvage::Losses;
 use runnel_proto::wire::{Salvage, Source};
 use serde_json::json;
 
@@ -19,8 +18,6 @@ use crate::output::note;
 const NODE_PATIENCE: Duration = Duration::from_secs(3);
 /// How long the shards are given to have leaders again.
 const RECOVERY_PATIENCE: Duration = Duration::from_secs(60);
-/// How long a survivor's witnesses are given to learn of it again from each other.
-const RELEARNING_PATIENCE: Duration = Duration::from_secs(3);
 const POLL: Duration = Duration::from_millis(250);
 
 #[derive(Debug, clap::Args)]
@@ -68,7 +65,7 @@ pub async fn salvage(args: Args, connection: &Connection) -> Result<()> {
     let members: Vec<&Member> = cluster.members.iter().filter(|member| !lost.contains(&member.id)).collect();
     let address = &members.iter().find(|member| member.id == seat.node).expect("it has survived").address;
     let version = connection.builder()?.salvage(address, order).await?.cluster_version;
-    until_led(connection, &cluster, &members, &survivors, version).await?;
+    until_led(connection, &cluster, &members, version).await?;
     let text = "Salvaged: every shard has a leader. `runnel cluster status` shows which have too few copies.";
     connection.answer(text, json!({ "outcome": "ok", "lost": lost }))
 }
@@ -144,9 +141,7 @@ fn explain(cluster: &Cluster, lost: &[u32], losses: &Losses, survivors: &[NodeSt
         );
     }
     for NodeStatus { node, .. } in survivors.iter().filter(|status| status.state() == NodeState::Waiting) {
-        note!(
-            "Node {node} is waiting. Its disk will count as its latest, unless a survivor knows a later one."
-        );
+        note!("Node {node} is waiting. Its disk may be an old one, so its copies count towards no majority.");
     }
     note!("The control group and all witnesses will be chosen anew.");
     if channels().next().is_some() {
@@ -161,32 +156,27 @@ async fn until_led(
     connection: &Connection,
     cluster: &Cluster,
     members: &[&Member],
-    survivors: &[NodeStatus],
     version: u64,
 ) -> Result<()> {
     let began = Instant::now();
-    let mut forgotten_since = BTreeMap::new();
-    while began.elapsed() < RECOVERY_PATIENCE {
+    loop {
         let statuses = ask(connection, members).await;
-        // The salvage has counted on these nodes' votes. Only the disks that the operator was told of are vouched for.
-        let is_forgotten = |status: &NodeStatus| {
-            let was_surveyed = survivors.iter().any(|it| (it.node, it.disk) == (status.node, status.disk));
-            was_surveyed && status.cluster_version >= version && status.detail.starts_with(FORGOTTEN)
-        };
-        let forgotten: Vec<_> = statuses.iter().filter(|(_, status)| is_forgotten(status)).collect();
-        for (address, status) in &forgotten {
-            let since = forgotten_since.entry(status.node).or_insert_with(Instant::now);
-            // A survivor that is silent may be the one that knows of a later disk.
-            if since.elapsed() >= RELEARNING_PATIENCE && statuses.len() == members.len() {
-                // The next look shows whether it has to be repeated.
-                let _ = connection.builder()?.deadline(NODE_PATIENCE).vouch(address).await;
-            }
-        }
         let informed =
             || statuses.iter().map(|(_, status)| status).filter(|of| of.cluster_version >= version);
         let is_led = cluster.shards.iter().all(|shard| informed().any(|status| leads(status, shard.id)));
-        if is_led && forgotten.is_empty() {
-            return Ok(());
+        if is_led || began.elapsed() >= RECOVERY_PATIENCE {
+            // Only the operator can know whether a disk was rolled back.
+            for (address, status) in statuses.iter().filter(|(_, of)| of.state() == NodeState::Waiting) {
+                note!(
+                    "Node {} is still waiting. If that lasts, and you are sure that its disk was not restored from a \
+                     copy, run `runnel node vouch {address}`.",
+                    status.node
+                );
+            }
+            if is_led {
+                return Ok(());
+            }
+            break;
         }
         tokio::time::sleep(POLL).await;
     }

@@ -349,6 +349,33 @@ async fn two_survivors_are_said_to_have_too_few_copies() {
     until("status counts the copies", says_so).await;
 }
 
+/// This bug is open, and is among the README's known issues.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a node that cannot be spared")]
+async fn cluster_wait_ends_well_only_if_any_one_node_could_be_stopped() {
+    let cluster = Cluster::start(1);
+    let ended = operate(&cluster, "cluster wait").await;
+    assert!(ended.status != Some(0), "it has ended well beside a node that cannot be spared");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_disk_from_when_its_node_was_alone_stops_if_it_hears_that_the_node_has_been_removed() {
+    let (mut cluster, client, _) = set(1, 2).await;
+    cluster.kill(A).unwrap();
+    let copy = back_up(&cluster, A);
+    cluster.start_node(A).unwrap();
+    cluster.switch_to_join(A, PATIENCE).unwrap();
+    (0..3).for_each(|_| _ = cluster.add_node().unwrap());
+    until("three have joined", async || client.describe().await.is_ok_and(|it| it.members.len() == 4)).await;
+    operate(&cluster, "cluster wait").await.ok();
+    operate(&cluster, "node remove 1").await.ok();
+    cluster.until_stopped_as_removed(A).await;
+    operate(&cluster, "cluster wait").await.ok();
+
+    let words = format!("serve --listen {} --join {}", cluster.address(A), cluster.address(B));
+    run(runnel(&words).arg("--data").arg(&copy)).await.failed(REMOVED, "has been removed");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_salvage_deletes_nothing_that_was_set_aside() {
     let (mut cluster, client, _) = set(3, 1).await;
@@ -368,7 +395,7 @@ async fn a_salvage_deletes_nothing_that_was_set_aside() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_salvage_starts_a_survivor_that_is_no_source_although_its_witnesses_have_forgotten_it() {
+async fn a_salvage_brings_back_a_shard_whose_survivors_have_been_forgotten_by_their_witnesses() {
     let (mut cluster, client, _) = set(5, 2).await;
     // These two are a majority of the first shard. Only C has the second, so it is the only source.
     let (kept, emptied) = ([A, C], [NodeId(4), NodeId(5)]);
@@ -383,7 +410,13 @@ async fn a_salvage_starts_a_survivor_that_is_no_source_although_its_witnesses_ha
         let is_forgotten = async || cluster.until_waiting(node).await.contains("lost what they knew");
         until("its witnesses have answered", is_forgotten).await;
     }
-    salvage(&cluster, &[B]).await;
+    let told = salvage(&cluster, &[B]).await;
+    assert!(told.contains("Node 1 is waiting") && told.contains("Node 3 is waiting"), "{told}");
+    assert_eq!(positions(&read_all(&client, &name).await), sent);
+    for node in [A, C] {
+        // Only the one that is no source needs this.
+        operate(&cluster, &format!("node vouch {}", cluster.address(node))).await;
+    }
     until_healthy(&cluster, 4).await;
     assert_eq!(positions(&read_all(&client, &name).await), sent);
 }
