@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use prost::Message;
-use runnel_core::channel::{Record};
+use runnel_core::channel::Record;
 use runnel_core::codec::Malformed;
 use runnel_core::ids::{SpaceId, TopicId};
 use runnel_core::message::Stored;
