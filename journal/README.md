@@ -498,3 +498,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [871](871-a-successor-was-marked-as-replaced.md) A stale name put the file `replaced` on the successor, so that file is gone again.
 - [872](872-a-removed-lone-disk-served.md) A disk from when its node was alone served after that node had been removed.
 - [873](873-cluster-wait-on-a-small-cluster.md) `cluster wait` ends well on one or two nodes, which cannot spare one.
+- [852](852-a-needed-node-cut-http-requests.md) A single node that stopped left HTTP requests without an answer.

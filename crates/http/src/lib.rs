@@ -14,8 +14,8 @@ mod streams;
 use std::io;
 use std::net::TcpListener;
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use axum::middleware::{from_fn_with_state, map_response};
@@ -65,7 +65,9 @@ pub struct Config {
 /// Serves until the process ends.
 pub fn start(listener: TcpListener, config: Config) -> io::Result<Server> {
     let roster = Arc::new(Roster::new(config.max_connections, config.vitals.sockets(), config.stop.clone()));
-    let server = Server(roster.clone());
+    let server = Server { roster: roster.clone(), closed_at: Arc::default() };
+    let drained = server.clone();
+    config.vitals.set_drain(move || drained.drain());
     // The usual 128 would lose most of the readers that come from a node which has died.
     socket2::SockRef::from(&listener).listen(BACKLOG)?;
     listener.set_nonblocking(true)?;
@@ -88,18 +90,29 @@ pub fn start(listener: TcpListener, config: Config) -> io::Result<Server> {
 }
 
 /// A server that has been started.
-pub struct Server(Arc<Roster>);
+#[derive(Clone)]
+pub struct Server {
+    roster: Arc<Roster>,
+    closed_at: Arc<OnceLock<Instant>>,
+}
 
 impl Server {
     /// After [`Config::stop`]: takes no more requests, and lets those under way be answered before the process ends.
     /// They go through the other nodes, so this one may have stopped.
     pub fn finish(self) {
-        self.0.close();
-        let began = Instant::now();
-        while self.0.requests() > 0 && began.elapsed() < LAST_WORDS {
+        while !self.drain() {
             std::thread::sleep(LAST_WRITE);
         }
         std::thread::sleep(LAST_WRITE);
+    }
+
+    /// Takes no more requests, and says whether those under way have ended or have had their time.
+    fn drain(&self) -> bool {
+        let closed_at = self.closed_at.get_or_init(|| {
+            self.roster.close();
+            Instant::now()
+        });
+        self.roster.requests() == 0 || closed_at.elapsed() >= LAST_WORDS
     }
 }
 

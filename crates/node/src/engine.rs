@@ -200,7 +200,8 @@ impl Engine<'_> {
             }
             self.disk.wake(self.broker.is_busy());
 
-            if stop.load(Ordering::Relaxed) {
+            // The HTTP requests under way usually end through the other nodes, after this one has stopped.
+            if stop.load(Ordering::Relaxed) && (!self.broker.is_needed() || vitals.drain()) {
                 self.broker.prepare_to_stop();
                 if self.broker.may_stop() {
                     return Ok(());

@@ -1,7 +1,8 @@
 //! How a node is, for other threads of its process. They can ask even when it has no room for a connection, and
 //! however many do, the engine describes itself at most once in each round of housekeeping.
 
-use std::sync::Arc;
+use std::fmt;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -24,7 +25,15 @@ pub enum Phase {
 
 /// Shared between a node and whoever watches it.
 #[derive(Debug, Default)]
-pub struct Vitals(Mutex<Signs>, Arc<Sockets>);
+pub struct Vitals(Mutex<Signs>, Arc<Sockets>, OnceLock<Drain>);
+
+struct Drain(Box<dyn Fn() -> bool + Send + Sync>);
+
+impl fmt::Debug for Drain {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("Drain")
+    }
+}
 
 #[derive(Debug, Default)]
 struct Signs {
@@ -68,6 +77,16 @@ impl Vitals {
     /// What its open files are used for.
     pub fn sockets(&self) -> Arc<Sockets> {
         self.1.clone()
+    }
+
+    /// A node that is told to stop, and without which some shard cannot serve, first calls `drain` after each turn until
+    /// that gives true. It must not block. Only the first one that is set counts.
+    pub fn set_drain(&self, drain: impl Fn() -> bool + Send + Sync + 'static) {
+        let _ = self.2.set(Drain(Box::new(drain)));
+    }
+
+    pub(crate) fn drain(&self) -> bool {
+        self.2.get().is_none_or(|drain| drain.0())
     }
 
     pub(crate) fn start(&self) {

@@ -58,6 +58,11 @@ impl Broker {
         is_alone || now >= (stopping.led.1 + linger).min(stopping.since + LONGEST)
     }
 
+    /// Whether some shard has no majority without this node, so that its calls cannot end once the node has stopped.
+    pub fn is_needed(&self) -> bool {
+        self.replicas.iter().any(|replica| self.is_needed_by(replica))
+    }
+
     fn count_led(&self) -> usize {
         self.replicas.iter().filter(|replica| replica.status().role() == Role::Leader).count()
     }

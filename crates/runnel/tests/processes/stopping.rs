@@ -59,7 +59,16 @@ async fn a_node_that_shards_cannot_do_without_warns_and_stops_and_nothing_is_los
 
 #[test]
 fn a_node_that_stops_answers_the_http_request_under_way_and_refuses_later_ones() {
-    let (mut cluster, http) = web::watched_cluster(3);
+    stop_beside_http_requests(3);
+}
+
+#[test]
+fn a_node_without_which_nothing_serves_answers_the_http_request_under_way_before_it_stops() {
+    [1, 2].into_iter().for_each(stop_beside_http_requests);
+}
+
+fn stop_beside_http_requests(nodes: usize) {
+    let (mut cluster, http) = web::watched_cluster(nodes);
     web::expect(201, http[0], "PUT /v1/stream/answer", &[("Content-Type", "text/plain")], "");
     let head = "POST /v1/stream/answer HTTP/1.1\r\nHost: localhost\r\nContent-Type: text/plain\r\nContent-Length: 2\r\n\r\n";
     let status = |mut caller: &TcpStream, text: &str| {
@@ -88,7 +97,14 @@ fn a_node_that_stops_answers_the_http_request_under_way_and_refuses_later_ones()
         assert!(status(&reader, resume).contains("200"));
         assert!(status(&slow, "cd").contains("204"));
     });
-    assert_eq!(web::expect(200, http[1], "GET /v1/stream/answer", &[], "").body, "abcd");
+    if nodes < 3 {
+        cluster.start_node(NodeId(1)).unwrap();
+        let began = Instant::now();
+        while TcpStream::connect(http[0]).is_err() && began.elapsed() < PATIENCE {
+            std::thread::sleep(Duration::from_millis(10));
+        }
+    }
+    assert_eq!(web::expect(200, http[1 % nodes], "GET /v1/stream/answer", &[], "").body, "abcd");
 }
 
 #[test]
