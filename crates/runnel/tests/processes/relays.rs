@@ -421,3 +421,47 @@ async fn a_node_whose_name_is_stale_everywhere_is_reached_at_the_address_of_its_
     })
     .await;
 }
+
+/// Starts a balancer for `node` that keeps a connection waiting for ever if `is_stuck` says so of its first bytes.
+async fn start_sticking_balancer(
+    node: SocketAddr,
+    mut is_stuck: impl FnMut(&[u8]) -> bool + Send + 'static,
+) -> SocketAddr {
+    let listener = tokio::net::TcpListener::bind((CLIENT_IP, 0)).await.unwrap();
+    let address = listener.local_addr().unwrap();
+    tokio::spawn(async move {
+        let mut stuck = Vec::new();
+        while let Ok((mut caller, _)) = listener.accept().await {
+            let mut first = [0; 256];
+            let length = caller.peek(&mut first).await.unwrap_or(0);
+            if is_stuck(&first[..length]) {
+                stuck.push(caller);
+                continue;
+            }
+            tokio::spawn(async move {
+                let mut node = tokio::net::TcpStream::connect(node).await?;
+                tokio::io::copy_bidirectional(&mut caller, &mut node).await
+            });
+        }
+    });
+    address
+}
+
+/// Whether these bytes begin a question for one node, whose `Hello` claims the highest version of the description.
+fn is_question(first: &[u8]) -> bool {
+    first.windows(8).any(|bytes| bytes == b"\xff\xff\xff\xff\xff\xff\xff\x0f")
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn status_finds_a_node_although_the_balancer_chooses_a_frozen_one_at_first() {
+    let cluster = Cluster::start(1);
+    cluster.client().await;
+    let mut has_asked = false;
+    let is_stuck = move |first: &[u8]| {
+        let had_asked = has_asked;
+        has_asked |= is_question(first);
+        !had_asked
+    };
+    let balancer = start_sticking_balancer(cluster.address(NodeId(1)), is_stuck).await;
+    run(&mut runnel(&format!("cluster status -s {balancer}"))).await.ok();
+}
