@@ -13,3 +13,7 @@ but made right clocks break a promise ([681](681-slow-links-hid-a-clock-that-los
 would be right over even links. But a read searches by those times, so they must never go back, and the next leader knows only the log's time. It would also only move the error to uneven links.
 
 **Tests.** `drift::a_clock_that_gains_over_slow_links_lengthens_no_suspension`, `a_clock_that_loses_behind_links_that_are_slow_one_way_shortens_no_suspension` and `a_read_since_a_time_has_what_was_sent_after_it_over_very_slow_links` are expected to fail.
+
+**Seed 20720127** once failed with "the log's time is behind" by 1.39 s, just after links of 1.39 s each way. That is what keeping to the early end gives. The seed plays another story now, and passes.
+In a script with those links, a message's time was over 1 s early just after they ended, while suspensions were right to 2 ms (`a_suspension_that_begins_just_after_very_slow_links_is_not_shortened`).
+The simulator's audit still requires the log's time to be within 800 ms at an append or a lease, so other seeds with such links can fail in the same way.

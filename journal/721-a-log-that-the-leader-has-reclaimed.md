@@ -10,6 +10,6 @@ the segment with those. The leader found that out only when it read them back, a
 The rule for when a copy may be discarded is unchanged. Keeping the entries on disk instead would have stopped the whole node from reclaiming its log, just when room is short.
 
 **Cost.** Beside a full disk, a node keeps about one heartbeat's worth of entries more in memory. A shard keeps none if they and the later ones are more than a log-only replica could take.
-Memory does not survive a restart, so a leader that reclaims those entries and then restarts still cannot feed the replica. That has no test of its own.
+Memory does not survive a restart, so a leader that reclaims those entries and then restarts still cannot feed the replica. `deletes_go_on_although_the_leader_restarts_after_reclaiming_its_last_committed_entries` is expected to fail.
 
 **Test.** `log_only::deletes_go_on_although_the_leader_has_reclaimed_its_last_committed_entries`, with the mutant `log-only-base-is-reclaimed`.

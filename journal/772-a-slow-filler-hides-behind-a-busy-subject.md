@@ -13,3 +13,6 @@ The first is refused before the second.
 | Storing the subject with each message, and crediting it when that is reclaimed | It would be exact, but it is a quota system and a new format. |
 
 **Test.** `a_subject_that_fills_the_disk_over_days_is_refused_before_a_busy_honest_one` in `writers.rs` is expected to fail.
+
+**The same cause, more quickly.** The tester of [771](771-a-fast-subject-was-refused.md) had an operator nearly fill the disks within a minute. All that a fast subject wrote in that minute then counted
+against it, although it was deleted, and up to 18% of its posts were refused. `a_busy_subject_is_not_charged_for_an_import_by_somebody_else` is expected to fail.

@@ -17,3 +17,4 @@ Whoever restores a backup from before the growth must stop all other nodes first
 
 **What remains.** A copy from when its node was alone still serves if no member is within reach during that time. Nothing on the disk or its command line tells it from a
 single node that has never grown, and that one must serve. It now rebuilds as soon as a peer proves it old. [The guarantees](../docs/guarantees.md) already left this case out.
+[850](850-a-lone-disk-that-nobody-reaches.md) shows why that cannot be fixed.

@@ -498,4 +498,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [871](871-a-successor-was-marked-as-replaced.md) A stale name put the file `replaced` on the successor, so that file is gone again.
 - [872](872-a-removed-lone-disk-served.md) A disk from when its node was alone served after that node had been removed.
 - [873](873-cluster-wait-on-a-small-cluster.md) `cluster wait` ends well on one or two nodes, which cannot spare one.
+- [850](850-a-lone-disk-that-nobody-reaches.md) Open: a disk from when its node was alone serves if no member is within reach.
 - [852](852-a-needed-node-cut-http-requests.md) A single node that stopped left HTTP requests without an answer.
+- [853](853-a-commit-left-a-long-back-off.md) Open: a holder's commit leaves the 10-minute back-off on later messages.
+- [854](854-remainders-of-late-fixes.md) Open: what five late fixes left, each with its test.

@@ -210,6 +210,21 @@ mod tests {
         assert!(pull(&mut jobs, 0).is_some());
     }
 
+    /// This bug is open, and is among the README's known issues.
+    #[test]
+    #[should_panic(expected = "a read that hangs is hidden")]
+    fn a_read_that_hangs_is_found_beside_long_reads_that_make_progress() {
+        let (mut jobs, mut now) = (Jobs::default(), Instant::ZERO);
+        let [_hanging, long @ ..] = [(); 3].map(|()| jobs.expect(ShardId(1), Purpose::Sweep));
+        while !jobs.has_stalled_read(now) {
+            assert!(now < 10 * STALL, "a read that hangs is hidden");
+            for id in long.repeat(2) {
+                jobs.go_on(id, Job::Entries(id, Vec::new()));
+            }
+            now += TICK;
+        }
+    }
+
     #[test]
     fn a_long_read_that_makes_progress_is_no_stall_until_it_hangs() {
         let (mut jobs, mut now) = (Jobs::default(), Instant::ZERO);

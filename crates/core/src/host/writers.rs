@@ -289,6 +289,20 @@ mod tests {
         }
     }
 
+    /// This bug is open, and is among the README's known issues.
+    #[test]
+    #[should_panic(expected = "it is charged for the import")]
+    fn a_busy_subject_is_not_charged_for_an_import_by_somebody_else() {
+        let (mut writers, mut free) = (Writers::default(), FREE);
+        for second in 0..180 {
+            if second == 30 {
+                free = FREE / 64;
+            }
+            writers.forget(free, true, Duration::from_secs(second));
+            assert!(admits(&mut writers, "agents", 30 << 20, 8 * free), "it is charged for the import");
+        }
+    }
+
     #[test]
     fn appends_of_very_many_messages_are_paced_whatever_their_size() {
         let mut writers = Writers::default();

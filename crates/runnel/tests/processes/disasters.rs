@@ -421,8 +421,8 @@ async fn a_salvage_brings_back_a_shard_whose_survivors_have_been_forgotten_by_th
     assert_eq!(positions(&read_all(&client, &name).await), sent);
 }
 
-/// Grows a single node to three, and rolls its disk back to when the cluster had `members`. Gives that node's log.
-async fn roll_back_to_before_growth(members: usize) -> String {
+/// Grows a single node to three, kills it, and rolls its disk back to when the cluster had `members`.
+async fn grow_and_roll_back(members: usize) -> (Cluster, Client, Ledger) {
     let (mut cluster, client, mut ledger) = set(1, 2).await;
     cluster.switch_to_join(A, PATIENCE).unwrap();
     let mut copy = None;
@@ -441,6 +441,12 @@ async fn roll_back_to_before_growth(members: usize) -> String {
 
     cluster.kill(A).unwrap();
     disk::copy(&copy.unwrap(), &cluster.folder(A)).unwrap();
+    (cluster, client, ledger)
+}
+
+/// Starts such a disk beside the other two nodes, and gives its node's log.
+async fn roll_back_to_before_growth(members: usize) -> String {
+    let (mut cluster, client, ledger) = grow_and_roll_back(members).await;
     cluster.start_node(A).unwrap();
     until("the old disk is set aside", async || cluster.folder(A).join("set-aside/1").exists()).await;
     until_healthy(&cluster, 3).await;
@@ -456,4 +462,16 @@ async fn a_disk_from_when_its_node_was_alone_is_rebuilt_before_it_serves() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_disk_from_when_there_were_two_nodes_is_rebuilt() {
     roll_back_to_before_growth(2).await;
+}
+
+/// This bug is among the README's known issues. Journal 850 shows that it cannot be fixed.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the old disk has acknowledged a send")]
+async fn a_disk_from_when_its_node_was_alone_acknowledges_nothing_while_the_others_are_away() {
+    let (mut cluster, _, _) = grow_and_roll_back(1).await;
+    cluster.kill_all();
+    cluster.start_node(A).unwrap();
+    let client =
+        cluster.builder().servers([cluster.address(A).to_string()]).deadline(PATIENCE).build().unwrap();
+    assert!(client.send("chat", "lost").await.is_err(), "the old disk has acknowledged a send");
 }

@@ -485,6 +485,21 @@ fn suspension_error(world: &mut World, client: ClientId) -> i64 {
 }
 
 #[test]
+fn a_suspension_that_begins_just_after_very_slow_links_is_not_shortened() {
+    for (slow, pause) in [3, 5, 8, 12, 30].into_iter().flat_map(|slow| [(slow, 0), (slow, 1_500)]) {
+        let mut world = World::ready(Setup::plain(3, 0));
+        let client = world.add_client();
+        world.sent(client);
+        world.slow_links(None, Duration::from_millis(1_390));
+        world.run_for(seconds(slow));
+        world.slow_links(None, Duration::ZERO);
+        world.run_for(Duration::from_millis(pause));
+        let error = suspension_error(&mut world, client);
+        assert!(error >= -400, "a suspension is early by {} ms", -error);
+    }
+}
+
+#[test]
 fn a_clock_that_has_lost_less_than_slow_links_can_show_shortens_no_suspension() {
     for (millis, with_monotonic) in [(700, false), (700, true), (1_000, false), (1_000, true)] {
         let (mut world, client, leader) = over_slow_links(millis);

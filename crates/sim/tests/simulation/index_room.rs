@@ -146,6 +146,19 @@ fn a_new_group_s_pool_is_lent_a_channel_that_the_recount_has_no_room_for() {
     world.run_until("it is lent", seconds(10), |world| world.worker(worker).loans.len() == 1);
 }
 
+/// This bug is open, and is among the README's known issues. A lack of room holds the recount up here, as a very large topic would.
+#[test]
+#[should_panic(expected = "eras pile up")]
+fn a_flood_of_changes_during_a_long_recount_leaves_few_eras() {
+    let (mut world, client, _) = starve_a_recount();
+    for days in 1..1_500 {
+        let change =
+            TopicChange { name: TOPIC.into(), idle: Some(days * 86_400_000), ..TopicChange::default() };
+        _ = world.ask(client, Operation::SetTopic(change));
+        assert!(world.most_eras <= 200, "eras pile up: {}", world.most_eras);
+    }
+}
+
 #[test]
 fn sends_are_refused_before_their_checkpoint_outgrows_the_disk() {
     let (mut world, client) = start();
@@ -472,4 +485,20 @@ fn one_node_without_room_holds_back_no_change_of_topics_and_survives_a_flood_of_
         let change = TopicChange { name: TOPIC.into(), history: Some(history), ..TopicChange::default() };
         assert_eq!(world.ask(client, Operation::SetTopic(change)), Ok(()));
     }
+}
+
+/// This bug is open, and is among the README's known issues. Ten topics here are about the most that a real cluster can have.
+#[test]
+#[should_panic(expected = "no storage space")]
+fn without_headroom_a_node_with_very_many_shards_survives_the_deletion_of_a_topic() {
+    let (mut world, client) = start_with_shards(96);
+    for number in 0..10 {
+        let topic = TopicChange { name: format!("{number:060}"), ..TopicChange::default() };
+        assert_eq!(world.ask(client, Operation::CreateTopic(topic)), Ok(()));
+        world.run_for(seconds(1));
+    }
+    world.run_for(seconds(25));
+    take_all_headroom(&mut world);
+    assert_eq!(world.ask(client, Operation::DeleteTopic(TOPIC.into())), Ok(()));
+    world.run_for(seconds(5));
 }

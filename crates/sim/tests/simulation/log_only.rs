@@ -256,9 +256,26 @@ fn calls_go_on_after_a_death_in_a_burst_that_does_not_fit() {
     die_in_a_burst(DISK / 2, [0, 25, 30, 100], 100);
 }
 
-/// The burst fits, but makes A reclaim the segment with the last entries that it does not know B to have.
 #[test]
 fn deletes_go_on_although_the_leader_has_reclaimed_its_last_committed_entries() {
+    reclaim_the_last_committed_entries(|_| {});
+}
+
+/// This bug is open, and is among the README's known issues.
+#[test]
+#[should_panic(expected = "no leader answered by the deadline")]
+fn deletes_go_on_although_the_leader_restarts_after_reclaiming_its_last_committed_entries() {
+    reclaim_the_last_committed_entries(|world| {
+        world.kill(A);
+        world.start(A);
+        world.run_for(seconds(1));
+        // Otherwise A would wait for its dead witness, with or without a burst.
+        world.vouch(A);
+    });
+}
+
+/// The burst fits, but makes A reclaim the segment with the last entries that it does not know B to have.
+fn reclaim_the_last_committed_entries(afterwards: impl Fn(&mut World)) {
     for backlog_bytes in [DISK / 2, 100 << 10] {
         play_crowded(
             (3, 4),
@@ -283,6 +300,7 @@ fn deletes_go_on_although_the_leader_has_reclaimed_its_last_committed_entries() 
                 world.run_for(seconds(1));
                 world.pause(C);
                 world.run_for(seconds(2));
+                afterwards(world);
                 world.unpause(C);
                 world.run_for(seconds(20));
 

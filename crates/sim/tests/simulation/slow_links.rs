@@ -41,6 +41,17 @@ fn nodes_that_were_paused_get_the_time_back_over_slow_links() {
 }
 
 #[test]
+fn a_node_that_freezes_over_slow_links_is_replaced_in_time() {
+    watch(|world, watch| {
+        slow_all_links(world, 560);
+        watch.run_for(world, seconds(5));
+        world.pause(A);
+        watch.run_for(world, LASTING);
+        world.unpause(A);
+    });
+}
+
+#[test]
 fn nodes_that_restart_get_the_time_over_slow_links() {
     let restart = |world: &mut World, watch: &mut AvailabilityWatch, nodes: &[NodeId]| {
         nodes.iter().for_each(|&node| world.cut_power(node));

@@ -205,6 +205,26 @@ fn a_suspension_of_every_group_holds_for_later_groups_and_one_of_a_named_group_d
     }
 }
 
+/// This bug is open, and is among the README's known issues.
+#[test]
+#[should_panic(expected = "the suspension has ended")]
+fn a_suspension_of_every_group_outlasts_a_time_without_groups() {
+    let mut world = World::ready(Setup { shards: 1, ..Setup::plain(3, 0) });
+    let (client, subject) = (world.add_client(), Subject::new(TOPIC, "job"));
+    assert_eq!(world.ask(client, Operation::CreateTopic(jobs())), Ok(()));
+    let send = world.send(client, &subject, 1);
+    world.outcome(send).unwrap();
+    let suspend =
+        world.call(client, &subject, None, |it| Operation::Suspend(it, Suspension::For(seconds(600))));
+    world.outcome(suspend).unwrap();
+    let remove = TopicChange { remove_groups: vec!["default".into()], ..jobs() };
+    for change in [remove, TopicChange { add_groups: vec!["second".into()], ..jobs() }] {
+        assert_eq!(world.ask(client, Operation::SetTopic(change)), Ok(()));
+    }
+    let paused = world.inspect(client, &subject).unwrap().groups[0].paused.unwrap();
+    assert!(paused.suspended_until != 0, "the suspension has ended");
+}
+
 #[test]
 fn a_limit_that_was_reached_refuses_nothing_once_it_is_raised_or_set_anew() {
     let limits: [fn(u64) -> TopicChange; 2] = [

@@ -564,6 +564,25 @@ fn a_slow_reconnect_during_a_last_attempt_parks_nothing() {
     });
 }
 
+/// This bug is open, and is among the README's known issues.
+#[test]
+#[should_panic(expected = "waited in vain until the holder has the message")]
+fn a_holder_s_commit_ends_the_back_off_before_parking() {
+    play_on(modelled, |world, client| {
+        reach_last_attempt(world, client);
+        let (first, second) = (world.last(client).unwrap(), world.sent(client));
+        let (server, loan) = busy_server(world);
+        vanish(world, server);
+        keep_alive(world, loan, seconds(5));
+        world.kill_client(server);
+        assert!(awaits_parking(world, client));
+        let hold = world.attached(client);
+        let commit = world.call_hold(hold, HoldOperation::Commit(first));
+        world.outcome(commit).unwrap();
+        world.await_message(hold, second);
+    });
+}
+
 #[test]
 fn an_earlier_cut_keeps_later_deaths_from_parking() {
     play_on(modelled, |world, client| {
