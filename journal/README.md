@@ -481,8 +481,8 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [827](827-an-attack-on-new-groups-and-mended-reads.md) An attack on new groups, limits and mended reads: replicas agreed, but pages and listings on slow disks did not end.
 - [831](831-status-beside-a-frozen-node.md) Through a load balancer, status called a living node unreachable while another was frozen.
 - [828](828-an-attack-on-bounded-stops-and-wakes.md) An attack on bounded stops and wakes, which found two regressions and three loops that a flood starves.
-- [844](844-a-note-lets-a-tail-pass.md) Open: after a batch without a message, an expired Claude session's rest loads as the whole.
-- [845](845-racing-stops-end-too-few-turns.md) Open: four stops that race are all ok, but end fewer turns.
+- [844](844-a-note-lets-a-tail-pass.md) After a batch without a message, an expired Claude session's rest loaded as the whole.
+- [845](845-racing-stops-end-too-few-turns.md) Four stops that raced were all ok, but ended fewer turns.
 - [846](846-a-flood-starves-a-send.md) Open: a send to a conversation waits while other records keep coming.
 - [847](847-a-flood-starves-a-start.md) Open: no turn starts while other records keep coming.
 - [848](848-a-flood-starves-a-stop-after-a-skip.md) Open: after an operator's skip, a stop waits while other records keep coming.

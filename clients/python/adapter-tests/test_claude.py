@@ -190,3 +190,22 @@ async def test_a_key_that_loads_nothing_can_be_begun_again_but_not_continued(cli
     await store.append(KEY, [first])
     await store.append(KEY, [second])
     assert await other.load(KEY) == [note, first, second]
+
+
+@pytest.mark.parametrize("is_found_gone", [False, True])
+async def test_loading_a_note_does_not_let_a_gone_transcript_be_continued(
+    is_found_gone: bool, client: runnel.Client
+) -> None:
+    prefix = uuid.uuid4().hex
+    store, other = (RunnelSessionStore(client, prefix=prefix) for _ in range(2))
+    note, first = {"type": "queue-operation"}, entry(3) | {"uuid": "3", "parentUuid": None}
+    await store.append(KEY, [entry(1)])
+    await other.delete(KEY)
+    if is_found_gone:
+        assert await store.load(KEY) is None
+    await (store if is_found_gone else other).append(KEY, [note])
+    assert await store.load(KEY) == [note]
+    with pytest.raises(runnel.Refused, match="has expired or been deleted"):
+        await store.append(KEY, [entry(2) | {"uuid": "2", "parentUuid": "1"}])
+    await store.append(KEY, [first])
+    assert await other.load(KEY) == [note, first]

@@ -994,6 +994,27 @@ async def test_a_started_turn_fails_after_all_its_records_were_skipped(
     assert turn["text"] == "so far"
 
 
+@pytest.mark.parametrize("is_committed", [False, True])
+async def test_stops_that_race_each_end_a_turn(
+    is_committed: bool, client: runnel.Client, topic: str, turns: Turns, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    for _ in range(7):
+        await turns.send("c", "?")
+    append, rivals = Transcript.append, list((await client.read("c", topic=topic)).messages[:5])
+
+    async def lose_race(transcript: Transcript, *arguments: Any, **conditions: Any) -> None:
+        if rivals:
+            stopped = rivals.pop(0)
+            await client.append("c", json.dumps({"type": "stop", "id": None}), topic=topic)
+            if is_committed:
+                await client.skip("c", stopped.position, topic=topic)
+        await append(transcript, *arguments, **conditions)
+
+    monkeypatch.setattr(Transcript, "append", lose_race)
+    await turns.stop("c")
+    assert [turn["status"] for turn in await turns.read("c")].count("stopped") == 6 - len(rivals)
+
+
 async def test_a_conversation_that_has_lost_its_start_does_not_pass_for_whole(
     client: runnel.Client, topic: str, turns: Turns, spawn: Spawn
 ) -> None:

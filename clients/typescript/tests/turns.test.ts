@@ -828,6 +828,22 @@ for (const status of ["running", "postponed"])
     await sees("first", { status: "failed" });
   });
 
+for (const isCommitted of [false, true])
+  test(`stops that race each end a turn${isCommitted ? ", while those turns are committed" : ""}`, async (t) => {
+    const { topic, turns } = await setUp(t);
+    for (let sent = 0; sent < 7; sent++) await turns.send("c", "?");
+    const append = client.append.bind(client);
+    const rivals = (await client.read("c", { topic })).messages.slice(0, 5);
+    t.mock.method(client, "append", async (...call: Parameters<typeof append>) => {
+      const stopped = rivals.shift();
+      if (stopped) await append("c", [JSON.stringify({ type: "stop", id: null })], { topic });
+      if (stopped && isCommitted) await client.skip("c", stopped.position, { topic });
+      return append(...call);
+    });
+    await turns.stop("c");
+    equal((await turns.read("c")).filter((turn) => turn.status === "stopped").length, 6 - rivals.length);
+  });
+
 test("a conversation that has lost its start does not pass for whole", async (t) => {
   const { topic, turns, serve } = await setUp(t);
   serve(echo, { onError: () => {} });

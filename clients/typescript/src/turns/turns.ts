@@ -230,10 +230,20 @@ export class Turns<Content = unknown> {
       }
       if (await tryAppend(id, conditions)) return;
     }
-    // Records keep coming. A stop that names the turn which it has found does not depend on them.
-    const turn = transcript.targetOfStop(id);
-    const expectedUnread = turn?.state.status === "queued" ? turn.message.position : undefined;
-    if (!turn || !(await tryAppend(turn.state.id, { expectedUnread }))) await tryAppend(NO_TURN);
+    // Records keep coming. A stop does not depend on them while the message of its turn is unread.
+    const known = transcript.position;
+    for (let turn; (turn = transcript.targetOfStop(id)) && turn.message.position.compare(known) <= 0;) {
+      if (await tryAppend(id, { expectedUnread: turn.message.position })) return;
+      await transcript.catchUp().catch((error) => {
+        if (!(error instanceof Refused)) throw error;
+      });
+      // If another stop has ended that turn, this one is for the next. A queued one has been skipped.
+      if (turn.state.status !== "stopped") {
+        await tryAppend(turn.state.status === "queued" ? NO_TURN : turn.state.id);
+        return;
+      }
+    }
+    await tryAppend(NO_TURN);
   }
 
   /** The conversation's turns as they are now, oldest first. */

@@ -92,10 +92,7 @@ class RunnelSessionStore(SessionStore):
         seen: set[str] = set()
         log = self._log(self._channel(key))
         life = self._lives.get(log.channel)
-        if records := await log.replay():
-            self._remember(log.channel, records[0].position.life)
-        elif life is not None and self._lives.get(log.channel) == life:
-            self._remember(log.channel, None)
+        records = await log.replay()
         for record in records:
             for entry in json.loads(record.data)["entries"]:
                 if isinstance(uuid := entry.get("uuid"), str):
@@ -103,6 +100,12 @@ class RunnelSessionStore(SessionStore):
                         continue
                     seen.add(uuid)
                 entries.append(entry)
+        # The old session may have begun a new life that has no message, so the key then stays marked as gone.
+        found = records[0].position.life if records else None
+        if records and (seen or self._lives.get(log.channel, found) == found):
+            self._remember(log.channel, found)
+        elif life is not None and self._lives.get(log.channel) == life:
+            self._remember(log.channel, None)
         return entries or None
 
     async def list_sessions(self, project_key: str) -> list[SessionStoreListEntry]:

@@ -220,11 +220,16 @@ class Turns:
                     conditions = transcript.as_it_stands()
             if await try_append(id, **conditions):
                 return
-        # Records keep coming. A stop that names the turn which it has found does not depend on them.
-        if turn := transcript.target_of_stop(id):
-            is_queued = turn.state["status"] == "queued"
-            conditions = {"expected_unread": turn.message.position} if is_queued else {}
-            if await try_append(turn.state["id"], **conditions):
+        # Records keep coming. A stop does not depend on them while the message of its turn is unread.
+        known = transcript.position
+        while (turn := transcript.target_of_stop(id)) and turn.message.position <= known:
+            if await try_append(id, expected_unread=turn.message.position):
+                return
+            with contextlib.suppress(Refused):
+                await transcript.catch_up()
+            # If another stop has ended that turn, this one is for the next. A queued one has been skipped.
+            if turn.state["status"] != "stopped":
+                await try_append(NO_TURN if turn.state["status"] == "queued" else turn.state["id"])
                 return
         await try_append(NO_TURN)
 
