@@ -502,3 +502,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [852](852-a-needed-node-cut-http-requests.md) A single node that stopped left HTTP requests without an answer.
 - [853](853-a-commit-left-a-long-back-off.md) Open: a holder's commit leaves the 10-minute back-off on later messages.
 - [854](854-remainders-of-late-fixes.md) Open: what five late fixes left, each with its test.
+- [832](832-an-attack-on-exact-splits-and-slow-pages.md) An attack on exact splits and slow pages found that pages on one slow disk fail without a handover.
