@@ -503,3 +503,8 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [853](853-a-commit-left-a-long-back-off.md) Open: a holder's commit leaves the 10-minute back-off on later messages.
 - [854](854-remainders-of-late-fixes.md) Open: what five late fixes left, each with its test.
 - [832](832-an-attack-on-exact-splits-and-slow-pages.md) An attack on exact splits and slow pages found that pages on one slow disk fail without a handover.
+- [834](834-an-attack-on-racing-stops-and-loads.md) An attack on racing stops and loads, which found two bugs and gave two remainders their tests.
+- [835](835-a-distant-stop-ends-no-turn.md) Open: a distant stop is ok, but ends no turn, while short turns follow one another.
+- [836](836-two-sessions-under-one-key.md) Open: an expired Claude session's rest is stored in a new session under its key.
+- [837](837-racing-stops-after-a-skip.md) Open: after a skip of a postponed turn, stops that race in a flood end too few turns.
+- [838](838-a-late-load-refuses-a-new-session.md) Open: a `load` that ends late makes a Claude store refuse a new session.
