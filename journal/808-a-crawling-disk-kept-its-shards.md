@@ -8,4 +8,4 @@
 
 **Test.** `on_a_disk_that_crawls_a_page_shows_no_progress_and_a_delivery_ends_early`, with the mutant `reads-crawling-disk-shows-progress`.
 
-**Cost.** A node whose reads take under 375 ms delivers backlogs at that pace, and does not hand over for them. Where all disks take over 15 ms, a page that needs 3 s still moves leaderships, as before 804. [815](815-pages-on-slow-disks-again.md) has since changed that bound.
+**Cost.** A node whose reads take under 375 ms delivers backlogs at that pace, and does not hand over for them. Where all disks take over 15 ms, a page that needs 3 s still moves leaderships, as before 804. [815](815-pages-on-slow-disks-again.md) has more on that.

@@ -15,3 +15,5 @@ The case passes with 2 and 24 shards, and with `SWAP=1`.
 
 **Cost.** A shard with two good copies, of which one or both are on waiting nodes, is salvaged too. Its holds end, and it has one copy until the others are rebuilt.
 A survivor that is no shard's source may need a vouch, as it did before 780.
+
+[874](874-a-salvage-deleted-good-copies.md) has since narrowed this to nodes that their witnesses have forgotten.

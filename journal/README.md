@@ -490,7 +490,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [860](860-a-split-refused-a-read-since-a-time.md) After a stamp was split, a read since a time was refused although it would have missed nothing.
 - [861](861-doubt-undid-a-split.md) Doubt about the time undid a split, and an old doubt was added again.
 - [862](862-limits-take-turns-too-slowly.md) Open: with limits on many topics and very many shards, a limit is passed by more than two seconds' births.
-- [815](815-pages-on-slow-disks-again.md) A page on disks slower than 15 ms moved leaderships again.
+- [815](815-pages-on-slow-disks-again.md) Open: a page on slow disks moves leaderships.
 - [816](816-a-busy-listing-never-ended.md) A listing on busy disks never ended.
 - [817](817-expiries-before-a-handover-were-not-counted.md) Expiries just before a handover were not counted.
 - [818](818-a-summary-without-eras.md) A forged summary could make a transfer's receiver panic.
@@ -508,3 +508,5 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [836](836-two-sessions-under-one-key.md) Open: an expired Claude session's rest is stored in a new session under its key.
 - [837](837-racing-stops-after-a-skip.md) Open: after a skip of a postponed turn, stops that race in a flood end too few turns.
 - [838](838-a-late-load-refuses-a-new-session.md) Open: a `load` that ends late makes a Claude store refuse a new session.
+- [874](874-a-salvage-deleted-good-copies.md) A salvage after a loss of power deleted good copies.
+- [875](875-the-restored-side-stopped.md) After a salvage and a restore, the restored nodes stopped.

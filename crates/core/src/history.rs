@@ -67,15 +67,38 @@ pub struct History {
 }
 
 impl History {
-    /// The first of this history's runs that went back on something in `other`, and so began a restore.
+    /// The run with which this history has undone `other`, if they have forked and this one's restore came last.
     pub fn first_run_undoing(&self, other: &History) -> Option<Run> {
-        let numbered: BTreeMap<_, _> =
-            other.runs.iter().map(|it| ((it.node, it.disk, it.number), it)).collect();
-        let undoes = |run: &&Run| match numbered.get(&(run.node, run.disk, run.number)) {
-            Some(twin) => twin.name != run.name && twin.age_order() < run.age_order(),
-            None => run.salvaged_from.is_some_and(|end| other.has_heard_beyond(run, end)),
+        // A salvage is judged by marks, which mean nothing across a fork that names have shown.
+        let (own, theirs) = (self.first_later_twin(other), other.first_later_twin(self));
+        if own.is_some() || theirs.is_some() {
+            return own.filter(|own| theirs.is_none_or(|theirs| own.age_order() < theirs.age_order()));
+        }
+        let (own, theirs) = (self.last_missed_salvage(other), other.last_missed_salvage(self));
+        own.filter(|own| theirs.is_none_or(|theirs| own.age_order() > theirs.age_order()))
+    }
+
+    fn by_number(&self) -> BTreeMap<(u32, u64, u64), &Run> {
+        self.runs.iter().map(|it| ((it.node, it.disk, it.number), it)).collect()
+    }
+
+    /// The first of this history's runs whose number `other` had already given to another.
+    fn first_later_twin(&self, other: &History) -> Option<Run> {
+        let numbered = other.by_number();
+        let is_later = |run: &&Run| {
+            let twin = numbered.get(&(run.node, run.disk, run.number));
+            twin.is_some_and(|twin| twin.name != run.name && twin.age_order() < run.age_order())
         };
-        self.runs.iter().filter(undoes).min_by_key(|run| run.age_order()).copied()
+        self.runs.iter().filter(is_later).min_by_key(|run| run.age_order()).copied()
+    }
+
+    /// The last of this history's salvages that `other` has gone on without.
+    fn last_missed_salvage(&self, other: &History) -> Option<Run> {
+        let is_missed = |run: &&Run| {
+            run.salvaged_from.is_some_and(|end| other.has_heard_beyond(run, end))
+                && !other.runs.iter().any(|it| it.is_numbered_like(run))
+        };
+        self.runs.iter().filter(is_missed).max_by_key(|run| run.age_order()).copied()
     }
 
     /// Whether this history, which lacks `run`, has that run's disk going on from `end` in some other way.

@@ -26,8 +26,11 @@ use crate::segments::{SegmentId, offset_of};
 const TURN: Duration = Duration::from_millis(100);
 /// A turn reads at least so many items, so that a disk which hardly moves is still found to have stalled.
 const LEAST_ITEMS: u32 = 8;
-/// A caller waits 15 s by default. If the rest of a page would take longer, a pause would only hide a stall.
-const PATIENCE: Duration = Duration::from_secs(15);
+/// A page that is slower than this, or whose rest would outlast [`PATIENCE`], does not pause. That would only hide the
+/// stall by which its node hands its shards to one with a better disk.
+const SLOWEST_ITEM: Duration = Duration::from_millis(15);
+/// With the 3 s in which a stall is found, this stays within the 10 s that callers wait by default.
+const PATIENCE: Duration = Duration::from_secs(6);
 
 /// One turn of a read or a listing at the disk.
 struct Turn {
@@ -46,7 +49,10 @@ impl Turn {
     fn is_over(&mut self, needed: u32) -> bool {
         let took = (self.clock)() - self.began;
         self.items += 1;
-        took >= TURN && self.items >= LEAST_ITEMS && took / self.items * needed <= PATIENCE
+        let pace = took / self.items;
+        took >= TURN
+            && self.items >= LEAST_ITEMS
+            && (needed == 0 || pace <= SLOWEST_ITEM && pace * needed <= PATIENCE)
     }
 }
 
@@ -85,7 +91,7 @@ pub fn list(parts: &Parts, list: &mut List) -> Result<Option<Records>, Error> {
             _ => return Err(Error::malformed("key")),
         };
         list.limit -= 1;
-        if turn.is_over(list.limit) {
+        if turn.is_over(list.limit.max(1)) {
             (list.after, list.so_far) = (Bytes::copy_from_slice(name), records);
             return Ok(None);
         }
@@ -143,7 +149,7 @@ pub fn messages(
         }
         let affordable = (u64::from(read.budget) - cost) * u64::from(turn.items + 1) / cost.max(1);
         let left = affordable.min(read.last - seq).min(u64::from(read.limit) - messages.len() as u64);
-        if turn.is_over(if read.may_end_early { 0 } else { left as u32 }) {
+        if turn.is_over(if read.may_end_early { 0 } else { left.max(1) as u32 }) {
             if read.may_end_early {
                 break;
             }

@@ -24,7 +24,7 @@ impl Broker {
                 self.inherit(&theirs.runs);
                 return Ok(());
             }
-            (own, Some(restore)) if own.is_none_or(|own| restore.began_at < own.began_at) => restore,
+            (_, Some(restore)) => restore,
             _ => return Err(format!("node {node} has missed the restore of a backup, and is ignored")),
         };
         let why = format!(

@@ -23,6 +23,9 @@ const MAX_EXACT: u64 = 1 << 53;
 /// A salvage leaves room for at least so many nodes, topics and groups that the survivors have not heard of.
 const IDS: u32 = 1_000;
 
+/// Part of a waiting node's detail if a witness has answered, but has lost its own record of that node.
+pub const FORGOTTEN: &str = "witnesses have lost what they knew of it";
+
 /// The number from which a generation that begins `now` counts. No shard gives out a million of anything in each second,
 /// so earlier generations have stayed below it. A clock that is plainly wrong is not used.
 fn first_version(before: &Cluster, now: LogTime) -> u64 {
@@ -75,13 +78,17 @@ fn loss(shard: &Shard, survivors: &[NodeStatus]) -> Option<(u32, Option<Source>)
         Repair::Copying => true,
         Repair::Waiting => false,
     };
-    // A node that waits may have an old disk, which lacks what it has acknowledged. Its copy may still be the best one.
-    let is_trusted = |status: &NodeStatus| status.state() != NodeState::Waiting;
+    // A node that its witnesses have forgotten may have an old disk, although its copy may still be the best one. Others
+    // wait after any loss of power, and to distrust those would cut every shard down to one copy.
+    let is_trusted = |status: &NodeStatus| !status.detail.contains(FORGOTTEN);
     let votes = |node: NodeId| {
         replicas.iter().any(|(status, of)| status.node == node.0 && is_trusted(status) && will_vote(of))
     };
     let source = Source { shard: shard.id, node: holder.node, disk: holder.disk };
-    let is_lost = !best.has_majority(votes);
+    // A node that waits has not applied the end of its log, in which the shard may have gained its other voters.
+    let may_have_grown = holder.state() == NodeState::Waiting && best.voters.len() < shard.nodes.len();
+    let lacks_placed_majority = 2 * shard.node_ids().filter(|&node| votes(node)).count() <= shard.nodes.len();
+    let is_lost = !best.has_majority(votes) || may_have_grown && lacks_placed_majority;
     is_lost.then_some((shard.id, Some(source)))
 }
 
@@ -188,10 +195,15 @@ mod tests {
         let shard = &snapshot().shards[1];
         let from = |node| Some((1, Some(Source { shard: 1, node, disk: 7 })));
         let serving = |node| survivor(node, NodeState::Serving, 5);
-        let waiting = |last_index| survivor(3, NodeState::Waiting, last_index);
+        let waiting = |last_index| NodeStatus {
+            detail: FORGOTTEN.into(),
+            ..survivor(3, NodeState::Waiting, last_index)
+        };
         assert_eq!(loss(shard, &[serving(2), waiting(4)]), from(2));
         assert_eq!(loss(shard, &[serving(2), waiting(6)]), from(3));
         assert_eq!(loss(shard, &[serving(1), serving(2), waiting(4)]), None);
+        let after_power_cut = [1, 2].map(|node| survivor(node, NodeState::Waiting, 5));
+        assert_eq!(loss(shard, &after_power_cut), None);
     }
 
     #[test]
