@@ -511,3 +511,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [874](874-a-salvage-deleted-good-copies.md) A salvage after a loss of power deleted good copies.
 - [875](875-the-restored-side-stopped.md) After a salvage and a restore, the restored nodes stopped.
 - [833](833-an-attack-on-the-salvage-of-waiting-nodes.md) An attack on the salvage of waiting nodes, which found that it deletes good copies.
+- [829](829-an-attack-on-forked-histories.md) An attack on forked histories: tolerated faults passed, but a second restore stopped the restored nodes.
