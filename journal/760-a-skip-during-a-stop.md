@@ -22,3 +22,6 @@ A token that may only send can find out from the condition how far a group has r
 
 **Still open.** A server whose token cannot read does not know which turns are queued, so its stop still changes a skipped turn's status. Such a stop could be left for a worker to
 apply, but a stopped turn would then stay `queued` until all the earlier ones had ended. `test_a_skipped_turn_stays_failed_after_a_stop_that_cannot_read` is expected to fail.
+
+So does a stop that has lost three races, because it then has no conditions. Two tries to keep one made stops end too few turns ([entry 835](835-a-distant-stop-ends-no-turn.md)).
+The variants with a skip of "a stop gets in although records keep coming" are expected to fail, in both languages.

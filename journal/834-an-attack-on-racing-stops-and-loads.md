@@ -1,6 +1,6 @@
 # An attack on racing stops and loads
 
-This tested commit 38b86a58, the fixes of journal 844 and 845, with three nodes as processes, built at commit 561a22d1. All the finds are open.
+This tested commit 38b86a58, the fixes of journal 844 and 845, with three nodes as processes, built at commit 561a22d1. Each find's entry says whether it has been fixed.
 
 | Find | Before those fixes | At d143c8d |
 |---|---|---|

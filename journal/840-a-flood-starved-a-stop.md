@@ -4,9 +4,8 @@
 
 **Cause.** [Entry 760](760-a-skip-during-a-stop.md) made such a stop require the last position, and try again without bound.
 
-**Fix.** After three refusals the stop names the turn that it last found. Later records cannot change what that stop does, so it requires only that a queued turn's message is unread.
-If that turn has ended or been skipped meanwhile, a stop that names no turn records the key. To name the turn at once would make two stops that race end one queued turn instead of two.
+**Fix.** After three refusals the stop is appended without conditions. At first it named the turn that it had last found, which caused [entry 845](845-racing-stops-end-too-few-turns.md).
 
 **Tests.** "A stop gets in although records keep coming", in `test_turns.py` and `turns.test.ts`. The case now passes.
 
-**Cost.** In a flood, a stop takes up to five appends, and two stops that race may name the same turn.
+**Cost.** In a flood, a stop takes up to four appends, and [can follow a skip](760-a-skip-during-a-stop.md).

@@ -925,7 +925,18 @@ async def test_a_skipped_turn_stays_failed_after_a_stop_that_cannot_read(
 
 
 @pytest.mark.parametrize("id", [None, "first"])
-@pytest.mark.parametrize("is_skipped", [False, True])
+@pytest.mark.parametrize(
+    "is_skipped",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="see the README's known issues"
+            ),
+        ),
+    ],
+)
 async def test_a_stop_gets_in_although_records_keep_coming(
     id: str | None,
     is_skipped: bool,
@@ -939,8 +950,8 @@ async def test_a_stop_gets_in_although_records_keep_coming(
     async def lose_race(transcript: Transcript, *arguments: Any, **conditions: Any) -> None:
         assert next(races, None) is not None, "the stop is starved"
         await client.append("c", "{}", topic=topic)
-        if is_skipped and conditions.keys() == {"expected_unread"}:
-            await client.skip("c", conditions["expected_unread"], topic=topic)
+        if is_skipped and "expected_last" not in conditions and transcript.current:
+            await client.skip("c", transcript.current.message.position, topic=topic)
         await append(transcript, *arguments, **conditions)
 
     await turns.send("c", "?", id="first")

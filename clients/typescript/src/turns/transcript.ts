@@ -162,11 +162,6 @@ export class Transcript<Content> {
     return this.#unfinished.values().next().value;
   }
 
-  /** The turn that a stop with this id would end now. */
-  targetOfStop(id: string | undefined): Unfinished<Content> | undefined {
-    return id === undefined ? this.current : this.#unfinished.get(id);
-  }
-
   /** About how many bytes of memory a reader of the conversation needs. */
   size(): number {
     const answers = [...this.turns.values()].reduce((sum, { text }) => sum + text.length, 0);

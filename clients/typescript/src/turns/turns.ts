@@ -32,10 +32,8 @@ const DEFAULT_IDLE_MS = 30 * 24 * HOUR_MS;
 const DEFAULT_MAX_BYTES = 16 << 20;
 /** An output channel's name is the conversation's, a slash and a fencing token, and has to fit in 255 bytes. */
 const MAX_NAME_BYTES = 230;
-/** After other records have got in first this often, a stop no longer requires the last position. */
+/** After other records have got in first this often, a stop is appended without conditions. */
 const MAX_STOP_RACES = 3;
-/** No turn has this id, so a stop that names it only records its key. */
-const NO_TURN = "";
 
 /** "queue" answers the message afterwards, "interrupt" stops all earlier turns, and "reject" throws `Busy`. */
 export type WhenBusy = "queue" | "interrupt" | "reject";
@@ -207,15 +205,7 @@ export class Turns<Content = unknown> {
   }
 
   async #addStop(transcript: Transcript<Content>, id?: string, key?: string): Promise<void> {
-    const tryAppend = async (id: string | undefined, conditions = {}) => {
-      try {
-        await transcript.append([encode({ type: "stop", id: id ?? null, key })], conditions);
-      } catch (error) {
-        if (!hasCode(error, "WRONG_POSITION")) throw error;
-        return false;
-      }
-      return true;
-    };
+    const record = encode({ type: "stop", id: id ?? null, key });
     for (let races = 0; races < MAX_STOP_RACES; races++) {
       let conditions = {};
       try {
@@ -228,22 +218,14 @@ export class Turns<Content = unknown> {
         // A stop is stored even if the conversation cannot be read, as with a token that may only send.
         if (!(error instanceof Refused)) throw error;
       }
-      if (await tryAppend(id, conditions)) return;
-    }
-    // Records keep coming. A stop does not depend on them while the message of its turn is unread.
-    const known = transcript.position;
-    for (let turn; (turn = transcript.targetOfStop(id)) && turn.message.position.compare(known) <= 0;) {
-      if (await tryAppend(id, { expectedUnread: turn.message.position })) return;
-      await transcript.catchUp().catch((error) => {
-        if (!(error instanceof Refused)) throw error;
-      });
-      // If another stop has ended that turn, this one is for the next. A queued one has been skipped.
-      if (turn.state.status !== "stopped") {
-        await tryAppend(turn.state.status === "queued" ? NO_TURN : turn.state.id);
-        return;
+      try {
+        return await transcript.append([record], conditions);
+      } catch (error) {
+        if (!hasCode(error, "WRONG_POSITION")) throw error;
       }
     }
-    await tryAppend(NO_TURN);
+    // Records keep coming. Their order gives the stop its turn, even one that has just been skipped.
+    await transcript.append([record]);
   }
 
   /** The conversation's turns as they are now, oldest first. */

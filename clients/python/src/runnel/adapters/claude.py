@@ -56,6 +56,7 @@ class RunnelSessionStore(SessionStore):
         self._client, self._prefix, self._topic, self._expires = client, prefix, topic, expires
         # The SDK requires that one process's appends keep their order, and an asyncio lock is fair.
         self._locks: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
+        self._load_locks: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
         # The life of each channel that the SDK may be continuing, or None if `load` has since found it gone.
         self._lives: OrderedDict[str, int | None] = OrderedDict()
 
@@ -88,9 +89,14 @@ class RunnelSessionStore(SessionStore):
 
     async def load(self, key: SessionKey) -> list[SessionStoreEntry] | None:
         """Gives each `uuid` once, because the SDK repeats a batch whose append has raised an error."""
+        log = self._log(self._channel(key))
+        # A load that ended after a later one would overwrite what that one has found.
+        async with self._load_locks.setdefault(log.channel, asyncio.Lock()):
+            return await self._load(log)
+
+    async def _load(self, log: RecordLog) -> list[SessionStoreEntry] | None:
         entries: list[SessionStoreEntry] = []
         seen: set[str] = set()
-        log = self._log(self._channel(key))
         life = self._lives.get(log.channel)
         records = await log.replay()
         for record in records:

@@ -173,10 +173,6 @@ class Transcript:
         """The oldest unfinished turn, which is the only one that may run."""
         return next(iter(self._unfinished.values()), None)
 
-    def target_of_stop(self, id: str | None) -> Unfinished | None:
-        """The turn that a stop with this id would end now."""
-        return self.current if id is None else self._unfinished.get(id)
-
     def size(self) -> int:
         """About how many bytes of memory a reader of the conversation needs."""
         answers = sum(len(state["text"]) for state in self.turns.values())

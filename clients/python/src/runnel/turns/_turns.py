@@ -16,7 +16,6 @@ from .._client import Client
 from .._errors import ConditionFailed, Refused
 from .._pool import Loan
 from .._streams import Outgoing
-from .._values import Position
 from ..wire.codes import Code
 from ._outputs import keep_sweeping
 from ._pauses import end_needless_pause
@@ -44,10 +43,8 @@ DEFAULT_DEADLINE = 4.0
 OUTPUT_IDLE = timedelta(hours=1)
 # An output channel's name is the conversation's, a slash and a fencing token, and has to fit in 255 bytes.
 MAX_NAME_BYTES = 230
-# After other records have got in first this often, a stop no longer requires the last position.
+# After other records have got in first this often, a stop is appended without conditions.
 MAX_STOP_RACES = 3
-# No turn has this id, so a stop that names it only records its key.
-NO_TURN = ""
 
 
 class Busy(Exception):
@@ -199,15 +196,6 @@ class Turns:
             await end_needless_pause(transcript)
 
     async def _add_stop(self, transcript: Transcript, record: Record) -> None:
-        async def try_append(id: str | None, **conditions: Position) -> bool:
-            try:
-                await transcript.append([encode(record | {"id": id})], **conditions)
-            except ConditionFailed as error:
-                if error.code != Code.WRONG_POSITION:
-                    raise
-                return False
-            return True
-
         id = record["id"]
         for _ in range(MAX_STOP_RACES):
             conditions = {}
@@ -218,20 +206,13 @@ class Turns:
                 # A skip changes the status only of a queued turn, and no turn is queued twice.
                 if id not in transcript.turns or transcript.turns[id]["status"] == "queued":
                     conditions = transcript.as_it_stands()
-            if await try_append(id, **conditions):
-                return
-        # Records keep coming. A stop does not depend on them while the message of its turn is unread.
-        known = transcript.position
-        while (turn := transcript.target_of_stop(id)) and turn.message.position <= known:
-            if await try_append(id, expected_unread=turn.message.position):
-                return
-            with contextlib.suppress(Refused):
-                await transcript.catch_up()
-            # If another stop has ended that turn, this one is for the next. A queued one has been skipped.
-            if turn.state["status"] != "stopped":
-                await try_append(NO_TURN if turn.state["status"] == "queued" else turn.state["id"])
-                return
-        await try_append(NO_TURN)
+            try:
+                return await transcript.append([encode(record)], **conditions)
+            except ConditionFailed as error:
+                if error.code != Code.WRONG_POSITION:
+                    raise
+        # Records keep coming. Their order gives the stop its turn, even one that has just been skipped.
+        await transcript.append([encode(record)])
 
     async def read(self, conversation: str) -> list[TurnState]:
         """The conversation's turns as they are now, oldest first."""
