@@ -4,6 +4,6 @@
 
 **Cause.** Each history seemed to undo the other, one by its salvage and one by its names, and the earlier won.
 
-**Fix.** Names decide if they show a fork, since a salvage's marks mean nothing across one. Between two salvages, the later wins.
+**Fix.** Across a fork, the side that was restored or salvaged last goes on. A first attempt let names decide alone, and stopped both restored nodes when an older snapshot was followed by a newer one.
 
-**Tests.** The cases `restore-after-a-salvage` and `second-snapshot-restore`. It cost nothing.
+**Tests.** `history::tests::a_later_restore_undoes_a_salvage`, and the cases `restore-after-a-salvage` and `second-snapshot-restore`, also with `NEWER=1`. It cost nothing.

@@ -513,3 +513,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [833](833-an-attack-on-the-salvage-of-waiting-nodes.md) An attack on the salvage of waiting nodes, which found that it deletes good copies.
 - [829](829-an-attack-on-forked-histories.md) An attack on forked histories: tolerated faults passed, but a second restore stopped the restored nodes.
 - [855](855-an-attack-on-stops-under-http-load.md) An attack on stops under HTTP load found no regression.
+- [819](819-a-stop-left-before-the-election.md) A stopping node ended before its successor was elected.

@@ -67,24 +67,27 @@ pub struct History {
 }
 
 impl History {
-    /// The run with which this history has undone `other`, if they have forked and this one's restore came last.
-    pub fn first_run_undoing(&self, other: &History) -> Option<Run> {
-        // A salvage is judged by marks, which mean nothing across a fork that names have shown.
-        let (own, theirs) = (self.first_later_twin(other), other.first_later_twin(self));
-        if own.is_some() || theirs.is_some() {
-            return own.filter(|own| theirs.is_none_or(|theirs| own.age_order() < theirs.age_order()));
+    /// The run with which this history has undone `other`, if they have forked and this one was chosen last.
+    pub fn run_undoing(&self, other: &History) -> Option<Run> {
+        let (own_twin, their_twin) = (self.first_later_twin(other), other.first_later_twin(self));
+        let has_twins = own_twin.is_some() || their_twin.is_some();
+        if !has_twins && !self.has_salvage_missed_by(other) && !other.has_salvage_missed_by(self) {
+            return None;
         }
-        let (own, theirs) = (self.last_missed_salvage(other), other.last_missed_salvage(self));
+        // Only the first twin of all is a restore. The undone branch may go on to make later ones.
+        let last_choice = |ours: &History, theirs: &History, twin: Option<Run>, rival: Option<Run>| {
+            let restore = twin.filter(|twin| rival.is_none_or(|rival| twin.age_order() < rival.age_order()));
+            ours.salvages_unknown_to(theirs).copied().chain(restore).max_by_key(Run::age_order)
+        };
+        let theirs = last_choice(other, self, their_twin, own_twin);
+        let own = last_choice(self, other, own_twin, their_twin);
         own.filter(|own| theirs.is_none_or(|theirs| own.age_order() > theirs.age_order()))
-    }
-
-    fn by_number(&self) -> BTreeMap<(u32, u64, u64), &Run> {
-        self.runs.iter().map(|it| ((it.node, it.disk, it.number), it)).collect()
     }
 
     /// The first of this history's runs whose number `other` had already given to another.
     fn first_later_twin(&self, other: &History) -> Option<Run> {
-        let numbered = other.by_number();
+        let numbered: BTreeMap<_, _> =
+            other.runs.iter().map(|it| ((it.node, it.disk, it.number), it)).collect();
         let is_later = |run: &&Run| {
             let twin = numbered.get(&(run.node, run.disk, run.number));
             twin.is_some_and(|twin| twin.name != run.name && twin.age_order() < run.age_order())
@@ -92,13 +95,15 @@ impl History {
         self.runs.iter().filter(is_later).min_by_key(|run| run.age_order()).copied()
     }
 
-    /// The last of this history's salvages that `other` has gone on without.
-    fn last_missed_salvage(&self, other: &History) -> Option<Run> {
-        let is_missed = |run: &&Run| {
-            run.salvaged_from.is_some_and(|end| other.has_heard_beyond(run, end))
-                && !other.runs.iter().any(|it| it.is_numbered_like(run))
-        };
-        self.runs.iter().filter(is_missed).max_by_key(|run| run.age_order()).copied()
+    fn salvages_unknown_to<'a>(&'a self, other: &'a History) -> impl Iterator<Item = &'a Run> {
+        let is_known =
+            |run: &Run| other.runs.iter().any(|it| it.is_numbered_like(run) && it.name == run.name);
+        self.runs.iter().filter(move |run| run.salvaged_from.is_some() && !is_known(run))
+    }
+
+    fn has_salvage_missed_by(&self, other: &History) -> bool {
+        self.salvages_unknown_to(other)
+            .any(|run| run.salvaged_from.is_some_and(|end| other.has_heard_beyond(run, end)))
     }
 
     /// Whether this history, which lacks `run`, has that run's disk going on from `end` in some other way.
@@ -204,21 +209,38 @@ mod tests {
         let restored = [run(1, 10), run(2, 40), run(3, 50), run(4, 60)];
         for length in 2..=4 {
             let restored = history(&restored[..length], (0, 0));
-            assert_eq!(restored.first_run_undoing(&undone), Some(run(2, 40)));
-            assert_eq!(undone.first_run_undoing(&restored), None);
+            assert_eq!(restored.run_undoing(&undone), Some(run(2, 40)));
+            assert_eq!(undone.run_undoing(&restored), None);
         }
         let old_copy = history(&restored[..1], (0, 0));
-        assert_eq!((old_copy.first_run_undoing(&undone), undone.first_run_undoing(&old_copy)), (None, None));
+        assert_eq!((old_copy.run_undoing(&undone), undone.run_undoing(&old_copy)), (None, None));
     }
 
     #[test]
     fn a_salvage_undoes_only_what_came_after_its_disk_without_it() {
         let salvage = Run { salvaged_from: Some(Mark { run: 1, writes: 9 }), ..run(2, 40) };
         let salvaged = history(&[run(1, 10), salvage], (0, 0));
-        let undoes = |runs: &[Run], heard| salvaged.first_run_undoing(&history(runs, heard)).is_some();
+        let undoes = |runs: &[Run], heard| salvaged.run_undoing(&history(runs, heard)).is_some();
         assert!(undoes(&[run(1, 10)], (1, 10)) && undoes(&[run(1, 10)], (3, 0)));
         assert!(!undoes(&[run(1, 10)], (1, 9)) && !undoes(&[run(1, 10)], (2, 0)));
         assert!(!undoes(&[run(1, 10), run(2, 40)], (3, 0)) && !undoes(&[run(3, 50)], (3, 0)));
+    }
+
+    #[test]
+    fn a_later_restore_undoes_a_salvage() {
+        let salvage = |run: Run, end| Run { salvaged_from: Some(Mark { run: end, writes: 9 }), ..run };
+        let other = Run { node: 2, ..salvage(run(2, 40), 1) };
+        let of_other_node = history(&[run(1, 10), other], (3, 0));
+        let first = history(&[run(1, 10), salvage(run(2, 30), 1)], (2, 5));
+        for (undone, restored) in [
+            // A backup, and a snapshot of another node, and a newer snapshot of the same one.
+            (history(&[run(2, 20), salvage(run(3, 30), 2)], (3, 0)), history(&[run(2, 40)], (2, 10))),
+            (first.clone(), of_other_node),
+            (first, history(&[run(1, 10), run(2, 20), salvage(run(3, 40), 2)], (3, 0))),
+        ] {
+            assert_eq!(restored.run_undoing(&undone).map(|run| run.began_at), Some(40));
+            assert_eq!(undone.run_undoing(&restored), None);
+        }
     }
 
     #[test]

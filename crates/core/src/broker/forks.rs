@@ -18,7 +18,7 @@ impl Broker {
     /// nothing that the node says, and send it nothing but this node's history.
     pub fn meet(&mut self, node: NodeId, theirs: &History) -> Result<(), String> {
         let ours = self.history();
-        let restore = match (ours.first_run_undoing(theirs), theirs.first_run_undoing(&ours)) {
+        let restore = match (ours.run_undoing(theirs), theirs.run_undoing(&ours)) {
             (None, None) => {
                 self.restored_peers.remove(&node);
                 self.inherit(&theirs.runs);

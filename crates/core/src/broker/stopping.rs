@@ -53,7 +53,8 @@ impl Broker {
             stopping.led = (led, now);
         }
         // Its vote, and its word that it follows, spare the last successor the wait for its lease to end.
-        let linger = if led == 0 { LINGER } else { PATIENCE };
+        let has_successors = led == 0 && self.replicas.iter().all(|replica| replica.route().leader != 0);
+        let linger = if has_successors { LINGER } else { PATIENCE };
         let is_alone = self.host.cluster.members.len() == 1 || !self.host.health.serving;
         is_alone || now >= (stopping.led.1 + linger).min(stopping.since + LONGEST)
     }

@@ -86,13 +86,13 @@ pub enum Reading {
 pub struct Began {
     saved_index: u64,
     time: LogTime,
-    /// The number of the topic's era, and how many it remembered.
-    eras: Option<(u32, usize)>,
+    /// When the topic's present era began, and how many it remembered.
+    eras: Option<(LogTime, usize)>,
 }
 
 impl Leading<'_> {
     fn began(&self, topic: TopicId) -> Began {
-        let eras = self.state.summary.eras(topic).map(|eras| (eras.number(), eras.count()));
+        let eras = self.state.summary.eras(topic).map(|eras| (eras.present().from, eras.count()));
         Began { saved_index: self.state.saved_index(), time: self.state.summary.time, eras }
     }
 

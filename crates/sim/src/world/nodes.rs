@@ -281,7 +281,7 @@ impl World {
         let ours = broker.history();
         for peer in self.node_ids() {
             let Some(theirs) = self.process(peer).map(|process| process.broker.history()) else { continue };
-            let restore = ours.first_run_undoing(&theirs).or(theirs.first_run_undoing(&ours));
+            let restore = ours.run_undoing(&theirs).or(theirs.run_undoing(&ours));
             assert_eq!(restore, None, "nodes {id} and {peer} take their histories for forked");
         }
         let process = ProcessId(self.chance.number());

@@ -93,3 +93,14 @@ fn a_killed_leader_is_replaced_in_time_beside_a_very_slow_disk() {
         });
     }
 }
+
+#[test]
+fn a_node_that_stops_stays_until_its_successor_has_been_elected_over_slow_disks() {
+    crate::cast::play(3, |world, client| {
+        world.sent(client);
+        world.node_ids().into_iter().for_each(|node| world.slow_syncs(node, seconds(1) / 10));
+        world.run_for(seconds(3));
+        world.stop(world.leader(SHARD).unwrap());
+        assert!(world.leader(SHARD).is_some());
+    });
+}
