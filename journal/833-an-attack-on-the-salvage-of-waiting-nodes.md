@@ -21,3 +21,10 @@ This tested the fixes of journal 870 to 873 with nodes as processes, at commit 5
 | `a_salvage_brings_back_a_shard_whose_survivors_have_been_forgotten_by_their_witnesses` gives the vouches itself. | Stricter about data, which it now also reads before any vouch. Weaker about recovery, since the cluster need no longer become healthy unaided. That follows from undoing the command's vouch. It does not check the line that names a survivor which still waits. |
 | `a_machine_that_wakes_after_it_was_replaced_stops` no longer starts the old machine a second time. | Weaker, as the undoing of that fix requires. The removed half is `replaced-machine-starts-alone`, which expects the same status 5, and is a known issue. |
 | The mutants `replaced-machine-forgets` and `salvage-leaves-a-survivor-waiting` are gone, and `salvage-trusts-unapplied-voters` has another edit. | The code that they changed is gone. The third keeps its test. This was read, and no mutant was run. |
+
+## After 874
+
+At 4ee1933f, which has the fix of [874](874-a-salvage-deleted-good-copies.md), the first two finds were gone in one run each, the first with three nodes and with five. `salvage-vouches-for-an-old-disk` passed with 24 shards.
+
+The bug that 874 leaves open showed in both of two runs. Three of five nodes were lost, one survivor was rolled back and the other was behind. Ten shards that the salvage
+did not name lost 67 messages, which no surviving disk had. The command still said that both survivors' copies count towards no majority, which was no longer true.
