@@ -4,7 +4,8 @@
 
 **Cause.** The cut ended in time for the probe to be acknowledged, while TCP was still waiting to send the lost `extend` again. That looked like a freeze.
 
-**Fix.** A worker that keeps its loans alive is first probed just after its `extend` was due. A freeze is certain only if the machine has been reachable for as long as it may have been cut off, which bounds TCP's wait.
+**Fix.** A worker that keeps its loans alive is first probed just after its `extend` was due. If a probe's answer takes 400 ms or more, a freeze is certain only once the machine has been reachable again for as long as it may have been cut off, which bounds TCP's wait.
+At first that was asked after every first answer. With a deadline of 1 s it left only 100 ms to spare, and TypeScript's test "a message that blocks its server for a while is parked" failed on a busy machine.
 
 **Test.** `a_short_cut_parks_nothing_although_the_lost_extend_is_sent_again_only_much_later`, with the mutant `freeze-short-cut-is-certain`.
 

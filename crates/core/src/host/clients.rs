@@ -99,7 +99,7 @@ pub struct Connection {
     pub heard_at: Instant,
     /// When the latest [probe](super::probes) was sent that its machine, or each of its relays, has answered.
     pub acknowledged_at: Instant,
-    /// Since when the probes of its present silence have been answered without a miss.
+    /// When a probe was last answered so late that a cut may just have ended.
     pub reachable_since: Instant,
     /// Nothing more is taken from it, and it is closed once its output has gone.
     pub closing: bool,

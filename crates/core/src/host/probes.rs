@@ -60,7 +60,7 @@ impl Host {
                 false => is_acknowledged(*id, now - probe.sent_at),
             };
             if is_answered {
-                if client.acknowledged_at <= client.heard_at || now >= probe.sent_at + PROBE_MISSED {
+                if now >= probe.sent_at + PROBE_MISSED {
                     client.reachable_since = now;
                 }
                 client.acknowledged_at = probe.sent_at;
