@@ -8,5 +8,5 @@
 
 **Test.** `a_shard_whose_majority_needs_a_waiting_node_goes_on_from_its_best_copy` now also has two nodes that merely wait.
 
-**What is left.** A rolled-back survivor whose witnesses are all silent is trusted, as it always was. To the salvage it looks just like the survivors above.
+**What is left.** A rolled-back survivor whose witnesses are all silent is trusted, as it always was. To the salvage it looks just like the survivors above. The command says so, and `salvage-trusts-an-unwitnessed-disk` is expected to fail.
 And a forgotten node's sound copy is still deleted if another is chosen.

@@ -514,3 +514,5 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [829](829-an-attack-on-forked-histories.md) An attack on forked histories: tolerated faults passed, but a second restore stopped the restored nodes.
 - [855](855-an-attack-on-stops-under-http-load.md) An attack on stops under HTTP load found no regression.
 - [819](819-a-stop-left-before-the-election.md) A stopping node ended before its successor was elected.
+- [880](880-a-salvage-preferred-a-waiting-copy.md) A salvage preferred a waiting node's copy.
+- [881](881-a-lone-disk-forgot-its-removal.md) A lone old disk forgot its removal.

@@ -321,7 +321,11 @@ impl Process<'_> {
         let known = Some(known.clone());
         let later = founding::find_cluster(self.config, Aim::Update, known, 0, &self.listener, self.stop)?;
         // Nobody calls a removed node, so nothing else would ever stop it.
-        if later.as_ref().is_some_and(|(later, _)| later.has_removed(node)) {
+        if let Some((later, _)) = later.as_ref().filter(|(later, _)| later.has_removed(node)) {
+            // At its next start the others may be out of reach.
+            if let Some(identity) = self.folder.identity()? {
+                self.folder.save_identity(&Identity { latest: Some(later.clone()), ..identity })?;
+            }
             return Err(Error::Removed(node));
         }
         let later = later.filter(|(later, _)| {

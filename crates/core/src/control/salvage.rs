@@ -70,7 +70,10 @@ fn loss(shard: &Shard, survivors: &[NodeStatus]) -> Option<(u32, Option<Source>)
     // A replica that has lost its checkpoint knows no voters, and has nothing to go on from.
     let sources = replicas.iter().filter(|(_, of)| of.repair() == Repair::None || !of.voters.is_empty());
     let rank = |of: &ReplicaStatus| (of.repair() == Repair::None, of.last_term, of.last_index);
-    let Some((holder, best)) = sources.max_by_key(|(_, of)| rank(of)) else {
+    // Of two equal copies, a waiting node's may yet be proved old and set aside.
+    let Some((holder, best)) =
+        sources.max_by_key(|(status, of)| (rank(of), status.state() != NodeState::Waiting))
+    else {
         return Some((shard.id, None));
     };
     let will_vote = |of: &ReplicaStatus| match of.repair() {
@@ -200,6 +203,7 @@ mod tests {
             ..survivor(3, NodeState::Waiting, last_index)
         };
         assert_eq!(loss(shard, &[serving(2), waiting(4)]), from(2));
+        assert_eq!(loss(shard, &[serving(2), waiting(5)]), from(2));
         assert_eq!(loss(shard, &[serving(2), waiting(6)]), from(3));
         assert_eq!(loss(shard, &[serving(1), serving(2), waiting(4)]), None);
         let after_power_cut = [1, 2].map(|node| survivor(node, NodeState::Waiting, 5));

@@ -374,6 +374,8 @@ async fn a_disk_from_when_its_node_was_alone_stops_if_it_hears_that_the_node_has
 
     let words = format!("serve --listen {} --join {}", cluster.address(A), cluster.address(B));
     run(runnel(&words).arg("--data").arg(&copy)).await.failed(REMOVED, "has been removed");
+    cluster.kill_all();
+    run(runnel(&words).arg("--data").arg(&copy)).await.failed(REMOVED, "has been removed");
 }
 
 #[tokio::test(flavor = "multi_thread")]
