@@ -433,6 +433,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [771](771-a-fast-subject-was-refused.md) A fast subject was refused on a disk that got no fuller.
 - [772](772-a-slow-filler-hides-behind-a-busy-subject.md) Open: a subject that fills the disks over days is refused after a busy honest one.
 - [730](730-the-fifth-check.md) The fifth check of the promises, with an exact model, real losses of power and the rows about scale.
+- [731](731-the-sixth-check.md) The sixth check of the promises. The exact model is now a case, and a plain freeze was taken for a cut.
 - [800](800-backlogs-starved-reads.md) A connection's backlogs starved its own reads.
 - [801](801-reads-held-up-a-failover.md) Clients' reads held up a failover.
 - [802](802-tiny-messages-were-never-copied.md) A shard of tiny messages was never copied from a cold disk.
