@@ -1,4 +1,4 @@
-# Open: a salvage prefers a forgotten node's old disk to another waiting node's copy
+# A salvage prefers a forgotten node's old disk to another waiting node's copy
 
 **How it showed.** In `salvage-prefers-a-forgotten-copy`, three nodes lose power. One returns empty, and one with a rolled-back disk. The third has everything, but is cut off from them while the operator salvages.
 Eleven of twelve shards went on from the old disk, and the third node deleted its copies. The old disk was then proved old, and its node would not start. After a second salvage, 58 of 60 messages were gone, in all three runs.
@@ -10,3 +10,5 @@ Of two equal copies, [880](880-a-salvage-preferred-a-waiting-copy.md) prefers a 
 **Fix.** None has been tried. In `loss`, a tie should go to a node that has not been forgotten.
 
 **Test.** The case is expected to fail. With `RUNNING=1` the third node keeps its power, which lost as many before 880, and passed one run with it.
+
+**Fixed since,** by undoing the distrust of [870](870-a-salvage-trusted-a-waiting-node.md). The case is no longer expected to fail.

@@ -6,4 +6,4 @@
 
 **Fix.** [874](874-a-salvage-deleted-good-copies.md) stopped the needless salvage. A tie now also goes to a node that is not waiting. The control group's new seat is still chosen without regard to that.
 
-**Test.** `a_shard_whose_majority_needs_a_waiting_node_goes_on_from_its_best_copy` has the tie. It cost nothing.
+**Test.** `waiting_nodes_count_towards_a_majority_but_lose_a_tie` has the tie. It cost nothing.

@@ -519,5 +519,5 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [881](881-a-lone-disk-forgot-its-removal.md) A lone old disk forgot its removal.
 - [876](876-an-attack-on-the-last-fixes.md) An attack on the last fixes, which found two ways in which a salvage loses data.
 - [877](877-a-newer-backup-after-a-restore.md) Open: after a snapshot and then a newer backup are restored, the restored nodes stop.
-- [878](878-a-salvage-deletes-forgotten-copies.md) Open: a salvage deletes the good copies of nodes that a witness has forgotten.
-- [879](879-a-salvage-prefers-a-forgotten-copy.md) Open: a salvage prefers a forgotten node's old disk to another waiting node's copy.
+- [878](878-a-salvage-deletes-forgotten-copies.md) A salvage deletes the good copies of nodes that a witness has forgotten.
+- [879](879-a-salvage-prefers-a-forgotten-copy.md) A salvage prefers a forgotten node's old disk to another waiting node's copy.

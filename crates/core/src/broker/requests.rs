@@ -434,7 +434,7 @@ impl Broker {
             those.copied().map(address).collect()
         };
         let (silent, forgetful) = (those(false).join(" or "), those(true).join(" and "));
-        let lost = format!("{} ({forgetful})", crate::control::salvage::FORGOTTEN);
+        let lost = format!("witnesses have lost what they knew of it ({forgetful})");
         let wait =
             format!("waiting to hear from {silent}, which may know that this disk is not the node's latest");
         let why = match (silent.is_empty(), forgetful.is_empty()) {

@@ -23,9 +23,6 @@ const MAX_EXACT: u64 = 1 << 53;
 /// A salvage leaves room for at least so many nodes, topics and groups that the survivors have not heard of.
 const IDS: u32 = 1_000;
 
-/// Part of a waiting node's detail if a witness has answered, but has lost its own record of that node.
-pub const FORGOTTEN: &str = "witnesses have lost what they knew of it";
-
 /// The number from which a generation that begins `now` counts. No shard gives out a million of anything in each second,
 /// so earlier generations have stayed below it. A clock that is plainly wrong is not used.
 fn first_version(before: &Cluster, now: LogTime) -> u64 {
@@ -81,12 +78,7 @@ fn loss(shard: &Shard, survivors: &[NodeStatus]) -> Option<(u32, Option<Source>)
         Repair::Copying => true,
         Repair::Waiting => false,
     };
-    // A node that its witnesses have forgotten may have an old disk, although its copy may still be the best one. Others
-    // wait after any loss of power, and to distrust those would cut every shard down to one copy.
-    let is_trusted = |status: &NodeStatus| !status.detail.contains(FORGOTTEN);
-    let votes = |node: NodeId| {
-        replicas.iter().any(|(status, of)| status.node == node.0 && is_trusted(status) && will_vote(of))
-    };
+    let votes = |node: NodeId| replicas.iter().any(|(status, of)| status.node == node.0 && will_vote(of));
     let source = Source { shard: shard.id, node: holder.node, disk: holder.disk };
     // A node that waits has not applied the end of its log, in which the shard may have gained its other voters.
     let may_have_grown = holder.state() == NodeState::Waiting && best.voters.len() < shard.nodes.len();
@@ -190,24 +182,21 @@ mod tests {
     }
 
     #[test]
-    fn a_shard_whose_majority_needs_a_waiting_node_goes_on_from_its_best_copy() {
-        let survivor = |node, state: NodeState, last_index| {
-            let replica = ReplicaStatus { shard: 1, last_index, voters: vec![1, 2, 3], ..Default::default() };
+    fn waiting_nodes_count_towards_a_majority_but_lose_a_tie() {
+        let survivor = |node, state: NodeState, voters: &[u64]| {
+            let replica = ReplicaStatus {
+                shard: 1,
+                last_index: 5,
+                voters: voters.iter().map(|&id| id as _).collect(),
+                ..Default::default()
+            };
             NodeStatus { node, disk: 7, state: state.into(), replicas: vec![replica], ..Default::default() }
         };
         let shard = &snapshot().shards[1];
-        let from = |node| Some((1, Some(Source { shard: 1, node, disk: 7 })));
-        let serving = |node| survivor(node, NodeState::Serving, 5);
-        let waiting = |last_index| NodeStatus {
-            detail: FORGOTTEN.into(),
-            ..survivor(3, NodeState::Waiting, last_index)
-        };
-        assert_eq!(loss(shard, &[serving(2), waiting(4)]), from(2));
-        assert_eq!(loss(shard, &[serving(2), waiting(5)]), from(2));
-        assert_eq!(loss(shard, &[serving(2), waiting(6)]), from(3));
-        assert_eq!(loss(shard, &[serving(1), serving(2), waiting(4)]), None);
-        let after_power_cut = [1, 2].map(|node| survivor(node, NodeState::Waiting, 5));
-        assert_eq!(loss(shard, &after_power_cut), None);
+        assert_eq!(loss(shard, &[1, 2].map(|node| survivor(node, NodeState::Waiting, &[1, 2, 3]))), None);
+        let of_four = [(2, NodeState::Serving), (3, NodeState::Waiting)]
+            .map(|(node, state)| survivor(node, state, &[1, 2, 3, 4]));
+        assert_eq!(loss(shard, &of_four), Some((1, Some(Source { shard: 1, node: 2, disk: 7 }))));
     }
 
     #[test]

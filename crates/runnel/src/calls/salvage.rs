@@ -140,18 +140,11 @@ fn explain(cluster: &Cluster, lost: &[u32], losses: &Losses, survivors: &[NodeSt
             "These shards have no copy left, and will start again WITHOUT ANY OF THEIR CHANNELS: {shards}."
         );
     }
-    for NodeStatus { node, detail, .. } in
-        survivors.iter().filter(|status| status.state() == NodeState::Waiting)
-    {
-        if detail.contains(runnel_core::control::salvage::FORGOTTEN) {
-            note!(
-                "Node {node} is waiting. Its disk may be an old one, so its copies count towards no majority."
-            );
-        } else {
-            note!(
-                "Node {node} is waiting. Its disk will count as its latest. If it was restored from a copy, shards that are not named may lose data too."
-            );
-        }
+    for NodeStatus { node, .. } in survivors.iter().filter(|status| status.state() == NodeState::Waiting) {
+        note!(
+            "Node {node} is waiting. Its disk will count as its latest. If it was restored from a copy, shards that are \
+             not named may lose data too."
+        );
     }
     note!("The control group and all witnesses will be chosen anew.");
     if channels().next().is_some() {

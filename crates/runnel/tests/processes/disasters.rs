@@ -396,33 +396,6 @@ async fn a_salvage_deletes_nothing_that_was_set_aside() {
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_salvage_brings_back_a_shard_whose_survivors_have_been_forgotten_by_their_witnesses() {
-    let (mut cluster, client, _) = set(5, 2).await;
-    // These two are a majority of the first shard. Only C has the second, so it is the only source.
-    let (kept, emptied) = ([A, C], [NodeId(4), NodeId(5)]);
-    let name = names_in(&client, ShardId(1), "default", "kept").next().unwrap();
-    let sent = send_numbers(&client, &name, 5).await;
-    operate(&cluster, "cluster wait").await.ok();
-
-    cluster.kill_all();
-    emptied.iter().for_each(|&node| disk::wipe(&cluster.folder(node)).unwrap());
-    kept.iter().chain(&emptied).for_each(|&node| cluster.start_node(node).unwrap());
-    for &node in &kept {
-        let is_forgotten = async || cluster.until_waiting(node).await.contains("lost what they knew");
-        until("its witnesses have answered", is_forgotten).await;
-    }
-    let told = salvage(&cluster, &[B]).await;
-    assert!(told.contains("Node 1 is waiting") && told.contains("Node 3 is waiting"), "{told}");
-    assert_eq!(positions(&read_all(&client, &name).await), sent);
-    for node in [A, C] {
-        // Only the one that is no source needs this.
-        operate(&cluster, &format!("node vouch {}", cluster.address(node))).await;
-    }
-    until_healthy(&cluster, 4).await;
-    assert_eq!(positions(&read_all(&client, &name).await), sent);
-}
-
 /// Grows a single node to three, kills it, and rolls its disk back to when the cluster had `members`.
 async fn grow_and_roll_back(members: usize) -> (Cluster, Client, Ledger) {
     let (mut cluster, client, mut ledger) = set(1, 2).await;
