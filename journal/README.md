@@ -522,4 +522,5 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [878](878-a-salvage-deletes-forgotten-copies.md) A salvage deletes the good copies of nodes that a witness has forgotten.
 - [879](879-a-salvage-prefers-a-forgotten-copy.md) A salvage prefers a forgotten node's old disk to another waiting node's copy.
 - [882](882-an-attack-on-ties-removals-and-freezes.md) An attack on a salvage's ties, a lone disk's removal and doubtful freezes.
-- [883](883-a-freeze-passes-for-a-cut.md) Open: a plain freeze sometimes passes for a cut, so a poison turn is parked late.
+- [883](883-a-freeze-passes-for-a-cut.md) A plain freeze sometimes passes for a cut, so a poison turn is parked late.
+- [759](759-a-prompt-acknowledgment-was-missed.md) A prompt acknowledgment was missed, so a freeze passed for a cut.

@@ -209,6 +209,8 @@ impl Link {
     #[cfg(target_os = "linux")]
     #[expect(unsafe_code, reason = "no library here reads `TCP_INFO`")]
     pub fn is_acknowledged(&self, span: Duration) -> bool {
+        /// The age of an acknowledgment is counted in these, so a prompt one can seem older than what it answers.
+        const KERNEL_TICK: Duration = Duration::from_millis(10);
         let mut size = size_of::<libc::tcp_info>() as libc::socklen_t;
         // SAFETY: `tcp_info` has only integers, and the system writes no more than `size` bytes of it.
         let (result, info) = unsafe {
@@ -218,7 +220,7 @@ impl Link {
         };
         let owes_nothing = info.tcpi_unacked == 0 && info.tcpi_probes == 0;
         result != 0
-            || Duration::from_millis(info.tcpi_last_ack_recv.into()) < span
+            || Duration::from_millis(info.tcpi_last_ack_recv.into()) < span + KERNEL_TICK
             || owes_nothing && span >= RETRANSMISSION_PATIENCE
     }
 
@@ -357,5 +359,27 @@ mod tests {
         // On a busy machine this thread may have missed the repeated request too.
         let was_in_time = began.elapsed() < Duration::from_millis(900);
         assert!(dialling.join().unwrap().is_ok() || !was_in_time);
+    }
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn a_prompt_acknowledgment_is_seen_although_the_kernel_counts_in_ticks() {
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+        let near = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (mut far, _) = listener.accept().unwrap();
+        let mut writer = near.try_clone().unwrap();
+        let link = Link::new(TcpStream::from_std(near), None, false).unwrap();
+        far.set_nodelay(true).unwrap();
+        let is_seen = |_: &u32| {
+            let sent_at = Instant::now();
+            // The reply carries the acknowledgment, which would otherwise be delayed.
+            writer.write_all(b"?").unwrap();
+            far.read_exact(&mut [0]).unwrap();
+            far.write_all(b"!").unwrap();
+            std::thread::sleep(Duration::from_millis(1));
+            link.is_acknowledged(sent_at.elapsed())
+        };
+        // This thread can lose its core between reading the two clocks.
+        assert!((0..400).filter(is_seen).count() >= 380);
     }
 }
