@@ -35,3 +35,12 @@ No run had a violation, a failed send or an undelivered message. A failover take
 | Slowest attach, ms | 190, 126, 137 | 153, 139, 130 | 127, 126, 97 | 109, 113, 116 |
 | Median, ms | 9.2, 4.1, 4.4 | 9.5, 7.5, 5.1 | 4.9, 4.8, 4.6 | 5.1, 5.0, 5.5 |
 | CPU for each message, µs | 91, 87, 87 | 86, 87, 85 | 288, 284, 284 | 284, 287, 280 |
+
+`tidewell` ran in the same way on `b01cabf` and `2cdf1f9`. No run had a violation, a failed send or an election. In the first run of `b01cabf` the host took 1.3 cores away.
+
+| | `b01cabf` | `2cdf1f9` |
+|---|---|---|
+| Median, ms | 6.3, 4.6, 4.2 | 5.2, 4.6, 4.2 |
+| p99 in the worst 10 s, ms | 17.9, 12.0, 9.3 | 18.7, 10.0, 9.1 |
+| CPU for each message, µs | 275, 285, 288 | 286, 290, 289 |
+| Memory of all nodes, GB | 5.79, 5.82, 5.89 | 6.14, 5.79, 6.05 |
