@@ -506,7 +506,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [832](832-an-attack-on-exact-splits-and-slow-pages.md) An attack on exact splits and slow pages found that pages on one slow disk fail without a handover.
 - [834](834-an-attack-on-racing-stops-and-loads.md) An attack on racing stops and loads, which found two bugs and gave two remainders their tests.
 - [835](835-a-distant-stop-ends-no-turn.md) A distant stop was ok, but ended no turn, while short turns followed one another.
-- [836](836-two-sessions-under-one-key.md) Open: an expired Claude session's rest is stored in a new session under its key.
+- [836](836-two-sessions-under-one-key.md) An expired Claude session's rest was stored in a new session under its key.
 - [837](837-racing-stops-after-a-skip.md) After a skip of a postponed turn, stops that raced in a flood ended too few turns.
 - [838](838-a-late-load-refuses-a-new-session.md) A `load` that ended late made a Claude store refuse a new session.
 - [874](874-a-salvage-deleted-good-copies.md) A salvage after a loss of power deleted good copies.

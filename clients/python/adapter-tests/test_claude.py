@@ -3,8 +3,10 @@
 from __future__ import annotations
 
 import asyncio
+import itertools
 import math
 import uuid
+from typing import Any
 
 import claude_agent_sdk as sdk
 import pytest
@@ -209,3 +211,66 @@ async def test_loading_a_note_does_not_let_a_gone_transcript_be_continued(
         await store.append(KEY, [entry(2) | {"uuid": "2", "parentUuid": "1"}])
     await store.append(KEY, [first])
     assert await other.load(KEY) == [note, first]
+
+
+def message(uuid: str, parent: str | None = None) -> sdk.SessionStoreEntry:
+    return {"type": "user", "uuid": uuid, "parentUuid": parent}
+
+
+@pytest.mark.parametrize("way", ["found gone", "deleted", "begun elsewhere"])
+async def test_a_gone_session_s_rest_does_not_join_the_next_one_under_its_key(
+    way: str, client: runnel.Client
+) -> None:
+    prefix = uuid.uuid4().hex
+    store, other = (RunnelSessionStore(client, prefix=prefix) for _ in range(2))
+    new = [message("new 1"), message("new 2", "new 1"), message("new 3", "new 2")]
+    await store.append(KEY, [message("old 1")])
+    await (store if way == "deleted" else other).delete(KEY)
+    if way == "begun elsewhere":
+        await other.append(KEY, new[:1])
+    if way != "deleted":
+        await store.load(KEY)
+    for writer, each in zip((store, other, store), new, strict=True):
+        for rest in (message("old 2", "old 1"), message("old 3", "old 2")):
+            with pytest.raises(runnel.Refused, match="has expired or been deleted"):
+                await store.append(KEY, [rest])
+        await writer.append(KEY, [each])
+    assert await other.load(KEY) == new
+
+
+async def test_a_batch_that_was_given_up_does_not_end_a_session_under_a_reused_key(
+    client: runnel.Client,
+) -> None:
+    store = empty_store(client)
+    await store.append(KEY, [message("old")])
+    await store.delete(KEY)
+    await store.append(KEY, [message("1")])
+    appending = asyncio.create_task(store.append(KEY, [message("2", "1")]))
+    await asyncio.sleep(0)
+    appending.cancel()
+    await store.append(KEY, [message("3", "2")])
+    assert await store.load(KEY) == [message("1"), message("3", "2")]
+
+
+@pytest.mark.parametrize("is_begun_again", [False, True])
+@pytest.mark.parametrize("reads", range(1, 5))
+async def test_a_load_that_a_deletion_overtakes_gives_no_part_of_a_transcript(
+    reads: int, is_begun_again: bool, client: runnel.Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    prefix, read, count = uuid.uuid4().hex, client.read, itertools.count()
+    store, other = (RunnelSessionStore(client, prefix=prefix) for _ in range(2))
+    old, new = ([message(f"{age} {n}") | {"text": "x" * 1_200_000} for n in range(3)] for age in "ab")
+    for each in old:
+        await other.append(KEY, [each])
+
+    async def delete_and_read(*arguments: Any, **options: Any) -> Any:
+        if next(count) == reads:
+            await other.delete(KEY)
+            for each in new * is_begun_again:
+                await other.append(KEY, [each])
+        return await read(*arguments, **options)
+
+    monkeypatch.setattr(client, "read", delete_and_read)
+    loaded = await store.load(KEY)
+    assert next(count) > reads
+    assert [each["uuid"] for each in loaded or []] in ([], ["a 0", "a 1", "a 2"], ["b 0", "b 1", "b 2"])

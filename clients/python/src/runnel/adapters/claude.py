@@ -10,6 +10,7 @@ import asyncio
 import json
 import weakref
 from collections import OrderedDict
+from collections.abc import Iterable, Iterator
 from urllib.parse import quote, unquote
 
 from claude_agent_sdk import (
@@ -57,24 +58,34 @@ class RunnelSessionStore(SessionStore):
         # The SDK requires that one process's appends keep their order, and an asyncio lock is fair.
         self._locks: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
         self._load_locks: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
-        # The life of each channel that the SDK may be continuing, or None if `load` has since found it gone.
+        # The life of each channel that the SDK may be continuing, or None if it is known to have gone.
         self._lives: OrderedDict[str, int | None] = OrderedDict()
+        # For each of those channels that has lost a session, the known `uuid`s of the next one. The lost
+        # session may still be running, and only a message's parent tells which of the two it is from.
+        self._successors: dict[str, set[str]] = {}
 
     async def append(self, key: SessionKey, entries: list[SessionStoreEntry]) -> None:
         """Stores a batch whole or not at all, and returns once it is synced on 2 of 3 replicas."""
         if not entries:
             return
         log = self._log(self._channel(key))
+        first = next((entry for entry in entries if "uuid" in entry), None)
+        parent = _parent_of(first)
+        # The SDK gives up a batch that keeps failing, and the next one must still be recognised.
+        self._note_successor(log.channel, parent, entries)
         async with self._locks.setdefault(log.channel, asyncio.Lock()):
             while True:
                 last, end = await log.last()
                 life = self._lives.get(log.channel, end.life)
-                # After such a `load`, only its first message tells a new session from the old one's rest.
-                first = next((entry for entry in entries if "uuid" in entry), None)
-                if _has_parent(first) if life is None else life != end.life:
+                if life is None:
+                    is_rest = parent is not None
+                else:
+                    is_rest = life != end.life or await self._is_from_lost_session(log, parent)
+                if is_rest:
                     why = "has expired or been deleted, and its rest would pass for the whole"
-                    advice = "call `delete` to use its key again"
+                    advice = "after a `load` or a `delete`, a new session can begin under its key"
                     raise Refused(Code.NO_SUCH_CHANNEL, f"the transcript {log.channel!r} {why}; {advice}")
+                self._note_successor(log.channel, parent, entries)
                 summary = None
                 if key.get("subpath") is None:
                     previous = _summary(key["session_id"], last, 0) if last else None
@@ -99,17 +110,17 @@ class RunnelSessionStore(SessionStore):
         seen: set[str] = set()
         life = self._lives.get(log.channel)
         records = await log.replay()
-        for record in records:
-            for entry in json.loads(record.data)["entries"]:
-                if isinstance(uuid := entry.get("uuid"), str):
-                    if uuid in seen:
-                        continue
-                    seen.add(uuid)
-                entries.append(entry)
+        for entry in _entries_in(records):
+            if isinstance(uuid := entry.get("uuid"), str):
+                if uuid in seen:
+                    continue
+                seen.add(uuid)
+            entries.append(entry)
         # The old session may have begun a new life that has no message, so the key then stays marked as gone.
         found = records[0].position.life if records else None
         if records and (seen or self._lives.get(log.channel, found) == found):
             self._remember(log.channel, found)
+            self._note_successor(log.channel, None, entries)
         elif life is not None and self._lives.get(log.channel) == life:
             self._remember(log.channel, None)
         return entries or None
@@ -133,18 +144,41 @@ class RunnelSessionStore(SessionStore):
         """Deletes the main transcript last, so that a deletion that is interrupted leaves no orphans."""
         if key.get("subpath") is None:
             subagents = await self._list(self._subkeys_prefix(key))
-            await read_each(lambda channel: self._log(channel.name).delete(), subagents)
             prefix = self._subkeys_prefix(key)
-            for channel in [each for each in self._lives if each.startswith(prefix)]:
-                del self._lives[channel]
-        await self._log(self._channel(key)).delete()
-        self._lives.pop(self._channel(key), None)
+            remembered = {each for each in self._lives if each.startswith(prefix)}
+            await read_each(self._delete, remembered | {each.name for each in subagents})
+        await self._delete(self._channel(key))
+
+    async def _delete(self, channel: str) -> None:
+        # An append or a load that ended after the deletion would remember the deleted life.
+        async with (
+            self._locks.setdefault(channel, asyncio.Lock()),
+            self._load_locks.setdefault(channel, asyncio.Lock()),
+        ):
+            await self._log(channel).delete()
+            if channel in self._lives:
+                self._remember(channel, None)
+
+    async def _is_from_lost_session(self, log: RecordLog, parent: str | None) -> bool:
+        known = self._successors.get(log.channel)
+        if known is None or parent is None or parent in known:
+            return False
+        # Another store may have written the parent.
+        known |= _uuids_of(_entries_in(await log.replay()))
+        return parent not in known
+
+    def _note_successor(self, channel: str, parent: str | None, entries: list[SessionStoreEntry]) -> None:
+        known = self._successors.get(channel)
+        if known is not None and (parent is None or parent in known):
+            known |= _uuids_of(entries)
 
     def _remember(self, channel: str, life: int | None) -> None:
+        if self._lives.get(channel) not in (None, life):
+            self._successors[channel] = set()
         self._lives[channel] = life
         self._lives.move_to_end(channel)
         if len(self._lives) > MAX_REMEMBERED_TRANSCRIPTS:
-            self._lives.popitem(last=False)
+            self._successors.pop(self._lives.popitem(last=False)[0], None)
 
     def _channel(self, key: SessionKey) -> str:
         if (subpath := key.get("subpath")) is None:
@@ -165,9 +199,19 @@ class RunnelSessionStore(SessionStore):
         return await list_channels(self._client, self._topic, prefix)
 
 
-def _has_parent(entry: SessionStoreEntry | None) -> bool:
+def _entries_in(records: list[Record]) -> Iterator[SessionStoreEntry]:
+    for record in records:
+        yield from json.loads(record.data)["entries"]
+
+
+def _uuids_of(entries: Iterable[SessionStoreEntry]) -> set[str]:
+    return {uuid for entry in entries if isinstance(uuid := entry.get("uuid"), str)}
+
+
+def _parent_of(entry: SessionStoreEntry | None) -> str | None:
     """The entry that follows a compaction has only a logical parent."""
-    return entry is not None and bool(entry.get("parentUuid") or entry.get("logicalParentUuid"))
+    parent = entry and (entry.get("parentUuid") or entry.get("logicalParentUuid"))
+    return str(parent) if parent else None
 
 
 def _summary(session_id: str, last: Record, mtime: int) -> SessionSummaryEntry:
