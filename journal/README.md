@@ -525,3 +525,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [883](883-a-freeze-passes-for-a-cut.md) A plain freeze sometimes passes for a cut, so a poison turn is parked late.
 - [759](759-a-prompt-acknowledgment-was-missed.md) A prompt acknowledgment was missed, so a freeze passed for a cut.
 - [732](732-the-check-after-the-last-fixes.md) The check after the last fixes, with one run and one seed that failed.
+- [930](930-a-subscriber-missed-lost-events.md) An A2A subscriber was not told that a shorter history had taken its events.

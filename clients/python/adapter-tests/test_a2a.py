@@ -267,3 +267,30 @@ async def test_a_task_that_has_lost_all_its_records_does_not_pass_for_absent(cli
         await asyncio.sleep(0.1)
     with pytest.raises(runnel.Refused, match="has lost its start"):
         await store.get("task", CONTEXT)
+
+
+@pytest.mark.parametrize("has_version", [False, True])
+async def test_a_subscriber_is_told_of_events_that_have_been_lost(
+    has_version: bool, client: runnel.Client
+) -> None:
+    topic, event = uuid.uuid4().hex, TaskStatusUpdateEvent(task_id="task")
+    await client.admin.create_topic(topic, groups=[], idle=math.inf, history=math.inf)
+    store, versions = RunnelTaskStore(client, topic=topic), [TaskVersion.MISSING]
+
+    async def add(state: TaskState) -> None:
+        versions.append(
+            await store.save(task(state), event=event, prev_version=versions[-1], context=CONTEXT)
+        )
+
+    await add(WORKING)
+    await add(WORKING)
+    await client.admin.set_topic(topic, history=0.001)
+    while (await client.read(store._log("task", CONTEXT).channel, topic=topic)).messages:
+        await asyncio.sleep(0.1)
+    await client.admin.set_topic(topic, history=math.inf)
+    await add(COMPLETED)
+    stream = RunnelTaskEventStream(store)
+    with pytest.raises(runnel.Refused, match="has lost its start"):
+        await anext(stream.subscribe("task", after=versions[has_version], context=CONTEXT), None)
+    rest = [each.version async for each in stream.subscribe("task", after=versions[2], context=CONTEXT)]
+    assert rest == versions[3:]

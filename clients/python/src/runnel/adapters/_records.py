@@ -110,13 +110,23 @@ class RecordLog:
         return records
 
     async def tail(self, after: Position | None) -> AsyncIterator[Record]:
-        """Yields the records after a position as they come, until the channel is closed or gone."""
+        """Yields the records after a position as they come, until the channel is closed or gone.
+
+        It raises `Refused` if the topic's history has taken any of them.
+        """
+        is_start_checked = after is not None
         try:
             async for record in self._records(self.client.tail(self.channel, after, topic=self.topic)):
+                if not is_start_checked and record.position.seq > 1:
+                    await self.check_start()
+                is_start_checked = True
                 yield record
         except Refused as error:
             if error.code not in GONE:
                 raise
+            is_start_checked = False
+        if not is_start_checked:
+            await self.check_start()
 
     async def delete(self) -> None:
         """Removes the channel, if there is one."""
