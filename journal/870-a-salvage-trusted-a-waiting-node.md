@@ -21,3 +21,5 @@ A survivor that is no shard's source may need a vouch, as it did before 780.
 **Undone.** Even that lost messages that sound disks had, in 878 and 879, whereas this bug loses only what no surviving disk has. So a waiting node's vote counts again, and the two tests above are gone.
 The command still does not vouch. Two bugs are therefore open: `salvage-trusts-an-unwitnessed-disk`, and 780's `salvage-leaves-a-survivor-waiting`.
 A fix left to try is to name such shards and give them a new generation, while keeping all their copies.
+
+**Fixed since,** in that way, by [900](900-a-salvage-doubts-waiting-disks.md) and [901](901-a-salvage-vouches-again.md).

@@ -517,6 +517,10 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [819](819-a-stop-left-before-the-election.md) A stopping node ended before its successor was elected.
 - [880](880-a-salvage-preferred-a-waiting-copy.md) A salvage preferred a waiting node's copy.
 - [881](881-a-lone-disk-forgot-its-removal.md) A lone old disk forgot its removal.
+- [900](900-a-salvage-doubts-waiting-disks.md) A salvage trusted a rolled-back survivor. Its shards are now named and begin a new generation, with all their copies.
+- [901](901-a-salvage-vouches-again.md) A salvage left a shard without a leader, since it no longer vouched for a forgotten survivor.
+- [902](902-the-seat-went-to-a-waiting-node.md) A salvage put the control group on a waiting node, although another served.
+- [903](903-a-second-salvage-gave-node-ids-again.md) A second salvage could give out node ids again.
 - [876](876-an-attack-on-the-last-fixes.md) An attack on the last fixes, which found two ways in which a salvage loses data.
 - [877](877-a-newer-backup-after-a-restore.md) Open: after a snapshot and then a newer backup are restored, the restored nodes stop.
 - [878](878-a-salvage-deletes-forgotten-copies.md) A salvage deletes the good copies of nodes that a witness has forgotten.

@@ -39,6 +39,7 @@ export interface Shard {
   movedVersion: bigint;
   salvagedVersion: bigint;
   salvagedDisk: bigint;
+  doubtedVersion: bigint;
 }
 
 export interface Topic {
@@ -95,6 +96,7 @@ export interface Salvage {
   clusterVersion: bigint;
   lost: number[];
   sources: Source[];
+  doubted: number[];
 }
 
 export interface Source {
@@ -463,6 +465,7 @@ function createBaseShard(): Shard {
     movedVersion: 0n,
     salvagedVersion: 0n,
     salvagedDisk: 0n,
+    doubtedVersion: 0n,
   };
 }
 
@@ -519,6 +522,12 @@ export const Shard: MessageFns<Shard> = {
         throw new globalThis.Error("value provided for field message.salvagedDisk of type fixed64 too large");
       }
       writer.uint32(73).fixed64(message.salvagedDisk);
+    }
+    if (message.doubtedVersion !== 0n) {
+      if (BigInt.asUintN(64, message.doubtedVersion) !== message.doubtedVersion) {
+        throw new globalThis.Error("value provided for field message.doubtedVersion of type uint64 too large");
+      }
+      writer.uint32(80).uint64(message.doubtedVersion);
     }
     return writer;
   },
@@ -646,6 +655,14 @@ export const Shard: MessageFns<Shard> = {
             }
 
             message.salvagedDisk = reader.fixed64() as bigint;
+            continue;
+          }
+          case 10: {
+            if (tag !== 80) {
+              break;
+            }
+
+            message.doubtedVersion = reader.uint64() as bigint;
             continue;
           }
         }
@@ -1268,7 +1285,7 @@ export const TopicChange: MessageFns<TopicChange> = {
 };
 
 function createBaseSalvage(): Salvage {
-  return { clusterId: 0n, clusterVersion: 0n, lost: [], sources: [] };
+  return { clusterId: 0n, clusterVersion: 0n, lost: [], sources: [], doubted: [] };
 }
 
 export const Salvage: MessageFns<Salvage> = {
@@ -1294,6 +1311,13 @@ export const Salvage: MessageFns<Salvage> = {
     }
     for (const v of message.sources) {
       Source.encode(v!, writer.uint32(34).fork()).join();
+    }
+    if (message.doubted.length !== 0) {
+      writer.uint32(42).fork();
+      for (const v of message.doubted) {
+        writer.uint32(v);
+      }
+      writer.join();
     }
     return writer;
   },
@@ -1352,6 +1376,24 @@ export const Salvage: MessageFns<Salvage> = {
 
             message.sources.push(Source.decode(reader, reader.uint32()));
             continue;
+          }
+          case 5: {
+            if (tag === 40) {
+              message.doubted.push(reader.uint32());
+
+              continue;
+            }
+
+            if (tag === 42) {
+              const end2 = reader.uint32() + reader.pos;
+              while (reader.pos < end2) {
+                message.doubted.push(reader.uint32());
+              }
+
+              continue;
+            }
+
+            break;
           }
         }
         if ((tag & 7) === 4 || tag === 0) {

@@ -54,6 +54,7 @@ impl Broker {
         let address = Note { cluster: Some(cluster), ..Note::default() }.append(self.host.next_space, log);
         self.describing.push_back((address, self.followed.version));
         self.follow_salvages(log);
+        self.follow_doubts();
         self.delete_replicas(log);
         if is_dead && self.replicas.iter().next().is_none() && self.witnessing.lose_data() {
             self.start_afresh();

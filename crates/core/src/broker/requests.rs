@@ -438,9 +438,7 @@ impl Broker {
         let wait =
             format!("waiting to hear from {silent}, which may know that this disk is not the node's latest");
         let why = match (silent.is_empty(), forgetful.is_empty()) {
-            (true, _) => {
-                format!("waiting, since nobody can tell whether this disk is the node's latest: {lost}")
-            }
+            (true, _) => format!("{}: {lost}", crate::control::salvage::FORGOTTEN),
             (_, true) => wait,
             _ => format!("{wait}; other {lost}"),
         };

@@ -33,6 +33,18 @@ impl Broker {
         Ok(())
     }
 
+    /// Ends the terms from before a salvage in the shards that it has doubted. A node does so before it serves, so no
+    /// leader that needs its vote is elected in one of those.
+    pub(super) fn follow_doubts(&mut self) {
+        let doubted = self.host.cluster.shards.iter().filter(|shard| shard.doubted_version > 0);
+        let doubted = doubted.map(|shard| (ShardId(shard.id), shard.doubted_version));
+        for (shard, term) in doubted.collect::<Vec<_>>() {
+            if let Some(replica) = self.replicas.touch(shard) {
+                replica.raise_term(term, &mut self.host);
+            }
+        }
+    }
+
     /// Acts on each salvage that the log does not know of. The description has just been appended.
     pub(super) fn follow_salvages(&mut self, log: &mut impl Log) {
         let noted = std::mem::replace(&mut self.noted_version, self.host.cluster.version);
@@ -102,6 +114,7 @@ mod tests {
             cluster_version: cluster.version,
             lost: vec![1, 2],
             sources: (0..2).map(|shard| Source { shard, node: 3, disk: DISK }).collect(),
+            doubted: Vec::new(),
         };
         let (config, node) = (Config::default(), NodeId(3));
         let start = Start { config, cluster, node, disk: DISK, seed: 0, now: Instant::ZERO, boot: None };

@@ -7,6 +7,13 @@
 //! The lost nodes may have given out numbers that nobody else has seen. Each salvage therefore begins a
 //! generation, whose versions, terms, lives, tokens and sessions lie above all earlier ones. They all start from the time
 //! of the salvage in microseconds, since a snapshot that is restored twice has no memory of the first time.
+//!
+//! A survivor that waits for its witnesses may have been rolled back, and the lost nodes may be the only ones that knew.
+//! Its shards are *doubted*: they may have lost their last writes although they have a majority. They begin the new
+//! generation too, but keep every replica, since after a loss of power all survivors wait and all their copies are sound.
+//! Each replica merely raises its term, which Raft allows at any time, and the next leader's first entry does the rest.
+
+use std::collections::BTreeSet;
 
 use runnel_proto::wire::node_status::State as NodeState;
 use runnel_proto::wire::replica_status::{Repair, Role};
@@ -18,19 +25,28 @@ use crate::ids::LogTime;
 
 /// More versions, terms, lives, tokens or sessions than a generation gives out in one shard.
 const GENERATION: u64 = 1 << 40;
+/// An entry whose term is this far above that of the entry before it begins a generation. Elections alone would have to
+/// fail for hours on end to get there, by when the shard has forgotten its sessions anyway.
+pub(crate) const GENERATION_LEAP: u64 = 100_000;
 /// JavaScript's numbers are exact below this, which in microseconds is the year 2255.
 const MAX_EXACT: u64 = 1 << 53;
-/// A salvage leaves room for at least so many nodes, topics and groups that the survivors have not heard of.
+/// A salvage leaves room for so many topics and groups that the survivors have not heard of, and for at least half as
+/// many nodes.
 const IDS: u32 = 1_000;
 
 /// The number from which a generation that begins `now` counts. No shard gives out a million of anything in each second,
 /// so earlier generations have stayed below it. A clock that is plainly wrong is not used.
 fn first_version(before: &Cluster, now: LogTime) -> u64 {
     match now.saturating_mul(1_000) {
-        micros if micros > before.version.max(GENERATION) && micros < MAX_EXACT - GENERATION => micros,
+        micros if micros > before.version.max(GENERATION) && micros < MAX_EXACT - GENERATION => {
+            micros.max(before.version + 2 * GENERATION_LEAP)
+        }
         _ => before.version + GENERATION,
     }
 }
+
+/// How a waiting node's detail begins if all of its witnesses have answered, and too many have lost their own disks.
+pub const FORGOTTEN: &str = "waiting, since nobody can tell whether this disk is the node's latest";
 
 /// What is wrong with a cluster, judging by what all of its surviving nodes say.
 #[derive(Debug, Default, PartialEq)]
@@ -55,6 +71,25 @@ impl Losses {
                 .collect(),
         }
     }
+}
+
+/// The shards that keep their majority, but have a replica on a node whose disk may be old.
+pub fn doubted(cluster: &Cluster, survivors: &[NodeStatus]) -> Vec<u32> {
+    let waiting = survivors.iter().filter(|status| status.state() == NodeState::Waiting);
+    let unproven: BTreeSet<u32> = waiting.flat_map(|status| &status.replicas).map(|of| of.shard).collect();
+    let is_doubted = |shard: &&Shard| unproven.contains(&shard.id) && loss(shard, survivors).is_none();
+    cluster.shards.iter().filter(|shard| shard.id != 0).filter(is_doubted).map(|shard| shard.id).collect()
+}
+
+/// The survivor on which the control group begins anew. Only one with the newest description can take the order.
+pub fn seat(survivors: &[NodeStatus]) -> Option<&NodeStatus> {
+    survivors.iter().max_by_key(|status| {
+        // The control group's leader, if there is one, knows first of any change.
+        let leads = status.replicas.iter().any(|of| of.shard == 0 && of.role() == Role::Leader);
+        // A waiting node's disk may yet be proved old, and the control group's only copy would go with it.
+        let is_proven = status.state() != NodeState::Waiting;
+        (status.cluster_version, is_proven, leads, status.replicas.len())
+    })
 }
 
 fn loss(shard: &Shard, survivors: &[NodeStatus]) -> Option<(u32, Option<Source>)> {
@@ -98,7 +133,7 @@ pub(crate) fn describe(before: &Cluster, salvage: &Salvage, now: LogTime) -> Res
         version,
         // A shard may have logged a change of topics that was lost with the control group.
         topics_version: version,
-        last_node: before.last_node.next_multiple_of(IDS),
+        last_node: (before.last_node + IDS / 2).next_multiple_of(IDS),
         last_id: before.last_id.saturating_add(IDS),
         ..before.clone()
     };
@@ -117,6 +152,9 @@ pub(crate) fn describe(before: &Cluster, salvage: &Salvage, now: LogTime) -> Res
         } else if shard.all_node_ids().any(|node| salvage.lost.contains(&node.0)) {
             strike(shard, &salvage.lost);
             shard.moved_version = version;
+        }
+        if salvage.doubted.contains(&shard.id) {
+            shard.doubted_version = version;
         }
         if shard.nodes.is_empty() {
             return refuse("a shard that has lost all of its nodes needs a source");
@@ -152,7 +190,13 @@ mod tests {
 
     fn salvaged(before: &Cluster, now: LogTime) -> Cluster {
         let sources = (0..2).map(|shard| Source { shard, node: 3, disk: 7 }).collect();
-        let order = Salvage { cluster_id: 1, cluster_version: before.version, lost: vec![1, 2], sources };
+        let order = Salvage {
+            cluster_id: 1,
+            cluster_version: before.version,
+            lost: vec![1, 2],
+            sources,
+            doubted: Vec::new(),
+        };
         describe(before, &order, now).unwrap()
     }
 
@@ -199,12 +243,56 @@ mod tests {
         assert_eq!(loss(shard, &of_four), Some((1, Some(Source { shard: 1, node: 2, disk: 7 }))));
     }
 
+    fn survivor(node: u32, state: NodeState, last_index: u64) -> NodeStatus {
+        let replica =
+            |shard| ReplicaStatus { shard, last_index, voters: vec![1, 2, 3], ..Default::default() };
+        let replicas = vec![replica(0), replica(1)];
+        NodeStatus { node, disk: 7, state: state.into(), replicas, ..Default::default() }
+    }
+
+    #[test]
+    fn a_waiting_node_s_longer_log_beats_a_serving_node_s() {
+        let mut survivors = [survivor(2, NodeState::Serving, 5), survivor(3, NodeState::Waiting, 6)];
+        survivors[0].replicas[1].role = Role::Learner.into();
+        let source = Source { shard: 1, node: 3, disk: 7 };
+        assert_eq!(loss(&snapshot().shards[1], &survivors), Some((1, Some(source))));
+    }
+
+    #[test]
+    fn a_shard_that_keeps_its_majority_is_doubted_if_a_waiting_node_has_a_replica() {
+        let (serving, waiting) = (survivor(2, NodeState::Serving, 5), survivor(3, NodeState::Waiting, 5));
+        assert_eq!(doubted(&snapshot(), &[serving.clone(), waiting.clone()]), [1]);
+        assert_eq!(doubted(&snapshot(), &[serving, survivor(3, NodeState::Serving, 5)]), [0; 0]);
+        assert_eq!(doubted(&snapshot(), &[waiting]), [0; 0], "it goes on from one copy instead");
+    }
+
+    #[test]
+    fn the_control_group_s_seat_goes_to_a_node_that_is_not_waiting() {
+        let mut survivors = [survivor(2, NodeState::Serving, 5), survivor(3, NodeState::Waiting, 5)];
+        assert_eq!(seat(&survivors).unwrap().node, 2);
+        survivors[1].cluster_version += 1;
+        assert_eq!(seat(&survivors).unwrap().node, 3);
+    }
+
+    #[test]
+    fn every_salvage_skips_the_ids_of_nodes_that_only_the_lost_have_heard_of() {
+        let first = salvaged(&snapshot(), NOW);
+        assert_eq!((first.last_node, salvaged(&first, NOW + 10_000).last_node), (1_000, 2_000));
+        assert_eq!(salvaged(&Cluster { last_node: 999, ..snapshot() }, NOW).last_node, 2_000);
+    }
+
     #[test]
     fn a_salvage_beside_a_drain_leaves_no_lost_node_as_a_witness() {
         let mut before = crate::control::found(1, vec![Member::default(); 4], 1);
         before.members[3].draining = true;
         let sources = vec![Source { shard: 0, node: 4, disk: 8 }, Source { shard: 1, node: 3, disk: 7 }];
-        let order = Salvage { cluster_id: 1, cluster_version: before.version, lost: vec![1, 2], sources };
+        let order = Salvage {
+            cluster_id: 1,
+            cluster_version: before.version,
+            lost: vec![1, 2],
+            sources,
+            doubted: Vec::new(),
+        };
         assert_eq!(describe(&before, &order, NOW).unwrap().member(NodeId(3)).unwrap().witnesses, [4]);
     }
 

@@ -39,6 +39,15 @@ impl Replica {
         self.write(host, log);
     }
 
+    /// Leaves any term below `term`, and with it that term's leader.
+    pub fn raise_term(&mut self, term: u64, host: &mut Host) {
+        if self.consensus.term() < term {
+            self.consensus.step_down(term);
+            self.track_role(host);
+            self.lose_leader(host);
+        }
+    }
+
     /// Whether each of the nodes that should have a voter has one.
     pub(super) fn has_all_voters(&self, placed: &Shard) -> bool {
         placed.node_ids().all(|node| self.voters().any(|voter| voter.node() == node))

@@ -11,6 +11,7 @@ use crate::census::Entry;
 use crate::channel::{Cursor, Eras, Evidence, NO_SESSION, Record, Requester};
 use crate::command::{self, Action, Change, Command, EVERY_GROUP, Membership, Origin};
 use crate::control;
+use crate::control::salvage::GENERATION_LEAP;
 use crate::counters::Counters;
 use crate::ids::{GroupId, LogTime, Map, ReplicaId, SessionId, TopicId};
 use crate::storage::EntryHeader;
@@ -77,6 +78,9 @@ impl State {
             entry.header.index <= committed && entry.slots.iter().all(|&slot| self.table.is_loaded(slot))
         };
         let entry = self.pending.pop_front_if(ready)?;
+        if entry.header.term >= self.summary.term + GENERATION_LEAP {
+            self.begin_generation(entry.header.term);
+        }
         let membership = entry.header.membership.then(|| Membership::decode(&entry.data).expect(CHECKED));
         match &membership {
             Some(change) => self.change_members(change, entry.header),
@@ -124,11 +128,17 @@ impl State {
         }
     }
 
-    /// A client whose session went on would count on outcomes and holds that may have been lost.
     fn salvage(&mut self, voter: ReplicaId, term: u64) {
         let summary = &mut self.summary;
         (summary.voters, summary.learners) = (vec![voter.0], Vec::new());
         (summary.coming, summary.going) = Default::default();
+        self.begin_generation(term);
+    }
+
+    /// Numbers lives, tokens and sessions from `term` on, and ends every session and lease. A client whose session went on
+    /// would count on outcomes and holds that may have been lost.
+    fn begin_generation(&mut self, term: u64) {
+        let summary = &mut self.summary;
         summary.sessions.drain(..).for_each(|session| self.sessions.forget(SessionId(session)));
         summary.topics.iter_mut().for_each(|eras| eras.census.forget_holds());
         for last in [&mut summary.lives, &mut summary.tokens, &mut summary.last_session] {

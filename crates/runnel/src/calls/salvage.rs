@@ -3,12 +3,13 @@
 //! It changes nothing unless every member either answers or is named as lost, something is beyond the
 //! cluster's own mending, and the operator has repeated the cluster's id.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use futures_util::future::join_all;
 use runnel_client::{Cluster, Code, Error, Failure, Member, NodeState, NodeStatus, ReplicaRole};
-use runnel_core::control::salvage::Losses;
+use runnel_core::control::salvage::{self, FORGOTTEN, Losses};
 use runnel_proto::wire::{Salvage, Source};
 use serde_json::json;
 
@@ -18,6 +19,8 @@ use crate::output::note;
 const NODE_PATIENCE: Duration = Duration::from_secs(3);
 /// How long the shards are given to have leaders again.
 const RECOVERY_PATIENCE: Duration = Duration::from_secs(60);
+/// How long a survivor's witnesses are given to learn of it again from each other.
+const RELEARNING_PATIENCE: Duration = Duration::from_secs(3);
 const POLL: Duration = Duration::from_millis(250);
 
 #[derive(Debug, clap::Args)]
@@ -43,10 +46,9 @@ pub async fn salvage(args: Args, connection: &Connection) -> Result<()> {
                        lost node without losing anything";
         return Err(refusal(Code::Unsafe, message.into()));
     }
-    // The control group's leader, if there is one, knows first of any change.
-    let rank = |status: &&NodeStatus| (status.cluster_version, leads(status, 0), status.replicas.len());
-    let seat = survivors.iter().max_by_key(rank).expect("one has given the description");
-    explain(&cluster, &lost, &losses, &survivors);
+    let seat = salvage::seat(&survivors).expect("one has given the description");
+    let doubted = salvage::doubted(&cluster, &survivors);
+    explain(&cluster, &lost, &losses, &doubted, &survivors);
     let id = format!("{:016x}", cluster.id);
     if args.accept_data_loss.as_ref() != Some(&id) {
         let message = format!("nothing has been changed. To go ahead, add --accept-data-loss {id}");
@@ -61,11 +63,12 @@ pub async fn salvage(args: Args, connection: &Connection) -> Result<()> {
         cluster_version: cluster.version,
         lost: lost.clone(),
         sources: sources.chain([from_nothing(0)]).collect(),
+        doubted,
     };
     let members: Vec<&Member> = cluster.members.iter().filter(|member| !lost.contains(&member.id)).collect();
     let address = &members.iter().find(|member| member.id == seat.node).expect("it has survived").address;
     let version = connection.builder()?.salvage(address, order).await?.cluster_version;
-    until_led(connection, &cluster, &members, version).await?;
+    until_led(connection, &cluster, &members, &survivors, version).await?;
     let text = "Salvaged: every shard has a leader. `runnel cluster status` shows which have too few copies.";
     connection.answer(text, json!({ "outcome": "ok", "lost": lost }))
 }
@@ -117,7 +120,7 @@ fn lost_nodes(named: &[String], cluster: &Cluster, survivors: &[NodeStatus]) -> 
     Ok(lost)
 }
 
-fn explain(cluster: &Cluster, lost: &[u32], losses: &Losses, survivors: &[NodeStatus]) {
+fn explain(cluster: &Cluster, lost: &[u32], losses: &Losses, doubted: &[u32], survivors: &[NodeStatus]) {
     let list =
         |ids: &mut dyn Iterator<Item = u32>| ids.map(|id| id.to_string()).collect::<Vec<_>>().join(", ");
     let channels = || losses.shards.iter().filter(|(shard, _)| *shard != 0);
@@ -142,31 +145,63 @@ fn explain(cluster: &Cluster, lost: &[u32], losses: &Losses, survivors: &[NodeSt
     }
     for NodeStatus { node, .. } in survivors.iter().filter(|status| status.state() == NodeState::Waiting) {
         note!(
-            "Node {node} is waiting. Its disk will count as its latest. If it was restored from a copy, shards that are \
-             not named may lose data too."
+            "Node {node} is waiting. Its disk will count as its latest, unless a survivor knows a later one."
+        );
+    }
+    if !doubted.is_empty() {
+        note!(
+            "These shards will keep all their copies, but may lack their last writes if a waiting node's disk was \
+             restored from a copy: {}.",
+            list(&mut doubted.iter().copied())
         );
     }
     note!("The control group and all witnesses will be chosen anew.");
-    if channels().next().is_some() {
+    if channels().next().is_some() || !doubted.is_empty() {
         note!(
-            "ACKNOWLEDGED DATA MAY BE LOST: whatever those shards took that the remaining copy had not received. \
+            "ACKNOWLEDGED DATA MAY BE LOST: whatever those shards took that the remaining copies had not received. \
              The positions of lost messages may be given to new ones, and all holds in those shards end."
         );
     }
 }
 
+/// Whether the operator has been told that this disk will count as its node's latest, and which shards rely on that.
+fn has_consent(status: &NodeStatus, surveyed: &[NodeStatus]) -> bool {
+    surveyed.iter().any(|it| (it.node, it.disk, it.state()) == (status.node, status.disk, NodeState::Waiting))
+}
+
+/// Waits until every shard has a leader. It vouches for a survivor that a shard needs, if its witnesses have forgotten it.
 async fn until_led(
     connection: &Connection,
     cluster: &Cluster,
     members: &[&Member],
+    surveyed: &[NodeStatus],
     version: u64,
 ) -> Result<()> {
     let began = Instant::now();
+    let mut forgotten_since = BTreeMap::new();
     loop {
         let statuses = ask(connection, members).await;
         let informed =
             || statuses.iter().map(|(_, status)| status).filter(|of| of.cluster_version >= version);
-        let is_led = cluster.shards.iter().all(|shard| informed().any(|status| leads(status, shard.id)));
+        let has_leader = |shard: u32| informed().any(|status| leads(status, shard));
+        let is_led = cluster.shards.iter().all(|shard| has_leader(shard.id));
+        for (address, status) in statuses.iter().filter(|(_, of)| of.cluster_version >= version) {
+            // A survivor that is silent or cut off may be the one that knows of a later disk.
+            let hears_all = statuses.len() == members.len() && status.peers.iter().all(|peer| peer.is_heard);
+            let is_needed = status.replicas.iter().any(|replica| !has_leader(replica.shard));
+            if !(is_needed
+                && hears_all
+                && has_consent(status, surveyed)
+                && status.detail.starts_with(FORGOTTEN))
+            {
+                forgotten_since.remove(&status.node);
+            } else if forgotten_since.entry(status.node).or_insert_with(Instant::now).elapsed()
+                >= RELEARNING_PATIENCE
+            {
+                // The next look shows whether it has to be repeated.
+                let _ = connection.builder()?.deadline(NODE_PATIENCE).vouch(address).await;
+            }
+        }
         if is_led || began.elapsed() >= RECOVERY_PATIENCE {
             // Only the operator can know whether a disk was rolled back.
             for (address, status) in statuses.iter().filter(|(_, of)| of.state() == NodeState::Waiting) {

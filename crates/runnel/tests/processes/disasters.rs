@@ -396,6 +396,66 @@ async fn a_salvage_deletes_nothing_that_was_set_aside() {
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_salvage_brings_back_a_shard_whose_survivors_have_been_forgotten_by_their_witnesses() {
+    let (mut cluster, client, _) = set(5, 2).await;
+    // These two are a majority of the first shard. Only C has the second, so it is the only source.
+    let (kept, emptied) = ([A, C], [NodeId(4), NodeId(5)]);
+    let name = names_in(&client, ShardId(1), "default", "kept").next().unwrap();
+    let sent = send_numbers(&client, &name, 5).await;
+    operate(&cluster, "cluster wait").await.ok();
+
+    cluster.kill_all();
+    emptied.iter().for_each(|&node| disk::wipe(&cluster.folder(node)).unwrap());
+    kept.iter().chain(&emptied).for_each(|&node| cluster.start_node(node).unwrap());
+    for &node in &kept {
+        let is_forgotten = async || cluster.until_waiting(node).await.contains("lost what they knew");
+        until("its witnesses have answered", is_forgotten).await;
+    }
+    let told = salvage(&cluster, &[B]).await;
+    assert!(told.contains("Node 1 is waiting") && told.contains("Node 3 is waiting"), "{told}");
+    assert_eq!(positions(&read_all(&client, &name).await), sent);
+    until_healthy(&cluster, 4).await;
+    assert_eq!(positions(&read_all(&client, &name).await), sent);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_salvage_names_a_shard_with_a_rolled_back_survivor_and_gives_out_none_of_its_numbers_again() {
+    let (mut cluster, client, _) = set(5, 2).await;
+    // A and C are a majority of the first shard.
+    let lost = [B, NodeId(4), NodeId(5)];
+    let names: Vec<_> = names_in(&client, ShardId(1), "default", "doubted").take(4).collect();
+    let [kept, missed, held, leased] = &names[..] else { unreachable!() };
+    let sent = send_numbers(&client, kept, 5).await;
+    let mut hold = client.attach(held).await.unwrap();
+    let lease = async || Token(client.lease(leased, 10 * PATIENCE).await.unwrap().token);
+    let displaced = lease().await;
+    operate(&cluster, "cluster wait").await.ok();
+
+    cluster.kill(C).unwrap();
+    cluster.pause(A).unwrap();
+    let copy = back_up(&cluster, A);
+    cluster.resume(A).unwrap();
+    let lost_position = client.send(missed, "by both survivors").await.unwrap();
+    let lost_token = lease().await;
+    cluster.kill_all();
+    disk::copy(&copy, &cluster.folder(A)).unwrap();
+    [A, C].into_iter().for_each(|node| cluster.start_node(node).unwrap());
+    for node in [A, C] {
+        cluster.until_waiting(node).await;
+    }
+
+    let told = salvage(&cluster, &lost).await;
+    assert!(told.contains("disk was restored from a copy: 1."), "{told}");
+    assert_eq!(positions(&read_all(&client, kept).await), sent);
+    assert!(client.send(missed, "again").await.unwrap() > lost_position, "a life has been given twice");
+    assert_eq!(in_time("the hold ends", hold.next()).await.unwrap_err().code(), Code::SessionForgotten);
+    assert_refused(client.leased(leased, displaced).resume().await, Code::HoldLost);
+    assert!(lease().await.0 > lost_token.0, "a token has been given twice");
+    let shard = &client.describe().await.unwrap().shards[1];
+    assert_eq!(shard.salvaged_version, 0, "a copy has been deleted");
+}
+
 /// Grows a single node to three, kills it, and rolls its disk back to when the cluster had `members`.
 async fn grow_and_roll_back(members: usize) -> (Cluster, Client, Ledger) {
     let (mut cluster, client, mut ledger) = set(1, 2).await;

@@ -65,7 +65,7 @@ async fn is_refused(rewrite: impl FnOnce(&Path), kept: &[&str], words: &[&str]) 
 
 fn set_format(folder: &Path, format: u32) {
     edit(&folder.join("identity"), |bytes| {
-        assert_eq!(bytes[4..8], 4u32.to_le_bytes());
+        assert_eq!(bytes[4..8], 5u32.to_le_bytes());
         bytes[4..8].copy_from_slice(&format.to_le_bytes());
         let length = bytes.len();
         seal(bytes, 4..length, 0);
@@ -74,13 +74,13 @@ fn set_format(folder: &Path, format: u32) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_folder_of_an_earlier_format_is_refused() {
-    is_refused(|folder| set_format(folder, 3), &[""], &["has format 3", "reads format 4", "earlier release"])
+    is_refused(|folder| set_format(folder, 4), &[""], &["has format 4", "reads format 5", "earlier release"])
         .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_folder_of_a_later_format_is_refused() {
-    is_refused(|folder| set_format(folder, 5), &[""], &["has format 5", "reads format 4", "later release"])
+    is_refused(|folder| set_format(folder, 6), &[""], &["has format 6", "reads format 5", "later release"])
         .await;
 }
 
@@ -115,7 +115,7 @@ fn first_append(appends: &mut [u8], kind: u8, numbers: usize) -> Option<&mut [u8
 async fn an_intact_batch_with_an_unknown_kind_of_append_is_refused() {
     let rewrite =
         |folder: &Path| rewrite_batch(folder, |appends| appends.first_mut().map(|kind| *kind = 99).is_some());
-    is_refused(rewrite, &["identity", "log"], &["is intact", "format 4", "release that wrote it"]).await;
+    is_refused(rewrite, &["identity", "log"], &["is intact", "format 5", "release that wrote it"]).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -136,7 +136,7 @@ async fn an_entry_with_an_unknown_command_stops_the_node_without_a_panic() {
         let tag = first_append(appends, 1, 5).and_then(|entry| entry.get_mut(8));
         tag.filter(|tag| **tag == 5).map(|tag| *tag = 99).is_some()
     };
-    is_refused(|folder| rewrite_batch(folder, change), &[SEGMENT], &["of shard", "is intact", "format 4"])
+    is_refused(|folder| rewrite_batch(folder, change), &[SEGMENT], &["of shard", "is intact", "format 5"])
         .await;
 }
 
@@ -151,7 +151,7 @@ async fn an_intact_index_of_an_unknown_version_is_refused() {
             });
         });
     };
-    is_refused(rewrite, &["identity", "log"], &["the index", "version is 9", "format 4"]).await;
+    is_refused(rewrite, &["identity", "log"], &["the index", "version is 9", "format 5"]).await;
 }
 
 /// Stores bytes that are no record as the record of a channel, whichever shard and topic that is in.
@@ -233,16 +233,16 @@ async fn a_node_that_shares_no_version_is_told_and_logged_once_while_the_others_
     cluster.kill(NODE).unwrap();
 
     for (versions, said, remedy) in [
-        ([3, 3], "speaks version 3 of", "upgrade that node"),
-        ([5, 6], "version 5 to 6", "upgrade this node"),
+        ([4, 4], "speaks version 4 of", "upgrade that node"),
+        ([6, 7], "version 6 to 7", "upgrade this node"),
     ] {
         for _ in 0..100 {
             let mut stream = greet(cluster.address(first), versions[0], &greeting(id, NODE, versions));
-            assert!(read_frame(&mut stream).unwrap().ends_with(&[0x70, 4, 0x78, 4]), "it states its range");
+            assert!(read_frame(&mut stream).unwrap().ends_with(&[0x70, 5, 0x78, 5]), "it states its range");
         }
         let [line] = lines_with(&cluster, first, said).try_into().unwrap();
         let address = cluster.address(NODE).to_string();
-        assert!(["ERROR", &address, "this node speaks 4", remedy].iter().all(|w| line.contains(w)), "{line}");
+        assert!(["ERROR", &address, "this node speaks 5", remedy].iter().all(|w| line.contains(w)), "{line}");
     }
 
     answer_at(cluster.address(NODE), greeting(id, NODE, [7, 7]));
@@ -258,7 +258,7 @@ async fn a_later_node_that_also_speaks_this_version_is_taken_as_a_peer() {
     let mut cluster = Cluster::start(3);
     let id = cluster.client().await.ready().await.unwrap().id;
     cluster.kill(NODE).unwrap();
-    let mut stream = greet(cluster.address(NodeId(1)), 4, &greeting(id, NODE, [4, 6]));
+    let mut stream = greet(cluster.address(NodeId(1)), 5, &greeting(id, NODE, [5, 7]));
     read_frame(&mut stream).expect("a greeting");
     read_frame(&mut stream).expect("a beat, which a node that is refused never gets");
     assert_eq!(lines_with(&cluster, NodeId(1), "protocol between nodes"), [""; 0]);
@@ -268,10 +268,10 @@ async fn a_later_node_that_also_speaks_this_version_is_taken_as_a_peer() {
 async fn a_new_node_says_that_its_peer_is_of_another_release() {
     let root = tempfile::tempdir().unwrap();
     let [own, other] = free_addresses(2).unwrap().try_into().unwrap();
-    answer_at(other, greeting(0, NodeId(0), [5, 5]));
+    answer_at(other, greeting(0, NodeId(0), [6, 6]));
     let mut serve = runnel(&format!("serve --data node --listen {own} --peers {own},{other}"));
     let ended = run(serve.current_dir(&root)).await;
-    ended.failed(1, &format!("{other} speaks version 5")).failed(1, "this node speaks 4: upgrade this node");
+    ended.failed(1, &format!("{other} speaks version 6")).failed(1, "this node speaks 5: upgrade this node");
 }
 
 #[tokio::test(flavor = "multi_thread")]
