@@ -20,8 +20,6 @@ which made a failed turn `running`.
 **Cost.** One optional field in the client protocol, and one flag in the log's append. A stop is tried again whenever another record gets in first, as a send is, unless it names a turn that has started.
 A token that may only send can find out from the condition how far a group has read.
 
-**Still open.** A server whose token cannot read does not know which turns are queued, so its stop still changes a skipped turn's status. Such a stop could be left for a worker to
-apply, but a stopped turn would then stay `queued` until all the earlier ones had ended. `test_a_skipped_turn_stays_failed_after_a_stop_that_cannot_read` is expected to fail.
-
-So does a stop that has lost three races, because it then has no conditions. Two tries to keep one made stops end too few turns ([entry 835](835-a-distant-stop-ends-no-turn.md)).
-The variants with a skip of "a stop gets in although records keep coming" are expected to fail, in both languages.
+**What this left.** A stop still changed a skipped turn's status if its token could not read, or if it had lost three races and so had no conditions. Two tries to keep one made stops end too few turns
+([entry 835](835-a-distant-stop-ends-no-turn.md)). [Entry 931](931-writers-that-lose-races.md) fixes both, by making such a stop tentative. Its tests are `test_a_skipped_turn_stays_failed_after_a_stop_that_cannot_read`,
+and "a stop gets in although records keep coming" in both languages.

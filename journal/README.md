@@ -484,9 +484,9 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [828](828-an-attack-on-bounded-stops-and-wakes.md) An attack on bounded stops and wakes, which found two regressions and three loops that a flood starves.
 - [844](844-a-note-lets-a-tail-pass.md) After a batch without a message, an expired Claude session's rest loaded as the whole.
 - [845](845-racing-stops-end-too-few-turns.md) Four stops that raced were all ok, but ended fewer turns.
-- [846](846-a-flood-starves-a-send.md) Open: a send to a conversation waits while other records keep coming.
-- [847](847-a-flood-starves-a-start.md) Open: no turn starts while other records keep coming.
-- [848](848-a-flood-starves-a-stop-after-a-skip.md) Open: after an operator's skip, a stop waits while other records keep coming.
+- [846](846-a-flood-starves-a-send.md) A send to a conversation waited while other records kept coming.
+- [847](847-a-flood-starves-a-start.md) No turn started while other records kept coming.
+- [848](848-a-flood-starves-a-stop-after-a-skip.md) After an operator's skip, a stop waited while other records kept coming.
 - [849](849-readers-cannot-end-a-skipped-turn.md) Open: a skipped turn stays running if its readers cannot send.
 - [860](860-a-split-refused-a-read-since-a-time.md) After a stamp was split, a read since a time was refused although it would have missed nothing.
 - [861](861-doubt-undid-a-split.md) Doubt about the time undid a split, and an old doubt was added again.
@@ -530,3 +530,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [759](759-a-prompt-acknowledgment-was-missed.md) A prompt acknowledgment was missed, so a freeze passed for a cut.
 - [732](732-the-check-after-the-last-fixes.md) The check after the last fixes, with one run and one seed that failed.
 - [930](930-a-subscriber-missed-lost-events.md) An A2A subscriber was not told that a shorter history had taken its events.
+- [931](931-writers-that-lose-races.md) A writer of turns requires only what its record depends on, so that no flood starves it.

@@ -32,7 +32,7 @@ async def is_lost(client, turns, caller):
     require("queued" in found, "The queue ran out.")
     # A stop that names no turn was for the one that ran, which may have completed before its worker saw it.
     records = [json.loads(message.body) async for message in client.replay(name, topic="turns")]
-    return "stopped" not in found and {"type": "stop", "id": None} not in records
+    return "stopped" not in found and not any(each["type"] == "stop" and each["id"] is None for each in records)
 
 
 async def is_outrun(client, turns, caller):
@@ -46,7 +46,7 @@ async def is_outrun(client, turns, caller):
         number += 1
     await stopping
     records = [json.loads(message.body) async for message in client.replay(name, topic="turns")]
-    is_for_no_turn = {"type": "stop", "id": ""} in records
+    is_for_no_turn = any(each["type"] == "stop" and each["id"] == "" for each in records)
     say(f"{name}: the stop was ok after {number} others, and was for {'no' if is_for_no_turn else 'a'} turn.")
     return is_for_no_turn
 

@@ -13,7 +13,7 @@ import sys
 import time
 import tracemalloc
 import uuid
-from collections.abc import AsyncIterator, Callable, Coroutine
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
 from pathlib import Path
 from typing import Any, cast
 
@@ -868,11 +868,11 @@ async def test_a_turn_that_is_skipped_during_its_stop_has_one_final_status(
 ) -> None:
     append, seen = Transcript.append, set()
 
-    async def skip_and_append(transcript: Transcript, *arguments: Any, **conditions: Any) -> None:
+    async def skip_and_append(transcript: Transcript, *arguments: Any, **conditions: Any) -> Any:
         monkeypatch.undo()
         await client.skip("c", transcript.position, topic=topic)
         seen.add((await turns.read("c"))[0]["status"])
-        await append(transcript, *arguments, **conditions)
+        return await append(transcript, *arguments, **conditions)
 
     await turns.send("c", "poison")
     monkeypatch.setattr(Transcript, "append", skip_and_append)
@@ -908,7 +908,6 @@ async def test_a_turn_that_is_skipped_just_before_its_start_stays_failed(
     assert (device.turns["skipped"]["status"], device.turns["skipped"]["attempt"]) == ("failed", 0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see the README's known issues")
 async def test_a_skipped_turn_stays_failed_after_a_stop_that_cannot_read(
     client: runnel.Client, topic: str, turns: Turns, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -925,18 +924,7 @@ async def test_a_skipped_turn_stays_failed_after_a_stop_that_cannot_read(
 
 
 @pytest.mark.parametrize("id", [None, "first"])
-@pytest.mark.parametrize(
-    "is_skipped",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="see the README's known issues"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_skipped", [False, True])
 async def test_a_stop_gets_in_although_records_keep_coming(
     id: str | None,
     is_skipped: bool,
@@ -950,11 +938,13 @@ async def test_a_stop_gets_in_although_records_keep_coming(
     async def lose_race(transcript: Transcript, *arguments: Any, **conditions: Any) -> None:
         assert next(races, None) is not None, "the stop is starved"
         await client.append("c", "{}", topic=topic)
-        if is_skipped and "expected_last" not in conditions and transcript.current:
-            await client.skip("c", transcript.current.message.position, topic=topic)
+        if is_skipped and "expected_last" not in conditions and unskipped:
+            await client.skip("c", unskipped.pop(), topic=topic)
+            assert (await turns.read("c"))[0]["status"] == "failed"
         await append(transcript, *arguments, **conditions)
 
     await turns.send("c", "?", id="first")
+    unskipped = [(await client.read("c", topic=topic)).end]
     await turns.send("c", "?")
     with monkeypatch.context() as patch:
         patch.setattr(Transcript, "append", lose_race)
@@ -964,6 +954,132 @@ async def test_a_stop_gets_in_although_records_keep_coming(
         "failed" if is_skipped else "stopped",
         "queued",
     ]
+
+
+def flood(monkeypatch: pytest.MonkeyPatch, before: Callable[[Any], Awaitable[None]] | None = None) -> None:
+    """Puts a record ahead of every append of the turns. `before` gets each record that may follow others."""
+    append = Transcript.append
+
+    async def lose_race(transcript: Transcript, messages: list[Any], **conditions: Any) -> Any:
+        await append(transcript, [b"{}"])
+        if before and "expected_last" not in conditions:
+            await before(json.loads(messages[0][0] if isinstance(messages[0], tuple) else messages[0]))
+        return await append(transcript, messages, **conditions)
+
+    monkeypatch.setattr(Transcript, "append", lose_race)
+
+
+@pytest.mark.parametrize("skipped_before", [None, "the call", "message", "unread"])
+async def test_an_interruption_gets_in_although_records_keep_coming(
+    skipped_before: str | None,
+    client: runnel.Client,
+    topic: str,
+    turns: Turns,
+    device: Device,
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    async def skip(record: Any) -> None:
+        if record["type"] == skipped_before and unskipped:
+            await client.skip("c", unskipped.pop(), topic=topic)
+
+    for id in "ab":
+        await turns.send("c", "?", id=id)
+    unskipped = [(await client.read("c", topic=topic)).messages[0].position]
+    await skip({"type": "the call"})
+    flood(monkeypatch, skip)
+    await asyncio.wait_for(turns.send("c", "?", id="c", when_busy="interrupt"), PATIENCE)
+    status = "failed" if skipped_before else "interrupted"
+    assert [turn["status"] for turn in await turns.read("c")] == [status, "interrupted", "queued"]
+    await device.sees("b", status="interrupted")
+    shown = [event["turn"] for event in device.events if event["type"] == "turn"]
+    assert {turn["status"] for turn in shown if turn["id"] == "a"} == {"queued", status}
+
+
+async def test_a_stop_passes_over_a_skipped_turn_although_records_keep_coming(
+    client: runnel.Client, topic: str, turns: Turns, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    for id in "abc":
+        await turns.send("c", "?", id=id)
+    await client.skip("c", (await client.read("c", topic=topic)).messages[0].position, topic=topic)
+    flood(monkeypatch)
+    await asyncio.wait_for(turns.stop("c"), PATIENCE)
+    assert [turn["status"] for turn in await turns.read("c")] == ["failed", "stopped", "queued"]
+
+
+async def test_a_worker_settles_the_stops_of_a_server_that_cannot_read(
+    client: runnel.Client, topic: str, turns: Turns, spawn: Spawn, device: Device
+) -> None:
+    async def answer(turn: Turn) -> AsyncIterator[str]:
+        yield " ".join(each["status"] for each in turn.history)
+
+    for id in "abcde":
+        await turns.send("c", "?", id=id)
+    await client.skip("c", (await client.read("c", topic=topic)).messages[0].position, topic=topic)
+    for named in ("d", "a", None):
+        await client.append("c", json.dumps({"type": "stop", "id": named, "tentative": True}), topic=topic)
+    spawn(turns.serve(answer))
+    await device.sees("e", status="completed", text="failed stopped completed stopped")
+
+
+async def test_racing_sends_get_in_and_keep_the_limit_although_records_keep_coming(
+    client: runnel.Client, topic: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    servers = [await Turns.open(client, topic, max_bytes=300_000) for _ in range(5)]
+    await servers[0].send("c", "?")
+    flood(monkeypatch)
+    sends = asyncio.gather(*(server.send("c", "x" * 100_000) for server in servers), return_exceptions=True)
+    refusals = [
+        each.code for each in await asyncio.wait_for(sends, PATIENCE) if isinstance(each, runnel.Refused)
+    ]
+    assert refusals == [runnel.Code.MESSAGE_TOO_LARGE] * 3 and len(await servers[0].read("c")) == 3
+
+
+async def test_a_send_that_cannot_get_in_is_refused(turns: Turns, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("runnel.turns._turns.MAX_RACE_SECONDS", 0, raising=False)
+    flood(monkeypatch)
+    with pytest.raises(runnel.Refused, match="other records keep getting"):
+        await asyncio.wait_for(turns.send("c", "?", when_busy="reject"), PATIENCE)
+    assert await turns.read("c") == []
+
+
+@pytest.mark.parametrize("rival", [None, "stop", "stop of a running turn", "postponement"])
+async def test_a_turn_starts_although_records_keep_coming(
+    rival: str | None,
+    client: runnel.Client,
+    topic: str,
+    turns: Turns,
+    spawn: Spawn,
+    device: Device,
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    answered, earlier_worker = [], runnel.Producer("loan", 0, 1)
+
+    async def get_in_first(record: Any) -> None:
+        if (record["type"], record.get("id")) != ("start", "a") or not rival:
+            return
+        if rival != "postponement":
+            await client.append("c", '{"type":"stop","id":"a"}', topic=topic)
+            return
+        with pytest.raises(runnel.ConditionFailed, match="later epoch"):
+            end = '{"type":"end","id":"a","status":"postponed","text":"","until":1}'
+            await client.append("c", end, producer=earlier_worker, topic=topic)
+
+    def answer(turn: Turn) -> AsyncIterator[str]:
+        answered.append(turn.id)
+        return echo(turn)
+
+    for id in "ab":
+        await turns.send("c", "hello", id=id)
+    if rival in ("stop of a running turn", "postponement"):
+        await client.append("c/0", '{"text":""}', topic=f"{topic}.output")
+        start = '{"type":"start","id":"a","epoch":0,"text":""}'
+        await client.append("c", start, producer=runnel.Producer("loan", 0, 0), topic=topic)
+    flood(monkeypatch, get_in_first)
+    spawn(turns.serve(answer))
+    await device.sees("b", status="completed", attempt=1)
+    is_stopped = rival in ("stop", "stop of a running turn")
+    assert answered == (["b"] if is_stopped else ["a", "b"])
+    assert device.turns["a"]["status"] == ("stopped" if is_stopped else "completed")
 
 
 async def test_a_stop_is_not_ok_while_a_suspension_keeps_it_from_ending_a_parking(
@@ -1014,7 +1130,8 @@ async def test_stops_that_race_each_end_a_turn(
     append, rivals = Transcript.append, list((await client.read("c", topic=topic)).messages[:5])
 
     async def lose_race(transcript: Transcript, *arguments: Any, **conditions: Any) -> None:
-        if rivals:
+        # The skips stand for a worker's commits, and no worker commits a turn before it has been settled.
+        if rivals and b'"type":"stop"' in arguments[0][0]:
             stopped = rivals.pop(0)
             await client.append("c", json.dumps({"type": "stop", "id": None}), topic=topic)
             if is_committed:

@@ -1,6 +1,6 @@
 /** Turns against a real cluster, with the workers in this process. `turns-faults.test.ts` has the rest. */
 
-import { deepEqual, equal, match, ok, rejects, throws } from "node:assert/strict";
+import { deepEqual, equal, match, ok, rejects } from "node:assert/strict";
 import { randomUUID } from "node:crypto";
 import { once } from "node:events";
 import { readFileSync } from "node:fs";
@@ -778,7 +778,7 @@ for (const id of [undefined, "first"])
       const { topic, turns } = await setUp(t);
       await turns.send("c", "?", { id: "first" });
       await turns.send("c", "?");
-      const first = (await client.read("c", { topic })).messages[0]!.position;
+      const unskipped = [(await client.read("c", { topic })).messages[0]!.position];
       const append = client.append.bind(client);
       let races = 0;
       const racing = t.mock.method(
@@ -787,7 +787,8 @@ for (const id of [undefined, "first"])
         async (...[channel, records, options]: Parameters<typeof append>) => {
           ok(++races <= 10, "the stop is starved");
           await append("c", ["{}"], { topic });
-          if (status === "failed" && !options?.expectedLast) await client.skip("c", first, { topic });
+          if (status === "failed" && !options?.expectedLast && unskipped.length)
+            await client.skip("c", unskipped.pop()!, { topic });
           return append(channel, records, options);
         },
       );
@@ -795,11 +796,112 @@ for (const id of [undefined, "first"])
       racing.mock.restore();
       await turns.stop("c", id, { key: "once" });
       const statuses = (await turns.read("c")).map((turn) => turn.status);
-      const check = () => deepEqual(statuses, [status, "queued"]);
-      if (status === "stopped") return check();
-      // This is expected to fail. See the README's known issues.
-      throws(check, { code: "ERR_ASSERTION" });
+      deepEqual(statuses, [status, "queued"]);
     });
+
+/** Puts a record ahead of every append to "c". `before` gets each record that may follow others. */
+function flood(t: TestContext, before?: (record: { type: string; id?: string }) => Promise<unknown>): void {
+  const append = Transcript.prototype.append;
+  t.mock.method(
+    Transcript.prototype,
+    "append",
+    async function (this: Transcript<string>, ...[records, options]: Parameters<typeof append>) {
+      await append.call(this, ["{}"]);
+      const record = records[0] as string | { body: string };
+      if (!options?.expectedLast)
+        await before?.(JSON.parse(typeof record === "string" ? record : record.body));
+      return append.call(this, records, options);
+    },
+  );
+}
+
+for (const skippedBefore of ["nothing", "the call", "message", "unread"])
+  test(`an interruption gets in although records keep coming, with a skip before ${skippedBefore}`, async (t) => {
+    const { topic, turns, device, sees } = await setUp(t);
+    for (const id of "ab") await turns.send("c", "?", { id });
+    const unskipped = [(await client.read("c", { topic })).messages[0]!.position];
+    const skip = async ({ type }: { type: string }) =>
+      type === skippedBefore && unskipped.length && client.skip("c", unskipped.pop()!, { topic });
+    await skip({ type: "the call" });
+    flood(t, skip);
+    await turns.send("c", "?", { id: "c", whenBusy: "interrupt" });
+    const status = skippedBefore === "nothing" ? "interrupted" : "failed";
+    const statuses = (await turns.read("c")).map((turn) => turn.status);
+    deepEqual(statuses, [status, "interrupted", "queued"]);
+    await sees("b", { status: "interrupted" });
+    const shown = device.events.flatMap((each) =>
+      each.type === "turn" && each.turn.id === "a" ? [each.turn.status] : [],
+    );
+    deepEqual(new Set(shown), new Set(["queued", status]));
+  });
+
+test("a stop passes over a skipped turn although records keep coming", async (t) => {
+  const { topic, turns } = await setUp(t);
+  for (const id of "abc") await turns.send("c", "?", { id });
+  await client.skip("c", (await client.read("c", { topic })).messages[0]!.position, { topic });
+  flood(t);
+  await turns.stop("c");
+  const statuses = (await turns.read("c")).map((turn) => turn.status);
+  deepEqual(statuses, ["failed", "stopped", "queued"]);
+});
+
+test("a stop that cannot read leaves a skipped turn failed, and a worker settles the others", async (t) => {
+  const { topic, turns, serve, sees } = await setUp(t);
+  for (const id of "abcde") await turns.send("c", "?", { id });
+  await client.skip("c", (await client.read("c", { topic })).messages[0]!.position, { topic });
+  const reading = t.mock.method(Transcript.prototype, "catchUp", () =>
+    Promise.reject(new Refused("FORBIDDEN")),
+  );
+  t.mock.method(console, "warn", () => {});
+  for (const id of ["d", "a", undefined]) await turns.stop("c", id);
+  reading.mock.restore();
+  equal((await turns.read("c"))[0]!.status, "failed");
+  serve(async function* ({ history }) {
+    yield history.map(({ status }) => status).join(" ");
+  });
+  await sees("e", { status: "completed", text: "failed stopped completed stopped" });
+});
+
+test("racing sends get in and keep the limit although records keep coming", async (t) => {
+  const { topic, turns } = await setUp(t);
+  const servers = await Promise.all(
+    [1, 2, 3, 4, 5].map(() => Turns.open(client, { topic, maxBytes: 300_000 })),
+  );
+  await turns.send("c", "?");
+  flood(t);
+  const outcomes = await Promise.allSettled(servers.map((server) => server.send("c", "x".repeat(100_000))));
+  const refusals = outcomes.flatMap((each) => (each.status === "rejected" ? [each.reason.code] : []));
+  deepEqual(refusals, Array(3).fill("MESSAGE_TOO_LARGE"));
+  equal((await turns.read("c")).length, 3);
+});
+
+for (const rival of ["nothing", "a stop", "a stop of a running turn", "a postponement"])
+  test(`a turn starts although records keep coming, and ${rival} gets in first`, async (t) => {
+    const { topic, turns, serve, sees } = await setUp(t);
+    const [answered, isStopped] = [[] as string[], rival.includes("stop")];
+    const asEarlierWorker = (seq: number, fields: object) =>
+      client.append("c", [JSON.stringify({ id: "a", text: "", ...fields })], {
+        topic,
+        producer: { id: "loan", epoch: 0, seq },
+      });
+    for (const id of "ab") await turns.send("c", "hello", { id });
+    if (rival === "a stop of a running turn" || rival === "a postponement") {
+      await client.append("c/0", ['{"text":""}'], { topic: `${topic}.output` });
+      await asEarlierWorker(0, { type: "start", epoch: 0 });
+    }
+    flood(t, async ({ type, id }) => {
+      if (type !== "start" || id !== "a") return;
+      if (isStopped) await client.append("c", ['{"type":"stop","id":"a"}'], { topic });
+      if (rival === "a postponement")
+        await rejects(asEarlierWorker(1, { type: "end", status: "postponed", until: 1 }), {
+          code: "STALE_EPOCH",
+        });
+    });
+    serve((turn) => (answered.push(turn.id), echo(turn)));
+    await sees("b", { status: "completed", attempt: 1 });
+    deepEqual(answered, isStopped ? ["b"] : ["a", "b"]);
+    await sees("a", { status: isStopped ? "stopped" : "completed" });
+  });
 
 test("a stop is not ok while a suspension keeps it from ending a parking", async (t) => {
   const { topic, turns } = await setUp(t);
@@ -836,7 +938,8 @@ for (const isCommitted of [false, true])
     const append = client.append.bind(client);
     const rivals = (await client.read("c", { topic })).messages.slice(0, 5);
     t.mock.method(client, "append", async (...call: Parameters<typeof append>) => {
-      const stopped = rivals.shift();
+      // The skips stand for a worker's commits, and no worker commits a turn before it has been settled.
+      const stopped = /"type":"stop"/.test(String(call[1])) ? rivals.shift() : undefined;
       if (stopped) await append("c", [JSON.stringify({ type: "stop", id: null })], { topic });
       if (stopped && isCommitted) await client.skip("c", stopped.position, { topic });
       return append(...call);

@@ -4,6 +4,13 @@
  * A conversation's own channel has a few records for each turn. The text of a running turn goes to a separate
  * output channel, which expires once the `end` record has repeated it in one piece. So loading a conversation
  * costs the same however many tokens its answers had.
+ *
+ * A writer first requires the last position that it has read. Any record refuses that, so after `MAX_RACES`
+ * refusals the writer requires only what its own record depends on.
+ *
+ * An operator's skip leaves no record, and readers show a skipped turn as failed. So a record may give a queued
+ * turn another status only if its append requires that the turn's message is unread. A stop that cannot require
+ * that is tentative: the turn will not run, but it is unsettled until a later record has given its status.
  */
 
 import { setTimeout as sleep } from "node:timers/promises";
@@ -12,7 +19,7 @@ import { Waiters } from "../aborts.js";
 import type { Client } from "../client.js";
 import { Refused, RunnelError } from "../errors.js";
 import { DEFAULT } from "../limits.js";
-import type { AppendOptions, Followed, Outgoing } from "../streams.js";
+import type { AppendOptions, Appended, Followed, Outgoing } from "../streams.js";
 import { type ChannelInfo, type Message, Position } from "../values.js";
 import type { Code } from "../wire/runnel.js";
 import type { Status, TurnEvent, TurnState } from "./browser.js";
@@ -21,6 +28,8 @@ import type { Status, TurnEvent, TurnState } from "./browser.js";
 const HEARTBEAT_MS = 2_000;
 /** A repeated stop is recognised among this many of the latest that had keys. All readers must agree on it. */
 const MAX_STOP_KEYS = 256;
+/** After other records have got in first this often, a writer no longer requires the last position. */
+export const MAX_RACES = 3;
 /** How deeply a message's content may nest arrays and objects. Every language must be able to read that much. */
 export const MAX_DEPTH = 128;
 /**
@@ -32,10 +41,12 @@ const [VALUE_BYTES, TURN_BYTES, UNFINISHED_BYTES] = [64, 512, 16 << 10];
 export type Resumed = TurnState["resumed"];
 export type StartRecord = { type: "start"; id: string; epoch: number; text: string };
 export type Ending = { status: Status; until?: number };
-export type EndRecord = { type: "end"; id: string; text: string; resumed: Resumed } & Ending;
+export type EndRecord = { type: "end"; id: string; text: string; resumed: Resumed; life?: number } & Ending;
 export type ConversationRecord =
-  | { type: "message"; id: string; content: unknown; interrupt: boolean }
-  | { type: "stop"; id: string | null; key?: string | undefined }
+  | { type: "message"; id: string; content: unknown; interrupt: boolean; checked?: true; tentative?: true }
+  | { type: "stop"; id: string | null; key?: string | undefined; tentative?: true }
+  | { type: "unread"; seq: number }
+  | { type: "wake" }
   | StartRecord
   | EndRecord;
 export type OutputRecord = { text: string; resumed?: Resumed };
@@ -139,6 +150,10 @@ export class Transcript<Content> {
   output: string | undefined;
   #outputPosition: Position | undefined;
   readonly #unfinished = new Map<string, Unfinished<Content>>();
+  /** The queued turns that a tentative stop has ended, and which may have been skipped before it. */
+  readonly #unsettled = new Map<string, Unfinished<Content>>();
+  /** The `seq` of the latest message whose sender had checked the conversation. */
+  lastChecked = 0;
   #sizeOfMessages = 0;
   readonly #stopKeys = new Set<string>();
   /** The turn at which the broker has parked the conversation. No record says so, only an inspect. */
@@ -162,6 +177,13 @@ export class Transcript<Content> {
     return this.#unfinished.values().next().value;
   }
 
+  /** The oldest turn that is unfinished or unsettled. To commit its message would pass for a skip. */
+  get firstNeeded(): Unfinished<Content> | undefined {
+    let first = this.current;
+    for (const turn of this.#unsettled.values()) if (!first || byAge(turn, first) < 0) first = turn;
+    return first;
+  }
+
   /** About how many bytes of memory a reader of the conversation needs. */
   size(): number {
     const answers = [...this.turns.values()].reduce((sum, { text }) => sum + text.length, 0);
@@ -178,12 +200,11 @@ export class Transcript<Content> {
    * The client refuses every append that is pipelined behind a refused one. Here they come from unrelated
    * callers, such as a user and a worker, so one that was refused only for that reason is made again.
    */
-  async append(messages: Outgoing[], conditions: AppendOptions = {}): Promise<void> {
+  async append(messages: Outgoing[], conditions: AppendOptions = {}): Promise<Appended> {
     const { topic, signal } = this;
     for (;;) {
       try {
-        await this.client.append(this.conversation, messages, { ...conditions, topic, signal });
-        return;
+        return await this.client.append(this.conversation, messages, { ...conditions, topic, signal });
       } catch (error) {
         if (!hasCode(error, "EARLIER_SEND_REFUSED")) throw error;
       }
@@ -194,6 +215,7 @@ export class Transcript<Content> {
 
   /** Applies the records that the conversation has now. */
   async catchUp(): Promise<void> {
+    let end;
     for (;;) {
       let page;
       try {
@@ -205,7 +227,8 @@ export class Transcript<Content> {
       this.#checkStart(page);
       for (const message of page.messages) this.apply(message);
       this.position = page.nextAfter;
-      if (page.end?.compare(this.position) === 0) return;
+      end ??= page.end;
+      if (!end || this.position.compare(end) >= 0) return;
     }
   }
 
@@ -224,34 +247,64 @@ export class Transcript<Content> {
   async isBusy(): Promise<boolean> {
     if (this.current && this.current.state.status !== "queued") await this.#inspect();
     const skipped = await this.#findSkipped();
-    return this.#unfinished.size > skipped.length;
+    return this.#unfinished.size > skipped.filter(({ id }) => this.#unfinished.has(id)).length;
   }
 
-  /** Records that skipped turns have failed, so that a stop cannot give them another status. */
+  /** Records that skipped turns have failed, so that a stop passes over them. */
   async endSkipped(): Promise<void> {
-    for (;;) {
-      const [skipped] = await this.#findSkipped();
-      if (!skipped) return;
-      const record: EndRecord = { type: "end", id: skipped.id, status: "failed", text: "", resumed: null };
-      await this.append([JSON.stringify(record)], { expectedLast: this.position }).catch((error) => {
+    const skipped = await this.#findSkipped();
+    for (const state of skipped) await this.#record(this.#failureOf(state));
+    if (skipped.length) await this.catchUp();
+  }
+
+  /** Records the status of each unsettled turn: that of its stop, unless it has been skipped. */
+  async settle(record = this.#record.bind(this)): Promise<void> {
+    for (const { state, message } of [...this.#unsettled.values()].sort(byAge)) {
+      if (!this.#unsettled.has(state.id)) continue;
+      try {
+        await record({ type: "unread", seq: message.position.seq }, { expectedUnread: message.position });
+      } catch (error) {
         if (!hasCode(error, "WRONG_POSITION")) throw error;
-      });
+        // A worker commits the message only after it has settled the turn.
+        await this.catchUp();
+        if (this.#unsettled.has(state.id)) await record(this.#failureOf(state));
+      }
       await this.catchUp();
     }
   }
 
+  /** It needs no condition, since no record can give a skipped turn another status. */
+  #failureOf({ id }: TurnState<Content>): EndRecord {
+    return { type: "end", id, status: "failed", text: "", resumed: null, life: this.position.life };
+  }
+
+  async #record(record: ConversationRecord, conditions: AppendOptions = {}): Promise<void> {
+    await this.append([JSON.stringify(record)], { mode: "existing", ...conditions });
+  }
+
+  /** The condition for a record that must not follow a skip of the current turn. */
+  unlessSkipped(): AppendOptions {
+    return this.current?.state.status === "queued" ? { expectedUnread: this.current.message.position } : {};
+  }
+
   /** The conditions for a record that must not follow any change of status, including a skip. */
   asItStands(): AppendOptions {
-    const queued = this.current?.state.status === "queued" ? this.current : undefined;
-    return { expectedLast: this.position, expectedUnread: queued?.message.position };
+    return { expectedLast: this.position, ...this.unlessSkipped() };
   }
 
   /** The turns, with the running attempt's text and any parking. Only unfinished ones are copied. */
   async snapshot(): Promise<TurnState<Content>[]> {
     await this.catchUpOutput();
-    if (this.#mayBeParked()) this.#applyParking(await this.#inspect());
+    if (this.#mayBeParked()) {
+      const info = await this.#inspect();
+      if (!this.#skippedIn(info)) {
+        await this.catchUp();
+        await this.catchUpOutput();
+      }
+      this.#applyParking(info);
+    }
     return Array.from(this.turns.values(), (state) =>
-      this.#unfinished.has(state.id) ? this.#shown(state) : state,
+      this.#unfinished.has(state.id) || this.#unsettled.has(state.id) ? this.#shown(state) : state,
     );
   }
 
@@ -324,7 +377,8 @@ export class Transcript<Content> {
 
   /** Whether a turn is waiting for a worker or running. */
   #mayBeParked(): boolean {
-    return this.current !== undefined && (this.current.state.until ?? 0) <= Date.now();
+    const turn = this.firstNeeded;
+    return turn !== undefined && (turn.state.until ?? 0) <= Date.now();
   }
 
   /** Also wakes a worker. Only one can end a turn that has started, and none comes once all its records are skipped. */
@@ -343,12 +397,10 @@ export class Transcript<Content> {
 
   /** The queued turns that an operator has skipped. Readers show them as failed. */
   async #findSkipped(): Promise<TurnState<Content>[]> {
-    while (this.current?.state.status === "queued") {
-      const skipped = this.#skippedIn(await this.#inspect());
-      if (skipped) return skipped;
-      await this.catchUp();
-    }
-    return [];
+    if (this.current?.state.status !== "queued") return [];
+    const info = await this.#inspect();
+    if (!this.#skippedIn(info)) await this.catchUp();
+    return this.#skippedIn(info) ?? [];
   }
 
   /**
@@ -359,6 +411,8 @@ export class Transcript<Content> {
     const group = groups.get(DEFAULT);
     if (!group || !last) return [];
     const skipped = [];
+    for (const { state, message } of this.#unsettled.values())
+      if (message.position.compare(group.committed) <= 0) skipped.push(state);
     for (const { state, message } of this.#unfinished.values()) {
       if (state.status !== "queued" || message.position.compare(group.committed) > 0) break;
       skipped.push(state);
@@ -385,7 +439,10 @@ export class Transcript<Content> {
 
   /** Returns the turns that the record has changed. */
   #applyRecord(record: ConversationRecord, message: Message, knownSize?: number): TurnState<Content>[] {
+    // Readers show no skip behind a turn that has started, so a stop is final there.
+    const isQueued = this.current?.state.status === "queued";
     if (record.type === "message") {
+      if (record.checked === true) this.lastChecked = message.position.seq;
       const { id, content = null, interrupt } = record;
       if (typeof id !== "string" || this.turns.has(id)) return [];
       const storedBytes = message.headers.reduce((sum, [, value]) => sum + value.length, message.body.length);
@@ -394,7 +451,8 @@ export class Transcript<Content> {
       this.shared?.addMessage({ message, record, size });
       this.#sizeOfMessages += size;
       const earlier = interrupt === true ? [...this.#unfinished.values()] : [];
-      const stopped = earlier.flatMap((turn) => this.#stop(turn, "interrupted"));
+      const isTentative = isQueued && record.tentative === true;
+      const stopped = earlier.flatMap((turn) => this.#stop(turn, "interrupted", isTentative));
       const state: TurnState<Content> = {
         id,
         content: content as Content,
@@ -408,13 +466,24 @@ export class Transcript<Content> {
       this.#unfinished.set(id, { state, message });
       return [...stopped, state];
     }
+    if (record.type === "wake") return [];
+    if (record.type === "unread") {
+      if (!Number.isInteger(record.seq)) return [];
+      const unread = [...this.#unsettled.values()].filter((turn) => turn.message.position.seq >= record.seq);
+      return unread.map((turn) => this.#settle(turn, turn.stopStatus!));
+    }
+    if (record.type === "end") {
+      if (record.life !== undefined && record.life !== message.position.life) return [];
+      const unsettled = this.#unsettled.get(record.id);
+      if (unsettled) return [this.#settle(unsettled, "failed")];
+    }
     if (record.type === "stop" && !this.#noteStopKey(record.key)) return [];
     const turn =
       record.type === "stop" && record.id == null ? this.current : this.#unfinished.get(record.id!);
     if (!turn) return [];
     switch (record.type) {
       case "stop":
-        return this.#stop(turn, "stopped");
+        return this.#stop(turn, "stopped", isQueued && record.tentative === true);
       case "start":
         this.#start(turn.state, record);
         return [turn.state];
@@ -451,17 +520,29 @@ export class Transcript<Content> {
   }
 
   /** A turn that is not running ends at once. A running one ends when a worker records its text. */
-  #stop(turn: Unfinished<Content>, status: Status): TurnState<Content>[] {
+  #stop(turn: Unfinished<Content>, status: Status, isTentative = false): TurnState<Content>[] {
     if (turn.state.status === "postponed" && !turn.stopStatus)
       this.stoppedWhilePostponed = turn.message.position;
     turn.stopStatus ??= status;
     if (turn.state.status === "running") return [];
+    if (isTentative) {
+      this.#unfinished.delete(turn.state.id);
+      this.#unsettled.set(turn.state.id, turn);
+      return [];
+    }
     Object.assign(turn.state, { status: turn.stopStatus, until: null });
     this.#finish(turn.state);
     return [turn.state];
   }
 
+  #settle({ state }: Unfinished<Content>, status: Status): TurnState<Content> {
+    Object.assign(state, { status });
+    this.#finish(state);
+    return state;
+  }
+
   #finish(state: TurnState<Content>): void {
+    this.#unsettled.delete(state.id);
     this.#unfinished.delete(state.id);
     if (this.shared) this.turns.set(state.id, this.shared.shareFinished(state));
   }
@@ -512,6 +593,10 @@ export class Transcript<Content> {
     const [topic, after] = [outputTopic(this.topic), this.#outputPosition];
     return this.client.follow(output, { after, wait, goesOn: wait > 0, topic, signal: this.signal });
   }
+}
+
+function byAge(one: Unfinished<unknown>, other: Unfinished<unknown>): number {
+  return one.message.position.compare(other.message.position);
 }
 
 /** Used in place of `Promise.race`, which would keep a callback on the slower follow for every token. */

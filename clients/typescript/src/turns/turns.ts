@@ -7,11 +7,11 @@ import { randomUUID } from "node:crypto";
 
 import { onAbort } from "../aborts.js";
 import type { Client } from "../client.js";
-import { Refused, ignore } from "../errors.js";
+import { Refused, RunnelError, ignore } from "../errors.js";
 import type { WaitOptions } from "../hold.js";
 import * as limits from "../limits.js";
 import type { Loan } from "../pool.js";
-import type { Outgoing } from "../streams.js";
+import type { AppendOptions } from "../streams.js";
 import { millisFrom } from "../values.js";
 import type { TurnEvent, TurnState } from "./browser.js";
 import { keepSweeping } from "./outputs.js";
@@ -19,6 +19,7 @@ import { endNeedlessPause } from "./pauses.js";
 import {
   type ConversationRecord,
   MAX_DEPTH,
+  MAX_RACES,
   Shared,
   Transcript,
   hasCode,
@@ -32,8 +33,8 @@ const DEFAULT_IDLE_MS = 30 * 24 * HOUR_MS;
 const DEFAULT_MAX_BYTES = 16 << 20;
 /** An output channel's name is the conversation's, a slash and a fencing token, and has to fit in 255 bytes. */
 const MAX_NAME_BYTES = 230;
-/** After other records have got in first this often, a stop is appended without conditions. */
-const MAX_STOP_RACES = 3;
+/** A send that keeps losing races with other records is refused after this long. */
+const MAX_RACE_MS = 10_000;
 
 /** "queue" answers the message afterwards, "interrupt" stops all earlier turns, and "reject" throws `Busy`. */
 export type WhenBusy = "queue" | "interrupt" | "reject";
@@ -142,27 +143,28 @@ export class Turns<Content = unknown> {
     if (size === undefined)
       throw new Refused("BAD_REQUEST", `a message's content may be nested ${MAX_DEPTH} deep at most`);
     await this.#inOrder(conversation, async () => {
-      await this.#addTurn(transcript, id, { body, headers }, size, whenBusy);
-      if (whenBusy === "interrupt") await endNeedlessPause(transcript);
+      const checked = await this.#addTurn(transcript, id, { body, headers }, size, whenBusy);
+      if (whenBusy === "interrupt") await followUpStop(checked);
     });
     return id;
   }
 
-  /** The append requires the position that was checked, so that racing senders cannot all pass. */
+  /** Returns the transcript that was checked, which is a new one if the conversation was deleted. */
   async #addTurn(
     transcript: Transcript<Content>,
     id: string,
-    message: Outgoing,
+    { body, headers }: { body: string; headers: SendTurnOptions["headers"] },
     size: number,
     whenBusy: WhenBusy,
-  ): Promise<void> {
+  ): Promise<Transcript<Content>> {
     const { conversation } = transcript;
-    for (;;) {
+    const [interrupts, deadline] = [whenBusy === "interrupt", performance.now() + MAX_RACE_MS];
+    for (let races = 0; races <= MAX_RACES || performance.now() <= deadline; races++) {
       let isBusy;
       try {
         await transcript.catchUp();
         isBusy = whenBusy === "reject" && (await transcript.isBusy());
-        if (whenBusy === "interrupt") await transcript.endSkipped();
+        if (interrupts) await transcript.endSkipped();
       } catch (error) {
         if (hasCode(error, "NO_SUCH_CHANNEL", "NOT_HELD")) {
           transcript = this.#transcript(conversation);
@@ -170,22 +172,35 @@ export class Turns<Content = unknown> {
         }
         if (!hasCode(error, "FORBIDDEN") || whenBusy === "reject") throw error;
         // A token that may only send cannot check the size.
-        return transcript.append([message]);
+        await transcript.append([{ body: withFlags(body, { tentative: interrupts }), headers }]);
+        return transcript;
       }
-      if (transcript.turns.has(id)) return;
+      if (transcript.turns.has(id)) return transcript;
       if (isBusy) throw new Busy(`the conversation ${conversation} has an unfinished turn`);
       if (transcript.turns.size && transcript.size() + size > this.#maxBytes) {
         const why = `the conversation would pass its limit of ${this.#maxBytes} bytes; start a new one`;
         throw new Refused("MESSAGE_TOO_LARGE", why);
       }
-      const conditions =
-        whenBusy === "interrupt" ? transcript.asItStands() : { expectedLast: transcript.position };
+      const { life } = transcript.position;
+      // Senders that have read the same last checked message are one producer in one epoch, so only one of
+      // them gets in. That keeps the limit on the size, but any new turn must refuse a "reject".
+      const producer = life ? { id: `send-${life}`, epoch: transcript.lastChecked, seq: 0 } : undefined;
+      let conditions: AppendOptions | undefined;
+      if (races < MAX_RACES || whenBusy === "reject" || !life)
+        conditions = interrupts ? transcript.asItStands() : { expectedLast: transcript.position };
+      const flagged = withFlags(body, { checked: true, tentative: interrupts && !conditions });
       try {
-        return await transcript.append([message], conditions);
+        const { verdict } = await transcript.append([{ body: flagged, headers }], {
+          producer,
+          ...conditions,
+        });
+        if (verdict !== "REPEATED") return transcript;
       } catch (error) {
-        if (!hasCode(error, "WRONG_POSITION")) throw error;
+        if (!hasCode(error, "WRONG_POSITION", "STALE_EPOCH")) throw error;
       }
     }
+    const why = `other records keep getting into the conversation ${conversation} first; try again`;
+    throw new Refused("OVERLOADED", why);
   }
 
   /**
@@ -200,32 +215,33 @@ export class Turns<Content = unknown> {
     const transcript = this.#transcript(conversation);
     await this.#inOrder(conversation, async () => {
       await this.#addStop(transcript, id, key);
-      await endNeedlessPause(transcript);
+      await followUpStop(transcript);
     });
   }
 
   async #addStop(transcript: Transcript<Content>, id?: string, key?: string): Promise<void> {
-    const record = encode({ type: "stop", id: id ?? null, key });
-    for (let races = 0; races < MAX_STOP_RACES; races++) {
-      let conditions = {};
+    const record = { type: "stop", id: id ?? null, key } as const;
+    for (let races = 0; races < MAX_RACES; races++) {
       try {
         await transcript.catchUp();
         await transcript.endSkipped();
-        // A skip changes the status only of a queued turn, and no turn is queued twice.
-        const named = id === undefined ? undefined : transcript.turns.get(id);
-        if (!named || named.status === "queued") conditions = transcript.asItStands();
       } catch (error) {
-        // A stop is stored even if the conversation cannot be read, as with a token that may only send.
         if (!(error instanceof Refused)) throw error;
+        // A stop is stored even if the conversation cannot be read, as with a token that may only send.
+        break;
       }
+      // A skip changes the status only of a queued turn, and no turn is queued twice.
+      const named = id === undefined ? undefined : transcript.turns.get(id);
+      const mayBeQueued = !named || named.status === "queued";
       try {
-        return await transcript.append([record], conditions);
+        await transcript.append([encode(record)], mayBeQueued ? transcript.asItStands() : {});
+        return;
       } catch (error) {
         if (!hasCode(error, "WRONG_POSITION")) throw error;
       }
     }
-    // Records keep coming. Their order gives the stop its turn, even one that has just been skipped.
-    await transcript.append([record]);
+    // The order of the records gives the stop its turn, which may be one that has just been skipped.
+    await transcript.append([encode({ ...record, tentative: true })]);
   }
 
   /** The conversation's turns as they are now, oldest first. */
@@ -308,6 +324,23 @@ export class Turns<Content = unknown> {
       throw new Refused("BAD_NAME", `a conversation's name may have ${MAX_NAME_BYTES} bytes at most`);
     return new Transcript(this.#client, this.#topic, conversation, signal, shared);
   }
+}
+
+/** Adds those that are true to an encoded record, whose content the caller may have changed since. */
+function withFlags(body: string, flags: Record<string, boolean>): string {
+  const fields = Object.keys(flags).map((name) => (flags[name] ? `,"${name}":true` : ""));
+  return `${body.slice(0, -1)}${fields.join("")}}`;
+}
+
+async function followUpStop(transcript: Transcript<unknown>): Promise<void> {
+  try {
+    await transcript.catchUp();
+    await transcript.settle();
+  } catch (error) {
+    // The stop is stored, so nothing may refuse it now. A worker settles whatever is left.
+    if (!(error instanceof RunnelError)) throw error;
+  }
+  await endNeedlessPause(transcript);
 }
 
 function encode(record: ConversationRecord): string {

@@ -16,8 +16,8 @@ import type { AppendOptions } from "../streams.js";
 import { Position } from "../values.js";
 import type { Status, TurnState } from "./browser.js";
 import { release } from "./outputs.js";
-import type { EndRecord, Ending, OutputRecord, Resumed, StartRecord, Unfinished } from "./transcript.js";
-import { type Transcript, hasCode, outputTopic } from "./transcript.js";
+import type { ConversationRecord, Ending, OutputRecord, Resumed, Unfinished } from "./transcript.js";
+import { MAX_RACES, type Transcript, hasCode, outputTopic } from "./transcript.js";
 
 /** The broker gives this producer headroom above the limits on what is unread, since only it can make room. */
 const PRODUCER = "loan";
@@ -100,6 +100,8 @@ export class Worker<Content> {
   readonly #outputTopic: string;
   #committed: Position;
   #nextSeq = 0;
+  /** Whether this worker has appended a `start` or an `end`, which has the text of every earlier output. */
+  #hasRecordedText = false;
   /** The outputs that this worker has created or closed, each with its last position. */
   readonly #outputs = new Map<string, Position>();
   /** The whole answer, and the record that has the part of it which has not been sent yet. */
@@ -137,11 +139,11 @@ export class Worker<Content> {
       const turn = await this.#start();
       if (turn) await this.#answer(turn);
       for (const [output, last] of this.#outputs) {
-        // A record of this worker's has replaced the text of every output. Without one, its own has none.
-        if (this.#nextSeq || output === this.#output)
+        // Without a record of this worker's, its own output has no text.
+        if (this.#hasRecordedText || output === this.#output)
           await release(transcript.client, transcript.topic, output, last, loan.signal);
       }
-      await transcript.catchUp();
+      await this.#catchUp();
       await this.#commit();
       const delay = delayOf(transcript.current);
       if (delay) await loan.suspend(delay);
@@ -161,12 +163,14 @@ export class Worker<Content> {
     const { loan, transcript } = this;
     const options = { topic: this.#outputTopic, signal: loan.signal };
     let refusedAt: Position | undefined;
+    let races = 0;
     for (;;) {
-      await transcript.catchUp();
+      await this.#catchUp();
       // If no record has come, the turn has been skipped, which has also ended the loan.
       if (refusedAt?.compare(transcript.position) === 0) return undefined;
       const { current } = transcript;
       if (!current || delayOf(current) || transcript.epoch > loan.token) return undefined;
+      if (transcript.firstNeeded !== current) continue;
       await this.#commit();
       const { output } = transcript;
       if (output !== undefined) {
@@ -182,19 +186,37 @@ export class Worker<Content> {
         const { end } = await transcript.client.append(this.#output, JSON.stringify(this.#unsent), options);
         this.#outputs.set(this.#output, end);
       }
+      // The earlier worker may have started or ended the turn meanwhile, unless it has been fenced.
+      const isFenced = races >= MAX_RACES;
       try {
-        // The earlier worker may have finished the turn meanwhile, or a user may have stopped it.
         await this.#record(
           status
             ? { type: "end", id, text, status, resumed }
             : { type: "start", id, text, epoch: loan.token },
-          status ? { expectedLast: transcript.position } : transcript.asItStands(),
+          {
+            ...(isFenced ? {} : { expectedLast: transcript.position }),
+            ...(status ? {} : transcript.unlessSkipped()),
+          },
         );
-        return status ? undefined : this.#turnOf(current);
       } catch (error) {
         if (!hasCode(error, "WRONG_POSITION")) throw error;
+        // The turn's message has been committed, so the loan has ended.
+        if (isFenced) return undefined;
         refusedAt = transcript.position;
+        // After any record of this worker's, the broker refuses those of earlier workers.
+        if (++races === MAX_RACES) await this.#record({ type: "wake" });
+        continue;
       }
+      this.#hasRecordedText = true;
+      if (status) return undefined;
+      const turn = this.#turnOf(current);
+      if (isFenced) {
+        // A stop may have come first. Readers then ignore the `start`, unless the turn was running.
+        await this.#catchUp();
+        if (transcript.current !== current || transcript.epoch !== loan.token) return undefined;
+        if (current.stopStatus) continue;
+      }
+      return turn;
     }
   }
 
@@ -322,16 +344,21 @@ export class Worker<Content> {
     }
   }
 
-  async #record(record: StartRecord | EndRecord, conditions: AppendOptions = {}): Promise<void> {
+  async #catchUp(): Promise<void> {
+    await this.transcript.catchUp();
+    await this.transcript.settle(this.#record.bind(this));
+  }
+
+  async #record(record: ConversationRecord, conditions: AppendOptions = {}): Promise<void> {
     const producer = { id: PRODUCER, epoch: this.loan.token, seq: this.#nextSeq };
     await this.transcript.append([JSON.stringify(record)], { mode: "existing", producer, ...conditions });
     this.#nextSeq++;
   }
 
-  /** Commits everything before the message of the oldest unfinished turn. */
+  /** Commits everything before the message of the oldest turn that is unfinished or unsettled. */
   async #commit(): Promise<void> {
-    const { current, position: last } = this.transcript;
-    const position = current ? new Position(last.life, current.message.position.seq - 1) : last;
+    const { firstNeeded: turn, position: last } = this.transcript;
+    const position = turn ? new Position(last.life, turn.message.position.seq - 1) : last;
     if (position.seq && position.compare(this.#committed) > 0) {
       await this.loan.commit(position);
       this.#committed = position;

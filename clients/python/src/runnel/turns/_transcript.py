@@ -3,6 +3,13 @@
 A conversation's own channel has a few records for each turn. The text of a running turn goes to a separate
 output channel, which expires once the `end` record has repeated it in one piece. So loading a conversation
 costs the same however many tokens its answers had.
+
+A writer first requires the last position that it has read. Any record refuses that, so after `MAX_RACES`
+refusals the writer requires only what its own record depends on.
+
+An operator's skip leaves no record, and readers show a skipped turn as failed. So a record may give a queued
+turn another status only if its append requires that the turn's message is unread. A stop that cannot require
+that is tentative: the turn will not run, but it is unsettled until a later record has given its status.
 """
 
 from __future__ import annotations
@@ -14,14 +21,14 @@ import json
 import math
 import time
 from collections import deque
-from collections.abc import AsyncGenerator
+from collections.abc import AsyncGenerator, Awaitable, Callable
 from dataclasses import dataclass
 from typing import Any, Literal, TypedDict
 
 from .._client import Client
 from .._errors import ConditionFailed, Error, Refused
 from .._limits import DEFAULT
-from .._streams import Followed, Outgoing
+from .._streams import Appended, Followed, Outgoing
 from .._values import ChannelInfo, Message, Position
 from ..wire.codes import Code
 
@@ -35,6 +42,8 @@ Event = dict[str, Any]
 HEARTBEAT_SECONDS = 2.0
 # A repeated stop is recognised among this many of the latest that had keys. All readers must agree on it.
 MAX_STOP_KEYS = 256
+# After other records have got in first this often, a writer no longer requires the last position.
+MAX_RACES = 3
 # How deeply a message's content may nest arrays and objects. Every language must be able to read that much.
 MAX_DEPTH = 128
 # A conversation's size estimates what a reader keeps in memory. Beyond their bytes, it counts this much for
@@ -159,6 +168,10 @@ class Transcript:
         self.output: str | None = None
         self._output_position: Position | None = None
         self._unfinished: dict[str, Unfinished] = {}
+        # The queued turns that a tentative stop has ended, and which may have been skipped before it.
+        self._unsettled: dict[str, Unfinished] = {}
+        # The `seq` of the latest message whose sender had checked the conversation.
+        self.last_checked = 0
         self._size_of_messages = 0
         self._stop_keys: deque[str] = deque(maxlen=MAX_STOP_KEYS)
         # The turn at which the broker has parked the conversation. No record says so, only an inspect.
@@ -173,6 +186,12 @@ class Transcript:
         """The oldest unfinished turn, which is the only one that may run."""
         return next(iter(self._unfinished.values()), None)
 
+    @property
+    def first_needed(self) -> Unfinished | None:
+        """The oldest turn that is unfinished or unsettled. To commit its message would pass for a skip."""
+        turns = [turn for turn in (self.current, *self._unsettled.values()) if turn]
+        return min(turns, key=lambda turn: turn.message.position, default=None)
+
     def size(self) -> int:
         """About how many bytes of memory a reader of the conversation needs."""
         answers = sum(len(state["text"]) for state in self.turns.values())
@@ -181,7 +200,7 @@ class Transcript:
     def output_of(self, epoch: int) -> str:
         return f"{self.conversation}/{epoch}"
 
-    async def append(self, messages: list[Outgoing], **conditions: Any) -> None:
+    async def append(self, messages: list[Outgoing], **conditions: Any) -> Appended:
         """Appends to the conversation's channel, whatever becomes of this client's other appends to it.
 
         The client refuses every append that is pipelined behind a refused one. Here they come from unrelated
@@ -189,8 +208,7 @@ class Transcript:
         """
         while True:
             try:
-                await self.client.append(self.conversation, messages, topic=self.topic, **conditions)
-                return
+                return await self.client.append(self.conversation, messages, topic=self.topic, **conditions)
             except Refused as error:
                 if error.code != Code.EARLIER_SEND_REFUSED:
                     raise
@@ -199,6 +217,7 @@ class Transcript:
 
     async def catch_up(self) -> None:
         """Applies the records that the conversation has now."""
+        end = None
         while True:
             try:
                 page = await self._follow(wait=0)
@@ -210,7 +229,8 @@ class Transcript:
             for message in page.messages:
                 self.apply(message)
             self.position = page.next_after
-            if self.position == page.end:
+            end = end or page.end
+            if end is None or self.position >= end:
                 return
 
     async def catch_up_output(self) -> list[Event]:
@@ -227,42 +247,74 @@ class Transcript:
         """Whether a turn is unfinished, and has not been skipped."""
         if self.current and self.current.state["status"] != "queued":
             await self._inspect_and_wake()
-        skipped = await self._find_skipped()
-        return len(self._unfinished) > len(skipped)
+        skipped = {state["id"] for state in await self._find_skipped()}
+        return not self._unfinished.keys() <= skipped
+
+    def _is_current_queued(self) -> bool:
+        return self.current is not None and self.current.state["status"] == "queued"
 
     async def _find_skipped(self) -> list[TurnState]:
         """The queued turns that an operator has skipped. Readers show them as failed."""
-        if self.current is None or self.current.state["status"] != "queued":
+        if not self._is_current_queued():
             return []
-        while True:
-            info = await self.client.inspect(self.conversation, topic=self.topic)
-            if (skipped := self._skipped_in(info)) is not None:
-                return skipped
+        info = await self.client.inspect(self.conversation, topic=self.topic)
+        if self._skipped_in(info) is None:
             await self.catch_up()
+        return self._skipped_in(info) or []
 
     async def end_skipped(self) -> None:
-        """Records that skipped turns have failed, so that a stop cannot give them another status."""
-        while skipped := await self._find_skipped():
-            record = {"type": "end", "id": skipped[0]["id"], "status": "failed", "text": "", "resumed": None}
+        """Records that skipped turns have failed, so that a stop passes over them."""
+        if skipped := await self._find_skipped():
+            for state in skipped:
+                await self._record(self._failure_of(state))
+            await self.catch_up()
+
+    async def settle(self, record: Callable[..., Awaitable[None]] | None = None) -> None:
+        """Records the status of each unsettled turn: that of its stop, unless it has been skipped."""
+        record = record or self._record
+        for turn in sorted(self._unsettled.values(), key=lambda turn: turn.message.position):
+            if turn.state["id"] not in self._unsettled:
+                continue
             try:
-                await self.append([encode(record)], expected_last=self.position)
+                position = turn.message.position
+                await record({"type": "unread", "seq": position.seq}, expected_unread=position)
             except ConditionFailed as error:
                 if error.code != Code.WRONG_POSITION:
                     raise
+                # A worker commits the message only after it has settled the turn.
+                await self.catch_up()
+                if turn.state["id"] in self._unsettled:
+                    await record(self._failure_of(turn.state))
             await self.catch_up()
+
+    def _failure_of(self, skipped: TurnState) -> Record:
+        """It needs no condition, since no record can give a skipped turn another status."""
+        ending = {"status": "failed", "text": "", "resumed": None}
+        return {"type": "end", "id": skipped["id"], **ending, "life": self.position.life}
+
+    async def _record(self, record: Record, **conditions: Position) -> None:
+        await self.append([encode(record)], mode="existing", **conditions)
+
+    def unless_skipped(self) -> dict[str, Position]:
+        """The condition for a record that must not follow a skip of the current turn."""
+        current = self.current
+        return {"expected_unread": current.message.position} if current and self._is_current_queued() else {}
 
     def as_it_stands(self) -> dict[str, Position]:
         """The conditions for a record that must not follow any change of status, including a skip."""
-        if self.current is None or self.current.state["status"] != "queued":
-            return {"expected_last": self.position}
-        return {"expected_last": self.position, "expected_unread": self.current.message.position}
+        return {"expected_last": self.position, **self.unless_skipped()}
 
     async def snapshot(self) -> list[TurnState]:
         """The turns, with the running attempt's text and any parking. Only unfinished ones are copied."""
         await self.catch_up_output()
         if inspection := self._inspect():
-            self._apply_parking(await inspection)
-        return [self._shown(state) if id in self._unfinished else state for id, state in self.turns.items()]
+            info = await inspection
+            if self._skipped_in(info) is None:
+                await self.catch_up()
+                await self.catch_up_output()
+            self._apply_parking(info)
+        changing = self._unfinished.keys() | self._unsettled.keys()
+        return [self._shown(state) if id in changing else state for id, state in self.turns.items()]
 
     async def watch(self) -> AsyncGenerator[Event, None]:
         """Gives a snapshot, and then an event for each change."""
@@ -321,6 +373,10 @@ class Transcript:
         kind, id = record.get("type"), record.get("id")
         turn = self._unfinished.get(id) if isinstance(id, str) else None
         changed: list[TurnState] = []
+        # Readers show no skip behind a turn that has started, so a stop is final there.
+        is_tentative = record.get("tentative") is True and self._is_current_queued()
+        if kind == "message" and record.get("checked") is True:
+            self.last_checked = message.position.seq
         if kind == "message" and isinstance(id, str) and id not in self.turns:
             stored_bytes = len(message.body) + sum(len(value) for _, value in message.headers)
             if (size := size or size_of_turn(record.get("content"), stored_bytes)) is None:
@@ -330,7 +386,7 @@ class Transcript:
             self._size_of_messages += size
             if record.get("interrupt") is True:
                 for earlier in list(self._unfinished.values()):
-                    changed += self._stop(earlier, "interrupted")
+                    changed += self._stop(earlier, "interrupted", is_tentative)
             state = self.turns[id] = TurnState(
                 id=id,
                 content=record.get("content"),
@@ -346,13 +402,20 @@ class Transcript:
             if isinstance(key, str):
                 self._stop_keys.append(key)
             if turn := self.current if id is None else turn:
-                changed += self._stop(turn, "stopped")
+                changed += self._stop(turn, "stopped", is_tentative)
         elif kind == "start" and turn:
             self._start(turn.state, record)
             changed.append(turn.state)
-        elif kind == "end" and turn:
-            self._end(turn, record)
-            changed.append(turn.state)
+        elif kind == "end" and record.get("life", message.position.life) == message.position.life:
+            if turn:
+                self._end(turn, record)
+                changed.append(turn.state)
+            elif isinstance(id, str) and id in self._unsettled:
+                changed.append(self._settle(self._unsettled[id], "failed"))
+        elif kind == "unread" and type(seq := record.get("seq")) is int:
+            for each in list(self._unsettled.values()):
+                if each.stop_status and each.message.position.seq >= seq:
+                    changed.append(self._settle(each, each.stop_status))
         if any(state is self._parked for state in changed):
             self._parked = None
         return [{"type": "turn", "turn": state.copy()} for state in changed]
@@ -368,7 +431,8 @@ class Transcript:
 
     def _inspect(self) -> asyncio.Future[ChannelInfo] | None:
         """Asks whether the conversation is parked, unless no turn is waiting for a worker or running."""
-        if self.current is None or (self.current.state["until"] or 0) > time.time() * 1000:
+        turn = self.first_needed
+        if turn is None or (turn.state["until"] or 0) > time.time() * 1000:
             return None
         return asyncio.ensure_future(self._inspect_and_wake())
 
@@ -403,7 +467,8 @@ class Transcript:
             lambda turn: turn.state["status"] == "queued" and turn.message.position <= group.committed,
             self._unfinished.values(),
         )
-        skipped = [turn.state for turn in committed]
+        unsettled = (turn for turn in self._unsettled.values() if turn.message.position <= group.committed)
+        skipped = [turn.state for turn in (*unsettled, *committed)]
         return None if skipped and info.last > self.position else skipped
 
     def _shown(self, state: TurnState) -> TurnState:
@@ -426,19 +491,28 @@ class Transcript:
         elif turn.stop_status:
             self._stop(turn, turn.stop_status)
 
-    def _stop(self, turn: Unfinished, status: Status) -> list[TurnState]:
+    def _stop(self, turn: Unfinished, status: Status, is_tentative: bool = False) -> list[TurnState]:
         """A turn that is not running ends at once. A running one ends when a worker records its text."""
         if turn.state["status"] == "postponed" and not turn.stop_status:
             self.stopped_while_postponed = turn.message.position
         turn.stop_status = turn.stop_status or status
         if turn.state["status"] == "running":
             return []
+        if is_tentative:
+            self._unsettled[turn.state["id"]] = self._unfinished.pop(turn.state["id"])
+            return []
         turn.state.update({"status": turn.stop_status, "until": None})
         self._finish(turn.state)
         return [turn.state]
 
+    def _settle(self, turn: Unfinished, status: Status) -> TurnState:
+        turn.state["status"] = status
+        self._finish(turn.state)
+        return turn.state
+
     def _finish(self, state: TurnState) -> None:
-        del self._unfinished[state["id"]]
+        self._unfinished.pop(state["id"], None)
+        self._unsettled.pop(state["id"], None)
         if self._shared:
             self.turns[state["id"]] = self._shared.share_finished(state)
 

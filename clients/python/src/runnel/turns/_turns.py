@@ -4,7 +4,9 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import itertools
 import math
+import time
 import uuid
 import weakref
 from collections.abc import AsyncGenerator, Mapping
@@ -13,14 +15,15 @@ from typing import Any, Literal, get_args
 
 from .. import _limits as limits
 from .._client import Client
-from .._errors import ConditionFailed, Refused
+from .._errors import ConditionFailed, Error, Refused
 from .._pool import Loan
-from .._streams import Outgoing
+from .._streams import Producer, Verdict
 from ..wire.codes import Code
 from ._outputs import keep_sweeping
 from ._pauses import end_needless_pause
 from ._transcript import (
     MAX_DEPTH,
+    MAX_RACES,
     Event,
     Record,
     Shared,
@@ -43,8 +46,8 @@ DEFAULT_DEADLINE = 4.0
 OUTPUT_IDLE = timedelta(hours=1)
 # An output channel's name is the conversation's, a slash and a fencing token, and has to fit in 255 bytes.
 MAX_NAME_BYTES = 230
-# After other records have got in first this often, a stop is appended without conditions.
-MAX_STOP_RACES = 3
+# A send that keeps losing races with other records is refused after this long.
+MAX_RACE_SECONDS = 10.0
 
 
 class Busy(Exception):
@@ -129,29 +132,37 @@ class Turns:
         limits.text("a turn's id", id, 1)
         if when_busy not in get_args(WhenBusy):
             raise Refused(Code.BAD_REQUEST, '`when_busy` must be "queue", "interrupt" or "reject"')
+        record = {"type": "message", "id": id, "content": content, "interrupt": when_busy == "interrupt"}
         try:
-            body = encode(
-                {"type": "message", "id": id, "content": content, "interrupt": when_busy == "interrupt"}
-            )
+            body = encode(record)
         except (TypeError, ValueError, RecursionError) as error:
             raise Refused(Code.BAD_REQUEST, f"a message's content must be a JSON value: {error}") from None
         if (size := size_of_turn(content, len(body))) is None:
             raise Refused(Code.BAD_REQUEST, f"a message's content may be nested {MAX_DEPTH} deep at most")
         async with self._locks.setdefault(conversation, asyncio.Lock()):
-            await self._add_turn(transcript, id, (body, headers or {}), size, when_busy)
+            transcript = await self._add_turn(transcript, id, body, headers or {}, size, when_busy)
             if when_busy == "interrupt":
-                await end_needless_pause(transcript)
+                await _follow_up_stop(transcript)
         return id
 
     async def _add_turn(
-        self, transcript: Transcript, id: str, message: Outgoing, size: int, when_busy: WhenBusy
-    ) -> None:
-        """The append requires the position that was checked, so that racing senders cannot all pass."""
-        while True:
+        self,
+        transcript: Transcript,
+        id: str,
+        body: bytes,
+        headers: Mapping[str, str],
+        size: int,
+        when_busy: WhenBusy,
+    ) -> Transcript:
+        """Returns the transcript that was checked, which is a new one if the conversation was deleted."""
+        interrupts, deadline = when_busy == "interrupt", time.monotonic() + MAX_RACE_SECONDS
+        for races in itertools.count():
+            if races > MAX_RACES and time.monotonic() > deadline:
+                break
             try:
                 await transcript.catch_up()
                 is_busy = when_busy == "reject" and await transcript.is_busy()
-                if when_busy == "interrupt":
+                if interrupts:
                     await transcript.end_skipped()
             except Refused as error:
                 if error.code in (Code.NO_SUCH_CHANNEL, Code.NOT_HELD):
@@ -160,22 +171,34 @@ class Turns:
                 if error.code != Code.FORBIDDEN or when_busy == "reject":
                     raise
                 # A token that may only send cannot check the size.
-                return await transcript.append([message])
+                await transcript.append([(_with_flags(body, tentative=interrupts), headers)])
+                return transcript
             if id in transcript.turns:
-                return
+                return transcript
             if is_busy:
                 raise Busy(f"the conversation {transcript.conversation!r} has an unfinished turn")
             if transcript.turns and transcript.size() + size > self._max_bytes:
                 why = f"the conversation would pass its limit of {self._max_bytes} bytes; start a new one"
                 raise Refused(Code.MESSAGE_TOO_LARGE, why)
-            conditions = transcript.as_it_stands()
-            if when_busy != "interrupt":
-                conditions = {"expected_last": transcript.position}
+            life = transcript.position.life
+            # Senders that have read the same last checked message are one producer in one epoch, so only one
+            # of them gets in. That keeps the limit on the size, but any new turn must refuse a "reject".
+            producer = Producer(f"send-{life}", transcript.last_checked, 0) if life else None
+            conditions: dict[str, Any] = {}
+            if races < MAX_RACES or when_busy == "reject" or not life:
+                conditions = (
+                    transcript.as_it_stands() if interrupts else {"expected_last": transcript.position}
+                )
+            message = _with_flags(body, checked=True, tentative=interrupts and not conditions), headers
             try:
-                return await transcript.append([message], **conditions)
+                appended = await transcript.append([message], producer=producer, **conditions)
+                if appended.verdict != Verdict.REPEATED:
+                    return transcript
             except ConditionFailed as error:
-                if error.code != Code.WRONG_POSITION:
+                if error.code not in (Code.WRONG_POSITION, Code.STALE_EPOCH):
                     raise
+        why = f"other records keep getting into the conversation {transcript.conversation!r} first; try again"
+        raise Refused(Code.OVERLOADED, why)
 
     async def stop(self, conversation: str, id: str | None = None, *, key: str | None = None) -> None:
         """Stops a turn, wherever it runs, or else the oldest unfinished one. Its text so far is kept.
@@ -193,26 +216,29 @@ class Turns:
         transcript = self._transcript(conversation)
         async with self._locks.setdefault(conversation, asyncio.Lock()):
             await self._add_stop(transcript, record)
-            await end_needless_pause(transcript)
+            await _follow_up_stop(transcript)
 
     async def _add_stop(self, transcript: Transcript, record: Record) -> None:
         id = record["id"]
-        for _ in range(MAX_STOP_RACES):
-            conditions = {}
-            # A stop is stored even if the conversation cannot be read, as with a token that may only send.
-            with contextlib.suppress(Refused):
+        for _ in range(MAX_RACES):
+            try:
                 await transcript.catch_up()
                 await transcript.end_skipped()
-                # A skip changes the status only of a queued turn, and no turn is queued twice.
-                if id not in transcript.turns or transcript.turns[id]["status"] == "queued":
-                    conditions = transcript.as_it_stands()
+            except Refused:
+                # A stop is stored even if its token may only send.
+                break
+            # A skip changes the status only of a queued turn, and no turn is queued twice.
+            may_be_queued = id not in transcript.turns or transcript.turns[id]["status"] == "queued"
             try:
-                return await transcript.append([encode(record)], **conditions)
+                await transcript.append(
+                    [encode(record)], **(transcript.as_it_stands() if may_be_queued else {})
+                )
+                return
             except ConditionFailed as error:
                 if error.code != Code.WRONG_POSITION:
                     raise
-        # Records keep coming. Their order gives the stop its turn, even one that has just been skipped.
-        await transcript.append([encode(record)])
+        # The order of the records gives the stop its turn, which may be one that has just been skipped.
+        await transcript.append([encode({**record, "tentative": True})])
 
     async def read(self, conversation: str) -> list[TurnState]:
         """The conversation's turns as they are now, oldest first."""
@@ -271,6 +297,21 @@ class Turns:
     def _transcript(self, conversation: str) -> Transcript:
         _check_name(conversation)
         return Transcript(self._client, self._topic, conversation)
+
+
+def _with_flags(body: bytes, **flags: bool) -> bytes:
+    """Adds those that are true to an encoded record, whose content the caller may have changed since."""
+    return (
+        body[:-1] + b"".join(b',"%b":true' % name.encode() for name, is_set in flags.items() if is_set) + b"}"
+    )
+
+
+async def _follow_up_stop(transcript: Transcript) -> None:
+    # The stop is stored, so nothing may refuse it now. A worker settles whatever is left.
+    with contextlib.suppress(Error):
+        await transcript.catch_up()
+        await transcript.settle()
+    await end_needless_pause(transcript)
 
 
 def _check_name(conversation: str) -> None:

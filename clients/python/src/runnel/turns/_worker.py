@@ -25,7 +25,17 @@ from .._streams import Producer
 from .._values import Position
 from ..wire.codes import Code
 from ._outputs import release
-from ._transcript import Record, Resumed, Status, Transcript, TurnState, Unfinished, encode, output_topic
+from ._transcript import (
+    MAX_RACES,
+    Record,
+    Resumed,
+    Status,
+    Transcript,
+    TurnState,
+    Unfinished,
+    encode,
+    output_topic,
+)
 
 log = logging.getLogger("runnel")
 
@@ -108,6 +118,8 @@ class Worker:
         self._output, self._output_topic = transcript.output_of(loan.token), output_topic(transcript.topic)
         self._committed = loan.committed
         self._next_seq = 0
+        # Whether this worker has appended a `start` or an `end`, which has the text of every earlier output.
+        self._has_recorded_text = False
         # The outputs that this worker has created or closed, each with its last position.
         self._outputs: dict[str, Position] = {}
         # The whole answer, and the record that has the part of it which has not been sent yet.
@@ -135,10 +147,10 @@ class Worker:
         if turn := await self._start():
             await self._answer(turn)
         for output, last in self._outputs.items():
-            # A record of this worker's has replaced the text of every output. Without one, its own has none.
-            if self._next_seq or output == self._output:
+            # Without a record of this worker's, its own output has no text.
+            if self._has_recorded_text or output == self._output:
                 await release(self._client, self._transcript.topic, output, last)
-        await self._transcript.catch_up()
+        await self._catch_up()
         await self._commit()
         if delay := _delay_of(self._transcript.current):
             await self._loan.suspend(delay)
@@ -166,15 +178,17 @@ class Worker:
 
     async def _start(self) -> Turn | None:
         """Takes the current turn over from any earlier worker. Returns it if the handler is to run."""
-        transcript, refused_at = self._transcript, None
+        transcript, refused_at, races = self._transcript, None, 0
         while True:
-            await transcript.catch_up()
+            await self._catch_up()
             if transcript.position == refused_at:
                 # No record has come, so the turn has been skipped, which has also ended the loan.
                 return None
             current = transcript.current
             if current is None or _delay_of(current) or transcript.epoch > self._loan.token:
                 return None
+            if transcript.first_needed is not current:
+                continue
             await self._commit()
             if (output := transcript.output) is not None:
                 last = await self._client.close_channel(output, topic=self._output_topic)
@@ -193,16 +207,36 @@ class Worker:
                     self._output, encode(self._unsent), topic=self._output_topic
                 )
                 self._outputs[self._output] = created.end
+            conditions = {} if status else transcript.unless_skipped()
+            # The earlier worker may have started or ended the turn meanwhile, unless it has been fenced.
+            is_fenced = races >= MAX_RACES
+            if not is_fenced:
+                conditions["expected_last"] = transcript.position
             try:
-                # The earlier worker may have finished the turn meanwhile, or a user may have stopped it.
-                conditions = {"expected_last": transcript.position} if status else transcript.as_it_stands()
                 await self._record(record, **conditions)
             except ConditionFailed as error:
                 if error.code != Code.WRONG_POSITION:
                     raise
-                refused_at = transcript.position
-            else:
-                return None if status else self._turn_of(current)
+                if is_fenced:
+                    # The turn's message has been committed, so the loan has ended.
+                    return None
+                refused_at, races = transcript.position, races + 1
+                if races == MAX_RACES:
+                    # After any record of this worker's, the broker refuses those of earlier workers.
+                    await self._record({"type": "wake"})
+                continue
+            self._has_recorded_text = True
+            if status:
+                return None
+            turn = self._turn_of(current)
+            if is_fenced:
+                # A stop may have come first. Readers then ignore the `start`, unless the turn was running.
+                await self._catch_up()
+                if transcript.current is not current or transcript.epoch != self._loan.token:
+                    return None
+                if current.stop_status:
+                    continue
+            return turn
 
     def _turn_of(self, current: Unfinished) -> Turn:
         state, states = current.state, list(self._transcript.turns.values())
@@ -313,6 +347,10 @@ class Worker:
                 handler.cancel()
         raise HoldLost(Code.LOAN_ENDED)
 
+    async def _catch_up(self) -> None:
+        await self._transcript.catch_up()
+        await self._transcript.settle(self._record)
+
     async def _record(self, record: Record, **conditions: Position) -> None:
         await self._transcript.append(
             [encode(record)],
@@ -323,10 +361,10 @@ class Worker:
         self._next_seq += 1
 
     async def _commit(self) -> None:
-        """Commits everything before the message of the oldest unfinished turn."""
+        """Commits everything before the message of the oldest turn that is unfinished or unsettled."""
         position = self._transcript.position
-        if current := self._transcript.current:
-            position = Position(position.life, current.message.position.seq - 1)
+        if turn := self._transcript.first_needed:
+            position = Position(position.life, turn.message.position.seq - 1)
         if position.seq and position > self._committed:
             await self._loan.commit(position)
             self._committed = position
