@@ -531,3 +531,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [732](732-the-check-after-the-last-fixes.md) The check after the last fixes, with one run and one seed that failed.
 - [930](930-a-subscriber-missed-lost-events.md) An A2A subscriber was not told that a shorter history had taken its events.
 - [931](931-writers-that-lose-races.md) A writer of turns requires only what its record depends on, so that no flood starves it.
+- [932](932-a-problem-event-had-no-id.md) An `EventSource` could forget its offset, because a lone `problem` event had no id.

@@ -94,7 +94,11 @@ fn stop_beside_http_requests(nodes: usize) {
         assert!(status(&late, &format!("{head}ef")).contains("503"));
         // An `EventSource` that has come back gives up for good at any other status.
         let resume = "GET /v1/stream/answer?offset=-1&live=sse HTTP/1.1\r\nHost: localhost\r\nLast-Event-ID: -1\r\n\r\n";
-        assert!(status(&reader, resume).contains("200"));
+        (&reader).write_all(resume.as_bytes()).unwrap();
+        let answer: Vec<_> = BufReader::new(&reader).lines().map_while(Result::ok).collect();
+        assert!(answer[0].contains("200"), "{answer:?}");
+        // It would forget where it was if the first event of a response had no id.
+        assert!(answer.windows(2).any(|lines| lines == ["id:-1", "event: problem"]), "{answer:?}");
         assert!(status(&slow, "cd").contains("204"));
     });
     if nodes < 3 {

@@ -2,6 +2,9 @@
 //!
 //! Both have the offset as their id, so an `EventSource` that is cut anywhere comes back for exactly what
 //! it lacks. The stream ends of itself only between steps.
+//!
+//! The first event of a response always has an id. By the HTML standard an event without one takes the
+//! previous id of the same response, so a first event without one would make the reader forget its offset.
 
 use std::convert::Infallible;
 use std::io::Write;
@@ -47,7 +50,14 @@ pub fn respond(
     let writer = Writer { source, cursor, is_text, next: Some(Arc::new(first)), is_done: false };
     let writes = stream::unfold(writer, async |mut writer| Some((writer.next().await?, writer)));
     let heartbeat = Box::pin(tokio::time::sleep(HEARTBEAT));
-    let events = Events { exchange, writes: Some(writes.boxed()), rest: None, heartbeat, is_quiet: true };
+    let events = Events {
+        exchange,
+        writes: Some(writes.boxed()),
+        rest: None,
+        heartbeat,
+        is_quiet: true,
+        has_begun: false,
+    };
     let mut response = (HEADERS, Body::from_stream(events.map(Ok::<_, Infallible>))).into_response();
     if !is_text {
         response.headers_mut().insert(headers::SSE_ENCODING, HeaderValue::from_static("base64"));
@@ -56,8 +66,9 @@ pub fn respond(
 }
 
 /// A stream that ends at once, with its connection, so that the next try may reach another node.
-pub fn only_end(problem: &Problem) -> Response {
-    (HEADERS, [(header::CONNECTION, "close")], ended(problem)).into_response()
+pub fn only_end(problem: &Problem, last_id: &str) -> Response {
+    let event = [format!("id:{last_id}\n").as_bytes(), &ended(problem)].concat();
+    (HEADERS, [(header::CONNECTION, "close")], event).into_response()
 }
 
 fn ended(problem: &Problem) -> Bytes {
@@ -81,6 +92,8 @@ struct Events {
     heartbeat: Pin<Box<Sleep>>,
     /// Since the heartbeat was last due.
     is_quiet: bool,
+    /// Whether the first step, which is always at hand and has an id, has been written.
+    has_begun: bool,
 }
 
 impl Stream for Events {
@@ -91,7 +104,9 @@ impl Stream for Events {
         let (None, Some(writes)) = (&events.rest, &mut events.writes) else {
             return Poll::Ready(events.rest.take());
         };
-        if let Poll::Ready(why) = events.exchange.poll_over(context) {
+        if std::mem::replace(&mut events.has_begun, true)
+            && let Poll::Ready(why) = events.exchange.poll_over(context)
+        {
             events.writes = None;
             return Poll::Ready(Some(ended(&why.into())));
         }

@@ -83,7 +83,7 @@ pub async fn resume(
         return Ok(StatusCode::NO_CONTENT.into_response());
     }
     match read.await {
-        Err(problem) if problem.status.is_server_error() => Ok(events::only_end(&problem)),
+        Err(problem) if problem.status.is_server_error() => Ok(events::only_end(&problem, id)),
         answer => answer,
     }
 }
