@@ -532,3 +532,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [930](930-a-subscriber-missed-lost-events.md) An A2A subscriber was not told that a shorter history had taken its events.
 - [931](931-writers-that-lose-races.md) A writer of turns requires only what its record depends on, so that no flood starves it.
 - [932](932-a-problem-event-had-no-id.md) An `EventSource` could forget its offset, because a lone `problem` event had no id.
+- [891](891-a-stray-file-passed-for-damage.md) A stray file among the index's tables made every restored node set its index aside.

@@ -34,6 +34,9 @@ pub enum Error {
         /// One of those files.
         file: String,
     },
+    /// Somebody else has put this among the index's tables.
+    #[error("{} is not one of Runnel's files; nothing has been changed. Move it away, and start again", .0.display())]
+    Stray(PathBuf),
     /// A later release wrote the folder.
     #[error(
         "the data folder has format {0}, and this runnel reads format {DISK_FORMAT}; nothing has been changed. \

@@ -28,6 +28,9 @@ pub fn check_before_opening(path: &Path) -> Result<(), Error> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
         tables => tables?.collect::<io::Result<_>>()?,
     };
+    if let Some(stray) = tables.iter().find(|entry| is_stray(entry)) {
+        return Err(Error::Stray(stray.path()));
+    }
     if tables.is_empty() && !path.join(CURRENT_VERSION_FILE).try_exists()? {
         return Ok(());
     }
@@ -43,6 +46,13 @@ pub fn check_before_opening(path: &Path) -> Result<(), Error> {
         }
     }
     Ok(())
+}
+
+/// Whether `lsm-tree` would report this entry of the tables' folder just as it does damage. It skips what macOS leaves.
+fn is_stray(entry: &fs::DirEntry) -> bool {
+    let name = entry.file_name().to_string_lossy().into_owned();
+    let is_table = name.parse::<TableId>().is_ok_and(|id| id.to_string() == name) && !entry.path().is_dir();
+    !is_table && name != ".DS_Store" && !name.starts_with("._")
 }
 
 /// The tables that a version's file lists, by level and run. `None` if it has another layout.

@@ -207,6 +207,23 @@ fn an_unfinished_table_that_imitates_a_malformed_end_is_not_damage() {
 }
 
 #[test]
+fn a_stray_file_or_folder_among_the_tables_is_named_and_is_not_damage() {
+    let directory = tempfile::tempdir().unwrap();
+    let writes = BTreeMap::from([(key(1), Some(vec![1]))]);
+    ingest(&open(directory.path()).unwrap(), &mut Model::new(), writes);
+    let tables = directory.path().join("tables");
+    fs::write(tables.join(".DS_Store"), "").unwrap();
+
+    for (name, is_folder) in [("SHA256SUMS", false), (".0.AbC", false), ("00", false), ("2027", true)] {
+        let stray = tables.join(name);
+        if is_folder { fs::create_dir(&stray) } else { fs::write(&stray, "") }.unwrap();
+        assert!(matches!(open(directory.path()), Err(Error::Stray(path)) if path == stray), "{name}");
+        if is_folder { fs::remove_dir(&stray) } else { fs::remove_file(&stray) }.unwrap();
+        assert!(open(directory.path()).unwrap().snapshot().unwrap().get(&key(1)).unwrap().is_some());
+    }
+}
+
+#[test]
 fn an_intact_entry_that_cannot_be_read_is_not_damage() {
     let directory = tempfile::tempdir().unwrap();
     let index = open(directory.path()).unwrap();
