@@ -17,4 +17,4 @@ Rationing by every full node was rejected. One disk that another program has fil
 
 **Cost.** Beats have one more field. Creating or changing a topic can get `OVERLOADED` while any shard lacks a majority with room. A node without headroom hears of changes up to 1.3 s late.
 
-**What is left.** One deletion still makes every shard log the remaining topics. With the most that there can be, that is 512 KiB for each of a node's shards, and a node has 32 MiB when its headroom ends.
+**What is left.** One deletion still makes every shard log the remaining topics. With the most that there can be, that is 512 KiB for each of a node's shards, and a node has 32 MiB when its headroom ends. [945](945-every-shard-logged-the-topics-at-once.md) deals with that.

@@ -533,3 +533,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [931](931-writers-that-lose-races.md) A writer of turns requires only what its record depends on, so that no flood starves it.
 - [932](932-a-problem-event-had-no-id.md) An `EventSource` could forget its offset, because a lone `problem` event had no id.
 - [891](891-a-stray-file-passed-for-damage.md) A stray file among the index's tables made every restored node set its index aside.
+- [945](945-every-shard-logged-the-topics-at-once.md) Every shard logged the topics at once, which ran a full node out of space.

@@ -13,11 +13,23 @@
 //! floor counts it as free. So each checkpoint fits, and so does the merge after it, and nothing but deletes can reach
 //! the last floor. A node can therefore always start, apply a delete, and reclaim what was deleted.
 
+use std::time::Duration;
+
+use crate::config::{BEAT, Instant};
 use crate::ids::SpaceId;
 use crate::storage::Room;
 
 /// Every checkpoint lists all of a shard's sessions, at up to three bytes each, and a merge comes after two dozen.
 const LISTED_SESSION_BYTES: u64 = 3 * 24;
+
+/// A node's leaders may log topics at a pace that would use up its free room in this time. Its followers take twice
+/// as much from other nodes, and the room comes back a second or two later.
+const TOPICS_PACE: Duration = Duration::from_secs(8);
+/// They may get this far ahead of that pace, so that none waits on a disk with room.
+const TOPICS_BURST: Duration = Duration::from_secs(1);
+/// They wait until so many times the topics' size is free. A follower needs 16 times, and an entry that it cannot take
+/// would hold up the deletes behind it.
+const TOPICS_MARGIN: u64 = 24;
 
 /// The store's last report of its room, less what has been written since.
 pub struct DiskRoom {
@@ -38,6 +50,8 @@ pub struct DiskRoom {
     pub expected_bytes: u64,
     /// Some shard would stop accepting sends if this disk became nearly full, so no transfer may make it so.
     pub is_relied_on: bool,
+    /// When the topics that the node's leaders have logged would all have been written at [`TOPICS_PACE`].
+    topics_paced_until: Instant,
 }
 
 impl Default for DiskRoom {
@@ -53,6 +67,7 @@ impl Default for DiskRoom {
             sessions: 0,
             expected_bytes: 0,
             is_relied_on: false,
+            topics_paced_until: Instant::ZERO,
         }
     }
 }
@@ -129,6 +144,24 @@ impl DiskRoom {
     pub fn count_bytes(&mut self, bytes: u64) {
         self.room.free_bytes = self.room.free_bytes.saturating_sub(bytes);
         self.room.segment_bytes += bytes;
+    }
+
+    /// Whether one more of the node's leaders may log all topics now. Measuring their `bytes` is slow, so after they
+    /// have not fitted, nobody may for a heartbeat.
+    pub fn allows_topics(&mut self, bytes: impl FnOnce() -> u64, now: Instant) -> bool {
+        let is_due = self.topics_paced_until <= now + TOPICS_BURST;
+        let fits = is_due && bytes() * TOPICS_MARGIN <= self.room.free_bytes.saturating_sub(self.debt());
+        if is_due && !fits {
+            self.topics_paced_until = now + TOPICS_BURST + BEAT;
+        }
+        fits
+    }
+
+    /// Counts the topics that a leader logs. However many do, the next waits for at most [`TOPICS_PACE`].
+    pub fn count_topics(&mut self, bytes: u64, now: Instant) {
+        let free = self.room.free_bytes.saturating_sub(self.debt()).max(bytes).max(1);
+        let until = self.topics_paced_until.max(now) + TOPICS_PACE.mul_f64(bytes as f64 / free as f64);
+        self.topics_paced_until = until.min(now + TOPICS_PACE);
     }
 
     /// About how much room a space takes.

@@ -57,7 +57,7 @@ impl Leading<'_> {
                 Error::new(Code::BadRequest, "`number` or `awaited` is out of range"),
             );
         }
-        self.propose_topics();
+        self.propose_topics_for(call);
         // A new leader can get calls before its first tick, and the log must refuse what the leader does.
         if self.leader.announced {
             self.propose_disk_full();

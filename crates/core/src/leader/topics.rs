@@ -10,15 +10,19 @@
 //!
 //! A call that changes topics is answered only when the topics that it met are confirmed. That goes for a refusal too,
 //! since "the topic exists" is how a retry learns that the first try took effect. `describe` shows the confirmed topics.
+//!
+//! Step 2 writes all topics once for each shard, which can be more than a disk has free. So a node's leaders take turns,
+//! at a pace that its room allows. A shard goes ahead of its turn only for a call that needs the new settings.
 
 use prost::Message;
-use runnel_proto::wire::{Admin, Cluster, Topic, admin};
+use runnel_proto::wire::{Admin, Call, Cluster, Topic, admin};
 use runnel_proto::{Error, ShardId};
 
 use super::Leading;
 use crate::command::Command;
 use crate::config::SLOW_BEAT;
 use crate::host::Host;
+use crate::ids::TopicId;
 
 impl Leading<'_> {
     /// A topic as of the description or of the log, whichever is newer. A node may be elected before it has
@@ -33,7 +37,7 @@ impl Leading<'_> {
         topics.find(|topic| topic.name.as_bytes() == runnel_proto::name::or_default(name))
     }
 
-    /// Settings reach the state machine only through its log, ahead of any call that relies on them.
+    /// Logs the newest topics, if the log lacks them and the node's disk has room for that now.
     ///
     /// They are logged even if they equal the log's. A change and its reversal may lie between the two, and only the
     /// version in the log keeps a later leader that has heard of just the change from applying it.
@@ -44,9 +48,47 @@ impl Leading<'_> {
             if self.state.summary.cluster.is_none() && !self.leader.has_described {
                 self.describe(&self.host.cluster.clone());
             }
-        } else if self.logged_topics_version() < self.host.cluster.topics_version {
-            self.log_topics(&topics_of(&self.host.cluster));
+        } else if self.lacks_topics() && self.has_room_for_topics() {
+            self.log_newest_topics();
         }
+    }
+
+    /// Settings reach the state machine only through its log, ahead of any call that relies on them.
+    #[inline]
+    pub(super) fn propose_topics_for(&mut self, call: &Call) {
+        self.propose_topics();
+        if self.lacks_topics() && self.needs_newer_settings(&call.topic) {
+            self.log_newest_topics();
+        }
+    }
+
+    #[inline]
+    fn lacks_topics(&self) -> bool {
+        self.leader.shard != ShardId::CONTROL
+            && self.logged_topics_version() < self.host.cluster.topics_version
+    }
+
+    #[cold]
+    fn has_room_for_topics(&mut self) -> bool {
+        let Host { room, cluster, now, .. } = &mut *self.host;
+        room.allows_topics(|| cluster.topics.iter().map(|topic| topic.encoded_len() as u64).sum(), *now)
+    }
+
+    /// Whether the log may have other settings for a topic than the description. One that has been deleted needs none,
+    /// since its calls are refused.
+    #[cold]
+    fn needs_newer_settings(&self, name: &[u8]) -> bool {
+        let Some(topic) = self.host.cluster.topic(name) else { return false };
+        let summary = &self.state.summary;
+        let is_applied = self.leader.announced && self.leader.proposed_topics_version <= summary.topics_version;
+        !is_applied || summary.eras(TopicId(topic.id)).is_none_or(|eras| eras.topic() != topic)
+    }
+
+    #[cold]
+    fn log_newest_topics(&mut self) {
+        let topics = topics_of(&self.host.cluster);
+        self.host.room.count_topics(topics.encoded_len() as u64, self.host.now);
+        self.log_topics(&topics);
     }
 
     /// Call when the node has heard of newer topics, so that the change does not wait for the next tick.

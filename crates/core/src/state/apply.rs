@@ -174,6 +174,8 @@ impl State {
                 }
                 Command::Topics(bytes) => {
                     let removed = self.change_topics(Cluster::decode(bytes).expect("a leader encoded it"));
+                    // The next checkpoint writes them again, in the summary.
+                    self.dirty_bytes += bytes.len() as u64;
                     observer.groups_removed(self, &removed);
                 }
                 Command::Describe(bytes) => {

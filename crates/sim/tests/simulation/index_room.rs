@@ -487,9 +487,8 @@ fn one_node_without_room_holds_back_no_change_of_topics_and_survives_a_flood_of_
     }
 }
 
-/// This bug is open, and is among the README's known issues. Ten topics here are about the most that a real cluster can have.
+/// Ten topics here are about the most that a real cluster can have.
 #[test]
-#[should_panic(expected = "no storage space")]
 fn without_headroom_a_node_with_very_many_shards_survives_the_deletion_of_a_topic() {
     let (mut world, client) = start_with_shards(96);
     for number in 0..10 {
@@ -501,4 +500,45 @@ fn without_headroom_a_node_with_very_many_shards_survives_the_deletion_of_a_topi
     take_all_headroom(&mut world);
     assert_eq!(world.ask(client, Operation::DeleteTopic(TOPIC.into())), Ok(()));
     world.run_for(seconds(5));
+}
+
+#[test]
+fn while_shards_take_turns_at_a_deletion_its_topic_is_refused_and_others_are_served() {
+    let (mut world, client) = start_with_shards(48);
+    for number in 0..10 {
+        let topic = TopicChange { name: format!("{number:060}"), ..TopicChange::default() };
+        assert_eq!(world.ask(client, Operation::CreateTopic(topic)), Ok(()));
+        world.run_for(seconds(1));
+    }
+    let other = Subject::new(&format!("{:060}", 0), "kept");
+    send_to_each(&mut world, client, &[channels(1, 4).remove(0), other.clone()]);
+    world.run_for(seconds(25));
+    take_all_headroom(&mut world);
+    let deletion = world.administer(client, Operation::DeleteTopic(TOPIC.into()));
+    world.run_for(seconds(1));
+    assert!(!world.has_ended(deletion));
+    assert_eq!(world.inspect(client, &channels(1, 4)[0]).unwrap_err().code(), Code::UnknownTopic);
+    world.inspect(client, &other).unwrap();
+    world.outcome(deletion).unwrap();
+}
+
+/// This bug is open, and is among the README's known issues.
+#[test]
+#[should_panic(expected = "the deletion waits for room")]
+fn a_topic_is_deleted_although_another_program_has_left_room_for_only_a_few_copies_of_the_others() {
+    let (mut world, client) = start();
+    for number in 0..20 {
+        let topic = TopicChange { name: format!("{number:060}"), ..TopicChange::default() };
+        assert_eq!(world.ask(client, Operation::CreateTopic(topic)), Ok(()));
+    }
+    world.run_for(seconds(25));
+    for _ in 0..50 {
+        world
+            .node_ids()
+            .into_iter()
+            .for_each(|it| world.leave_free(it, world.free_bytes(it).min(RESERVE / 10)));
+        world.run_for(seconds(1) / 5);
+    }
+    let deletion = world.ask(client, Operation::DeleteTopic(TOPIC.into()));
+    assert!(deletion.is_ok(), "the deletion waits for room");
 }
