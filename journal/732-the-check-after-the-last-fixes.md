@@ -17,4 +17,4 @@ excuses a retry only if nothing was delivered. So the checker may be what is wro
 With 2 shards it passes only because the shard stays without a leader. D36 is therefore still broken, although no longer by 878 and 879.
 Two checks that still apply went with the undone tests: that a waiting node's longer log beats a serving node's, and that data and health return after the vouch. The second held when it was done by hand.
 
-**Fresh seeds.** Of 11,100 from 19 families, at `25112cc`, one failed. In 21770166 a shard did not become whole again, with one replica empty, one behind and one with a read error. Its cause is not known.
+**Fresh seeds.** Of 11,100 from 19 families, at `25112cc`, one failed. In 21770166 a shard did not become whole again, with one replica empty, one behind and one with a read error. [946](946-a-damaged-leader-kept-a-log-only-replica-from-helping.md) has its cause.

@@ -534,3 +534,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [932](932-a-problem-event-had-no-id.md) An `EventSource` could forget its offset, because a lone `problem` event had no id.
 - [891](891-a-stray-file-passed-for-damage.md) A stray file among the index's tables made every restored node set its index aside.
 - [945](945-every-shard-logged-the-topics-at-once.md) Every shard logged the topics at once, which ran a full node out of space.
+- [946](946-a-damaged-leader-kept-a-log-only-replica-from-helping.md) A damaged leader kept a log-only replica from bringing its successor up to date.

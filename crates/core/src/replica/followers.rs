@@ -373,10 +373,7 @@ impl Replica {
         self.count_confirmations(host);
         if now >= host.dazed_until.max(self.steps_down_at(host)) {
             tracing::warn!(shard = self.shard.0, "a majority is out of reach: stepping down");
-            self.consensus.step_down(0);
-            self.lose_leader(host);
-            self.member_nodes().for_each(|node| host.peers.beat_soon(node));
-            return self.track_role(host);
+            return self.step_down(host);
         }
         if self.followers.handing_over_until.take_if(|until| *until <= now).is_some() {
             self.consensus.stop_handing_over();
@@ -422,8 +419,18 @@ impl Replica {
         }
     }
 
+    fn step_down(&mut self, host: &mut Host) {
+        self.consensus.step_down(0);
+        self.lose_leader(host);
+        self.member_nodes().for_each(|node| host.peers.beat_soon(node));
+        self.track_role(host);
+    }
+
     /// Hands the shard to the undamaged voter that has the most entries. A damaged leader does not simply step down,
     /// because that voter may still lack entries which the repair needs.
+    ///
+    /// If that voter is beyond the reach of the log, it would need a transfer, which a damaged replica cannot give. A
+    /// log-only replica may have what it lacks, but offers that only in an election. Then the leader does step down.
     fn hand_over_for_repair(&mut self, followers: &[Follower], host: &mut Host) {
         let is_there =
             |node| host.peers.all.get(&node).is_some_and(|peer| peer.heard_within(host.now, 3 * BEAT));
@@ -433,9 +440,25 @@ impl Replica {
                 && is_there(node)
                 && self.followers.heard.get(&node).is_some_and(Heard::has_good_copy)
         });
-        if let Some(successor) = candidates.max_by_key(|follower| (follower.matched, follower.id))
-            && self.followers.handing_over_until.is_none()
-        {
+        let Some(successor) = candidates.max_by_key(|follower| (follower.matched, follower.id)) else {
+            return;
+        };
+        let is_in_reach = |follower: &Follower| {
+            let reported = self.followers.last_report(follower.id.node()).map_or(0, |(_, index)| index);
+            reported.max(follower.matched) >= self.consensus.log().base()
+        };
+        let can_offer_log = |follower: &Follower| {
+            self.followers.is_log_only(follower.id)
+                && is_there(follower.id.node())
+                && follower.matched >= self.state.summary.index
+        };
+        if !is_in_reach(successor) && followers.iter().any(can_offer_log) {
+            tracing::warn!(
+                shard = self.shard.0,
+                "only a log-only replica can feed a successor: stepping down"
+            );
+            self.step_down(host);
+        } else if self.followers.handing_over_until.is_none() {
             host.counters.handovers += 1;
             self.followers.handing_over_until =
                 Some(host.now + HANDOVER_PATIENCE + 2 * self.link_delay(host));
