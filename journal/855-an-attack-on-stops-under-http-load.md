@@ -15,7 +15,7 @@ This tested [852](852-a-needed-node-cut-http-requests.md) and [818](818-a-summar
 
 Every acknowledged append was stored once, and no refused one was stored. Each reader got a prefix of its stream, and every request for an event stream that was answered got 200.
 
-**What remains.** When all three nodes stop at once, each counts the others as serving, so none drains first. The last requests then have no majority, and their callers cannot tell whether they were stored.
+**What remains.** When all three nodes stop at once, each counts the others as serving, so none drains first. The last requests then have no majority, and their callers cannot tell whether they were stored. [947](947-nodes-that-stopped-together-counted-on-each-other.md) fixes that.
 
 **Transfers.** After topics had been created, changed and deleted, each of three nodes in turn was emptied and rebuilt by transfers. All messages were read back. No forged chunk was sent to a real node.
 

@@ -535,3 +535,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [891](891-a-stray-file-passed-for-damage.md) A stray file among the index's tables made every restored node set its index aside.
 - [945](945-every-shard-logged-the-topics-at-once.md) Every shard logged the topics at once, which ran a full node out of space.
 - [946](946-a-damaged-leader-kept-a-log-only-replica-from-helping.md) A damaged leader kept a log-only replica from bringing its successor up to date.
+- [947](947-nodes-that-stopped-together-counted-on-each-other.md) Nodes that stopped together counted on each other, and left HTTP appends unanswered.

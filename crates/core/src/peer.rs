@@ -297,6 +297,12 @@ pub struct Health {
     /// One more shard to lead would make its users wait.
     #[prost(bool, tag = "6")]
     pub is_settling: bool,
+    /// It has been told to stop, so a peer that is stopping too must not count on it.
+    #[prost(bool, tag = "946")]
+    pub is_stopping: bool,
+    /// It is stopping, and still has requests to answer. Peers that are stopping too stay for those.
+    #[prost(bool, tag = "947")]
+    pub has_last_requests: bool,
 }
 
 /// One replica, in a beat.

@@ -200,14 +200,22 @@ impl Engine<'_> {
             }
             self.disk.wake(self.broker.is_busy());
 
-            // The HTTP requests under way usually end through the other nodes, after this one has stopped.
-            if stop.load(Ordering::Relaxed) && (!self.broker.is_needed() || vitals.drain()) {
-                self.broker.prepare_to_stop();
-                if self.broker.may_stop() {
-                    return Ok(());
-                }
+            if stop.load(Ordering::Relaxed) && self.continue_stop(vitals) {
+                return Ok(());
             }
         }
+    }
+
+    /// Takes the next step of a stop, and says whether the node may go.
+    fn continue_stop(&mut self, vitals: &Vitals) -> bool {
+        // The HTTP requests under way usually end through the other nodes, after this one has stopped.
+        let has_last_requests = self.broker.is_needed() && !vitals.drain();
+        self.broker.announce_stop(has_last_requests);
+        if has_last_requests {
+            return false;
+        }
+        self.broker.prepare_to_stop();
+        self.broker.may_stop()
     }
 
     fn take_input(&mut self, events: &Events) -> Result<(), Error> {

@@ -2,6 +2,9 @@
 //!
 //! It never refuses. A shard that can't do without it is named in a warning and holds it up for a second,
 //! since the whole cluster may be stopping, and stopping loses nothing.
+//!
+//! A node's last HTTP requests usually end through the other nodes, after it has stopped. If the others are stopping too,
+//! each ends its requests first, and none goes while a peer still needs it for that.
 
 use std::time::Duration;
 
@@ -26,6 +29,17 @@ pub struct Stopping {
 }
 
 impl Broker {
+    /// Tells the peers that the node is stopping, and whether it still has requests to answer. Call after every turn.
+    pub fn announce_stop(&mut self, has_last_requests: bool) {
+        let health = &mut self.host.health;
+        if !health.is_stopping || health.has_last_requests != has_last_requests {
+            (health.is_stopping, health.has_last_requests) = (true, has_last_requests);
+            for node in Vec::from_iter(self.host.peers.all.keys().copied()) {
+                self.host.peers.beat_soon(node);
+            }
+        }
+    }
+
     /// The node is about to stop, and hands its shards to others where it can.
     pub fn prepare_to_stop(&mut self) {
         if self.stopping.is_some() {
@@ -48,6 +62,8 @@ impl Broker {
     /// Whether a node that has prepared to stop has done all that it can. Ask after every turn.
     pub fn may_stop(&mut self) -> bool {
         let (now, led) = (self.host.now, self.count_led());
+        let mut present = self.host.peers.all.values().filter(|peer| peer.heard_within(now, SILENCE));
+        let is_awaited = present.any(|peer| peer.health.has_last_requests) && self.is_needed();
         let Some(stopping) = &mut self.stopping else { return false };
         if led < stopping.led.0 {
             stopping.led = (led, now);
@@ -56,10 +72,11 @@ impl Broker {
         let has_successors = led == 0 && self.replicas.iter().all(|replica| replica.route().leader != 0);
         let linger = if has_successors { LINGER } else { PATIENCE };
         let is_alone = self.host.cluster.members.len() == 1 || !self.host.health.serving;
-        is_alone || now >= (stopping.led.1 + linger).min(stopping.since + LONGEST)
+        is_alone || now >= stopping.since + LONGEST || now >= stopping.led.1 + linger && !is_awaited
     }
 
-    /// Whether some shard has no majority without this node, so that its calls cannot end once the node has stopped.
+    /// Whether some shard has no majority without this node and the peers that are stopping, so that its calls cannot
+    /// end once the node has stopped.
     pub fn is_needed(&self) -> bool {
         self.replicas.iter().any(|replica| self.is_needed_by(replica))
     }
@@ -70,7 +87,7 @@ impl Broker {
 
     fn is_needed_by(&self, replica: &Replica) -> bool {
         let serves = |node: NodeId| {
-            let peer = self.host.peers.all.get(&node);
+            let peer = self.host.peers.all.get(&node).filter(|peer| !peer.health.is_stopping);
             peer.is_some_and(|peer| peer.heard_within(self.host.now, SILENCE) && peer.health.serving)
         };
         let status = replica.status();

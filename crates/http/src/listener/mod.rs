@@ -110,8 +110,15 @@ async fn converse_in_tls(stream: TcpStream, tls: TlsAcceptor, routes: Router, se
 async fn converse_in_http2(stream: impl AsyncRead + AsyncWrite + Unpin, routes: Router, seat: Arc<Seat>) {
     let mut http = http2::Builder::new(tasks::Executor);
     http.max_concurrent_streams(MAX_REQUESTS).max_header_list_size(MAX_HEAD_BYTES as u32);
+    let roster = seat.roster.clone();
     let service = service_fn(move |request| Box::pin(answer(request, routes.clone(), seat.clone(), None)));
-    let _ = Box::pin(http.serve_connection(TokioIo::new(stream), service)).await;
+    let mut connection = Box::pin(http.serve_connection(TokioIo::new(stream), service));
+    tokio::select! {
+        _ = &mut connection => return,
+        // A GOAWAY tells the caller which requests will be answered, and that it may repeat the others elsewhere.
+        () = roster.until_closed() => connection.as_mut().graceful_shutdown(),
+    }
+    let _ = connection.await;
 }
 
 async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, routes: Router, seat: Arc<Seat>) {

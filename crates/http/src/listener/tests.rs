@@ -11,6 +11,10 @@ const ANSWER_BYTES: usize = 4 << 20;
 
 /// Its answers each keep a clone of `held`.
 async fn connect(held: &Arc<()>) -> SendRequest<String> {
+    connect_to(&Arc::new(Roster::new(8, Arc::default(), Arc::default())), held).await
+}
+
+async fn connect_to(roster: &Arc<Roster>, held: &Arc<()>) -> SendRequest<String> {
     struct Counted(Vec<u8>, #[expect(dead_code)] Option<Arc<()>>);
     impl AsRef<[u8]> for Counted {
         fn as_ref(&self) -> &[u8] {
@@ -21,7 +25,7 @@ async fn connect(held: &Arc<()>) -> SendRequest<String> {
     let routes = Router::new()
         .route("/", get(async move || Bytes::from_owner(Counted(vec![0; ANSWER_BYTES], held.upgrade()))));
     let (near, far) = tokio::io::duplex(1 << 16);
-    let (seat, task) = Arc::new(Roster::new(8, Arc::default(), Arc::default())).admit();
+    let (seat, task) = roster.admit();
     task.spawn(converse_in_http2(far, routes, seat));
     let mut http = Builder::new(TokioExecutor::new());
     let (sender, connection) =
@@ -54,4 +58,15 @@ async fn answers_that_are_too_much_together_are_freed_at_once() {
     }
     tokio::time::sleep(Duration::from_millis(1)).await;
     assert!((Arc::strong_count(&held) - 1) * ANSWER_BYTES <= outflow::ALL_BYTES);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_server_that_closes_tells_its_callers_to_go_away_and_keeps_the_answers_under_way() {
+    let (roster, held) = (Arc::new(Roster::new(8, Arc::default(), Arc::default())), Arc::new(()));
+    let mut sender = connect_to(&roster, &held).await;
+    let _answer = ask(&mut sender).await.unwrap();
+    roster.close();
+    tokio::time::sleep(Duration::from_millis(100)).await;
+    assert!(ask(&mut sender).await.is_none(), "the caller has had no GOAWAY");
+    assert_eq!(Arc::strong_count(&held), 2);
 }

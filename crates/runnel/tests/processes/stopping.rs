@@ -67,18 +67,39 @@ fn a_node_without_which_nothing_serves_answers_the_http_request_under_way_before
     [1, 2].into_iter().for_each(stop_beside_http_requests);
 }
 
+#[test]
+fn nodes_that_all_stop_at_once_answer_the_http_request_under_way() {
+    let (mut cluster, http) = web::watched_cluster(3);
+    web::expect(201, http[0], "PUT /v1/stream/answer", &[("Content-Type", "text/plain")], "");
+    let head = "POST /v1/stream/answer HTTP/1.1\r\nHost: localhost\r\nContent-Type: text/plain\r\n\
+                Content-Length: 2\r\nExpect: 100-continue\r\n\r\n";
+    let slow = TcpStream::connect(http[0]).unwrap();
+    assert!(status(&slow, head).contains("100"));
+
+    // The other two have no requests, and would be gone after a second.
+    let began = Instant::now();
+    [3, 2, 1].into_iter().for_each(|node| cluster.ask_to_stop(NodeId(node)).unwrap());
+    std::thread::sleep(Duration::from_millis(1_400).saturating_sub(began.elapsed()));
+    let answer = status(&slow, "ab");
+    assert!(answer.contains("204"), "the append under way has got {answer:?}");
+    for node in cluster.nodes() {
+        assert!(cluster.stop(node, PATIENCE).unwrap().success());
+    }
+}
+
+/// Writes `text`, and gives the first line of the answer.
+fn status(mut caller: &TcpStream, text: &str) -> String {
+    caller.write_all(text.as_bytes()).unwrap();
+    let mut lines = BufReader::new(caller).lines().map_while(Result::ok).take_while(|line| !line.is_empty());
+    let first = lines.next().unwrap_or_default();
+    lines.for_each(drop);
+    first
+}
+
 fn stop_beside_http_requests(nodes: usize) {
     let (mut cluster, http) = web::watched_cluster(nodes);
     web::expect(201, http[0], "PUT /v1/stream/answer", &[("Content-Type", "text/plain")], "");
     let head = "POST /v1/stream/answer HTTP/1.1\r\nHost: localhost\r\nContent-Type: text/plain\r\nContent-Length: 2\r\n\r\n";
-    let status = |mut caller: &TcpStream, text: &str| {
-        caller.write_all(text.as_bytes()).unwrap();
-        let mut lines =
-            BufReader::new(caller).lines().map_while(Result::ok).take_while(|line| !line.is_empty());
-        let first = lines.next().unwrap_or_default();
-        lines.for_each(drop);
-        first
-    };
     let [slow, late, reader] = [(); 3].map(|()| TcpStream::connect(http[0]).unwrap());
     assert!(status(&late, &format!("{head}ab")).contains("204"));
     assert!(status(&reader, "HEAD /v1/stream/answer HTTP/1.1\r\nHost: localhost\r\n\r\n").contains("200"));
