@@ -8,4 +8,4 @@
 
 **Test.** `a_job_that_has_paused_goes_on_before_its_owner_s_others_but_in_its_owner_s_turn`, with the mutant `reads-paused-job-goes-last`.
 
-**Cost.** One read that hangs is not noticed for as long as long pages keep both other threads busy.
+**Cost.** One read that hangs is not noticed for as long as long pages keep both other threads busy. [948](948-long-pages-hid-a-read-that-hung.md) fixes that.

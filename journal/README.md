@@ -491,7 +491,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [860](860-a-split-refused-a-read-since-a-time.md) After a stamp was split, a read since a time was refused although it would have missed nothing.
 - [861](861-doubt-undid-a-split.md) Doubt about the time undid a split, and an old doubt was added again.
 - [862](862-limits-take-turns-too-slowly.md) Open: with limits on many topics and very many shards, a limit is passed by more than two seconds' births.
-- [815](815-pages-on-slow-disks-again.md) Open: a page on slow disks moves leaderships.
+- [815](815-pages-on-slow-disks-again.md) A page on slow disks moves leaderships.
 - [816](816-a-busy-listing-never-ended.md) A listing on busy disks never ended.
 - [817](817-expiries-before-a-handover-were-not-counted.md) Expiries just before a handover were not counted.
 - [818](818-a-summary-without-eras.md) A forged summary could make a transfer's receiver panic.
@@ -536,3 +536,5 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [945](945-every-shard-logged-the-topics-at-once.md) Every shard logged the topics at once, which ran a full node out of space.
 - [946](946-a-damaged-leader-kept-a-log-only-replica-from-helping.md) A damaged leader kept a log-only replica from bringing its successor up to date.
 - [947](947-nodes-that-stopped-together-counted-on-each-other.md) Nodes that stopped together counted on each other, and left HTTP appends unanswered.
+- [948](948-long-pages-hid-a-read-that-hung.md) Long pages hid a read that hung.
+- [949](949-a-slow-page-is-judged-by-its-age.md) Open: a slow page is judged by its age, and one of over 7 s still moves leaderships.

@@ -4,6 +4,8 @@
 //! [`Done::Synced`] when they are durable. Everything else is a [`Job`], which the driver runs on
 //! another thread. The broker hands out a job only when all that it refers to in the log is durable.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use runnel_proto::{Position, id, wire};
 
@@ -143,7 +145,7 @@ pub enum Done {
     /// A read or a listing has made progress but taken long, and must be run again for the rest. So a slow disk
     /// does not pass for one that hangs, and other jobs get their turns.
     Unfinished(JobId, Job),
-    /// The entries' data.
+    /// The entries' data. A slow disk gives only the first few.
     Entries(JobId, Result<Vec<Bytes>, Missing>),
     /// The checkpoint is durable, and every job that starts from now on sees it.
     Checkpointed,
@@ -226,6 +228,17 @@ pub struct Read {
     pub known: Vec<(u64, Location)>,
     /// What an [unfinished](Done::Unfinished) job has read so far. It counts towards `limit`, but not `budget`.
     pub so_far: Vec<wire::Message>,
+    /// How fast an [unfinished](Done::Unfinished) job has gone so far.
+    pub pace: Pace,
+}
+
+/// How fast a [`Read`] goes. The store keeps it up to date.
+#[derive(Debug, Default)]
+pub struct Pace {
+    /// When its first turn began, on the store's clock.
+    pub began: Option<Duration>,
+    /// It has paused only because it will still end in time. Reads that wait behind it may not.
+    pub is_slow: bool,
 }
 
 /// Lists stored records of one topic.

@@ -13,6 +13,7 @@ use std::thread::{Builder, Scope};
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, bounded, unbounded};
+use parking_lot::Mutex;
 use runnel_core::ids::SubjectId;
 use runnel_core::storage::{Done, Job};
 use runnel_store::{Error, LogBuffer, LogWriter, Store};
@@ -32,6 +33,9 @@ const SCRUB_PAUSES: (Duration, Duration) = (Duration::from_millis(500), Duration
 /// the index, which is about as many as this much log can have changed.
 const SCRUB_AFTER_BYTES: u64 = 512 << 10;
 
+/// When a thread began the read or the listing that it is running, if it is running one.
+type ReadStart = Arc<Mutex<Option<Instant>>>;
+
 pub struct Disk {
     log: Arc<LogQueue>,
     loads: Arc<Queue<Job>>,
@@ -39,6 +43,8 @@ pub struct Disk {
     /// The node's own reads: entries for followers, chunks of transfers, and leaders' sweeps.
     own_reads: Arc<Queue<Job>>,
     writes: Sender<Job>,
+    /// One for each thread that reads.
+    read_starts: Vec<ReadStart>,
     /// Never sent on. The background threads notice that it has gone.
     _running: Sender<()>,
 }
@@ -57,7 +63,15 @@ impl Disk {
         let ((writes, to_write), (running, stopped)) = (unbounded::<Job>(), unbounded::<()>());
         let [loads, reads, own_reads] = [(); 3].map(|()| Arc::new(Queue::new()));
         // If a thread can't be started, dropping this ends those before it.
-        let disk = Disk { log: Arc::clone(&log), loads, reads, own_reads, writes, _running: running };
+        let mut disk = Disk {
+            log: Arc::clone(&log),
+            loads,
+            reads,
+            own_reads,
+            writes,
+            read_starts: Vec::new(),
+            _running: running,
+        };
         let worker = Worker { store: Arc::clone(store), report };
         let spawn = |name: &str, work: Box<dyn FnOnce() + Send + 'scope>| {
             // A node that had lost a thread would still look alive to its peers. This is not a panic
@@ -93,11 +107,10 @@ impl Disk {
         spawn("log", Box::new(sync))?;
         let queues = [("load", &disk.loads), ("read", &disk.reads), ("own-read", &disk.own_reads)];
         for (name, jobs) in std::iter::repeat_n(queues, READERS).flatten() {
-            let (worker, jobs) = (worker.clone(), Arc::clone(jobs));
-            spawn(
-                name,
-                Box::new(move || std::iter::from_fn(|| jobs.take()).for_each(|job| worker.run(job))),
-            )?;
+            let (worker, jobs, start) = (worker.clone(), Arc::clone(jobs), ReadStart::default());
+            disk.read_starts.push(start.clone());
+            let read = move || std::iter::from_fn(|| jobs.take()).for_each(|job| worker.read(job, &start));
+            spawn(name, Box::new(read))?;
         }
         let saver = worker.clone();
         let save = move |job| {
@@ -152,6 +165,12 @@ impl Disk {
         }
     }
 
+    /// For how long the oldest read or listing that is running has run. Its time in a queue does not count.
+    pub fn longest_read(&self) -> Duration {
+        let starts = self.read_starts.iter().filter_map(|start| *start.lock());
+        starts.min().map_or(Duration::ZERO, |start| start.elapsed())
+    }
+
     /// Starts this turn's lookups and reads, on fewer threads if another turn will come `soon`.
     pub fn wake(&self, soon: bool) {
         self.loads.wake(soon);
@@ -178,6 +197,19 @@ struct Worker<R> {
 impl<R: Fn(Result<Done, Error>)> Worker<R> {
     fn run(&self, job: Job) {
         self.step(|store, done| store.run(job, done).map(|()| false));
+    }
+
+    /// Runs a job, and times it if it is a leader's read. Reporting the result can wait for the engine, and is not timed.
+    fn read(&self, job: Job, start: &ReadStart) {
+        if !matches!(job, Job::Read(..) | Job::List(..)) {
+            return self.run(job);
+        }
+        self.step(|store, done| {
+            *start.lock() = Some(Instant::now());
+            let result = store.run(job, done);
+            *start.lock() = None;
+            result.map(|()| false)
+        });
     }
 
     /// Does one piece of work, reports what came of it, and says whether more is waiting.
@@ -216,6 +248,11 @@ mod tests {
 
     use super::*;
 
+    fn listing(id: JobId) -> Job {
+        let (space, topic, (prefix, after, so_far)) = (SpaceId(1), TopicId(1), Default::default());
+        Job::List(id, List { space, topic, prefix, after, limit: 1, unread_by: None, so_far })
+    }
+
     #[test]
     fn entries_for_a_follower_wait_for_no_client_s_read() {
         let Opened { store, buffer, writer, .. } = Drive::new(0).open(Options::default()).unwrap();
@@ -228,17 +265,7 @@ mod tests {
         let result = std::thread::scope(|scope| {
             let disk = Disk::start(scope, &store, buffer, writer, report, |_, _| {}).unwrap();
             for id in (0..READERS as u64).map(JobId) {
-                let (space, topic, (prefix, after)) = (SpaceId(1), TopicId(1), Default::default());
-                let list = List {
-                    space,
-                    topic,
-                    prefix,
-                    after,
-                    limit: 1,
-                    unread_by: None,
-                    so_far: Default::default(),
-                };
-                disk.run(Job::List(id, list), Some(SubjectId::NO_TOKEN));
+                disk.run(listing(id), Some(SubjectId::NO_TOKEN));
             }
             disk.run(Job::Entries(JobId(9), Vec::new()), None);
             disk.wake(false);
@@ -247,5 +274,36 @@ mod tests {
             result
         });
         assert_eq!(result, Ok(()));
+    }
+
+    #[test]
+    fn a_read_is_timed_for_as_long_as_it_hangs() {
+        // A listing begins by reading the store's clock.
+        static HANG: Mutex<()> = Mutex::new(());
+        let clock = || {
+            drop(HANG.lock());
+            Duration::ZERO
+        };
+        let Opened { store, buffer, writer, .. } =
+            Drive::new(0).open(Options { clock, ..Options::default() }).unwrap();
+        let (list, listed) = unbounded();
+        let report = move |done| {
+            if let Ok(Done::Listed(..)) = done {
+                _ = list.send(());
+            }
+        };
+        std::thread::scope(|scope| {
+            let disk = Disk::start(scope, &store, buffer, writer, report, |_, _| {}).unwrap();
+            let (hang, began) = (HANG.lock(), Instant::now());
+            disk.run(listing(JobId(1)), Some(SubjectId::NO_TOKEN));
+            disk.wake(false);
+            while disk.longest_read() < Duration::from_millis(20) {
+                assert!(began.elapsed() < Duration::from_secs(30), "a read that hangs is not timed");
+                std::thread::sleep(Duration::from_millis(5));
+            }
+            drop(hang);
+            listed.recv_timeout(Duration::from_secs(30)).unwrap();
+            assert_eq!(disk.longest_read(), Duration::ZERO);
+        });
     }
 }

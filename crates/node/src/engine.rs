@@ -246,6 +246,7 @@ impl Engine<'_> {
 
     fn keep_house(&mut self) -> Result<(), Error> {
         self.network.sweep(&mut self.broker);
+        self.broker.set_longest_read(self.disk.longest_read());
         if let Some(entry) = self.broker.unreadable() {
             return Err(runnel_store::Error::Unreadable(entry).into());
         }

@@ -26,33 +26,43 @@ use crate::segments::{SegmentId, offset_of};
 const TURN: Duration = Duration::from_millis(100);
 /// A turn reads at least so many items, so that a disk which hardly moves is still found to have stalled.
 const LEAST_ITEMS: u32 = 8;
-/// A page that is slower than this, or whose rest would outlast [`PATIENCE`], does not pause. That would only hide the
-/// stall by which its node hands its shards to one with a better disk.
+/// A page that is slower than this, or whose rest would outlast [`PATIENCE`], pauses only if it will end within
+/// [`LONGEST_SLOW_PAGE`]. Otherwise a pause would hide the stall by which its node hands its shards to a better disk.
 const SLOWEST_ITEM: Duration = Duration::from_millis(15);
 /// With the 3 s in which a stall is found, this stays within the 10 s that callers wait by default.
 const PATIENCE: Duration = Duration::from_secs(6);
+/// With the 3 s for which a read can wait behind slow pages before that is a stall, this too stays within those 10 s.
+const LONGEST_SLOW_PAGE: Duration = Duration::from_secs(7);
 
 /// One turn of a read or a listing at the disk.
 struct Turn {
     clock: fn() -> Duration,
     began: Duration,
+    took: Duration,
     items: u32,
 }
 
 impl Turn {
     fn begin(parts: &Parts) -> Turn {
         let clock = parts.options.clock;
-        Turn { clock, began: clock(), items: 0 }
+        Turn { clock, began: clock(), took: Duration::ZERO, items: 0 }
     }
 
     /// Call after each item, with how many more the caller needs before it gets anything.
     fn is_over(&mut self, needed: u32) -> bool {
-        let took = (self.clock)() - self.began;
+        self.took = (self.clock)() - self.began;
         self.items += 1;
-        let pace = took / self.items;
-        took >= TURN
-            && self.items >= LEAST_ITEMS
-            && (needed == 0 || pace <= SLOWEST_ITEM && pace * needed <= PATIENCE)
+        let pace = self.took / self.items;
+        self.is_long() && (needed == 0 || pace <= SLOWEST_ITEM && pace * needed <= PATIENCE)
+    }
+
+    fn is_long(&self) -> bool {
+        self.took >= TURN && self.items >= LEAST_ITEMS
+    }
+
+    /// Whether a page that `began` then will end in time. Its waits between turns count, so a crowd of them does not.
+    fn ends_in_time(&self, began: Duration, done: u32, needed: u32) -> bool {
+        (self.began + self.took - began) / done * (done + needed) <= LONGEST_SLOW_PAGE
     }
 }
 
@@ -104,7 +114,7 @@ pub fn entries(
     parts: &Parts,
     wanted: &[(EntryHeader, Location)],
 ) -> Result<Result<Vec<Bytes>, Missing>, Fault> {
-    let mut entries = Vec::with_capacity(wanted.len());
+    let (mut entries, mut turn) = (Vec::with_capacity(wanted.len()), Turn::begin(parts));
     for (header, location) in wanted {
         let with_trailer = Location { length: location.length + ENTRY_TRAILER_BYTES, ..*location };
         let Some(bytes) = parts.segments.read(header.space, with_trailer)? else {
@@ -112,6 +122,10 @@ pub fn entries(
         };
         let damaged = |_| damage(header.space, format!("entry {}", header.index), *location);
         entries.push(strip_entry_trailer(header, bytes).map_err(damaged)?);
+        // Thousands of small entries would keep the thread from a leader's sweep, which then passes for a hang.
+        if turn.is_over(0) {
+            break;
+        }
     }
     Ok(Ok(entries))
 }
@@ -134,6 +148,7 @@ pub fn messages(
     }
 
     let (mut messages, mut cost, mut turn) = (take(&mut read.so_far), 0, Turn::begin(parts));
+    let began = *read.pace.began.get_or_insert(turn.began);
     for seq in first..=read.last {
         let Some(found) = message(seq)? else {
             return Ok(Some(if messages.is_empty() { Err(Missing::Gone) } else { Ok(messages) }));
@@ -149,12 +164,15 @@ pub fn messages(
         }
         let affordable = (u64::from(read.budget) - cost) * u64::from(turn.items + 1) / cost.max(1);
         let left = affordable.min(read.last - seq).min(u64::from(read.limit) - messages.len() as u64);
-        if turn.is_over(if read.may_end_early { 0 } else { left.max(1) as u32 }) {
+        let needed = if read.may_end_early { 0 } else { left.max(1) as u32 };
+        let is_over = turn.is_over(needed);
+        if is_over || turn.is_long() && turn.ends_in_time(began, messages.len() as u32, needed) {
             if read.may_end_early {
                 break;
             }
             (read.first, read.since, read.so_far) = (position.next(), 0, messages);
             read.budget -= cost as u32;
+            read.pace.is_slow = !is_over;
             return Ok(None);
         }
     }

@@ -1,5 +1,7 @@
 //! What the broker does with news from its disk.
 
+use std::time::Duration;
+
 use runnel_proto::ShardId;
 
 use super::Broker;
@@ -10,6 +12,12 @@ use crate::peer::{Chunk, Kind};
 use crate::storage::{Done, JobId, Mark};
 
 impl Broker {
+    /// Says for how long the oldest [`Job::Read`](crate::storage::Job::Read) or listing that a thread is running has
+    /// run. The broker alone cannot tell one that hangs from one that waits in a queue. Call it several times a second.
+    pub fn set_longest_read(&mut self, took: Duration) {
+        self.host.jobs.longest_read = took;
+    }
+
     /// Takes the result of a job, or other news from the disk.
     pub fn handle_done(&mut self, done: Done) {
         match done {

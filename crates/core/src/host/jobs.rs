@@ -1,6 +1,7 @@
 //! The jobs that wait for the disk, and what each one's result is for.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use runnel_proto::{NodeId, ShardId};
 
@@ -82,6 +83,8 @@ pub struct Jobs {
     exports: Vec<(NodeId, u64, u64)>,
     leaders_reads: usize,
     watched: WatchedReads,
+    /// For how long a thread has been at one of the leaders' reads without a pause, as the driver has said last.
+    pub longest_read: Duration,
 }
 
 impl Jobs {
@@ -125,19 +128,21 @@ impl Jobs {
     }
 
     /// Queues the rest of a leader's read. The part that is done counts as a read that has finished, even if it was
-    /// not watched, because the rest goes ahead of reads that are.
+    /// not watched, because the rest goes ahead of reads that are. A page on a slow disk is in time only itself, so its
+    /// parts excuse no read that waits behind it.
     pub fn go_on(&mut self, id: JobId, rest: Job) {
         self.last_id += 1;
         let (.., queued) = self.purposes.get_mut(&id).expect("the job has had no result");
-        self.watched.finished += usize::from(*queued > self.watched.last_id);
-        self.watched.finish(std::mem::replace(queued, self.last_id));
+        self.watched.unfinished -=
+            usize::from(std::mem::replace(queued, self.last_id) <= self.watched.last_id);
+        self.watched.finished += usize::from(!matches!(&rest, Job::Read(_, read) if read.pace.is_slow));
         self.push(rest);
     }
 
     /// Call at each tick. Says whether a read that a leader began has stalled. That outlasts the leadership.
     ///
-    /// Any caller can make its own reads queue for seconds, and must not move the node's leaderships by that. A read
-    /// that hangs is still found, once those that were watched with it have finished.
+    /// Any caller can make its own reads queue for seconds, and must not move the node's leaderships by that. So a read
+    /// that hangs beside others that go on is known only from the driver, which sees when each begins.
     pub fn has_stalled_read(&mut self, now: Instant) -> bool {
         if self.watched.finished >= READS_OF_A_WORKING_DISK {
             (self.watched.finished, self.watched.since) = (0, now);
@@ -151,7 +156,7 @@ impl Jobs {
 
     /// The same, between two ticks.
     pub fn is_stalled(&self, now: Instant) -> bool {
-        now >= self.watched.since + STALL
+        now >= self.watched.since + STALL || self.longest_read >= STALL
     }
 
     pub fn push(&mut self, job: Job) {
@@ -177,6 +182,8 @@ impl Jobs {
 mod tests {
     use super::*;
     use crate::config::TICK;
+    use crate::ids::{SpaceId, TopicId};
+    use crate::storage::{Pace, Read};
 
     /// When the disk counts as stalled, if it finishes `per_tick` of 10,000 queued reads at each tick but never the first.
     fn stalled_after(per_tick: usize) -> Instant {
@@ -210,9 +217,7 @@ mod tests {
         assert!(pull(&mut jobs, 0).is_some());
     }
 
-    /// This bug is open, and is among the README's known issues.
     #[test]
-    #[should_panic(expected = "a read that hangs is hidden")]
     fn a_read_that_hangs_is_found_beside_long_reads_that_make_progress() {
         let (mut jobs, mut now) = (Jobs::default(), Instant::ZERO);
         let [_hanging, long @ ..] = [(); 3].map(|()| jobs.expect(ShardId(1), Purpose::Sweep));
@@ -222,6 +227,37 @@ mod tests {
                 jobs.go_on(id, Job::Entries(id, Vec::new()));
             }
             now += TICK;
+            jobs.longest_read = now - Instant::ZERO;
+        }
+    }
+
+    #[test]
+    fn pages_on_a_slow_disk_are_no_stall_but_a_read_that_waits_behind_them_is() {
+        let rest = |id| {
+            let read = Read {
+                space: SpaceId(1),
+                topic: TopicId(1),
+                name: Default::default(),
+                first: Default::default(),
+                last: 0,
+                since: 0,
+                limit: 0,
+                budget: 0,
+                may_end_early: false,
+                known: Vec::new(),
+                so_far: Vec::new(),
+                pace: Pace { began: None, is_slow: true },
+            };
+            Job::Read(id, read)
+        };
+        for waiting in [0, 1] {
+            let (mut jobs, mut now) = (Jobs::default(), Instant::ZERO);
+            let ids = Vec::from_iter((0..3 + waiting).map(|_| jobs.expect(ShardId(1), Purpose::Sweep)));
+            while now < 2 * STALL && !jobs.has_stalled_read(now) {
+                ids[..3].iter().for_each(|&id| jobs.go_on(id, rest(id)));
+                now += 5 * TICK;
+            }
+            assert_eq!(now, if waiting == 0 { 2 * STALL } else { STALL });
         }
     }
 

@@ -186,6 +186,7 @@ impl Leading<'_> {
             known: self.state.known_locations(record, first, last),
             so_far: Vec::new(),
             may_end_early: false,
+            pace: Default::default(),
         }
     }
 

@@ -80,7 +80,8 @@ impl Leading<'_> {
     fn needs_newer_settings(&self, name: &[u8]) -> bool {
         let Some(topic) = self.host.cluster.topic(name) else { return false };
         let summary = &self.state.summary;
-        let is_applied = self.leader.announced && self.leader.proposed_topics_version <= summary.topics_version;
+        let is_applied =
+            self.leader.announced && self.leader.proposed_topics_version <= summary.topics_version;
         !is_applied || summary.eras(TopicId(topic.id)).is_none_or(|eras| eras.topic() != topic)
     }
 

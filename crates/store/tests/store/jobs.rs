@@ -199,3 +199,38 @@ fn on_a_disk_that_crawls_a_page_shows_no_progress_and_a_delivery_ends_early() {
     assert!(matches!(read(false), Ok(Done::Read(_, Ok(messages))) if messages.len() == 100));
     assert!(matches!(read(true), Ok(Done::Read(_, Ok(messages))) if messages.len() == 8));
 }
+
+#[test]
+fn a_page_on_a_slow_disk_shows_progress_while_it_will_end_in_time() {
+    let options = Options { clock: crate::rig::slow_disk::<20>, ..TINY };
+    let mut rig = Rig::new(Drive::new(0).open(options).unwrap(), IDLE, HISTORY);
+    for _ in 0..300 {
+        rig.send("chat", 1);
+    }
+    rig.checkpoint().unwrap();
+    // How many turns the page takes, if it waits for as long as so many items take between them.
+    let turns = |wait: u32| {
+        let (mut job, mut turns) = (Job::Read(JobId(0), rig.shard.read(SPACE, "chat")), 1);
+        loop {
+            match run(&rig.store, job).unwrap() {
+                Done::Unfinished(_, rest) => (job, turns) = (rest, turns + 1),
+                Done::Read(_, Ok(messages)) if messages.len() == 300 => return turns,
+                done => panic!("{done:?}"),
+            }
+            assert!(matches!(&job, Job::Read(_, read) if read.pace.is_slow));
+            (0..wait).for_each(|_| _ = crate::rig::slow_disk::<20>());
+        }
+    };
+    assert_eq!(turns(0), 300u32.div_ceil(8));
+    assert_eq!(turns(100), 2, "a page that shares the disk with many hides that all will be late");
+}
+
+#[test]
+fn a_slow_disk_gives_a_follower_a_few_entries_at_a_time() {
+    for (clock, expected) in [(TINY.clock, 100), (crate::rig::slow_disk::<10>, 10)] {
+        let mut rig = Rig::new(Drive::new(0).open(Options { clock, ..TINY }).unwrap(), IDLE, HISTORY);
+        rig.chatter(1).unwrap();
+        let done = run(&rig.store, Job::Entries(JobId(0), vec![rig.last_entry; 100]));
+        assert!(matches!(done, Ok(Done::Entries(_, Ok(entries))) if entries.len() == expected));
+    }
+}

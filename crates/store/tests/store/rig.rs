@@ -102,6 +102,7 @@ impl Shard {
             known: record.tail().collect(),
             so_far: Vec::new(),
             may_end_early: false,
+            pace: Default::default(),
         }
     }
 
