@@ -9,3 +9,5 @@ The newer backup goes on from the other branch, as if it had never been undone. 
 **Fix.** None has been tried. Commit d143c8d is no better: it passed one run, and in another no message could be read.
 
 **Test.** The case is expected to fail.
+
+**Fixed since,** by [904](904-a-vouch-chooses-a-branch.md).

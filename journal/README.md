@@ -521,6 +521,9 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [901](901-a-salvage-vouches-again.md) A salvage left a shard without a leader, since it no longer vouched for a forgotten survivor.
 - [902](902-the-seat-went-to-a-waiting-node.md) A salvage put the control group on a waiting node, although another served.
 - [903](903-a-second-salvage-gave-node-ids-again.md) A second salvage could give out node ids again.
+- [904](904-a-vouch-chooses-a-branch.md) A newer backup that was restored after a snapshot lost to the machine that missed it.
+- [905](905-a-lost-log-hid-a-missed-restore.md) A machine that missed a restore and lost its log deleted a restored topic.
+- [906](906-a-restore-was-forgotten.md) A restore was forgotten after 512 starts. Now only starts of several nodes at once count.
 - [876](876-an-attack-on-the-last-fixes.md) An attack on the last fixes, which found two ways in which a salvage loses data.
 - [877](877-a-newer-backup-after-a-restore.md) Open: after a snapshot and then a newer backup are restored, the restored nodes stop.
 - [878](878-a-salvage-deletes-forgotten-copies.md) A salvage deletes the good copies of nodes that a witness has forgotten.

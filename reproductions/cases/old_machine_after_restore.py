@@ -9,6 +9,8 @@ from verdict import judge, require, say
 # With STOPPED=1 the backup is of the stopped cluster, and otherwise a snapshot of one running node.
 STOPPED = bool(os.environ.get("STOPPED"))
 RESTARTS = int(os.environ.get("RESTARTS", 0 if STOPPED else 3))
+# With QUICK_RESTARTS=180 and STOPPED=1, more starts lie between the backup and the restore than a node remembers. That needs LIMIT=900.
+QUICK_RESTARTS = int(os.environ.get("QUICK_RESTARTS", 0))
 host = "runnel-{}.cluster.test".format
 real = {node: ip(node) for node in (1, 2, 3)}
 
@@ -37,6 +39,13 @@ async def main():
         cluster.kill(node, sig=signal.SIGTERM)
         cluster.start(node)
         require(cluster.comes_to_rest(), "The cluster did not come to rest after a restart.")
+    for node in cluster.ids * QUICK_RESTARTS:
+        cluster.kill(node)
+        cluster.start(node)
+        for _ in range(500):
+            if cluster.cli("node", "status", cluster.advertise(node), "--check").returncode == 0:
+                break
+            await asyncio.sleep(0.02)
 
     say("All machines lose power. The backup is restored on three new ones.")
     cluster.kill(*cluster.ids)

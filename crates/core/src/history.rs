@@ -43,11 +43,22 @@ pub struct Run {
     /// If a salvage has gone on from this disk, where the disk ended before the run.
     #[prost(message, optional, tag = "6")]
     pub salvaged_from: Option<Mark>,
+    /// An operator vouched for the disk before it served.
+    #[prost(bool, tag = "7")]
+    pub is_vouched_for: bool,
+    /// Another node was starting at the same time, as after any backup and any restore.
+    #[prost(bool, tag = "8")]
+    pub is_cold_start: bool,
 }
 
 impl Run {
     fn is_numbered_like(&self, other: &Run) -> bool {
         (self.node, self.disk, self.number) == (other.node, other.disk, other.number)
+    }
+
+    /// How likely the run is to be the first of a branch, and so to be needed as proof of a fork.
+    fn rank(&self) -> (bool, bool) {
+        (self.salvaged_from.is_some(), self.is_vouched_for || self.is_cold_start)
     }
 
     fn age_order(&self) -> (u64, u64) {
@@ -77,7 +88,8 @@ impl History {
         // Only the first twin of all is a restore. The undone branch may go on to make later ones.
         let last_choice = |ours: &History, theirs: &History, twin: Option<Run>, rival: Option<Run>| {
             let restore = twin.filter(|twin| rival.is_none_or(|rival| twin.age_order() < rival.age_order()));
-            ours.salvages_unknown_to(theirs).copied().chain(restore).max_by_key(Run::age_order)
+            let choices = ours.salvages_unknown_to(theirs).chain(ours.vouches_against(theirs));
+            choices.copied().chain(restore).max_by_key(Run::age_order)
         };
         let theirs = last_choice(other, self, their_twin, own_twin);
         let own = last_choice(self, other, own_twin, their_twin);
@@ -96,9 +108,26 @@ impl History {
     }
 
     fn salvages_unknown_to<'a>(&'a self, other: &'a History) -> impl Iterator<Item = &'a Run> {
-        let is_known =
-            |run: &Run| other.runs.iter().any(|it| it.is_numbered_like(run) && it.name == run.name);
-        self.runs.iter().filter(move |run| run.salvaged_from.is_some() && !is_known(run))
+        self.runs.iter().filter(|run| run.salvaged_from.is_some() && !other.knows(run))
+    }
+
+    /// The runs in which an operator has preferred this history's copy of a disk to one that has served in `other`.
+    /// That is how a backup is restored whose own future had already been undone. A vouch for a machine that has merely
+    /// missed a restore is no such choice, since no copy of its disk has served in the other branch.
+    fn vouches_against<'a>(&'a self, other: &'a History) -> impl Iterator<Item = &'a Run> {
+        let has_forked = |rival: &Run| {
+            !self.knows(rival)
+                && (rival.salvaged_from.is_some() || self.runs.iter().any(|it| it.is_numbered_like(rival)))
+        };
+        self.runs.iter().filter(move |run| {
+            let is_rival =
+                |rival: &Run| (rival.node, rival.disk) == (run.node, run.disk) && has_forked(rival);
+            run.is_vouched_for && !other.knows(run) && other.runs.iter().any(is_rival)
+        })
+    }
+
+    fn knows(&self, run: &Run) -> bool {
+        self.runs.iter().any(|it| it.is_numbered_like(run) && it.name == run.name)
     }
 
     fn has_salvage_missed_by(&self, other: &History) -> bool {
@@ -150,13 +179,14 @@ impl Runs {
     }
 
     /// Forgets the oldest run of the node with the most, so that one which keeps crashing pushes out only its own.
-    /// Salvages go last, because a history that lacks one is taken to have missed it.
+    /// Runs that may have begun a branch outlast all others. Salvages go last, because a history that lacks one is taken to
+    /// have missed it.
     fn forget_one(&mut self) {
         let mut counts = BTreeMap::<u32, usize>::new();
         for (_, run) in &self.known {
             *counts.entry(run.node).or_default() += 1;
         }
-        let worth = |run: &Run| (run.salvaged_from.is_some(), Reverse(counts[&run.node]), run.age_order());
+        let worth = |run: &Run| (run.rank(), Reverse(counts[&run.node]), run.age_order());
         let least = (0..self.known.len()).min_by_key(|&at| worth(&self.known[at].1));
         self.known.remove(least.expect("there are many"));
     }
@@ -196,7 +226,7 @@ mod tests {
     use super::*;
 
     fn run(number: u64, began_at: u64) -> Run {
-        Run { node: 1, disk: 7, number, name: began_at, began_at, salvaged_from: None }
+        Run { node: 1, disk: 7, number, name: began_at, began_at, ..Run::default() }
     }
 
     fn history(runs: &[Run], (run, writes): (u64, u64)) -> History {
@@ -241,6 +271,43 @@ mod tests {
             assert_eq!(restored.run_undoing(&undone).map(|run| run.began_at), Some(40));
             assert_eq!(undone.run_undoing(&restored), None);
         }
+    }
+
+    #[test]
+    fn a_vouch_for_a_newer_backup_undoes_the_restore_before_it_and_one_for_a_missing_machine_does_not() {
+        let salvage = Run { salvaged_from: Some(Mark { run: 1, writes: 9 }), ..run(2, 30) };
+        let first = history(&[run(1, 10), salvage], (2, 5));
+        let going_on = |last: Run| history(&[run(1, 10), run(2, 20), last], (2, 9));
+        let vouched = Run { is_vouched_for: true, ..run(3, 40) };
+        assert_eq!(going_on(vouched).run_undoing(&first), Some(vouched));
+        assert_eq!(first.run_undoing(&going_on(vouched)), None);
+        for no_restore in [run(3, 40), Run { node: 3, disk: 8, ..vouched }] {
+            assert_eq!(first.run_undoing(&going_on(no_restore)), Some(salvage));
+            assert_eq!(going_on(no_restore).run_undoing(&first), None);
+        }
+    }
+
+    /// Whether a restore is still recognised once both branches have had more starts than a node remembers.
+    fn is_recognised_after_many(is_cold_start: bool) -> bool {
+        let branch = |since: u64, starts: u64| {
+            let later = (3..3 + starts).map(|number| Run { is_cold_start, ..run(number, since + number) });
+            let first = Run { is_cold_start: true, ..run(2, since) };
+            history(&Runs::recover([first].into_iter().chain(later).collect()).all(), (0, 0))
+        };
+        let starts = MAX_RUNS as u64;
+        branch(10_000, 3 * starts).run_undoing(&branch(10, starts)).is_some()
+    }
+
+    #[test]
+    fn a_restore_is_recognised_after_any_number_of_rolling_restarts() {
+        assert!(is_recognised_after_many(false));
+    }
+
+    /// This bug is open, and is among the README's known issues.
+    #[test]
+    #[should_panic(expected = "the restore has been forgotten")]
+    fn a_restore_is_recognised_after_any_number_of_cold_starts() {
+        assert!(is_recognised_after_many(true), "the restore has been forgotten");
     }
 
     #[test]

@@ -511,6 +511,10 @@ impl Witnessing {
         self.sets.iter().any(|set| !set.is_empty() && self.excuse.covers(set, is_there))
     }
 
+    pub fn is_vouched_for(&self) -> bool {
+        self.is_vouched_for
+    }
+
     /// Takes an operator's word that this disk is the node's latest, and that no copy of it will be started.
     pub fn vouch(&mut self, now: Instant) {
         if self.is_stranded(now) {

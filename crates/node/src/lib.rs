@@ -231,11 +231,14 @@ impl Process<'_> {
         let (to_remember, changes) = crossbeam_channel::unbounded();
         let mut membership =
             Membership::new(self.config, node, listener.local_addr()?.ip(), latest, to_remember);
-        (membership.proven_mark, membership.runs) = (self.proven_mark, self.runs.clone());
+        (membership.proven_mark, membership.runs) =
+            (self.proven_mark, [&identity.runs[..], &self.runs].concat());
         let remember = || {
             for change in &changes {
-                let latest = changes.try_iter().last().or(Some(change));
-                if let Err(error) = folder.save_identity(&Identity { latest, ..identity.clone() }) {
+                let (latest, runs) = changes.try_iter().last().unwrap_or(change);
+                if let Err(error) =
+                    folder.save_identity(&Identity { latest: Some(latest), runs, ..identity.clone() })
+                {
                     tracing::warn!(%error, "can't note the cluster's new members beside the log");
                 }
             }
@@ -270,6 +273,7 @@ impl Process<'_> {
                     disk: rand::random(),
                     secret: rand::random(),
                     address: address.clone(),
+                    runs: if cluster.is_some() { self.runs.clone() } else { Vec::new() },
                     cluster,
                     ..Identity::default()
                 };
@@ -280,6 +284,7 @@ impl Process<'_> {
         if identity.cluster.is_none() {
             let Some(cluster) = self.find_cluster(Aim::Belong, identity.disk)? else { return Ok(None) };
             (identity.address, identity.cluster, self.is_new) = (address.clone(), Some(cluster), true);
+            identity.runs = self.runs.clone();
             self.folder.save_identity(&identity)?;
         }
         Ok(Some(identity))

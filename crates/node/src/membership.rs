@@ -30,7 +30,7 @@ pub struct Membership<'a> {
     /// The newest description that the broker has had.
     latest: Cluster,
     /// To the thread that writes the identity.
-    to_remember: Sender<Cluster>,
+    to_remember: Sender<(Cluster, Vec<Run>)>,
     pub has_served: bool,
     /// The [`Broker::proven_mark`] of the broker that ended last, for the one that starts next.
     pub proven_mark: Option<Proof>,
@@ -49,7 +49,7 @@ impl<'a> Membership<'a> {
         node: NodeId,
         own_ip: IpAddr,
         latest: Cluster,
-        to_remember: Sender<Cluster>,
+        to_remember: Sender<(Cluster, Vec<Run>)>,
     ) -> Membership<'a> {
         let (in_touch_at, zone_asked_at) = (Instant::now(), Instant::now());
         let (has_served, asking, asked) = (false, None, 0);
@@ -76,7 +76,7 @@ impl<'a> Membership<'a> {
             self.in_touch_at = now;
         }
         self.ask_around(broker, now);
-        self.remember(broker.cluster());
+        self.remember(broker);
         if broker.is_removed() {
             return Err(Error::Removed(self.node));
         }
@@ -96,14 +96,17 @@ impl<'a> Membership<'a> {
     }
 
     /// The log has every description, but the log may be what is damaged.
-    fn remember(&mut self, cluster: &Cluster) {
+    fn remember(&mut self, broker: &Broker) {
+        let cluster = broker.cluster();
         if cluster.version <= self.latest.version {
             return;
         }
         let gist =
             |cluster: &Cluster| (cluster.last_node, cluster.members.len(), can_rebuild(cluster, self.node));
         if gist(cluster) != gist(&self.latest) {
-            self.to_remember.send(cluster.clone()).expect("the thread outlasts this");
+            self.to_remember
+                .send((cluster.clone(), broker.history().runs))
+                .expect("the thread outlasts this");
         }
         self.latest = cluster.clone();
     }

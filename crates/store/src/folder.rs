@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use prost::Message;
+use runnel_core::history::Run;
 use runnel_proto::versions::{DISK_FORMAT, Misfit, Versions};
 use runnel_proto::wire::Cluster;
 
@@ -64,6 +65,10 @@ pub struct Identity {
     /// messages from passing for the log's own structure.
     #[prost(fixed64, tag = "6")]
     pub secret: u64,
+    /// The runs that were known when the later of the two descriptions was saved. They show which history it is of, even
+    /// if the log is lost.
+    #[prost(message, repeated, tag = "7")]
+    pub runs: Vec<Run>,
 }
 
 impl Identity {

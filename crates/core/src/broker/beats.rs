@@ -112,6 +112,7 @@ impl Broker {
             self.start_afresh();
         }
         self.inherit(&beat.runs);
+        self.is_cold_start |= !beat.health.serving && !self.witnessing.has_begun();
         // One that has a newer description may no longer be a witness.
         let is_answer = moment.is_some() && beat.cluster_version <= self.followed.version;
         let answer = (is_answer && !self.host.health.serving).then(|| self.weigh(from, &beat));

@@ -57,6 +57,8 @@ impl Broker {
             name: self.process,
             began_at: self.host.clock.wall().max(self.host.clock.earliest(self.host.now)),
             salvaged_from: None,
+            is_vouched_for: self.witnessing.is_vouched_for(),
+            is_cold_start: self.is_cold_start,
         });
         self.runs
             .learn(Run { salvaged_from: self.is_salvage_source.then(|| self.witnessing.at_start()), ..run });

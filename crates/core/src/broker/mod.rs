@@ -143,6 +143,8 @@ pub struct Broker {
     runs: Runs,
     /// A salvage has gone on from this disk since the start.
     is_salvage_source: bool,
+    /// Another node was waiting too, before this one began its run.
+    is_cold_start: bool,
     /// The nodes that have shown a history in which a restore has undone this one's.
     restored_peers: BTreeSet<NodeId>,
     is_undone: bool,

@@ -119,6 +119,7 @@ impl Broker {
             witnessing: Witnessing::new(recovered.mark, has_replicas, excuse, marks),
             runs: Runs::recover(runs),
             is_salvage_source: false,
+            is_cold_start: false,
             restored_peers: Default::default(),
             is_undone: false,
             hearsay: Default::default(),

@@ -174,6 +174,48 @@ async fn a_machine_that_was_frozen_during_a_restore_stops_when_it_wakes() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_machine_that_missed_a_restore_and_has_lost_its_log_deletes_no_restored_topic() {
+    let (mut cluster, client, ledger) = set(3, 2).await;
+    client.create_topic(topic("restored")).await.unwrap();
+    operate(&cluster, "send order precious --topic restored").await.ok();
+    drop(client);
+    cluster.nodes().for_each(|node| assert!(cluster.stop(node, PATIENCE).unwrap().success()));
+    let backups = [A, B].map(|node| back_up(&cluster, node));
+    cluster.start_all();
+    operate(&cluster, "cluster wait").await.ok();
+    cluster.client().await.delete_topic("restored").await.unwrap();
+    // A change of members puts the description into the identity file, beside the log.
+    let identity = cluster.folder(C).join("identity");
+    let before = std::fs::read(&identity).unwrap();
+    cluster.add_node().unwrap();
+    until("C has noted the new member", async || std::fs::read(&identity).unwrap() != before).await;
+    cluster.kill_all();
+
+    for (node, backup) in [A, B].into_iter().zip(&backups) {
+        disk::copy(backup, &cluster.folder(node)).unwrap();
+        cluster.start_node(node).unwrap();
+    }
+    for node in [A, B] {
+        cluster.until_waiting(node).await;
+        operate(&cluster, &format!("node vouch {}", cluster.address(node))).await.ok();
+    }
+    let client = cluster.client().await;
+    ledger.verify(&client).await;
+
+    for segment in std::fs::read_dir(cluster.folder(C).join("log")).unwrap() {
+        std::fs::write(segment.unwrap().path(), "damaged").unwrap();
+    }
+    let returned = Running::start(&mut cluster.command(C));
+    let has_stopped = async || {
+        assert!(operate(&cluster, "read order --topic restored").await.ok().contains("precious"));
+        cluster.folder(C).join("undone").exists()
+    };
+    until("it has stopped for good", has_stopped).await;
+    returned.end().await.failed(REMOVED, "from after a backup");
+    ledger.verify(&client).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_salvage_revives_no_lease_whose_displacement_was_lost() {
     let (mut cluster, client, _) = set(3, 1).await;
     let lease = async |client: &Client| Token(client.lease("leased", 10 * PATIENCE).await.unwrap().token);
