@@ -1121,6 +1121,19 @@ async def test_a_started_turn_fails_after_all_its_records_were_skipped(
     assert turn["text"] == "so far"
 
 
+async def test_a_sweep_brings_a_worker_to_a_running_turn_whose_records_were_all_skipped(
+    client: runnel.Client, topic: str, turns: Turns
+) -> None:
+    await turns.send("c", "poison", id="first")
+    await client.append("c", '{"type":"start","id":"first","epoch":0,"text":""}', topic=topic)
+    await client.append("c/0", '{"text":"so far"}', topic=f"{topic}.output")
+    for message in (await client.read("c", topic=topic)).messages:
+        await client.skip("c", message.position, topic=topic)
+    for _ in range(2):
+        await _outputs.sweep(client, topic, quiet_seconds=-PATIENCE)
+        assert (await client.inspect("c", topic=topic)).groups["default"].unread == 1
+
+
 @pytest.mark.parametrize("is_committed", [False, True])
 async def test_stops_that_race_each_end_a_turn(
     is_committed: bool, client: runnel.Client, topic: str, turns: Turns, monkeypatch: pytest.MonkeyPatch

@@ -931,6 +931,19 @@ for (const status of ["running", "postponed"])
     await sees("first", { status: "failed" });
   });
 
+test("a sweep brings a worker to a running turn whose records were all skipped", async () => {
+  const topic = `turns-${randomUUID()}`;
+  await (await Turns.open(client, { topic })).send("c", "poison", { id: "first" });
+  await client.append("c", ['{"type":"start","id":"first","epoch":0,"text":""}'], { topic });
+  await client.append("c/0", ['{"text":"so far"}'], { topic: `${topic}.output` });
+  for (const { position } of (await client.read("c", { topic })).messages)
+    await client.skip("c", position, { topic });
+  for (let sweeps = 0; sweeps < 2; sweeps++) {
+    await sweep(client, topic, -PATIENCE_MS);
+    equal((await client.inspect("c", { topic })).groups.get("default")!.unread, 1);
+  }
+});
+
 for (const isCommitted of [false, true])
   test(`stops that race each end a turn${isCommitted ? ", while those turns are committed" : ""}`, async (t) => {
     const { topic, turns } = await setUp(t);

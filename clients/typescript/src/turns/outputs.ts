@@ -31,7 +31,10 @@ export function release(
     .catch(ignore);
 }
 
-/** Releases the outputs of deleted conversations, and those whose worker died before it released them. */
+/**
+ * Releases the outputs of deleted conversations, and those whose worker died before it released them. It also
+ * brings a worker to a running turn whose records have all been skipped, which its readers may not.
+ */
 export async function sweep(client: Client, topic: string, quietMs = QUIET_MS): Promise<void> {
   for await (const { name, last, activeAtMs } of client.channels("", {
     topic: outputTopic(topic),
@@ -45,6 +48,7 @@ export async function sweep(client: Client, topic: string, quietMs = QUIET_MS): 
       () => true,
     );
     if (!isNeeded) await release(client, topic, name, last);
+    else if (transcript.output === name) await transcript.inspectAndWake().catch(ignore);
   }
 }
 

@@ -245,7 +245,7 @@ export class Transcript<Content> {
 
   /** Whether a turn is unfinished, and has not been skipped. */
   async isBusy(): Promise<boolean> {
-    if (this.current && this.current.state.status !== "queued") await this.#inspect();
+    if (this.current && this.current.state.status !== "queued") await this.inspectAndWake();
     const skipped = await this.#findSkipped();
     return this.#unfinished.size > skipped.filter(({ id }) => this.#unfinished.has(id)).length;
   }
@@ -296,7 +296,7 @@ export class Transcript<Content> {
   async snapshot(): Promise<TurnState<Content>[]> {
     await this.catchUpOutput();
     if (this.#mayBeParked()) {
-      const info = await this.#inspect();
+      const info = await this.inspectAndWake();
       if (!this.#skippedIn(info)) {
         await this.catchUp();
         await this.catchUpOutput();
@@ -330,7 +330,7 @@ export class Transcript<Content> {
         if (info) events.push(...this.#applyParking(info));
         parking = undefined;
       } else if (!records.isDone && !output?.isDone && this.#mayBeParked()) {
-        parking ??= track(this.#inspect(), changed);
+        parking ??= track(this.inspectAndWake(), changed);
       }
       if (output?.isDone) {
         events.push(...(await this.#applyOutput(output.page)));
@@ -382,7 +382,7 @@ export class Transcript<Content> {
   }
 
   /** Also wakes a worker. Only one can end a turn that has started, and none comes once all its records are skipped. */
-  async #inspect(): Promise<ChannelInfo> {
+  async inspectAndWake(): Promise<ChannelInfo> {
     const info = await this.client.inspect(this.conversation, { topic: this.topic, signal: this.signal });
     const hasStarted = this.current !== undefined && this.current.state.status !== "queued";
     if (hasStarted && info.groups.get(DEFAULT)?.committed.compare(this.position) === 0)
@@ -398,7 +398,7 @@ export class Transcript<Content> {
   /** The queued turns that an operator has skipped. Readers show them as failed. */
   async #findSkipped(): Promise<TurnState<Content>[]> {
     if (this.current?.state.status !== "queued") return [];
-    const info = await this.#inspect();
+    const info = await this.inspectAndWake();
     if (!this.#skippedIn(info)) await this.catchUp();
     return this.#skippedIn(info) ?? [];
   }

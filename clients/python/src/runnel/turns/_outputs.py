@@ -35,7 +35,10 @@ async def release(client: Client, topic: str, output: str, last: Position) -> No
 
 
 async def sweep(client: Client, topic: str, quiet_seconds: float = QUIET_SECONDS) -> None:
-    """Releases the outputs of deleted conversations, and those whose worker died before it released them."""
+    """Releases the outputs of deleted conversations, and those whose worker died before it released them.
+
+    It also brings a worker to a running turn whose records have all been skipped, which its readers may not.
+    """
     async for output in client.channels(topic=output_topic(topic), unread=True):
         if output.last is None or time.time() - output.active_at_ms / 1000 < quiet_seconds:
             continue
@@ -45,6 +48,8 @@ async def sweep(client: Client, topic: str, quiet_seconds: float = QUIET_SECONDS
             await transcript.catch_up()
             if transcript.output != output.name:
                 await release(client, topic, output.name, output.last)
+            else:
+                await transcript.inspect_and_wake()
 
 
 async def keep_sweeping(client: Client, topic: str) -> None:

@@ -246,7 +246,7 @@ class Transcript:
     async def is_busy(self) -> bool:
         """Whether a turn is unfinished, and has not been skipped."""
         if self.current and self.current.state["status"] != "queued":
-            await self._inspect_and_wake()
+            await self.inspect_and_wake()
         skipped = {state["id"] for state in await self._find_skipped()}
         return not self._unfinished.keys() <= skipped
 
@@ -434,9 +434,9 @@ class Transcript:
         turn = self.first_needed
         if turn is None or (turn.state["until"] or 0) > time.time() * 1000:
             return None
-        return asyncio.ensure_future(self._inspect_and_wake())
+        return asyncio.ensure_future(self.inspect_and_wake())
 
-    async def _inspect_and_wake(self) -> ChannelInfo:
+    async def inspect_and_wake(self) -> ChannelInfo:
         """Only a worker can end a turn that has started, and none comes once all its records are skipped."""
         info = await self.client.inspect(self.conversation, topic=self.topic)
         has_started = self.current is not None and self.current.state["status"] != "queued"
