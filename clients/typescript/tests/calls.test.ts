@@ -92,9 +92,12 @@ test("operators' calls reach the cluster", async () => {
   await client.admin.undrainNode(1);
   equal((await nodeStatus(cluster.servers[1]!)).node, 2);
   equal((await vouch(cluster.servers[1]!)).state, "SERVING");
-  await rejects(salvage(cluster.servers[0]!, { clusterId: 1n, clusterVersion: 1n, lost: [], sources: [] }), {
-    name: "Refused",
-  });
+  await rejects(
+    salvage(cluster.servers[0]!, { clusterId: 1n, clusterVersion: 1n, lost: [], sources: [], doubted: [] }),
+    {
+      name: "Refused",
+    },
+  );
 });
 
 test("only what is unread, or in one shard, can be listed", async () => {
