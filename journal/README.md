@@ -541,3 +541,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [947](947-nodes-that-stopped-together-counted-on-each-other.md) Nodes that stopped together counted on each other, and left HTTP appends unanswered.
 - [948](948-long-pages-hid-a-read-that-hung.md) Long pages hid a read that hung.
 - [949](949-a-slow-page-is-judged-by-its-age.md) Open: a slow page is judged by its age, and one of over 7 s still moves leaderships.
+- [892](892-a-command-with-an-effect-ended-as-refused.md) A command that had had an effect ended as refused.
+- [893](893-a-probe-passed-a-node-without-witnesses.md) A probe passed a node that confirmed no writes.
+- [894](894-a-json-log-ended-in-plain-text.md) A JSON log ended in plain text.
+- [895](895-an-empty-stream-seq-was-no-guard.md) An empty `Stream-Seq` was no guard.

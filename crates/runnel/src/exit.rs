@@ -22,6 +22,15 @@ const REMOVED: u8 = 5;
 /// What a shell reports for any other program whose reader has gone: 128 and SIGPIPE.
 const READER_GONE: u8 = 141;
 
+/// For an error that comes when the command has `done` something. A script may repeat a command that was refused,
+/// so this one must end otherwise.
+pub fn after_effect(error: anyhow::Error, done: impl std::fmt::Display) -> anyhow::Error {
+    match error.downcast_ref() {
+        Some(Failure::Refused(cause)) => anyhow::anyhow!("{done}, and the rest was refused: {cause}"),
+        _ => error,
+    }
+}
+
 pub fn report(error: &anyhow::Error) -> ExitCode {
     if error.is::<ReaderGone>() {
         return ExitCode::from(READER_GONE);

@@ -6,21 +6,24 @@
 use std::collections::VecDeque;
 use std::io::{self, Write};
 use std::sync::{Condvar, Mutex, MutexGuard, PoisonError};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
+
+use serde_json::json;
 
 use crate::output::note;
+use crate::serve::LogFormat;
 
 const MAX_QUEUED_BYTES: usize = 4 << 20;
 const LINE_PATIENCE: Duration = Duration::from_millis(5);
 /// How long a process that is ending waits for its last lines to be written.
 const LAST_PATIENCE: Duration = Duration::from_secs(2);
 
-static QUEUE: Mutex<Queue> =
-    Mutex::new(Queue { is_started: false, lines: VecDeque::new(), bytes: 0, dropped: 0 });
+static QUEUE: Mutex<Queue> = Mutex::new(Queue { format: None, lines: VecDeque::new(), bytes: 0, dropped: 0 });
 static CHANGED: Condvar = Condvar::new();
 
 struct Queue {
-    is_started: bool,
+    /// `None` until the thread has started.
+    format: Option<LogFormat>,
     lines: VecDeque<Vec<u8>>,
     /// Includes the line that is being written.
     bytes: usize,
@@ -59,9 +62,9 @@ impl Queue {
 }
 
 /// Starts the thread that writes.
-pub fn start() -> io::Result<()> {
+pub fn start(format: LogFormat) -> io::Result<()> {
     std::thread::Builder::new().name("stderr".into()).spawn(write_lines)?;
-    lock().is_started = true;
+    lock().format = Some(format);
     // The usual hook writes to standard error itself, so a node that had panicked would hang instead of ending.
     std::panic::set_hook(Box::new(|panic| {
         let (thread, trace) = (std::thread::current(), std::backtrace::Backtrace::capture());
@@ -72,11 +75,17 @@ pub fn start() -> io::Result<()> {
 
 /// Prints why the process is ending, after whatever has been logged.
 pub fn last_words(words: std::fmt::Arguments) {
-    if !lock().is_started {
-        return note!("{words}");
-    }
-    let line = format!("{words}\n").into_bytes();
-    lock().push(line);
+    let format = lock().format;
+    let line = match format {
+        None => return note!("{words}"),
+        Some(LogFormat::Text) => words.to_string(),
+        Some(LogFormat::Json) => {
+            let now = humantime::format_rfc3339_micros(SystemTime::now()).to_string();
+            json!({ "timestamp": now, "level": "ERROR", "target": "runnel", "message": words.to_string() })
+                .to_string()
+        }
+    };
+    lock().push((line + "\n").into_bytes());
     finish();
 }
 

@@ -397,7 +397,7 @@ fn log_to_stderr(format: LogFormat) -> Result<()> {
         .with_ansi(io::stderr().is_terminal())
         // It would report a full disk or a closed pipe to the same stderr, with a panic.
         .log_internal_errors(false);
-    crate::log::start()?;
+    crate::log::start(format)?;
     match format {
         LogFormat::Text => log.init(),
         LogFormat::Json => log.json().flatten_event(true).init(),

@@ -72,7 +72,11 @@ pub async fn append(streams: &Streams, asked: &Asked, body: Body) -> Result<Resp
     }
     let must_exist = asked.family == Family::Stream || required == Required::Existence;
     let mode = if must_exist { AppendMode::Existing } else { AppendMode::Any };
-    let order = Bytes::copy_from_slice(asked.header(&headers::SEQ)?.unwrap_or("").as_bytes());
+    let order = match asked.header(&headers::SEQ)? {
+        // To the broker an empty order is no condition.
+        Some("") => return Err(Problem::bad_request("Stream-Seq must not be empty")),
+        order => Bytes::copy_from_slice(order.unwrap_or("").as_bytes()),
+    };
     let producer = producer(asked)?;
     let append = Append {
         mode: mode.into(),

@@ -4,7 +4,8 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use runnel_client::{
-    Append, AppendMode, ChannelInfo, Client, Code, Expiry, Form, GroupInfo, NEVER, Paused, Position, Token,
+    Append, AppendMode, ChannelInfo, Client, Code, Expiry, Failure, Form, GroupInfo, NEVER, Paused, Position,
+    Token,
 };
 use runnel_proto::name::{DEFAULT, LEASE_HOLDER};
 use serde_json::json;
@@ -12,7 +13,7 @@ use serde_json::json;
 use super::connection::{Connection, Named};
 use super::json;
 use crate::output::{self, note, printable, say};
-use crate::units;
+use crate::{exit, units};
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
@@ -130,7 +131,11 @@ async fn delete(
     if !(was_absent || deleted.is_ok() && end_leases) {
         return Ok(deleted?);
     }
-    let mut leased = client.inspect(named.channel()).await?.groups;
+    let explain = |failure: Failure, has_had_effect| match has_had_effect {
+        true => exit::after_effect(failure.into(), format!("{} is partly deleted", named.channel)),
+        false => failure.into(),
+    };
+    let mut leased = client.inspect(named.channel()).await.map_err(|it| explain(it, !was_absent))?.groups;
     leased.retain(|group| group.holder.as_deref() == Some(LEASE_HOLDER));
     if leased.is_empty() {
         return Ok(deleted?);
@@ -139,10 +144,11 @@ async fn delete(
         note!("{} has no channel, but a lease keeps its name in use; --end-leases ends that", named.channel);
         return Ok(deleted?);
     }
-    for group in leased {
+    for (ended, group) in leased.into_iter().enumerate() {
         let channel = named.channel().for_group(group.name);
-        let lease = client.lease(&channel, Duration::from_secs(60)).await?;
-        client.leased(channel, Token(lease.token)).detach().await?;
+        let lease = client.lease(&channel, Duration::from_secs(60)).await;
+        let lease = lease.map_err(|it| explain(it, !was_absent || ended > 0))?;
+        client.leased(channel, Token(lease.token)).detach().await.map_err(|it| explain(it, true))?;
     }
     Ok(())
 }

@@ -14,7 +14,7 @@ use super::channel::describe_pause;
 use super::connection::{Connection, Named};
 use super::json;
 use crate::output::{self, note, printable};
-use crate::units;
+use crate::{exit, units};
 
 /// Standard input may be endless, and one byte too many is enough for a refusal.
 const MOST_INPUT_BYTES: u64 = MAX_MESSAGE_BYTES as u64 + 1;
@@ -99,8 +99,13 @@ pub async fn send(args: Send, connection: &Connection) -> Result<()> {
             return send(body).await;
         }
         // One at a time, so that no line gets in behind one that was refused.
+        let mut stored = 0_u64;
         while let Some(line) = next_line(&mut input).context("reading standard input")? {
-            send(line).await?;
+            send(line).await.map_err(|error| match stored {
+                0 => error,
+                _ => exit::after_effect(error, format!("the input is stored up to line {stored}")),
+            })?;
+            stored += 1;
         }
         Ok(())
     };

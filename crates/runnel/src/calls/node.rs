@@ -23,7 +23,7 @@ pub enum Command {
         /// The node
         #[arg(value_name = "HOST:PORT")]
         address: String,
-        /// End with status 1 if it is waiting or catching up
+        /// End with status 1 if it is waiting, catching up or short of witnesses
         #[arg(long)]
         check: bool,
     },
@@ -105,7 +105,8 @@ pub async fn run(command: Command, connection: &Connection) -> Result<()> {
         Command::Status { address, check } => {
             let status = connection.builder()?.node_status(address).await?;
             tell(address, &status, connection)?;
-            ensure!(!check || status.state() == NodeState::Serving, "node {} is not ready", status.node);
+            let is_serving = status.state() == NodeState::Serving && !status.lacks_witnesses();
+            ensure!(!check || is_serving, "node {} is not ready", status.node);
             Ok(())
         }
         Command::Vouch { address } => tell(address, &connection.builder()?.vouch(address).await?, connection),

@@ -156,6 +156,24 @@ async fn tail_waits_for_a_channel_follows_its_next_life_and_ends_when_it_is_clos
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn send_ends_as_refused_only_if_it_has_stored_no_line() {
+    let shell = Shell::start();
+    shell.run("topic create small --max-unread-messages 2").await.ok();
+    shell.feed("1\n2\n3\n", "send log --lines --topic small").await.failed(1, "stored up to line 2");
+    shell.feed("3\n", "send log --lines --topic small").await.failed(REFUSED, "refused");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_error_with_which_a_node_ends_is_in_the_format_of_its_log() {
+    let folder = tempfile::tempdir().unwrap();
+    std::fs::write(folder.path().join("letter.txt"), "").unwrap();
+    let mut serve = runnel("serve --listen 127.0.0.1:0 --log-format json --data");
+    let ended = run(serve.arg(folder.path())).await.failed(1, "error: ");
+    let last: serde_json::Value = serde_json::from_str(ended.stderr.lines().last().unwrap()).unwrap();
+    assert_eq!(last["level"], "ERROR");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn work_commits_what_it_printed_of_any_channel_in_its_pool() {
     let shell = Shell::start();
     shell.feed("1\n2\n3\n", "send eu-1 --lines").await.ok();

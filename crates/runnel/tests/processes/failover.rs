@@ -225,6 +225,7 @@ async fn status_names_the_shards_whose_majority_lacks_witnesses() {
     until("status names them", names_them).await;
     let detail = cluster.status(running[0]).await.detail;
     assert!(detail.contains(&format!("bring back {}", cluster.address(away[0]))), "{detail}");
+    cluster.run(&format!("node status {} --check", cluster.address(running[0]))).await.failed(1, "not ready");
     cluster.start_node(away[0]).unwrap();
     cluster.start_node(away[1]).unwrap();
     until("they serve again", async || !cluster.run("cluster status").await.ok().contains("witnesses")).await;

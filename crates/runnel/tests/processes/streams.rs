@@ -228,6 +228,7 @@ async fn bad_requests_are_refused_with_a_code_and_change_nothing() {
     refused(400, "BAD_REQUEST", "PUT /v1/stream/t", &[("Stream-TTL", "18446744073709551615")], "");
     refused(400, "BAD_REQUEST", post, &[JSON, TEXT], "2");
     refused(400, "BAD_REQUEST", post, &[JSON, ("Stream-Seq", &long)], "2");
+    refused(400, "BAD_REQUEST", post, &[JSON, ("Stream-Seq", "")], "2");
     refused(400, "BAD_REQUEST", post, &producer("9007199254740992", "0"), "2");
     refused(400, "BAD_REQUEST", post, &[JSON], "[2, 3");
     refused(400, "BAD_REQUEST", post, &[JSON, ("Stream-Closed", "true")], "[]");
