@@ -545,3 +545,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [893](893-a-probe-passed-a-node-without-witnesses.md) A probe passed a node that confirmed no writes.
 - [894](894-a-json-log-ended-in-plain-text.md) A JSON log ended in plain text.
 - [895](895-an-empty-stream-seq-was-no-guard.md) An empty `Stream-Seq` was no guard.
+- [916](916-a-second-fail-blamed-the-next-message.md) A second `fail` blamed the message after a parked one that was committed.

@@ -72,6 +72,9 @@ impl Record {
         if cursor.committed == last {
             return Err(Code::NothingUnread);
         }
+        if cursor.has_committed_parked_message() {
+            return Err(Code::WrongPosition);
+        }
         cursor.back_off(topic, now);
         cursor.attempts = cursor.attempts.saturating_add(1);
         cursor.parked |= topic.max_attempts != 0 && cursor.attempts >= topic.max_attempts;
@@ -156,7 +159,7 @@ impl Record {
         if message != Position::new(self.life, cursor.committed + 1) {
             return Err(Code::WrongPosition);
         }
-        if cursor.parked && cursor.attempts == 0 {
+        if cursor.has_committed_parked_message() {
             return Err(Code::SuspendedByOperator);
         }
         cursor.hand_back_after_skip(true);
@@ -186,6 +189,12 @@ impl Record {
 impl Cursor {
     pub(super) fn clear_attempts(&mut self) {
         (self.attempts, self.worker_deaths, self.doubtful_deaths, self.awaits_parking) = (0, 0, 0, false);
+    }
+
+    /// Whether the group is parked for a message that its holder has committed since. The next message is not to blame,
+    /// and is not delivered before a `resume`, so it can be neither failed nor skipped.
+    fn has_committed_parked_message(&self) -> bool {
+        self.parked && self.attempts == 0
     }
 
     /// Whether a loan of this cursor should be its worker's only isolated one.

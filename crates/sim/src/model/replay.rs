@@ -454,6 +454,9 @@ impl Replay {
             Change::Fail { round: None, .. } if cursor.hold.is_some_and(|it| it.may_fail_late) => {
                 return Err(Code::BadRequest);
             }
+            Change::Fail { .. } if cursor.paused.parked && cursor.paused.attempts == 0 => {
+                return Err(Code::WrongPosition);
+            }
             Change::Fail { .. } => {
                 cursor.awaits_parking = false;
                 cursor.move_on();

@@ -182,3 +182,23 @@ fn a_skip_does_not_drop_the_untried_message_after_a_parked_one_that_was_committe
         skip(world, client, next);
     });
 }
+
+#[test]
+fn a_second_fail_does_not_count_against_the_message_after_a_parked_one_that_was_committed() {
+    play(|world, client, hold, [poison, next, _]| {
+        let limit = TopicChange { name: "feeds".into(), max_attempts: Some(1), ..TopicChange::default() };
+        assert_eq!(world.ask(client, Operation::SetTopic(limit)), Ok(()));
+        assert_eq!(fail(world, hold), Ok(()));
+        world.committed(hold, poison);
+        let again = fail(world, hold);
+        let skip = world.call(client, &feed(), Some(&GROUP.into()), |feed| Operation::Skip(feed, next));
+        assert!(world.outcome(skip).is_err(), "a message that has never failed was skipped");
+        assert_eq!(again, Err(Code::WrongPosition));
+
+        let resume = world.call_hold(hold, HoldOperation::Resume);
+        world.outcome(resume).unwrap();
+        world.go_on(hold);
+        world.run_for(seconds(1));
+        assert_eq!(fail(world, hold), Ok(()));
+    });
+}
