@@ -501,7 +501,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [873](873-cluster-wait-on-a-small-cluster.md) `cluster wait` ends well on one or two nodes, which cannot spare one.
 - [850](850-a-lone-disk-that-nobody-reaches.md) Open: a disk from when its node was alone serves if no member is within reach.
 - [852](852-a-needed-node-cut-http-requests.md) A single node that stopped left HTTP requests without an answer.
-- [853](853-a-commit-left-a-long-back-off.md) Open: a holder's commit leaves the 10-minute back-off on later messages.
+- [853](853-a-commit-left-a-long-back-off.md) A holder's commit left the 10-minute back-off on later messages.
 - [854](854-remainders-of-late-fixes.md) Open: what five late fixes left, each with its test.
 - [832](832-an-attack-on-exact-splits-and-slow-pages.md) An attack on exact splits and slow pages found that pages on one slow disk fail without a handover.
 - [834](834-an-attack-on-racing-stops-and-loads.md) An attack on racing stops and loads, which found two bugs and gave two remainders their tests.

@@ -341,6 +341,9 @@ impl Record {
             cursor.may_fail_late &= position.seq < cursor.committed.max(1);
             if position.seq > cursor.committed {
                 cursor.committed = position.seq;
+                if cursor.awaits_parking {
+                    cursor.retry_at = 0;
+                }
                 cursor.clear_attempts();
             }
             if cursor.lent_until != 0 && cursor.committed >= cursor.lent_until.min(last) {

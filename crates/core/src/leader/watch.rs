@@ -92,7 +92,8 @@ impl Observer for Watch<'_> {
 
 impl Leading<'_> {
     fn call_applied(&mut self, applied: Applied) {
-        let Applied { origin, action, outcome, subject, is_birth, displaced, entry } = applied;
+        let Applied { origin, action, outcome, subject, is_birth, awaited_parking, displaced, entry } =
+            applied;
         // The others wait as queries, for a fence or for the news to spread.
         let answered_here = match action {
             Action::Send(_) | Action::Append(_) | Action::Release => true,
@@ -123,6 +124,10 @@ impl Leading<'_> {
             }
             self.invite_for(action, subject, displaced);
             self.took_effect(action, subject, entry);
+            if awaited_parking && matches!(action, Action::Change(.., Change::Commit(_))) {
+                self.invite_holders(subject.slot, subject.record);
+                self.changed(subject, None);
+            }
         }
         self.reconsider(subject.slot, subject.record);
     }

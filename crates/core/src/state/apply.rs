@@ -26,6 +26,8 @@ pub struct Applied<'a> {
     pub subject: Option<Subject<'a>>,
     /// Whether it began the channel's life.
     pub is_birth: bool,
+    /// Whether the call's group awaited parking before it. Only then can a commit let deliveries go on.
+    pub awaited_parking: bool,
     /// The session and the fencing token that had the channel before the call, if the call replaced them.
     pub displaced: Option<(SessionId, Token)>,
     /// The entry that `action` borrows from.
@@ -271,6 +273,7 @@ impl State {
                             outcome,
                             subject: None,
                             is_birth: false,
+                            awaited_parking: false,
                             displaced: None,
                             entry: &entry.data,
                         },
@@ -316,10 +319,12 @@ impl State {
         {
             observer.counters().sends_meeting_expiry += 1;
         }
-        let holder = match action {
-            Action::Change(_, group, ..) => record.cursor(group).filter(|it| it.is_held_by_session()),
+        let cursor = match action {
+            Action::Change(_, group, ..) => record.cursor(group),
             _ => None,
         };
+        let awaited_parking = cursor.is_some_and(|it| it.awaits_parking);
+        let holder = cursor.filter(|it| it.is_held_by_session());
         let attached = holder.filter(|cursor| cursor.lent_until == 0).map(|cursor| cursor.session);
         let holder = holder.map(|cursor| (cursor.session, cursor.token));
         let result = match action {
@@ -358,7 +363,10 @@ impl State {
         let (subject, is_birth) = (Some(Subject { slot, record }), is_absent && record.exists());
         let displaced = holder.filter(|_| matches!(outcome, Outcome::Attached(_)));
         let entry = &entry.data;
-        observer.call_applied(self, Applied { origin, action, outcome, subject, is_birth, displaced, entry });
+        observer.call_applied(
+            self,
+            Applied { origin, action, outcome, subject, is_birth, awaited_parking, displaced, entry },
+        );
     }
 
     /// Keeps the census's count of holds after `caller` has made a change. `attached` had the group's hold before it.

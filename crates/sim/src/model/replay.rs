@@ -408,6 +408,9 @@ impl Replay {
                     cursor.move_on();
                 }
                 if position.seq > cursor.committed {
+                    if cursor.deaths > 0 && cursor.awaits_parking {
+                        cursor.paused.retry_at = 0;
+                    }
                     (cursor.committed, cursor.paused.attempts, cursor.deaths) = (position.seq, 0, 0);
                 }
                 let has_had = |until: u64| cursor.committed >= until.min(life.last);

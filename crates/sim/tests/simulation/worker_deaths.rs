@@ -564,9 +564,7 @@ fn a_slow_reconnect_during_a_last_attempt_parks_nothing() {
     });
 }
 
-/// This bug is open, and is among the README's known issues.
 #[test]
-#[should_panic(expected = "waited in vain until the holder has the message")]
 fn a_holder_s_commit_ends_the_back_off_before_parking() {
     play_on(modelled, |world, client| {
         reach_last_attempt(world, client);
