@@ -20,4 +20,4 @@ The simulator's model has the rule, and the property tests of eras now draw such
 
 **Cost.** A record has two new tags, and is no longer.
 
-**What is left.** A topic without groups has no suspensions, and refuses `suspend`. So removing the last group still ends them.
+**What was left.** Removing the last group still ended a suspension, until [917](917-a-suspension-went-with-the-last-group.md).

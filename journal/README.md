@@ -502,7 +502,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [850](850-a-lone-disk-that-nobody-reaches.md) Open: a disk from when its node was alone serves if no member is within reach.
 - [852](852-a-needed-node-cut-http-requests.md) A single node that stopped left HTTP requests without an answer.
 - [853](853-a-commit-left-a-long-back-off.md) A holder's commit left the 10-minute back-off on later messages.
-- [854](854-remainders-of-late-fixes.md) Open: what five late fixes left, each with its test.
+- [854](854-remainders-of-late-fixes.md) Open: what some late fixes left, each with its test.
 - [832](832-an-attack-on-exact-splits-and-slow-pages.md) An attack on exact splits and slow pages found that pages on one slow disk fail without a handover.
 - [834](834-an-attack-on-racing-stops-and-loads.md) An attack on racing stops and loads, which found two bugs and gave two remainders their tests.
 - [835](835-a-distant-stop-ends-no-turn.md) A distant stop was ok, but ended no turn, while short turns followed one another.
@@ -546,3 +546,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [894](894-a-json-log-ended-in-plain-text.md) A JSON log ended in plain text.
 - [895](895-an-empty-stream-seq-was-no-guard.md) An empty `Stream-Seq` was no guard.
 - [916](916-a-second-fail-blamed-the-next-message.md) A second `fail` blamed the message after a parked one that was committed.
+- [917](917-a-suspension-went-with-the-last-group.md) An operator's suspension ended when the topic's last group was removed.

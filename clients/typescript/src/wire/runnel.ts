@@ -867,6 +867,7 @@ export interface ChannelInfo {
   unreadBytes: bigint;
   unreadSince: bigint;
   form: Form | undefined;
+  suspendedWithoutGroupsUntil: bigint;
 }
 
 export interface GroupInfo {
@@ -5440,6 +5441,7 @@ function createBaseChannelInfo(): ChannelInfo {
     unreadBytes: 0n,
     unreadSince: 0n,
     form: undefined,
+    suspendedWithoutGroupsUntil: 0n,
   };
 }
 
@@ -5493,6 +5495,14 @@ export const ChannelInfo: MessageFns<ChannelInfo> = {
     }
     if (message.form !== undefined) {
       Form.encode(message.form, writer.uint32(98).fork()).join();
+    }
+    if (message.suspendedWithoutGroupsUntil !== 0n) {
+      if (BigInt.asUintN(64, message.suspendedWithoutGroupsUntil) !== message.suspendedWithoutGroupsUntil) {
+        throw new globalThis.Error(
+          "value provided for field message.suspendedWithoutGroupsUntil of type uint64 too large",
+        );
+      }
+      writer.uint32(104).uint64(message.suspendedWithoutGroupsUntil);
     }
     return writer;
   },
@@ -5614,6 +5624,14 @@ export const ChannelInfo: MessageFns<ChannelInfo> = {
             }
 
             message.form = Form.decode(reader, reader.uint32());
+            continue;
+          }
+          case 13: {
+            if (tag !== 104) {
+              break;
+            }
+
+            message.suspendedWithoutGroupsUntil = reader.uint64() as bigint;
             continue;
           }
         }

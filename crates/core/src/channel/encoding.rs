@@ -1,7 +1,8 @@
 //! A record's bytes, which are the same in the channel table and in the index.
 //!
 //! ```text
-//! record  2 * era + uncounted | life | last | active_at | aged | counts | (stamp | bytes)* | part* | count, cursor* | extras? | run
+//! record  2 * era + uncounted | life | last | active_at | aged | counts | (stamp | bytes)* | part* | groups | extras? | run
+//! groups  count, cursor*, or else 127 | suspended_without_groups_until, if that is not 0
 //! counts  stamps + 16 * parts + 128 if it has [extras](super::form)
 //! part    messages | bytes | active_at - since
 //! stamp   last - seq | active_at - time
@@ -35,6 +36,8 @@ const FAILURE: u8 = 6;
 const SKIP: u8 = 7;
 /// Like [`SUSPENDED_BY_OPERATOR`], if the operator named no group.
 const SUSPENDED_WITH_EVERY_GROUP: u8 = 8;
+/// Stands in place of the count of cursors, which is 0, in a record that is suspended while its topic has no groups.
+const SUSPENDED_WITHOUT_GROUPS: u8 = 127;
 /// Above any count of stamps and parts, so that only a record with extras takes a second byte for it.
 const HAS_EXTRAS: u8 = 128;
 
@@ -84,7 +87,12 @@ impl Record {
             out.number(stamp.bytes);
         }
         self.backlog.encode(self.active_at, out);
-        out.number(self.cursors.len() as u64);
+        if self.suspended_without_groups_until == 0 {
+            out.number(self.cursors.len() as u64);
+        } else {
+            out.push(SUSPENDED_WITHOUT_GROUPS);
+            out.number(self.suspended_without_groups_until);
+        }
         for cursor in &self.cursors {
             out.number(cursor.group.0);
             out.number(self.last - cursor.committed);
@@ -174,7 +182,12 @@ impl Record {
             record.stamps.push(Stamp { bytes: reader.number()?, ..stamp });
         }
         record.backlog.read(usize::from(counts % HAS_EXTRAS / 16), record.active_at, reader)?;
-        for _ in 0..reader.number::<u8>()? {
+        let cursors;
+        (cursors, record.suspended_without_groups_until) = match reader.number::<u8>()? {
+            SUSPENDED_WITHOUT_GROUPS => (0, reader.number()?),
+            count => (count, 0),
+        };
+        for _ in 0..cursors {
             let mut cursor = Cursor {
                 group: GroupId(reader.number()?),
                 committed: below(record.last, reader)?,

@@ -107,12 +107,14 @@ impl Eras {
 
     /// Forgets the eras just before the one that has ended, as far back as it has expired all that they did. It takes
     /// over what they removed from the history. It stops where a group was added, since a group starts at whatever is
-    /// held at that moment. Each era is forgotten only once, so a change takes constant time on average.
+    /// held at that moment. So it does where the last group was removed, since the record then keeps whatever suspension
+    /// the groups of that moment had. Each era is forgotten only once, so a change takes constant time on average.
     fn forget_outdone(&mut self) {
         while let [.., earlier, ended, present] = &mut self.all[..] {
             let (earlier_end, end) = (ended.from, present.from);
             let had_group = |id| earlier.topic.groups.iter().any(|group| group.id == id);
             if !ended.topic.groups.iter().all(|group| had_group(group.id))
+                || ended.topic.groups.is_empty() && !earlier.topic.groups.is_empty()
                 || earlier_end.saturating_sub(earlier.topic.idle) > end.saturating_sub(ended.topic.idle)
             {
                 return;

@@ -64,6 +64,8 @@ pub struct Record {
     pub active_at: LogTime,
     /// One for each of the topic's groups.
     pub cursors: SmallVec<[Cursor; 1]>,
+    /// While the topic has no groups, the end of an operator's suspension of every group, or 0. The next group takes it over.
+    pub suspended_without_groups_until: LogTime,
     /// The size and age of what is unread.
     pub backlog: Backlog,
     /// The newest message that has outlived the topic's `history`.
@@ -152,10 +154,17 @@ impl Record {
         self.life != 0
     }
 
-    /// Whether any group is suspended. A name can be suspended before its first send.
+    /// Whether any group is suspended, or the next to be added will be. A name can be suspended before its first send.
     #[inline]
     pub fn is_suspended(&self) -> bool {
-        self.cursors.iter().any(|cursor| cursor.suspended_until != 0)
+        self.suspended_until() != 0
+    }
+
+    /// When the last of its suspensions ends, or 0 if it has none.
+    #[inline]
+    fn suspended_until(&self) -> LogTime {
+        let ends = self.cursors.iter().map(|cursor| cursor.suspended_until);
+        ends.fold(self.suspended_without_groups_until, LogTime::max)
     }
 
     /// When the last of its leases lapses, or 0 if it has none.
@@ -203,8 +212,7 @@ impl Record {
 
     /// Whether the record says nothing that its absence would not.
     pub fn is_vacant(&self) -> bool {
-        let idle = |cursor: &Cursor| cursor.token == Token(0) && cursor.suspended_until == 0;
-        !self.exists() && self.cursors.iter().all(idle)
+        !self.exists() && !self.is_held() && !self.is_suspended()
     }
 
     /// Whether any group has a token.
@@ -218,7 +226,7 @@ impl Record {
         if !self.is_in_use() || self.is_uncounted {
             return None;
         }
-        let suspended_until = self.cursors.iter().map(|cursor| cursor.suspended_until).max().unwrap_or(0);
+        let suspended_until = self.suspended_until();
         let is_unread = self.read_by_all() < self.last;
         let (kind, time) = if !self.exists() {
             (EntryKind::Name, suspended_until)

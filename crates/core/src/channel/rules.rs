@@ -36,7 +36,7 @@ impl Record {
     /// replica may drop vacant records whenever it likes.
     #[inline]
     pub fn settle(&mut self, eras: &Eras, now: LogTime, has_owner: impl Fn(&Cursor) -> bool) {
-        if self.cursors.is_empty() && !self.exists() {
+        if self.cursors.is_empty() && self.is_vacant() {
             self.regroup(eras.topic());
         } else if self.era != eras.number() {
             if self.era < eras.oldest_alive {
@@ -65,6 +65,7 @@ impl Record {
     fn end_forgotten_life(&mut self, topic: &Topic) {
         // Nor was the name suspended any more, so no group may inherit that.
         self.cursors.iter_mut().for_each(|cursor| cursor.suspends_new_groups = false);
+        self.suspended_without_groups_until = 0;
         let still_exists = |group: GroupId| topic.groups.iter().any(|it| it.id == group.0);
         if self.exists() && !self.unread_groups().any(still_exists) {
             self.end_life();
@@ -87,6 +88,9 @@ impl Record {
         for cursor in &mut self.cursors {
             cursor.clear_ended_pauses(now);
         }
+        if self.suspended_without_groups_until <= now {
+            self.suspended_without_groups_until = 0;
+        }
         self.close_if_abandoned(now);
         let idle = self.lives_until(topic) < now;
         if self.exists() && idle && !self.is_suspended() && self.read_by_all() == self.last {
@@ -107,9 +111,10 @@ impl Record {
             return;
         }
         let mut new = Cursor { committed: self.first() - 1, ..Cursor::default() };
-        if let Some(suspended) = self.cursors.iter().find(|cursor| cursor.suspends_new_groups) {
-            new.suspend_with_every_group(suspended.operator_suspended_until);
-        }
+        let suspended = self.cursors.iter().find(|cursor| cursor.suspends_new_groups);
+        let until = suspended.map_or(self.suspended_without_groups_until, |it| it.operator_suspended_until);
+        new.suspend_with_every_group(until);
+        self.suspended_without_groups_until = if topic.groups.is_empty() { until } else { 0 };
         let cursor = |group| self.cursor(group).copied().unwrap_or(Cursor { group, ..new });
         self.cursors = topic.groups.iter().map(|group| cursor(GroupId(group.id))).collect();
         self.reasons.retain(|(group, _)| self.cursors.iter().any(|cursor| cursor.group == *group));

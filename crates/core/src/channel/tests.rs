@@ -272,14 +272,17 @@ fn forgotten_eras_bring_no_expired_channel_back_and_take_no_unread_one() {
 }
 
 #[test]
-fn forgotten_eras_bring_no_suspension_back_that_went_with_the_last_group() {
+fn forgotten_eras_bring_no_suspension_back_that_went_with_the_last_group_to_have_it() {
     let mut shard = Shard::new();
+    shard.act("settings", [100, 40, 2]).unwrap();
     shard.act("suspend_all", [NEVER, 0, 0]).unwrap();
+    shard.act("operator_resume", [0; 3]).unwrap();
+    shard.act("settings", [100, 40, 1]).unwrap();
     shard.act("settings", [100, 40, 0]).unwrap();
-    let groups = vec![Group { id: 2, name: "2".into() }];
+    let groups = vec![Group { id: 3, name: "3".into() }];
     shard.eras.change(&Topic { groups, ..topic(100, 40, 0) }, shard.now);
     assert!(shard.record().is_vacant());
-    shard.eras.forget_before(2);
+    shard.eras.forget_before(shard.eras.number());
     assert!(shard.record().is_vacant());
 }
 

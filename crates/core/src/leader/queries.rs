@@ -386,6 +386,7 @@ impl Leading<'_> {
             unread_since: record.backlog.since().unwrap_or(0),
             form: record.form().cloned().map(Box::new),
             groups: groups.collect(),
+            suspended_without_groups_until: record.suspended_without_groups_until,
             shard: self.leader.shard.0,
             leader: self.host.node.0,
             nodes: self

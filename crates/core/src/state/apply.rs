@@ -472,6 +472,9 @@ impl State {
                 // The commit has passed the fence and may have ended a loan, so the token is not checked again.
                 return suspend(record, (group, Token(0), session), Requester::Holder, until, eras, now);
             }
+            Change::Resume if group == EVERY_GROUP && record.suspended_without_groups_until != 0 => {
+                record.suspended_without_groups_until = 0;
+            }
             Change::Resume => {
                 for cursor in named_cursors(record, hold)? {
                     cursor.resume(by)?;

@@ -170,6 +170,10 @@ async fn inspect(client: &Client, named: Named, connection: &Connection) -> Resu
     if channel.exists {
         say!("active    {}", units::time(channel.active_at))?;
     }
+    let paused = Paused { suspended_until: channel.suspended_without_groups_until, ..Paused::default() };
+    if let Some(pause) = describe_pause(&paused) {
+        say!("paused    {pause}, for any group that is added")?;
+    }
     channel.form.as_deref().map_or(Ok(()), show_form)?;
     let nodes: Vec<String> = channel.nodes.iter().map(u32::to_string).collect();
     say!("shard     {} on nodes {}, led by {}\n", channel.shard, nodes.join(", "), channel.leader)?;

@@ -47,6 +47,7 @@ pub fn channel(channel: &ChannelInfo) -> Value {
         "unread_bytes": channel.unread_bytes,
         "unread_since": unless_zero(channel.unread_since),
         "groups": channel.groups.iter().map(group).collect::<Value>(),
+        "suspended_without_groups_until": Some(channel.suspended_without_groups_until).filter(|&it| it != 0).map(millis),
         "shard": channel.shard,
         "leader": channel.leader,
         "nodes": channel.nodes,

@@ -239,5 +239,6 @@ fn is_described(channel: &Channel, info: &ChannelInfo) -> bool {
     };
     (info.first, info.last, info.active_at) == (first, channel.end(), channel.life.active_at)
         && info.form.as_deref() == channel.form()
+        && info.suspended_without_groups_until == channel.awaiting_until
         && info.groups.iter().all(is_its_group)
 }

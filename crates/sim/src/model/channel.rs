@@ -78,6 +78,8 @@ pub struct Channel {
     pub life: Life,
     /// By the group's id.
     pub cursors: BTreeMap<u32, Cursor>,
+    /// The end of a suspension of every group that waits for the topic to have one again, or 0.
+    pub awaiting_until: u64,
 }
 
 impl Cursor {
@@ -151,7 +153,7 @@ fn essence(form: &Form) -> String {
 impl Channel {
     pub fn new(topic: Rc<Topic>) -> Channel {
         let cursors = topic.groups.iter().map(|group| (group.id, Cursor::default())).collect();
-        Channel { topic, life: Life::default(), cursors }
+        Channel { topic, life: Life::default(), cursors, awaiting_until: 0 }
     }
 
     pub fn exists(&self) -> bool {
@@ -159,7 +161,7 @@ impl Channel {
     }
 
     pub fn is_suspended(&self) -> bool {
-        self.cursors.values().any(|cursor| cursor.paused.suspended_until != 0)
+        self.awaiting_until != 0 || self.cursors.values().any(|cursor| cursor.paused.suspended_until != 0)
     }
 
     pub fn at(&self, seq: u64) -> Position {
@@ -208,6 +210,9 @@ impl Channel {
                 Owner::Lease { lapses_at, .. } => lapses_at <= now,
             });
         }
+        if self.awaiting_until <= now {
+            self.awaiting_until = 0;
+        }
         let Life { form, written_at, .. } = &mut self.life;
         if !form.closed && (1..now.saturating_sub(*written_at)).contains(&form.abandon_after) {
             (form.closed, form.abandoned) = (true, true);
@@ -223,7 +228,7 @@ impl Channel {
     }
 
     pub fn die(&mut self) {
-        self.life = Life::default();
+        (self.life, self.awaiting_until) = (Life::default(), 0);
         self.cursors
             .values_mut()
             .for_each(|cursor| *cursor = Cursor { hold: cursor.hold, ..Cursor::default() });
@@ -231,9 +236,11 @@ impl Channel {
 
     pub fn set_topic(&mut self, topic: Rc<Topic>) {
         let mut new = Cursor { committed: self.gone(), ..Cursor::default() };
-        if let Some(old) = self.cursors.values().find(|it| it.is_for_all) {
-            (new.paused.suspended_until, new.operator_until) = (old.operator_until, old.operator_until);
-            new.is_for_all = true;
+        let for_all = self.cursors.values().find(|it| it.is_for_all).map(|it| it.operator_until);
+        let until = for_all.unwrap_or(std::mem::take(&mut self.awaiting_until));
+        (new.paused.suspended_until, new.operator_until, new.is_for_all) = (until, until, until != 0);
+        if topic.groups.is_empty() {
+            self.awaiting_until = until;
         }
         let cursor = |id| (id, self.cursors.get(&id).copied().unwrap_or(new));
         self.cursors = topic.groups.iter().map(|group| cursor(group.id)).collect();

@@ -364,13 +364,16 @@ impl Replay {
             return Ok(done);
         }
         if token == 0 && group == EVERY_GROUP.0 {
+            if change == Change::Resume && std::mem::take(&mut channel.awaiting_until) != 0 {
+                return Ok(done);
+            }
             let groups: Vec<u32> = channel.topic.groups.iter().map(|group| group.id).collect();
             let outcomes = groups.into_iter().map(|group| self.change(channel, (group, 0, session), change));
             let outcome = Vec::from_iter(outcomes).pop().unwrap_or(Err(Code::UnknownGroup));
             channel.cursors.values_mut().for_each(|cursor| cursor.is_for_all = true);
             return outcome;
         }
-        let Channel { topic, life, cursors } = channel;
+        let Channel { topic, life, cursors, .. } = channel;
         let cursor = cursors.get_mut(&group).ok_or(Code::UnknownGroup)?;
         let owner = match change {
             Change::Attach => Some(Owner::Session(session)),

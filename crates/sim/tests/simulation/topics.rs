@@ -205,9 +205,7 @@ fn a_suspension_of_every_group_holds_for_later_groups_and_one_of_a_named_group_d
     }
 }
 
-/// This bug is open, and is among the README's known issues.
 #[test]
-#[should_panic(expected = "the suspension has ended")]
 fn a_suspension_of_every_group_outlasts_a_time_without_groups() {
     let mut world = World::ready(Setup { shards: 1, ..Setup::plain(3, 0) });
     let (client, subject) = (world.add_client(), Subject::new(TOPIC, "job"));
@@ -223,6 +221,51 @@ fn a_suspension_of_every_group_outlasts_a_time_without_groups() {
     }
     let paused = world.inspect(client, &subject).unwrap().groups[0].paused.unwrap();
     assert!(paused.suspended_until != 0, "the suspension has ended");
+}
+
+#[test]
+fn a_suspension_without_groups_is_shown_and_ends_by_its_time_a_resume_or_a_delete() {
+    for exists in [false, true] {
+        let mut world = World::ready(Setup { shards: 1, has_model: true, ..Setup::plain(3, 0) });
+        let client = world.add_client();
+        assert_eq!(
+            world.ask(client, Operation::CreateTopic(TopicChange { idle: Some(1_000), ..jobs() })),
+            Ok(())
+        );
+        let subjects = ["kept", "short", "resumed", "deleted"].map(|name| Subject::new(TOPIC, name));
+        for (subject, span) in subjects.iter().zip([600, 5, 600, 600]) {
+            if exists {
+                let send = world.send(client, subject, 1);
+                world.outcome(send).unwrap();
+            }
+            let suspend = |it| Operation::Suspend(it, Suspension::For(seconds(span)));
+            let suspend = world.call(client, subject, None, suspend);
+            world.outcome(suspend).unwrap();
+        }
+        let remove = TopicChange { remove_groups: vec!["default".into()], ..jobs() };
+        assert_eq!(world.ask(client, Operation::SetTopic(remove)), Ok(()));
+        world.run_for(seconds(2));
+        world.kill(A);
+        let resume = world.call(client, &subjects[2], None, Operation::Resume);
+        world.outcome(resume).unwrap();
+        let delete =
+            world.call(client, &subjects[3], None, |channel| Operation::Delete { channel, force: true });
+        world.outcome(delete).unwrap();
+        world.run_for(seconds(4));
+        let shown = subjects.each_ref().map(|it| world.inspect(client, it).unwrap());
+        assert_eq!(
+            shown.each_ref().map(|it| it.suspended_without_groups_until != 0),
+            [true, false, false, false]
+        );
+        assert_eq!(shown.each_ref().map(|it| it.exists), [exists, false, false, false]);
+
+        let add = TopicChange { add_groups: vec!["second".into()], ..jobs() };
+        assert_eq!(world.ask(client, Operation::SetTopic(add)), Ok(()));
+        for (subject, before) in subjects.iter().zip(shown) {
+            let paused = world.inspect(client, subject).unwrap().groups[0].paused.unwrap();
+            assert_eq!(paused.suspended_until, before.suspended_without_groups_until);
+        }
+    }
 }
 
 #[test]
