@@ -10,5 +10,4 @@
 
 **Cost.** A read can begin with a message that was sent less than a millisecond before its start.
 
-**What remains.** A message's time is the earliest that the leader's clock allows. The tester found up to 2% of messages stamped a millisecond before their send, and none earlier, so that case stays among the open ones.
-That is [the doubt that slow links make large](683-what-slow-links-cannot-tell.md). Starting every read earlier would return messages whose times are before the start that was asked for.
+**What remained.** The tester found up to 2% of messages stamped a millisecond before their send. [918](918-a-message-was-dated-before-its-send.md) has the causes.

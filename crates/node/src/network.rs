@@ -58,8 +58,6 @@ const SMALL_WRITE_BYTES: usize = 64 << 10;
 const SILENCE: Duration = Duration::from_secs(3);
 /// How often a client hears that its frame is still arriving. A client suspects a node that is silent for 1 s.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
-/// Nothing is dated more than this before it was read.
-const STALE: Duration = Duration::from_millis(5);
 
 #[derive(Clone, Copy, PartialEq)]
 enum Party {
@@ -161,6 +159,8 @@ pub struct Network {
     token_keys: Option<Arc<Verifier>>,
     /// When the broker was last told the time.
     now: Instant,
+    /// When the wall clock will show a later millisecond than the broker was told.
+    wall_moves_at: Instant,
 }
 
 impl Network {
@@ -208,6 +208,7 @@ impl Network {
             clock,
             token_keys: config.token_keys.clone(),
             now: Instant::now(),
+            wall_moves_at: Instant::now(),
         })
     }
 
@@ -215,6 +216,8 @@ impl Network {
     pub fn tell_time(&mut self, broker: &mut Broker) -> Instant {
         self.now = Instant::now();
         let wall = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+        self.wall_moves_at =
+            self.now + Duration::from_nanos((1_000_000 - wall.subsec_nanos() % 1_000_000).into());
         broker.set_time(self.clock.read(self.now), wall.as_millis() as u64);
         if let Some(keys) = &self.token_keys {
             keys.set_time(broker.time_for_tokens(), self.now);
@@ -343,9 +346,9 @@ impl Network {
                 connection.heard_at = self.now;
             }
             let unparsed = connection.link.received.len();
-            // After a pause within the turn, a peer's time of day would seem to be ahead by as much, and a
-            // client's suspension would be counted from before it was asked for.
-            if self.now.elapsed() > STALE {
+            // These bytes may have been sent since the turn began. By its time, a peer's clock would seem to be ahead,
+            // and a client's message or suspension would be dated before it was sent.
+            if Instant::now() >= self.wall_moves_at {
                 self.tell_time(broker);
             }
             if let Err(error) = self.parse(key, broker) {

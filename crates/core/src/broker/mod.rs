@@ -193,8 +193,8 @@ pub struct Broker {
 }
 
 impl Broker {
-    /// Begins a turn. `wall` is the time of day, in milliseconds since the Unix epoch. Nothing from a socket may be more than
-    /// a few milliseconds newer than this, so a turn that is held up calls it again.
+    /// Begins a turn. `wall` is the time of day, in milliseconds since the Unix epoch. Nothing from a socket may be from a later
+    /// millisecond than this, so a turn that lasts into the next calls it again.
     pub fn set_time(&mut self, now: Instant, wall: u64) {
         if now > self.host.now + PAUSE {
             self.host.dazed_until = now + DAZE;

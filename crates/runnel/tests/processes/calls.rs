@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use futures_util::future::try_join_all;
+use futures_util::future::{join_all, try_join_all};
 use runnel_client::limits::MAX_MESSAGE_BYTES;
 use runnel_client::{Code, Failure, Header, NodeId, Position, Start};
 
@@ -57,6 +57,29 @@ async fn bodies_headers_and_times_arrive_as_sent() {
             assert!(message.position == position && message.body == body && message.headers == headers);
             assert!((earliest..=now_millis() + millis(CLOCK_ERROR)).contains(&message.time));
         }
+    }
+}
+
+/// A single node has no peer's clock to allow for, so its time is that of the sender's own clock.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_message_that_arrives_during_a_busy_turn_has_no_time_from_before_its_send() {
+    let cluster = Cluster::start(1);
+    let (busy, client) = (cluster.client().await, cluster.client().await);
+    for _ in 0..150 {
+        // The node reads the burst first, and the other connection later in the same turn.
+        let burst = tokio::spawn(join_all(Vec::from_iter((0..500).map(|_| busy.send("burst", "")))));
+        let (mut sends, began) = (vec![], std::time::Instant::now());
+        while began.elapsed() < Duration::from_millis(3) {
+            sends.push(client.send("chat", now_millis().to_string()));
+            std::thread::sleep(Duration::from_micros(50));
+        }
+        // A busy machine may have some refused.
+        join_all(sends).await;
+        burst.await.unwrap();
+    }
+    for message in read_all(&client, "chat").await {
+        let sent_at: u64 = str::from_utf8(&message.body).unwrap().parse().unwrap();
+        assert!(message.time >= sent_at, "a message was sent {} ms after its time", sent_at - message.time);
     }
 }
 

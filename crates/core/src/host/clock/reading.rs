@@ -10,6 +10,9 @@ use crate::peer::{Reckoning, Trust};
 /// An offset, a span or a monotonic reading in microseconds. A reading from before this process began is negative.
 pub type Micros = i64;
 
+/// A wall clock is read in whole milliseconds, so it may be this much further than it shows.
+const ROUNDING: Micros = 999;
+
 #[inline]
 pub fn micros(span: Duration) -> Micros {
     span.as_micros() as Micros
@@ -127,7 +130,8 @@ pub struct Reading {
 impl Reading {
     /// A wall clock showed `time` at some moment between `since` and `now`.
     pub fn new(time: LogTime, trust: Trust, since: Instant, now: Instant) -> Reading {
-        let interval = Interval { least: offset(time, micros(now)), most: offset(time, micros(since)) };
+        let most = offset(time, micros(since)) + ROUNDING;
+        let interval = Interval { least: offset(time, micros(now)), most };
         Reading { interval, at: micros(now), trust, ..Reading::default() }
     }
 

@@ -82,6 +82,21 @@ fn the_time_stays_right_while_every_clock_is_in_quarantine() {
 }
 
 #[test]
+fn peers_that_round_their_clocks_down_do_not_hold_the_time_back() {
+    let mut node = Node::new(100);
+    for _ in 0..10 {
+        node.elapsed += STEP;
+        let (now, time) = (node.now(), DAY + node.elapsed);
+        // The peers read their clocks a moment ago, just before the millisecond began.
+        let heard_at = now - Duration::from_micros(100);
+        let peer = Reading::new(time - 1, Trust::Right, heard_at - Duration::from_micros(100), heard_at);
+        node.clock.read_wall(time, now);
+        node.clock.check([peer; 2].into_iter(), 3);
+        assert_eq!(node.clock.confirmed(now), time);
+    }
+}
+
+#[test]
 fn each_jump_begins_the_quarantine_again() {
     let mut node = Node::new(100);
     for leap in [HOUR, 2 * HOUR, 0, 2 * HOUR] {
