@@ -24,4 +24,4 @@ The mutants are `channel-eras-outlast-a-recount`, `channel-recount-begins-again-
 **Cost.** The log has a new command and the summary a new field. With more than 32 eras, the census can stay incomplete for one more pass through the topic.
 
 **What is left.** A shard still keeps the eras of the changes that come during two recounts. In the test those are 73. Many eras slow a recount down, to 40 records a second at worst, and it waits
-while its node is overloaded or the disks are nearly full. So a flood of changes to a very large topic can still keep thousands, until it ends.
+while its node is overloaded or the disks are nearly full. So a flood of changes to a very large topic could still keep thousands, until [919](919-changes-outran-a-recount.md).

@@ -5,4 +5,3 @@ The authors of these fixes named what each leaves. Each now has a test that is e
 | From | What is left | Why no small fix is safe |
 |---|---|---|
 | [721](721-a-log-that-the-leader-has-reclaimed.md) | A leader that reclaims entries and then restarts cannot feed a log-only replica. | Keeping them on disk stops the whole node from reclaiming, just when room is short. |
-| [602](602-eras-piled-up.md) | A flood of changes during a long recount keeps thousands of eras. | Refusing the changes and merging the eras have both failed before. |

@@ -548,3 +548,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [916](916-a-second-fail-blamed-the-next-message.md) A second `fail` blamed the message after a parked one that was committed.
 - [917](917-a-suspension-went-with-the-last-group.md) An operator's suspension ended when the topic's last group was removed.
 - [918](918-a-message-was-dated-before-its-send.md) A message's time could be a millisecond before its send.
+- [919](919-changes-outran-a-recount.md) Changes of a topic outran its recount, and eras piled up without bound.

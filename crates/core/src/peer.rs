@@ -158,6 +158,9 @@ pub struct Beat {
     /// For the control group: which topics are in force in the shards that the sender leads.
     #[prost(message, repeated, tag = "31")]
     pub topics_in_force: Vec<TopicsInForce>,
+    /// For the control group: the topics that have too many eras in a shard that the sender leads.
+    #[prost(uint32, repeated, tag = "919")]
+    pub topics_with_excess_eras: Vec<u32>,
     /// The runs that the sender has learnt of since its last beat on this link.
     #[prost(message, repeated, tag = "830")]
     pub runs: Vec<Run>,

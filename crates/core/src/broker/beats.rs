@@ -159,6 +159,7 @@ impl Broker {
         (peer.sums, peer.asks_about) = (take(&mut beat.sums), take(&mut beat.asks_about));
         let has_newer_topics = peer.topics_in_force != beat.topics_in_force;
         peer.topics_in_force = take(&mut beat.topics_in_force);
+        peer.topics_with_excess_eras = take(&mut beat.topics_with_excess_eras);
         peer.shard_rooms.clone_from(&beat.shard_rooms);
         peer.run = if beat.health.serving { beat.mark.run } else { peer.run };
         self.host.peers.check_topics |= has_newer_topics;
@@ -348,6 +349,7 @@ impl Broker {
             durable_version: self.witnessing.durable_version,
             shard_rooms: if has_seat { self.shard_rooms() } else { Vec::new() },
             topics_in_force: if has_seat { self.topics_in_force().collect() } else { Vec::new() },
+            topics_with_excess_eras: host.topics_with_excess_eras.iter().copied().collect(),
             moved: if has_seat { self.finished_moves() } else { Vec::new() },
             sent: Moment { process: self.process, micros: host.now.as_micros() as u64 },
             echo: peer.sent,

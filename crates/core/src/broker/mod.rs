@@ -343,6 +343,9 @@ impl Broker {
         let is_unfit = self.stopping.is_some() || reads_hang || doubts_time;
         self.host.health.reluctant = is_unfit || is_slow || is_unwitnessed;
         self.host.is_only_slow = self.host.health.reluctant && !is_unfit;
+        let leaders = self.replicas.iter().filter_map(Replica::leader);
+        self.host.topics_with_excess_eras =
+            leaders.flat_map(|it| &it.topics_with_excess_eras).copied().collect();
         let sends = self.host.counters.sends;
         self.host.is_busy = sends - std::mem::replace(&mut self.sends_at_tick, sends) >= BUSY_SENDS;
 

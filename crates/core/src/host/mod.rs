@@ -10,6 +10,7 @@ mod room;
 mod timing;
 mod writers;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use runnel_proto::wire::{Cluster, Timings};
@@ -77,6 +78,8 @@ pub struct Host {
     pub is_behind: bool,
     /// How many shards the node leads.
     pub leaders: usize,
+    /// The topics that have too many eras in one of those shards.
+    pub topics_with_excess_eras: BTreeSet<u32>,
     /// Sends come often enough for what is in no hurry to wait for one.
     pub is_busy: bool,
     /// This node is reluctant to lead only because its syncs or its witnesses are slow.
@@ -127,6 +130,7 @@ impl Host {
             load: Load::Normal,
             disk_load: Load::Normal,
             is_behind: false,
+            topics_with_excess_eras: BTreeSet::new(),
             leaders: 0,
             is_busy: false,
             is_only_slow: false,

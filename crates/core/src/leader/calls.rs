@@ -192,6 +192,7 @@ impl Leading<'_> {
                 if self.leader.ration.is_disk_full() && control::adds_state(admin) {
                     return self.shed(Code::DiskFull);
                 }
+                self.check_room_for_eras(admin)?;
                 let for_topics = self.check_room_for_topics(admin)?;
                 self.log(asker, call, Action::Admin(&admin.encode_to_vec()))?;
                 if let Some((bytes, last)) = for_topics {

@@ -119,6 +119,8 @@ pub struct Leader {
     /// The newest messages that no holder took at once.
     untaken: Recent,
     recount: Option<Recount>,
+    /// The topics whose recounts have fallen so far behind their changes that they should get no more eras.
+    pub topics_with_excess_eras: Vec<u32>,
     restamp: Option<Restamp>,
     /// What it has last said of each topic's limits.
     full: Map<TopicId, Full>,
@@ -174,6 +176,7 @@ impl Leader {
             departures: Departures::default(),
             untaken: Recent::default(),
             recount: None,
+            topics_with_excess_eras: Vec::new(),
             restamp: None,
             full: Map::default(),
             deaths: None,

@@ -6,6 +6,7 @@
 //! group's listings and pools go through all of the topic's records.
 //!
 //! Afterwards no living channel is in an era from before the recount, so a topic that has many can forget those.
+//! If changes outrun the recounts all the same, the control group refuses those that would leave more eras.
 
 use bytes::Bytes;
 use runnel_proto::Token;
@@ -23,6 +24,8 @@ use crate::storage::{JobId, Records, unread_key_bytes};
 const PER_TICK: usize = 500;
 /// Taking a record through so many eras of its topic's settings costs about as much as writing it again.
 const ERAS_PER_RECORD: usize = 16;
+/// With more eras than this in some shard, a topic takes no change that would leave another until its recount has ended.
+const MAX_ERAS: usize = 128;
 
 pub struct Recount {
     topic: TopicId,
@@ -37,6 +40,10 @@ pub struct Recount {
 
 impl Leading<'_> {
     pub(super) fn tick_recount(&mut self) {
+        // Only a recount ends the excess, so without one the next change must be let through to begin it.
+        let topics = self.state.summary.topics.iter();
+        let excess = topics.filter(|eras| eras.count() > MAX_ERAS && eras.census.recount != 0);
+        self.leader.topics_with_excess_eras = excess.map(|eras| eras.topic().id).collect();
         let Some(topic) = self.choose_recount() else { return self.leader.recount = None };
         let most_per_record =
             unread_key_bytes(&[0; MAX_NAME_BYTES], self.state.summary.group_count(topic).max(1));

@@ -16,7 +16,7 @@
 
 use prost::Message;
 use runnel_proto::wire::{Admin, Call, Cluster, Topic, admin};
-use runnel_proto::{Error, ShardId};
+use runnel_proto::{Code, Error, ShardId};
 
 use super::Leading;
 use crate::command::Command;
@@ -138,6 +138,25 @@ impl Leading<'_> {
     #[inline]
     fn logged_topics_version(&self) -> u64 {
         self.leader.proposed_topics_version.max(self.state.summary.topics_version)
+    }
+
+    /// Refuses a longer `idle` or a new group while a shard has too many of the topic's eras. Other changes pile up no
+    /// eras, and an operator may need them to make the room that the recount is waiting for.
+    pub(super) fn check_room_for_eras(&self, call: &Admin) -> Result<(), Error> {
+        let Host { peers, cluster, now, topics_with_excess_eras: own, .. } = &*self.host;
+        let Some(admin::Kind::SetTopic(change)) = &call.kind else { return Ok(()) };
+        let Some(topic) = cluster.topic(change.name.as_bytes()) else { return Ok(()) };
+        let is_new =
+            |name: &String| topic.group(name.as_bytes()).is_none() || change.remove_groups.contains(name);
+        let leaves_era = change.idle > Some(topic.idle) || change.add_groups.iter().any(is_new);
+        let heard = peers.all.values().filter(|peer| peer.heard_within(*now, 3 * SLOW_BEAT));
+        let mut excess = heard.flat_map(|peer| &peer.topics_with_excess_eras).chain(own);
+        if leaves_era && excess.any(|&id| id == topic.id) {
+            let why = "the topic's channels are still being brought up to date with many earlier changes; \
+                       add a group or lengthen `idle` later, and make room if the disks are nearly full";
+            return Err(Error::new(Code::Overloaded, why));
+        }
+        Ok(())
     }
 
     /// Refuses a change of topics if some shard has too little room to log them all again. While any is short of room,

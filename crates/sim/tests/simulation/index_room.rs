@@ -146,9 +146,8 @@ fn a_new_group_s_pool_is_lent_a_channel_that_the_recount_has_no_room_for() {
     world.run_until("it is lent", seconds(10), |world| world.worker(worker).loans.len() == 1);
 }
 
-/// This bug is open, and is among the README's known issues. A lack of room holds the recount up here, as a very large topic would.
+/// A lack of room holds the recount up here, as a very large topic would.
 #[test]
-#[should_panic(expected = "eras pile up")]
 fn a_flood_of_changes_during_a_long_recount_leaves_few_eras() {
     let (mut world, client, _) = starve_a_recount();
     for days in 1..1_500 {
@@ -157,6 +156,25 @@ fn a_flood_of_changes_during_a_long_recount_leaves_few_eras() {
         _ = world.ask(client, Operation::SetTopic(change));
         assert!(world.most_eras <= 200, "eras pile up: {}", world.most_eras);
     }
+}
+
+#[test]
+fn a_topic_with_too_many_eras_takes_other_changes_and_takes_all_once_it_is_recounted() {
+    let (mut world, client, _) = starve_a_recount();
+    let named = |name: &str| TopicChange { name: name.into(), ..TopicChange::default() };
+    let set = |world: &mut World, change| world.ask(client, Operation::SetTopic(change));
+    let idle = |name, days: u64| TopicChange { idle: Some(days * 86_400_000), ..named(name) };
+    let refusal = (1..200).find_map(|days| set(&mut world, idle(TOPIC, days)).err());
+    assert_eq!(refusal, Some(Code::Overloaded));
+    let add = TopicChange { add_groups: vec!["new".into()], ..named(TOPIC) };
+    let remove = TopicChange { remove_groups: (0..31).map(|it| format!("g{it}")).collect(), ..named(TOPIC) };
+    assert_eq!(set(&mut world, add.clone()), Err(Code::Overloaded));
+    for change in [idle("default", 9), idle(TOPIC, 1), remove] {
+        assert_eq!(set(&mut world, change), Ok(()));
+    }
+    world.heal();
+    world.run_for(seconds(20));
+    assert_eq!(set(&mut world, add), Ok(()));
 }
 
 #[test]
