@@ -16,6 +16,4 @@ A doubt has no start, so it still delays messages from before it, by at most its
 The mutants are `history-doubt-undoes-a-split`, `history-split-ignores-doubt` and `history-old-doubt-is-added-again`.
 The simulator's model now requires that a `Restamp` allow for the doubt in its messages' entries. The scripts of 790 had run without the model, and now have it.
 
-**Found by reading, and not reproduced.** A message gets its time when the leader takes it, but doubt is logged when its entry is sealed. If a doubt ends between the two,
-a split may let that message leave up to that doubt early. It still stays for `history` after the time that readers see on it.
-To log the doubt as of the batch's opening would close this, but would also lengthen every lease and suspension in that entry.
+**What remained.** Doubt that ended just before an entry was sealed was not logged. See [915](915-doubt-ended-before-the-seal.md).

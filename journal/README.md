@@ -549,3 +549,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [917](917-a-suspension-went-with-the-last-group.md) An operator's suspension ended when the topic's last group was removed.
 - [918](918-a-message-was-dated-before-its-send.md) A message's time could be a millisecond before its send.
 - [919](919-changes-outran-a-recount.md) Changes of a topic outran its recount, and eras piled up without bound.
+- [915](915-doubt-ended-before-the-seal.md) Doubt that ended before an entry was sealed let a message leave early after a split.

@@ -60,7 +60,8 @@ pub enum Command<'a> {
     Full(TopicId, Full),
     /// Whether a replica's disk is nearly full from here on.
     DiskFull(bool),
-    /// The true time may be so many milliseconds after this entry's. It comes first in its entry, and holds only for that.
+    /// The true time may be so many milliseconds after this entry's. It holds for the entry's later commands. At the
+    /// entry's end, it only records that the times of the entry's messages were in so much doubt.
     Doubt(u64),
     Call(Origin, Action<'a>),
 }

@@ -22,6 +22,8 @@ const _: () = assert!(2 * FULL_BYTES + MAX_COMMAND_BYTES <= MAX_ENTRY_BYTES);
 struct Batch {
     data: Vec<u8>,
     due: Instant,
+    /// By how many milliseconds the true time may have been after the time that one of its messages was given.
+    doubt: u64,
     queries: Vec<Query>,
 }
 
@@ -45,7 +47,7 @@ impl Batches {
             self.open.iter_mut().for_each(|full| full.due = Instant::ZERO);
             let mut data = Vec::with_capacity(1_024);
             data.resize(TIME_BYTES, 0);
-            self.open.push_back(Batch { data, due, queries: Vec::new() });
+            self.open.push_back(Batch { data, due, doubt: 0, queries: Vec::new() });
         }
         let batch = self.open.back_mut().expect("there is one now");
         batch.due = batch.due.min(due);
@@ -65,6 +67,14 @@ impl Batches {
         let before = data.len();
         commands.into_iter().for_each(|command| command.encode(data));
         self.bytes += (data.len() - before) as u64;
+    }
+
+    /// The messages of the last command may have been sent so many milliseconds after their time.
+    #[inline]
+    pub fn note_doubt(&mut self, doubt: u64) {
+        if let Some(batch) = self.open.back_mut() {
+            batch.doubt = batch.doubt.max(doubt);
+        }
     }
 
     /// Has an entry proposed now, even one that holds only the time.
@@ -98,13 +108,19 @@ impl Batches {
 
     /// Proposes the oldest batch, and gives its index. The true time may be `doubt` milliseconds after `time`.
     pub fn seal(&mut self, time: LogTime, doubt: u64, propose: impl FnOnce(Bytes) -> u64) -> u64 {
-        let Batch { mut data, queries, .. } = self.open.pop_front().expect("a batch is due");
+        let Batch { mut data, doubt: earlier_doubt, queries, .. } =
+            self.open.pop_front().expect("a batch is due");
         self.bytes -= (data.len() - TIME_BYTES) as u64;
         data[..TIME_BYTES].copy_from_slice(&time.to_le_bytes());
         if doubt != 0 && data.len() > TIME_BYTES {
             let mut command = Vec::new();
             Command::Doubt(doubt).encode(&mut command);
             data.splice(TIME_BYTES..TIME_BYTES, command);
+        }
+        // A split of a stamp goes by the messages' own times, and must allow for the doubt that those had. At the
+        // entry's end, that doubt lengthens nothing that the entry's calls begin.
+        if earlier_doubt > doubt {
+            Command::Doubt(earlier_doubt).encode(&mut data);
         }
         self.last_index = propose(data.into());
         self.waiting.extend(queries.into_iter().map(|query| (self.last_index, query)));

@@ -405,7 +405,8 @@ impl Leading<'_> {
     #[inline]
     pub(super) fn log(&mut self, asker: Asker, call: &Call, action: Action) -> Result<(), Error> {
         self.check_load(asker, call)?;
-        let previous = if matches!(action, Action::Send(_) | Action::Append(_)) { call.previous } else { 0 };
+        let has_messages = matches!(action, Action::Send(_) | Action::Append(_));
+        let previous = if has_messages { call.previous } else { 0 };
         // The previous send is not in the log, so this one would be written only to be refused when it is applied.
         if previous != 0 && previous > self.leader.bindings.by_session[&asker.session].proposed {
             return Err(Code::EarlierSendRefused.into());
@@ -426,6 +427,10 @@ impl Leading<'_> {
         match leave {
             Leave::ToStore => self.leader.batches.push(Command::Call(origin, action), due),
             Leave::ToStoreNothingNew => self.push_as_if_full(origin, action, due),
+        }
+        if has_messages {
+            let time = self.time();
+            self.leader.batches.note_doubt(self.host.clock.doubt(time, now));
         }
         self.leader.active_at = now;
         Ok(())

@@ -7,7 +7,7 @@ use runnel_client::{Position, Reply, Start, TopicChange};
 use runnel_proto::NEVER;
 use runnel_sim::{ClientId, EPOCH, Setup, World};
 
-use crate::cast::{A, B, C, Script, chat, play_so_often, seconds, with_short_memory};
+use crate::cast::{A, B, C, SHARD, Script, chat, play_so_often, seconds, with_short_memory};
 
 fn set_history(world: &mut World, client: ClientId, history: u64) {
     let change = TopicChange { name: "default".into(), history: Some(history), ..TopicChange::default() };
@@ -152,6 +152,44 @@ fn a_message_that_was_sent_in_doubt_does_not_leave_early_after_a_split() {
         world.run_for(old_at + Duration::from_millis(19_950) - world.now());
         assert_eq!(first(world, client), Some(old));
         world.run_for(seconds(3));
+        assert_eq!(first(world, client), Some(new));
+    });
+}
+
+/// Has the leader take a message while it hears two clocks that are 3 s apart. In the same turn it hears the third clock.
+fn send_as_doubt_ends(world: &mut World, client: ClientId) -> (Position, Duration) {
+    world.sent(client);
+    world.isolate(C);
+    world.drift_clock(A, -8, true);
+    world.run_for(seconds(40));
+    // This opens the shard at whichever node leads by now, and logs no doubt.
+    world.last(client);
+    let leader = world.leader(SHARD).unwrap();
+    world.mend(leader, C);
+    world.run_for(seconds(2));
+    world.pause(leader);
+    let (send, at) = (world.send(client, &chat(), 10), world.now());
+    world.run_for(Duration::from_millis(10));
+    world.mend(C, leader);
+    world.run_for(Duration::from_millis(120));
+    world.unpause(leader);
+    let Ok(Reply::Sent(message)) = world.outcome(send) else { panic!("a send has failed") };
+    world.heal();
+    (message, at)
+}
+
+#[test]
+fn a_message_that_was_taken_just_before_doubt_ended_does_not_leave_early_after_a_split() {
+    play_so_often(3, with_model, |world, client| {
+        set_history(world, client, NEVER);
+        let (old, old_at) = send_as_doubt_ends(world, client);
+        world.run_for(seconds(11));
+        let new = world.sent(client);
+        commit(world, client, new);
+        set_history(world, client, 20_000);
+        world.run_for(old_at + Duration::from_millis(19_600) - world.now());
+        assert_eq!(first(world, client), Some(old));
+        world.run_for(seconds(5));
         assert_eq!(first(world, client), Some(new));
     });
 }
