@@ -55,7 +55,7 @@ impl Broker {
             disk: self.disk,
             number: self.witnessing.mark.run,
             name: self.process,
-            began_at: self.host.clock.wall().max(self.host.clock.earliest(self.host.now)),
+            began_at: self.host.clock.estimate(self.host.now),
             salvaged_from: None,
             is_vouched_for: self.witnessing.is_vouched_for(),
             is_cold_start: self.is_cold_start,

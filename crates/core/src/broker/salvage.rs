@@ -26,7 +26,7 @@ impl Broker {
             let message = format!("nothing has been salvaged: node {node} was running a moment ago");
             return Err(Error::new(Code::Unsafe, message));
         }
-        let now = self.host.clock.wall().max(self.host.clock.earliest(self.host.now));
+        let now = self.host.clock.estimate(self.host.now);
         let cluster = salvage::describe(&self.host.cluster, order, now)?;
         tracing::error!(lost = ?order.lost, "an operator has ordered a salvage: acknowledged data may be lost");
         self.host.adopt(&cluster);

@@ -306,9 +306,14 @@ fn a_limit_that_was_reached_refuses_nothing_once_it_is_raised_or_set_anew() {
 
 #[test]
 fn expiries_just_before_a_handover_are_counted() {
+    // The handover must come among the expiries, and not just after the count that a leader makes once a second.
+    [6_000, 7_330, 8_660].into_iter().for_each(count_expiries_across_a_handover);
+}
+
+fn count_expiries_across_a_handover(idle: u64) {
     let exact = std::cell::Cell::new(0);
     play(3, |world, client| {
-        let brief = TopicChange { name: "streams".into(), idle: Some(6_000), ..TopicChange::default() };
+        let brief = TopicChange { name: "streams".into(), idle: Some(idle), ..TopicChange::default() };
         assert_eq!(world.ask(client, Operation::SetTopic(brief)), Ok(()));
         for number in 0..50 {
             world.send(client, &Subject::new("streams", &format!("stream-{number}")), 1);

@@ -775,6 +775,38 @@ fn a_death_that_a_resume_has_cleared_is_not_taken_back_from_later_ones() {
 }
 
 #[test]
+fn a_worker_that_wakes_from_a_freeze_and_opens_the_shard_again_takes_no_death_back() {
+    play(3, |world, client| {
+        world.sent(client);
+        let (server, _) = busy_server(world);
+        world.freeze(server);
+        // After a minute the leader has closed its connection.
+        world.run_for(seconds(70));
+        assert_eq!(paused(world, client, &chat()).attempts, 1);
+        world.thaw(server);
+        world.run_for(seconds(2));
+        assert_eq!(paused(world, client, &chat()).attempts, 1);
+    });
+}
+
+#[test]
+fn a_death_that_a_resume_has_cleared_is_not_taken_back_from_a_later_one_that_parked_nothing() {
+    play_on(modelled, |world, client| {
+        let (slow, _) = busy_worker(world, client);
+        world.freeze(slow);
+        world.kill_connections(slow);
+        world.run_for(seconds(1));
+        let resume = world.call(client, &chat(), None, Operation::Resume);
+        world.outcome(resume).unwrap();
+        lose_a_worker(world, 1);
+        world.run_for(seconds(1));
+        world.thaw(slow);
+        world.run_for(seconds(2));
+        assert_eq!(paused(world, client, &chat()).attempts, 1);
+    });
+}
+
+#[test]
 fn a_flood_of_late_extends_logs_one_acquittal() {
     play_on(modelled, |world, client| {
         world.sent(client);
