@@ -15,3 +15,5 @@ old one answered. Since [781](781-a-replaced-machine-was-restarted.md), that one
 **What remains.** Half of 781 is open again. Docker and Kubernetes restart a replaced machine, and if its successor is down just then, it rebuilds and takes its place back.
 The successor then sets its data aside. The other two replicas have every message. `replaced-machine-starts-alone` shows this, and is expected to fail.
 A marked node could go on once it sees its own call to the name arrive. That has not been tried.
+
+**Fixed since,** in that way, by [909](909-a-replaced-machine-calls-itself.md).

@@ -13,3 +13,5 @@ It gave stale reads, and acknowledged sends that the cluster never had.
 
 **What remains.** If the cluster has grown only to two nodes, or is still making its copies, such a disk serves until a member proves it old. Stopping at any later description
 was rejected. The identity file is saved after the log, so a sound node that crashed just as it let the second one in would hear of a later description too, and never start again.
+
+**Fixed since,** by [907](907-a-lone-disk-asks-its-second-node.md).

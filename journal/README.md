@@ -524,6 +524,9 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [904](904-a-vouch-chooses-a-branch.md) A newer backup that was restored after a snapshot lost to the machine that missed it.
 - [905](905-a-lost-log-hid-a-missed-restore.md) A machine that missed a restore and lost its log deleted a restored topic.
 - [906](906-a-restore-was-forgotten.md) A restore was forgotten after 512 starts. Now only starts of several nodes at once count.
+- [907](907-a-lone-disk-asks-its-second-node.md) A rolled-back lone disk served beside a cluster that had grown only to two.
+- [908](908-the-restore-of-a-single-node.md) Open: machines that missed the restore of a single node are not recognised. The restored disk is no longer deleted.
+- [909](909-a-replaced-machine-calls-itself.md) A replaced machine took its place back while its successor was down.
 - [876](876-an-attack-on-the-last-fixes.md) An attack on the last fixes, which found two ways in which a salvage loses data.
 - [877](877-a-newer-backup-after-a-restore.md) Open: after a snapshot and then a newer backup are restored, the restored nodes stop.
 - [878](878-a-salvage-deletes-forgotten-copies.md) A salvage deletes the good copies of nodes that a witness has forgotten.

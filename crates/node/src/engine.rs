@@ -261,8 +261,8 @@ impl Engine<'_> {
             self.may_have_set_aside = false;
             for kept in self.folder.discard_set_aside(self.broker.cluster())? {
                 tracing::warn!(
-                    "{} was set aside before a salvage, or is not known to be this cluster's, and may hold the only \
-                     copy of some messages. It is never deleted automatically",
+                    "{} was set aside before a salvage, or has served alone, or is not known to be this cluster's, and \
+                     may hold the only copy of some messages. It is never deleted automatically",
                     kept.display()
                 );
             }

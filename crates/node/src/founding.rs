@@ -91,7 +91,41 @@ pub fn find_cluster(
         shards: config.shards,
         ..Greeting::default()
     };
-    let (done, offered, own_ip) = (AtomicBool::new(false), &Mutex::new(None), listener.local_addr()?.ip());
+    let own_ip = listener.local_addr()?.ip();
+    while_answering(config, own, listener, |offered| {
+        let (started, trouble) = (Instant::now(), String::new());
+        Search {
+            config,
+            own,
+            own_ip,
+            aim,
+            started,
+            newest,
+            offered,
+            runs: Vec::new(),
+            is_heeded: false,
+            trouble,
+        }
+        .run(is_founder, stop)
+    })?
+}
+
+/// Whether a call to the node's advertised address arrives at `listener`.
+pub fn address_leads_here(config: &Config, listener: &TcpListener) -> io::Result<bool> {
+    let (own, own_ip) =
+        (Greeting { disk: rand::random(), ..Greeting::default() }, listener.local_addr()?.ip());
+    let call = |_: &_| Greeting::default().ask(own_ip, config.address(), config.tls.as_deref());
+    Ok(while_answering(config, &own, listener, call)?.is_ok_and(|answer| answer.disk == own.disk))
+}
+
+/// Does `work`, and meanwhile answers other nodes' calls with `own`. The work is shown what a member has last offered.
+fn while_answering<T>(
+    config: &Config,
+    own: &Greeting,
+    listener: &TcpListener,
+    work: impl FnOnce(&Mutex<Option<Greeting>>) -> T,
+) -> io::Result<T> {
+    let (done, offered) = (AtomicBool::new(false), &Mutex::new(None));
     let (admit, nodes) = crossbeam_channel::unbounded();
     // Callers are answered one at a time, so strangers must not get that far.
     let admit = move |admitted: Admitted| {
@@ -120,22 +154,9 @@ pub fn find_cluster(
                 next_caller().into_iter().for_each(|line| drop(answer(line, own, offered)));
             }
         });
-        let (started, trouble) = (Instant::now(), String::new());
-        let found = Search {
-            config,
-            own,
-            own_ip,
-            aim,
-            started,
-            newest,
-            offered,
-            runs: Vec::new(),
-            is_heeded: false,
-            trouble,
-        }
-        .run(is_founder, stop);
+        let result = work(offered);
         done.store(true, Ordering::Relaxed);
-        found
+        Ok(result)
     })
 }
 

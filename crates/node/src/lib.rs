@@ -144,6 +144,7 @@ pub fn run(config: Config, stop: Arc<AtomicBool>) -> Result<(), Error> {
         known: None,
         runs: Vec::new(),
         is_new: false,
+        was_alone: false,
         proven_mark: None,
     };
     loop {
@@ -172,6 +173,10 @@ pub fn run(config: Config, stop: Arc<AtomicBool>) -> Result<(), Error> {
         }
         process.proven_mark = None;
         let is_own = process.known.as_ref().is_some_and(|known| process.folder.belongs_to(known));
+        // A disk that has served alone may have acknowledged messages that no other has, as after the restore of its backup.
+        if process.was_alone {
+            process.folder.mark_irreplaceable()?;
+        }
         let place = process.folder.set_aside()?;
         if is_own {
             process.date_set_aside(&place);
@@ -191,6 +196,8 @@ struct Process<'a> {
     runs: Vec<Run>,
     /// This process found the node's id, and has not served under it.
     is_new: bool,
+    /// The disk was its cluster's only one when it was last opened.
+    was_alone: bool,
     /// How far the log had got when the last broker of this process ended, if that was serving.
     proven_mark: Option<Proof>,
 }
@@ -203,20 +210,28 @@ impl Process<'_> {
         let node = member_at(&cluster, self.config.address())
             .filter(|_| identity.address == *self.config.address())
             .ok_or_else(|| Error::Foreign(format!("it was made for the node at {}", identity.address)))?;
-        let latest = identity.latest.clone().unwrap_or_else(|| cluster.clone());
+        let mut latest = identity.latest.clone().unwrap_or_else(|| cluster.clone());
         growth::check_command_line(self.config, &cluster, &latest, node, identity.had_join)?;
         if !identity.had_join && !self.config.join.is_empty() {
             identity.had_join = true;
             self.folder.save_identity(&identity)?;
         }
+        self.was_alone = latest.members.len() == 1;
         // A node that is alone has no witness, and serves at once. But its disk may be a copy from before the cluster
         // grew, which takes --join or --peers.
         let may_have_grown = !(self.config.join.is_empty() && self.config.peers.is_empty());
         if latest.members.len() == 1 && may_have_grown && !self.is_new && self.known.is_none() {
-            self.known = self.find_rebuilders(&latest, node)?;
-            if self.known.is_some() {
-                let why = "it is from when its node was alone, and the cluster has grown since";
-                return Err(Error::Distrusted(why.into()));
+            if let Some(later) = self.find_update(&latest, node)? {
+                if membership::can_rebuild(&later, node) {
+                    self.known = Some(later);
+                    let why = "it is from when its node was alone, and the cluster has grown since";
+                    return Err(Error::Distrusted(why.into()));
+                }
+                // The disk may be sound, if the node crashed just as it let the second one in. Its witnesses will know.
+                self.folder.mark_irreplaceable()?;
+                (identity.latest, identity.runs) = (Some(later.clone()), self.runs.clone());
+                self.folder.save_identity(&identity)?;
+                latest = later;
             }
             if self.stop.load(std::sync::atomic::Ordering::Relaxed) {
                 return Ok(());
@@ -227,6 +242,8 @@ impl Process<'_> {
                 "this is a single node, which keeps one copy of the data: if its disk is lost, so is everything"
             );
         }
+        // The log of a node that began alone may name no witness, although the node has heard of some.
+        let cluster = if cluster.members.len() == 1 { latest.clone() } else { cluster };
         let (listener, folder) = (self.listener.try_clone()?, &self.folder);
         let (to_remember, changes) = crossbeam_channel::unbounded();
         let mut membership =
@@ -311,7 +328,8 @@ impl Process<'_> {
         }
         // An old disk's description is old too, and may be from before the other copies were made.
         if !membership::can_rebuild(cluster, node) {
-            let Some(later) = self.find_rebuilders(cluster, node)? else { return Err(Error::NoRebuild(why)) };
+            let later = self.find_update(cluster, node)?.filter(|later| membership::can_rebuild(later, node));
+            let Some(later) = later else { return Err(Error::NoRebuild(why)) };
             self.known = Some(later);
         }
         tracing::error!(
@@ -320,9 +338,8 @@ impl Process<'_> {
         Ok(true)
     }
 
-    /// Asks around briefly for a later description than `known`, by which two other nodes have all that this one has.
-    /// Fails if that description has removed this node.
-    fn find_rebuilders(&mut self, known: &Cluster, node: NodeId) -> Result<Option<Cluster>, Error> {
+    /// Asks around briefly for a later description than `known`. Fails if that description has removed this node.
+    fn find_update(&mut self, known: &Cluster, node: NodeId) -> Result<Option<Cluster>, Error> {
         let known = Some(known.clone());
         let later = founding::find_cluster(self.config, Aim::Update, known, 0, &self.listener, self.stop)?;
         // Nobody calls a removed node, so nothing else would ever stop it.
@@ -333,18 +350,31 @@ impl Process<'_> {
             }
             return Err(Error::Removed(node));
         }
-        let later = later.filter(|(later, _)| {
-            member_at(later, self.config.address()) == Some(node) && membership::can_rebuild(later, node)
-        });
+        let later = later.filter(|(later, _)| member_at(later, self.config.address()) == Some(node));
         Ok(self.keep_runs(later))
     }
 
     /// Whether the node's address leads to another process that is this node. Call only while this one accepts no
     /// connections, so that any answer is another's.
-    fn is_replaced(&self, cluster: &Cluster, node: NodeId) -> io::Result<bool> {
+    ///
+    /// A later start may come while the successor is down, so the folder remembers the answer. But a stale name gives the
+    /// successor the same answer, so the folder forgets it when the address is seen to lead here.
+    fn is_replaced(&self, cluster: &Cluster, node: NodeId) -> Result<bool, Error> {
         let (own_ip, tls) = (self.listener.local_addr()?.ip(), self.config.tls.as_deref());
         let answer = greeting::Greeting::default().ask(own_ip, self.config.address(), tls);
-        Ok(answer.is_ok_and(|answer| (answer.cluster_id, answer.node) == (cluster.id, node.0)))
+        if answer.is_ok_and(|answer| (answer.cluster_id, answer.node) == (cluster.id, node.0)) {
+            if let Err(error) = self.folder.mark_replaced() {
+                tracing::warn!(%error, "can't note in the data folder that this machine has been replaced");
+            }
+            return Ok(true);
+        }
+        if self.folder.is_marked_replaced()? {
+            if !founding::address_leads_here(self.config, &self.listener)? {
+                return Ok(true);
+            }
+            self.folder.unmark_replaced()?;
+        }
+        Ok(false)
     }
 
     /// Sets aside all but the recent log, which has the replicas' votes and newest entries. False if that is damaged too.

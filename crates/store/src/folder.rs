@@ -33,6 +33,11 @@ const LOG: &str = "log";
 const INDEX: &str = "index";
 /// While this file exists, no node starts on the folder. It says why.
 const UNDONE: &str = "undone";
+/// An empty file, which says that another machine has answered at this node's address. It is apart from the identity,
+/// since that may be what is damaged.
+const REPLACED: &str = "replaced";
+/// An empty file, which is set aside together with the data. That place is then never deleted.
+const IRREPLACEABLE: &str = "irreplaceable";
 const SET_ASIDE: &str = "set-aside";
 /// In [`SET_ASIDE`]. While it exists, a move is unfinished.
 const MOVING: &str = "moving";
@@ -177,6 +182,32 @@ impl Folder {
         }
     }
 
+    /// Notes that another machine has answered in the place of this folder's node.
+    pub fn mark_replaced(&self) -> Result<(), Error> {
+        self.create_mark(REPLACED)
+    }
+
+    /// Whether [`Folder::mark_replaced`] has been called, by any process, and has not been taken back.
+    pub fn is_marked_replaced(&self) -> Result<bool, Error> {
+        Ok(self.path.join(REPLACED).try_exists()?)
+    }
+
+    /// Takes back [`Folder::mark_replaced`].
+    pub fn unmark_replaced(&self) -> Result<(), Error> {
+        if_present(fs::remove_file(self.path.join(REPLACED)))?;
+        Ok(sync_directory(&self.path)?)
+    }
+
+    /// Notes that the data may have the only copy of some messages, and must be kept if it is ever set aside.
+    pub fn mark_irreplaceable(&self) -> Result<(), Error> {
+        self.create_mark(IRREPLACEABLE)
+    }
+
+    fn create_mark(&self, name: &str) -> Result<(), Error> {
+        self.reserve.retry(|| private_file().create(true).truncate(true).open(self.path.join(name)))?;
+        Ok(sync_directory(&self.path)?)
+    }
+
     /// Replaces the identity, atomically and durably. A blank folder needs one before it is opened.
     pub fn save_identity(&self, identity: &Identity) -> Result<(), Error> {
         let mut file = private_file().create(true).truncate(true).open(self.path.join(NEW_IDENTITY))?;
@@ -218,7 +249,7 @@ impl Folder {
         fs::create_dir_all(&moving)?;
         sync_directory(&aside)?;
         sync_directory(&self.path)?;
-        for name in [IDENTITY, LOG, INDEX] {
+        for name in [IDENTITY, LOG, INDEX, IRREPLACEABLE] {
             if_present(fs::rename(self.path.join(name), moving.join(name)))?;
         }
         sync_directory(&moving)?;
@@ -287,7 +318,7 @@ impl Folder {
 
     /// Deletes what has been set aside, once other replicas are known to have all that their shards have committed.
     /// That says nothing of another cluster's data, or of what a shard had before a salvage. Those stay, and are returned.
-    /// So does whatever can't be proved to be this cluster's.
+    /// So does whatever can't be proved to be this cluster's, or has been [marked](Folder::mark_irreplaceable).
     pub fn discard_set_aside(&self, cluster: &Cluster) -> Result<Vec<PathBuf>, Error> {
         let salvaged_at = cluster.shards.iter().map(|shard| shard.salvaged_version).max().unwrap_or(0);
         let (aside, mut kept) = (self.path.join(SET_ASIDE), Vec::new());
@@ -296,7 +327,8 @@ impl Folder {
             let (id, version) = note.split_once(' ').unwrap_or_default();
             let is_foreign =
                 id.parse().map_or_else(|_| !has_identity_of(&place, cluster), |id: u64| id != cluster.id);
-            if is_foreign || version.parse().unwrap_or(0) < salvaged_at {
+            let is_irreplaceable = place.join(IRREPLACEABLE).try_exists()?;
+            if is_irreplaceable || is_foreign || version.parse().unwrap_or(0) < salvaged_at {
                 kept.push(place);
             } else {
                 // The proof goes last, or a crash would leave data that is never deleted.
@@ -366,7 +398,9 @@ fn refuse_foreign(path: &Path) -> Result<(), Error> {
     if names.iter().any(|name| name == IDENTITY || name == SET_ASIDE) {
         return Ok(());
     }
-    let expected = |name: &str| [LOCK, NEW_IDENTITY, LOG, INDEX, RESERVE_FILE, "lost+found"].contains(&name);
+    let expected = |name: &str| {
+        [LOCK, NEW_IDENTITY, LOG, INDEX, RESERVE_FILE, REPLACED, IRREPLACEABLE, "lost+found"].contains(&name)
+    };
     match names.into_iter().find(|name| !expected(name) && !name.starts_with('.')) {
         Some(file) => Err(Error::Foreign { path: path.to_owned(), file }),
         None => Ok(()),

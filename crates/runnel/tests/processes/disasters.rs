@@ -541,6 +541,69 @@ async fn a_disk_from_when_there_were_two_nodes_is_rebuilt() {
     roll_back_to_before_growth(2).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_disk_from_when_its_node_was_alone_never_serves_once_it_has_heard_of_a_second_node() {
+    let (mut cluster, client, mut ledger) = set(1, 2).await;
+    cluster.switch_to_join(A, PATIENCE).unwrap();
+    cluster.kill(A).unwrap();
+    let copy = back_up(&cluster, A);
+    cluster.start_node(A).unwrap();
+    cluster.add_node().unwrap();
+    until("the second has joined", async || client.describe().await.is_ok_and(|it| it.members.len() == 2))
+        .await;
+    operate(&cluster, "cluster wait").await.ok();
+    ledger.write(&client).await;
+
+    // A sound disk may have such an identity too, since that file is saved after the log.
+    cluster.kill(A).unwrap();
+    std::fs::copy(copy.join("identity"), cluster.folder(A).join("identity")).unwrap();
+    cluster.start_node(A).unwrap();
+    ledger.write(&client).await;
+    ledger.verify(&client).await;
+
+    cluster.kill(A).unwrap();
+    disk::copy(&copy, &cluster.folder(A)).unwrap();
+    let words = format!("serve --listen {} --join {}", cluster.address(A), cluster.address(B));
+    let ended = run(runnel(&words).arg("--data").arg(cluster.folder(A))).await.failed(1, "can't be rebuilt");
+    assert!(!ended.stderr.contains("serving"), "the old disk has served: {}", ended.stderr);
+
+    cluster.kill(B).unwrap();
+    cluster.start_node(A).unwrap();
+    assert!(cluster.until_waiting(A).await.contains("waiting to hear from"));
+}
+
+/// Restores a single node's backup and writes to it. Then the two nodes that had joined after the backup return.
+async fn restore_a_single_node() -> (Cluster, Client) {
+    let (mut cluster, _, _) = grow_and_roll_back(1).await;
+    cluster.kill_all();
+    cluster.start_node(A).unwrap();
+    let client =
+        cluster.builder().servers([cluster.address(A).to_string()]).deadline(PATIENCE).build().unwrap();
+    client.send("restored", "precious").await.unwrap();
+    [B, C].into_iter().for_each(|node| cluster.start_node(node).unwrap());
+    (cluster, client)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_disk_that_has_served_alone_is_never_deleted() {
+    let (cluster, _client) = restore_a_single_node().await;
+    let says_so = async || std::fs::read_to_string(cluster.log(A)).unwrap().contains("only copy");
+    until("the node says that it keeps the data", says_so).await;
+    assert!(cluster.folder(A).join("set-aside/1/index").exists());
+}
+
+/// This bug is among the README's known issues. Journal 908 shows that it cannot be fixed.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the restored disk has been set aside")]
+async fn machines_that_missed_the_restore_of_a_single_node_are_recognised() {
+    let (cluster, _client) = restore_a_single_node().await;
+    let is_decided = async || {
+        assert!(!cluster.folder(A).join("set-aside").exists(), "the restored disk has been set aside");
+        cluster.folder(B).join("undone").exists()
+    };
+    until("one side has given way", is_decided).await;
+}
+
 /// This bug is among the README's known issues. Journal 850 shows that it cannot be fixed.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "the old disk has acknowledged a send")]

@@ -94,7 +94,7 @@ async fn a_machine_that_wakes_after_it_was_replaced_stops() {
 
         old.signal(Signal::STOP);
         place_one("127.0.0.9");
-        let _new = founder("new", "one", "127.0.0.9", 7401);
+        let new = founder("new", "one", "127.0.0.9", 7401);
         let addresses = ["127.0.0.9:7401", "127.0.0.2:7402", "127.0.0.2:7403"];
         until_whole(&addresses).await;
         let disk = || Survey::take(&[addresses[0].parse().unwrap()]).statuses().next().map(|it| it.disk);
@@ -104,6 +104,22 @@ async fn a_machine_that_wakes_after_it_was_replaced_stops() {
         old.end().await.failed(5, "this machine has been replaced");
         until_whole(&addresses).await;
         assert_eq!(disk(), before);
+
+        // A supervisor may start it again at a moment when nobody answers at the name.
+        new.signal(Signal::KILL);
+        new.end().await;
+        founder("old", "one", "127.0.0.3", 7401).end().await.failed(5, "this machine has been replaced");
+        let new = founder("new", "one", "127.0.0.9", 7401);
+        until_whole(&addresses).await;
+        assert_eq!(disk(), before);
+
+        // The machine to which the name leads is never kept out.
+        new.signal(Signal::KILL);
+        new.end().await;
+        place_one("127.0.0.3");
+        let _old = founder("old", "one", "127.0.0.3", 7401);
+        until_whole(&["127.0.0.3:7401", "127.0.0.2:7402", "127.0.0.2:7403"]).await;
+        assert!(!root.path().join("old/replaced").exists());
     })
     .await;
 }
