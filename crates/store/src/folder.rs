@@ -328,7 +328,7 @@ impl Folder {
             let is_foreign =
                 id.parse().map_or_else(|_| !has_identity_of(&place, cluster), |id: u64| id != cluster.id);
             let is_irreplaceable = place.join(IRREPLACEABLE).try_exists()?;
-            if is_irreplaceable || is_foreign || version.parse().unwrap_or(0) < salvaged_at {
+            if is_foreign || is_irreplaceable || version.parse().unwrap_or(0) < salvaged_at {
                 kept.push(place);
             } else {
                 // The proof goes last, or a crash would leave data that is never deleted.
