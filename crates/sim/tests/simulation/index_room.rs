@@ -160,14 +160,20 @@ fn a_flood_of_changes_during_a_long_recount_leaves_few_eras() {
 
 #[test]
 fn a_topic_with_too_many_eras_takes_other_changes_and_takes_all_once_it_is_recounted() {
-    let (mut world, client, _) = starve_a_recount();
+    // Reads that hang hold the recount up here, so that nothing is refused for a lack of room.
+    let mut world = World::ready(Setup { shards: 1, ..Setup::plain(3, 0) });
+    let client = world.add_client();
+    let topic = TopicChange { name: TOPIC.into(), ..TopicChange::default() };
+    assert_eq!(world.ask(client, Operation::CreateTopic(topic)), Ok(()));
+    send_to_each(&mut world, client, &channels(1, 4));
+    world.node_ids().into_iter().for_each(|node| world.hang_reads(node));
     let named = |name: &str| TopicChange { name: name.into(), ..TopicChange::default() };
     let set = |world: &mut World, change| world.ask(client, Operation::SetTopic(change));
     let idle = |name, days: u64| TopicChange { idle: Some(days * 86_400_000), ..named(name) };
     let refusal = (1..200).find_map(|days| set(&mut world, idle(TOPIC, days)).err());
     assert_eq!(refusal, Some(Code::Overloaded));
     let add = TopicChange { add_groups: vec!["new".into()], ..named(TOPIC) };
-    let remove = TopicChange { remove_groups: (0..31).map(|it| format!("g{it}")).collect(), ..named(TOPIC) };
+    let remove = TopicChange { remove_groups: vec!["default".into()], ..named(TOPIC) };
     assert_eq!(set(&mut world, add.clone()), Err(Code::Overloaded));
     for change in [idle("default", 9), idle(TOPIC, 1), remove] {
         assert_eq!(set(&mut world, change), Ok(()));
