@@ -17,8 +17,8 @@ That time is never before the messages' own, and allows for doubt about the cloc
 **Cost.** The log has two more commands, and the summary two more fields. No record grows unless `history` is shortened, and it still has at most eight stamps.
 A channel with several messages costs up to six searches and as many commands. A shard makes one search at a time, and none under overload or without headroom.
 
-**Still open.** Old messages stay until the pass reaches their channel, and never for longer than they did. To close that gap, the answer to the change would have to wait for reads of every channel.
+**Still open.** Old messages stay until the pass reaches their channel, so the answer to the change [now waits for it](920-a-shorter-history-was-answered-early.md).
 A split leaves the stamp's bytes with its later part, since their division is not known. So in a topic without groups they count towards `max_unread_bytes` for as long as they did.
 
 **Tests.** `history::messages_leave_by_their_own_times_after_the_history_is_shortened` in the simulator, with the mutant `history-stamps-are-never-split`, and the same through a failover.
-The model checks each `Restamp` against the message's own time. `a_shorter_history_is_exact_as_soon_as_it_is_answered` is expected to fail.
+The model checks each `Restamp` against the message's own time. `messages_that_a_shorter_history_has_taken_count_towards_no_limit` is expected to fail.

@@ -445,7 +445,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [765](765-a-stalled-reader-held-back-its-feed.md) A new live reader waited while its feed went through a stalled reader's backlog.
 - [766](766-a-session-s-tail-passed-for-the-whole.md) A Claude session that expired while in use came back as only its tail.
 - [767](767-an-ok-stop-left-its-conversation-paused.md) A stop or an interruption was ok although an outage had kept it from resuming its conversation.
-- [790](790-a-shorter-history-kept-old-messages.md) After `history` was shortened, far older messages stayed. Open: they still do until the leader has looked them up.
+- [790](790-a-shorter-history-kept-old-messages.md) After `history` was shortened, far older messages stayed. Open: their bytes count towards a limit for a while.
 - [791](791-a-status-outgrew-a-frame.md) With many topics and shards, a status outgrew a frame and could not be read.
 - [792](792-limits-on-many-topics-stopped-a-cluster.md) The counts for limits on many topics stopped a cluster with very many shards.
 - [793](793-reclaiming-hid-a-full-disk.md) A long step of reclaiming kept a node from noticing that its disk was nearly full.
@@ -553,3 +553,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [918](918-a-message-was-dated-before-its-send.md) A message's time could be a millisecond before its send.
 - [919](919-changes-outran-a-recount.md) Changes of a topic outran its recount, and eras piled up without bound.
 - [915](915-doubt-ended-before-the-seal.md) Doubt that ended before an entry was sealed let a message leave early after a split.
+- [920](920-a-shorter-history-was-answered-early.md) A shorter `history` was answered while far older messages could still be read.

@@ -167,7 +167,7 @@ pub struct Beat {
 }
 
 /// A shard has committed a version of the topics, and no earlier leader can still be serving it under older ones.
-#[derive(Clone, Copy, PartialEq, Eq, prost::Message)]
+#[derive(Clone, PartialEq, Eq, prost::Message)]
 pub struct TopicsInForce {
     /// The shard.
     #[prost(uint32, tag = "1")]
@@ -175,6 +175,9 @@ pub struct TopicsInForce {
     /// The `topics_version` of the description that the topics come from.
     #[prost(uint64, tag = "2")]
     pub version: u64,
+    /// The topics whose stamps have yet to be split for a shorter `history`.
+    #[prost(uint32, repeated, tag = "3")]
+    pub unsplit: Vec<u32>,
 }
 
 /// What counts against a topic's limits.

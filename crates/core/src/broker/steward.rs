@@ -9,6 +9,7 @@ use runnel_proto::{NodeId, ShardId};
 use super::Broker;
 use crate::config::{BEAT, Instant, SLOW_BEAT, TICK};
 use crate::control::{self, MAX_MEMBERS, News, Sighting};
+use crate::host::Splits;
 use crate::peer::{Applicant, Kind, Moved, TopicsInForce};
 use crate::replica::Replica;
 
@@ -90,6 +91,7 @@ impl Broker {
         self.replicas.iter().filter(is_established).map(|replica| TopicsInForce {
             shard: replica.shard.0,
             version: replica.state.summary.topics_version,
+            unsplit: replica.leader().map_or_else(Vec::new, |leader| leader.unsplit_topics.clone()),
         })
     }
 
@@ -97,21 +99,27 @@ impl Broker {
     pub(super) fn confirm_topics(&mut self) {
         let awaits_shards = |seat: &Replica| {
             seat.leader().is_some_and(|leader| leader.is_established())
-                && seat.state.summary.topics_version < self.host.cluster.topics_version
+                && (seat.state.summary.topics_version < self.host.cluster.topics_version
+                    || !self.host.splits.are_all_done(self.host.cluster.topics_version))
         };
         if !std::mem::take(&mut self.host.peers.check_topics)
             || !self.replicas.get(ShardId::CONTROL).is_some_and(awaits_shards)
         {
             return;
         }
-        let mut versions = vec![0; self.host.cluster.shards.len()];
-        let reported = self.host.peers.all.values().flat_map(|peer| peer.topics_in_force.iter().copied());
-        for TopicsInForce { shard, version } in reported.chain(self.topics_in_force()) {
-            if let Some(newest) = versions.get_mut(shard as usize) {
-                *newest = version.max(*newest);
+        let mut shards = vec![TopicsInForce::default(); self.host.cluster.shards.len()];
+        let reported = self.host.peers.all.values().flat_map(|peer| peer.topics_in_force.iter().cloned());
+        for report in reported.chain(self.topics_in_force()) {
+            // Under one version, topics only leave the list, so the shortest is the newest.
+            if let Some(newest) = shards.get_mut(report.shard as usize)
+                && (report.version, newest.unsplit.len()) > (newest.version, report.unsplit.len())
+            {
+                *newest = report;
             }
         }
-        let oldest = versions.into_iter().skip(1).min().unwrap_or(0);
+        let oldest = shards.iter().skip(1).map(|it| it.version).min().unwrap_or(0);
+        let unsplit = shards.into_iter().flat_map(|it| it.unsplit).collect();
+        self.host.splits = Splits { version: oldest, unsplit };
         let seat = self.replicas.touch(ShardId::CONTROL).and_then(|seat| seat.leading(&mut self.host));
         seat.expect("it leads").confirm_topics(oldest);
     }

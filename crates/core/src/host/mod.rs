@@ -56,6 +56,27 @@ impl Load {
     }
 }
 
+/// How far the shards have got with splitting stamps for shorter histories.
+#[derive(Default)]
+pub struct Splits {
+    /// Every shard has reported this version of the topics, or a later one.
+    pub version: u64,
+    /// The topics that some shard had yet to finish by that report.
+    pub unsplit: BTreeSet<u32>,
+}
+
+impl Splits {
+    /// Whether every shard keeps to the `history` that a topic had in a version of the topics, or to a later one.
+    pub fn is_done(&self, topic: u32, version: u64) -> bool {
+        version <= self.version && !self.unsplit.contains(&topic)
+    }
+
+    /// The same for all topics.
+    pub fn are_all_done(&self, version: u64) -> bool {
+        version <= self.version && self.unsplit.is_empty()
+    }
+}
+
 pub struct Host {
     pub node: NodeId,
     pub config: Config,
@@ -80,6 +101,8 @@ pub struct Host {
     pub leaders: usize,
     /// The topics that have too many eras in one of those shards.
     pub topics_with_excess_eras: BTreeSet<u32>,
+    /// Only the control group's leader keeps this up to date.
+    pub splits: Splits,
     /// Sends come often enough for what is in no hurry to wait for one.
     pub is_busy: bool,
     /// This node is reluctant to lead only because its syncs or its witnesses are slow.
@@ -131,6 +154,7 @@ impl Host {
             disk_load: Load::Normal,
             is_behind: false,
             topics_with_excess_eras: BTreeSet::new(),
+            splits: Splits::default(),
             leaders: 0,
             is_busy: false,
             is_only_slow: false,

@@ -198,7 +198,7 @@ impl Leading<'_> {
                 if let Some((bytes, last)) = for_topics {
                     self.leader.topics_ration.charge(bytes, last, self.host.now);
                 }
-                self.await_outcome(asker, call, Condition::of_admin(admin), None);
+                self.await_outcome(asker, call, Condition::of_admin(admin, &self.host.cluster), None);
                 return Ok(());
             }
             _ => return self.ask(asker, call, kind),
@@ -468,7 +468,7 @@ impl Leading<'_> {
             call::Kind::Suspend(_) | call::Kind::Fail(_) | call::Kind::Skip(_) | call::Kind::Delete(_) => {
                 Condition::Fence
             }
-            call::Kind::Admin(admin) => Condition::of_admin(admin),
+            call::Kind::Admin(admin) => Condition::of_admin(admin, &self.host.cluster),
             _ => Condition::None,
         };
         let may_hold = attaches(kind) && self.check_rights(asker.connection, call, kind).is_ok();

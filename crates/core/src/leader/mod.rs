@@ -122,6 +122,8 @@ pub struct Leader {
     /// The topics whose recounts have fallen so far behind their changes that they should get no more eras.
     pub topics_with_excess_eras: Vec<u32>,
     restamp: Option<Restamp>,
+    /// The topics whose stamps have yet to be split. A topic is here from the moment at which its shortening is applied.
+    pub unsplit_topics: Vec<u32>,
     /// What it has last said of each topic's limits.
     full: Map<TopicId, Full>,
     /// The shard's deaths that it has counted, and when.
@@ -178,6 +180,7 @@ impl Leader {
             recount: None,
             topics_with_excess_eras: Vec::new(),
             restamp: None,
+            unsplit_topics: Vec::new(),
             full: Map::default(),
             deaths: None,
             held_back: Vec::new(),
@@ -383,6 +386,7 @@ impl Leading<'_> {
         while self.leader.promised.1.pop_front_if(|(index, _)| *index <= self.state.summary.index).is_some() {
         }
         if !std::mem::replace(&mut self.leader.announced, true) {
+            self.note_unsplit_topics();
             self.host.clients.broadcast(&event::Kind::Route(self.route()));
         }
         let is_unfenced =

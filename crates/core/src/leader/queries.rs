@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use runnel_proto::name::LEASE_HOLDER;
-use runnel_proto::wire::{Admin, ChannelInfo, Empty, GroupInfo, Held, Open, Paused, Route, answer, event};
+use runnel_proto::wire::{
+    Admin, ChannelInfo, Cluster, Empty, GroupInfo, Held, Open, Paused, Route, admin, answer, event,
+};
 use runnel_proto::{Code, Error, Position, ShardId, Token};
 
 use super::asker::{Asker, FollowId};
@@ -41,14 +43,28 @@ pub enum Condition {
     Fence,
     /// The other nodes have this one's description of the cluster.
     Spread,
-    /// As for `Spread`, and the topics of this version are confirmed. It is `None` until the call has been applied.
-    TopicsConfirmed(Option<u64>),
+    /// As for `Spread`, and the topics of `version` are confirmed. That is `None` until the call has been applied.
+    /// If the call sets a topic's `history`, no shard holds messages any more that only a longer one would.
+    TopicsConfirmed {
+        version: Option<u64>,
+        history_of: Option<u32>,
+    },
 }
 
 impl Condition {
     /// What the outcome of a call to the control group waits for.
-    pub fn of_admin(admin: &Admin) -> Condition {
-        if control::concerns_topics(admin) { Condition::TopicsConfirmed(None) } else { Condition::Spread }
+    pub fn of_admin(admin: &Admin, cluster: &Cluster) -> Condition {
+        let history_of = match &admin.kind {
+            Some(admin::Kind::SetTopic(change)) if change.history.is_some() => {
+                cluster.topic(change.name.as_bytes()).map(|topic| topic.id)
+            }
+            _ => None,
+        };
+        if control::concerns_topics(admin) {
+            Condition::TopicsConfirmed { version: None, history_of }
+        } else {
+            Condition::Spread
+        }
     }
 }
 
@@ -161,7 +177,10 @@ impl Leading<'_> {
     }
 
     fn run(&mut self, mut query: Query, held_since: Option<Duration>) {
-        if let Query::Outcome { condition: Condition::TopicsConfirmed(version @ None), .. } = &mut query {
+        if let Query::Outcome {
+            condition: Condition::TopicsConfirmed { version: version @ None, .. }, ..
+        } = &mut query
+        {
             *version = self.state.summary.cluster.as_ref().map(|cluster| cluster.topics_version);
         }
         let (slot, since) = (query.slot(), held_since.unwrap_or(self.host.now));
@@ -186,7 +205,7 @@ impl Leading<'_> {
                 self.bind(connection, open)
             }
             // A shard may be down for long, and calls that nobody awaits must not pile up meanwhile.
-            Query::Outcome { asker, fingerprint, condition: Condition::TopicsConfirmed(_), .. }
+            Query::Outcome { asker, fingerprint, condition: Condition::TopicsConfirmed { .. }, .. }
                 if matches!(
                     self.state.sessions.recall(asker.session, asker.number, fingerprint),
                     Recollection::GivenUp
@@ -252,8 +271,10 @@ impl Leading<'_> {
         match condition {
             Condition::None => true,
             Condition::Fence => self.leader.fenced_until.is_none(),
-            Condition::TopicsConfirmed(version) => {
-                version <= Some(self.state.summary.topics_version) && self.is_met(Condition::Spread, since)
+            Condition::TopicsConfirmed { version, history_of } => {
+                history_of.is_none_or(|topic| self.host.splits.is_done(topic, version.unwrap_or(0)))
+                    && version <= Some(self.state.summary.topics_version)
+                    && self.is_met(Condition::Spread, since)
             }
             Condition::Spread => {
                 let mut present =

@@ -3,6 +3,7 @@
 //! A stamp has only the newest time of messages that were sent within a quarter of the `history` of their day, so under
 //! a shorter one its oldest messages would stay too long. Only the messages themselves say when they were sent. So the
 //! leader goes through the topic once, looks those times up, and puts them in the log for every replica.
+//! The call that set the `history` is answered when every shard has done so.
 
 use std::collections::VecDeque;
 
@@ -50,7 +51,17 @@ enum Search {
 }
 
 impl Leading<'_> {
+    /// Brings up to date what the control group is told of the passes, and says whether that has changed.
+    pub(super) fn note_unsplit_topics(&mut self) -> bool {
+        let unsplit = self.state.summary.topics.iter().filter(|eras| eras.shortened_in != 0);
+        let unsplit: Vec<u32> = unsplit.map(|eras| eras.topic().id).collect();
+        std::mem::replace(&mut self.leader.unsplit_topics, unsplit) != self.leader.unsplit_topics
+    }
+
     pub(super) fn tick_restamp(&mut self) {
+        if !self.leader.unsplit_topics.is_empty() && self.note_unsplit_topics() {
+            self.report_topics();
+        }
         self.choose_restamp();
         if let Some(Restamp { sweep, names, .. }) = &mut self.leader.restamp
             && names.is_empty()

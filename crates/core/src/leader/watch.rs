@@ -78,6 +78,7 @@ impl Observer for Watch<'_> {
         if let Some(leader) = self.leader.as_deref_mut() {
             let mut leading = Leading { leader, state, host: self.host };
             leading.stir_all_follows();
+            leading.note_unsplit_topics();
             leading.report_topics();
         }
         if let Some(leader) = self.leader.as_deref_mut().filter(|_| !groups.is_empty()) {

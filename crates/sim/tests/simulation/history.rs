@@ -5,7 +5,7 @@ use std::time::Duration;
 use runnel_client::protocol::Operation;
 use runnel_client::{Position, Reply, Start, TopicChange};
 use runnel_proto::NEVER;
-use runnel_sim::{ClientId, EPOCH, Setup, World};
+use runnel_sim::{ClientId, EPOCH, Setup, Subject, World};
 
 use crate::cast::{A, B, C, SHARD, Script, chat, play_so_often, seconds, with_short_memory};
 
@@ -194,17 +194,61 @@ fn a_message_that_was_taken_just_before_doubt_ended_does_not_leave_early_after_a
     });
 }
 
-/// This bug is open, and is among the README's known issues.
-#[test]
-#[should_panic(expected = "a message of 39 s is still held")]
-fn a_shorter_history_is_exact_as_soon_as_it_is_answered() {
-    let setup = |seed| Setup::plain(3, seed);
-    play_so_often(1, setup, |world, client| {
+/// Shortens the history while no node can look the messages' times up, and lets `mend` end that.
+fn assert_exact_once_answered(mend: impl Fn(&mut World)) {
+    play_so_often(3, with_model, |world, client| {
         let sent = fill(world, client);
         for node in [A, B, C] {
             world.hang_reads(node);
         }
-        set_history(world, client, 20_000);
+        let change = TopicChange { name: "default".into(), history: Some(20_000), ..TopicChange::default() };
+        let call = world.administer(client, Operation::SetTopic(change));
+        world.run_for(Duration::from_millis(500));
+        if !world.has_ended(call) {
+            mend(world);
+        }
+        world.outcome(call).unwrap();
         assert_ne!(first(world, client), Some(sent[0].0), "a message of 39 s is still held");
+        assert_each_leaves_in_time(world, client, &sent);
+    });
+}
+
+#[test]
+fn a_shorter_history_is_exact_as_soon_as_it_is_answered() {
+    assert_exact_once_answered(World::heal);
+}
+
+#[test]
+fn a_shorter_history_is_exact_when_it_is_answered_after_a_failover() {
+    assert_exact_once_answered(|world| {
+        world.kill(A);
+        world.heal();
+    });
+}
+
+/// This bug is open, and is among the README's known issues.
+#[test]
+#[should_panic(expected = "messages that have gone still count")]
+fn messages_that_a_shorter_history_has_taken_count_towards_no_limit() {
+    play_so_often(1, with_short_memory, |world, client| {
+        let logs = TopicChange { name: "logs".into(), ..TopicChange::default() };
+        let subject = Subject::new("logs", "log");
+        let set =
+            |world: &mut World, change| assert_eq!(world.ask(client, Operation::SetTopic(change)), Ok(()));
+        let is_taken = |world: &mut World, bytes| {
+            let send = world.send(client, &subject, bytes);
+            world.outcome(send).is_ok()
+        };
+        assert_eq!(world.ask(client, Operation::CreateTopic(logs.clone())), Ok(()));
+        set(
+            world,
+            TopicChange { remove_groups: vec!["default".into()], history: Some(NEVER), ..logs.clone() },
+        );
+        assert!(is_taken(world, 2_000));
+        world.run_for(seconds(40));
+        assert!(is_taken(world, 10));
+        set(world, TopicChange { history: Some(20_000), max_unread_bytes: Some(1_000), ..logs });
+        assert_eq!(world.inspect(client, &subject).unwrap().first.map(|it| it.seq), Some(2));
+        assert!(is_taken(world, 10), "messages that have gone still count");
     });
 }
