@@ -95,7 +95,7 @@ export class Cluster {
 
   /** Until every node serves and has caught up. */
   async wait() {
-    await this.runnel("cluster", "wait", "--timeout", "60s");
+    await this.runnel("cluster", "wait", "--allow-small", "--timeout", "60s");
   }
 
   start(node) {

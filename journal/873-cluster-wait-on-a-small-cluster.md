@@ -8,3 +8,5 @@ that the command ends when any one node could be stopped. With one or two nodes 
 **Why it is open.** Scripts that found, grow or upgrade a small cluster wait for status 0, and so do this project's tests. Another status would break all of them, and no wait would bring a third copy.
 
 **Test.** `disasters::cluster_wait_ends_well_only_if_any_one_node_could_be_stopped`, which is expected to fail.
+
+**Fixed since,** by [910](910-cluster-wait-refuses-a-small-cluster.md).

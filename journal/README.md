@@ -527,6 +527,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [907](907-a-lone-disk-asks-its-second-node.md) A rolled-back lone disk served beside a cluster that had grown only to two.
 - [908](908-the-restore-of-a-single-node.md) Open: machines that missed the restore of a single node are not recognised. The restored disk is no longer deleted.
 - [909](909-a-replaced-machine-calls-itself.md) A replaced machine took its place back while its successor was down.
+- [910](910-cluster-wait-refuses-a-small-cluster.md) `cluster wait` ended with status 0 although no node could be spared.
 - [876](876-an-attack-on-the-last-fixes.md) An attack on the last fixes, which found two ways in which a salvage loses data.
 - [877](877-a-newer-backup-after-a-restore.md) Open: after a snapshot and then a newer backup are restored, the restored nodes stop.
 - [878](878-a-salvage-deletes-forgotten-copies.md) A salvage deletes the good copies of nodes that a witness has forgotten.

@@ -17,6 +17,6 @@ for when in ["at once", "at rest"]:
     fewest = min(len(shard["nodes"]) for shard in status["shards"])
     if fewest < 3 and "is healthy." in text and "SHARD" not in text and "cop" not in text:
         wrong.append(f"{when}, with {fewest} of 3 copies")
-    may_stop = cluster.comes_to_rest(20)
+    may_stop = cluster.cli("cluster", "wait", "--timeout", "20s").returncode == 0
 judge(not wrong, f"Status said healthy and named no shard: {'; '.join(wrong) or 'never'}. "
                  f"`cluster wait` {'ended well' if may_stop else 'did not end'}, with two nodes of which every shard needs both.")

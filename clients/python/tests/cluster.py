@@ -109,7 +109,8 @@ class Cluster:
 
     def wait(self) -> None:
         """Until every node serves and has caught up."""
-        subprocess.run([PROGRAM, "cluster", "wait", "--timeout", "60s"], env=self.environment(), check=True)
+        command = [PROGRAM, "cluster", "wait", "--allow-small", "--timeout", "60s"]
+        subprocess.run(command, env=self.environment(), check=True)
 
     def environment(self) -> dict[str, str]:
         return {**os.environ, "RUNNEL_SERVERS": ",".join(self.servers)}

@@ -118,7 +118,8 @@ export class LocalCluster implements AsyncDisposable {
 
   /** Waits until every node serves and has caught up. */
   async wait(): Promise<void> {
-    const command = ["cluster", "wait", "--servers", this.servers, "--timeout", `${this.#timeout}ms`];
+    const timeout = `${this.#timeout}ms`;
+    const command = ["cluster", "wait", "--allow-small", "--servers", this.servers, "--timeout", timeout];
     await promisify(execFile)(this.#program, command, { env: environment() });
   }
 

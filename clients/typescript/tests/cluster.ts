@@ -138,7 +138,7 @@ export class Cluster implements AsyncDisposable {
 
   /** Until every node serves and has caught up. */
   async wait(): Promise<void> {
-    await run(PROGRAM, ["cluster", "wait", "--timeout", "60s"], { env: this.env });
+    await run(PROGRAM, ["cluster", "wait", "--allow-small", "--timeout", "60s"], { env: this.env });
   }
 
   client(options: ClientOptions = {}): Client {

@@ -106,7 +106,7 @@ class LocalCluster:
 
     def wait(self) -> None:
         """Waits until every node serves and has caught up."""
-        command = [self._program, "cluster", "wait", "--servers", self.servers]
+        command = [self._program, "cluster", "wait", "--allow-small", "--servers", self.servers]
         command += ["--timeout", f"{round(self._timeout * 1000)}ms"]
         ended = subprocess.run(command, env=self._environment, capture_output=True, text=True)
         if ended.returncode:

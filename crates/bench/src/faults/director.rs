@@ -36,7 +36,7 @@ const SURVEY_GAP: Duration = Duration::from_millis(250);
 /// Each node's CPU is reported for this much of the end of the measured time.
 const LAST_STRETCH: Duration = Duration::from_secs(10);
 /// Soon over, so that it says what it waits for, and does not long outlive this process.
-const WAIT: &str = "cluster wait --timeout 15s";
+const WAIT: &str = "cluster wait --allow-small --timeout 15s";
 
 /// What ends a fault.
 #[derive(Debug)]

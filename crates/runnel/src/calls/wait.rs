@@ -1,5 +1,5 @@
 //! `runnel cluster wait`: ends with status 0 only once any one node could be stopped at no cost. A cluster of one or two
-//! nodes never gets that far, so there it ends at rest and says that no node can be spared.
+//! nodes never gets that far, so there it is refused once all is at rest, unless the caller has asked only for that.
 //!
 //! It takes the same survey as `cluster status`, and waits while that has a problem or anything is still moving.
 
@@ -8,7 +8,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use runnel_client::diagnosis::{Cause, Problem, wanted_copies};
-use runnel_client::{Cluster, NodeId, NodeState, NodeStatus, ReplicaRole, ReplicaStatus, Shard};
+use runnel_client::{
+    Cluster, Code, Error, Failure, NodeId, NodeState, NodeStatus, ReplicaRole, ReplicaStatus, Shard,
+};
 use serde_json::json;
 
 use super::connection::{Connection, is_denial};
@@ -27,6 +29,9 @@ pub struct Args {
     /// Give up after this long, with status 1
     #[arg(long, value_name = "DURATION", default_value = "10min", value_parser = humantime::parse_duration)]
     timeout: Duration,
+    /// End with status 0 on a cluster of one or two nodes too, although it stops if any node does
+    #[arg(long)]
+    allow_small: bool,
 }
 
 /// What every member that is not dead said, of a cluster in which nothing moves.
@@ -38,7 +43,7 @@ struct Look {
     applied: BTreeMap<u32, (u64, (u64, u32))>,
 }
 
-pub async fn wait(Args { timeout }: Args, connection: &Connection) -> Result<()> {
+pub async fn wait(Args { timeout, allow_small }: Args, connection: &Connection) -> Result<()> {
     let began = Instant::now();
     let mut remarked_at = began;
     let mut previous: Option<(Look, Instant)> = None;
@@ -54,6 +59,10 @@ pub async fn wait(Args { timeout }: Args, connection: &Connection) -> Result<()>
                     let mut text = String::from("The cluster is at rest, and every replica has caught up.");
                     if !look.can_spare_a_node {
                         text += " It has fewer than three nodes, so it stops if any node does.";
+                        if !allow_small {
+                            let message = format!("{text} To wait only for rest, add --allow-small");
+                            return Err(Failure::Refused(Error::new(Code::Unsafe, message)).into());
+                        }
                     }
                     return connection.answer(&text, json!({ "outcome": "ok" }));
                 }

@@ -23,7 +23,7 @@ async fn set(nodes: usize, shards: u32) -> (Cluster, Client, Ledger) {
     let mut ledger = Ledger::new(&client, "chat").await;
     ledger.write(&client).await;
     // Every replica has it now, so any one will do.
-    operate(&cluster, "cluster wait").await.ok();
+    operate(&cluster, "cluster wait --allow-small").await.ok();
     (cluster, client, ledger)
 }
 
@@ -386,18 +386,17 @@ async fn two_survivors_are_said_to_have_too_few_copies() {
     let (mut cluster, _client, _) = set(4, 4).await;
     [B, C].into_iter().for_each(|node| cluster.kill(node).unwrap());
     salvage(&cluster, &[B, C]).await;
-    assert!(operate(&cluster, "cluster wait").await.ok().contains("it stops if any node does"));
+    operate(&cluster, "cluster wait").await.failed(REFUSED, "it stops if any node does");
     let says_so = async || operate(&cluster, "cluster status").await.ok().contains("only two copies");
     until("status counts the copies", says_so).await;
 }
 
-/// This bug is open, and is among the README's known issues.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "a node that cannot be spared")]
 async fn cluster_wait_ends_well_only_if_any_one_node_could_be_stopped() {
     let cluster = Cluster::start(1);
     let ended = operate(&cluster, "cluster wait").await;
     assert!(ended.status != Some(0), "it has ended well beside a node that cannot be spared");
+    assert!(operate(&cluster, "cluster wait --allow-small").await.ok().contains("it stops if any node does"));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -512,7 +511,7 @@ async fn grow_and_roll_back(members: usize) -> (Cluster, Client, Ledger) {
         cluster.add_node().unwrap();
         let has_joined = async || client.describe().await.is_ok_and(|it| it.members.len() > count);
         until("the new node has joined", has_joined).await;
-        operate(&cluster, "cluster wait").await.ok();
+        operate(&cluster, "cluster wait --allow-small").await.ok();
     }
     ledger.write(&client).await;
 
@@ -551,7 +550,7 @@ async fn a_disk_from_when_its_node_was_alone_never_serves_once_it_has_heard_of_a
     cluster.add_node().unwrap();
     until("the second has joined", async || client.describe().await.is_ok_and(|it| it.members.len() == 2))
         .await;
-    operate(&cluster, "cluster wait").await.ok();
+    operate(&cluster, "cluster wait --allow-small").await.ok();
     ledger.write(&client).await;
 
     // A sound disk may have such an identity too, since that file is saved after the log.
