@@ -555,3 +555,5 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [919](919-changes-outran-a-recount.md) Changes of a topic outran its recount, and eras piled up without bound.
 - [915](915-doubt-ended-before-the-seal.md) Doubt that ended before an entry was sealed let a message leave early after a split.
 - [920](920-a-shorter-history-was-answered-early.md) A shorter `history` was answered while far older messages could still be read.
+- [960](960-a-stalled-log-counted-as-absence.md) A stalled log counted as a holder's absence.
+- [961](961-an-old-offer-displaced-a-holder.md) An old offer displaced a holder that had been away for 0.2 s.

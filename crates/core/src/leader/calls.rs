@@ -123,6 +123,14 @@ impl Leading<'_> {
     pub(super) fn take_put_off(&mut self) {
         if !self.must_put_off_calls() {
             self.leader.put_off_bytes = 0;
+            // A holder's return must count before any borrow that was put off ahead of it.
+            for (connection, _, call) in &self.leader.put_off {
+                if let Some((session, binding)) = self.leader.bindings.of(*connection)
+                    && (matches!(call.kind, Some(call::Kind::Reattach(_))) || call.number <= binding.proposed)
+                {
+                    self.leader.bindings.note_seen(session, self.host.now);
+                }
+            }
             for (connection, generation, call) in std::mem::take(&mut self.leader.put_off) {
                 if self.leader.bindings.of(connection).is_some_and(|(_, it)| it.generation == generation) {
                     self.call(connection, &call);

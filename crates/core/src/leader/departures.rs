@@ -121,14 +121,15 @@ impl Leading<'_> {
     }
 
     /// Call as soon as an `Open` is read. Binding it waits for the log, and a slow log must not use up the grace.
-    pub(super) fn note_return(&mut self, connection: ConnectionId) {
+    /// Gives the client's session, if it has one.
+    pub(super) fn note_return(&mut self, connection: ConnectionId) -> Option<SessionId> {
         let client = self.host.clients.all.get(&connection).and_then(|connection| connection.client);
-        if let Some(session) = client.and_then(|client| self.state.sessions.of_client(&client)) {
-            self.leader.departures.awaited.remove(&session);
-            if let Some(binding) = self.leader.bindings.by_session.get_mut(&session) {
-                binding.opener = Some(connection);
-            }
+        let session = self.state.sessions.of_client(&client?)?;
+        self.leader.departures.awaited.remove(&session);
+        if let Some(binding) = self.leader.bindings.by_session.get_mut(&session) {
+            binding.opener = Some(connection);
         }
+        Some(session)
     }
 
     /// Takes back the attempts that a session's death has cost its loans with fencing tokens from `first` to `last`.

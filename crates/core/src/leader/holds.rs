@@ -8,7 +8,7 @@ use slab::Slab;
 
 use super::abandonment::Reminders;
 use super::loans::Loans;
-use crate::ids::{ConnectionId, GroupId, LogTime};
+use crate::ids::{ConnectionId, GroupId, LogTime, Map};
 use crate::state::{HoldId, SlotId, Table};
 
 const NONE: HoldId = HoldId(0);
@@ -58,6 +58,8 @@ pub struct Holds {
     due: BTreeSet<(LogTime, HoldId)>,
     /// Those that wait for the lease.
     pub unleased: Vec<HoldId>,
+    /// How many attaches and reattaches wait for the log or the disk, by channel and group.
+    requested: Map<(SlotId, GroupId), u32>,
     pub loans: Loans,
     /// The times at which to wake holds whose channels may have been abandoned. No log entry marks an abandonment,
     /// so nothing else would tell their holders.
@@ -115,6 +117,23 @@ impl Holds {
 
     pub fn find(&self, table: &Table, slot: SlotId, group: GroupId) -> Option<HoldId> {
         self.on(table, slot).find(|&id| self[id].group == group)
+    }
+
+    pub fn begin_request(&mut self, slot: SlotId, group: GroupId) {
+        *self.requested.entry((slot, group)).or_default() += 1;
+    }
+
+    pub fn end_request(&mut self, slot: SlotId, group: GroupId) {
+        let waiting = self.requested.get_mut(&(slot, group)).expect("it was counted when it began to wait");
+        *waiting -= 1;
+        if *waiting == 0 {
+            self.requested.remove(&(slot, group));
+        }
+    }
+
+    /// Whether an attach or a reattach has been read, and the leader has yet to answer it.
+    pub fn is_requested(&self, slot: SlotId, group: GroupId) -> bool {
+        self.requested.contains_key(&(slot, group))
     }
 
     /// Adds a hold that waits to be started. Its channel stays in the table for as long as it lasts.

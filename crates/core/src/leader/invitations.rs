@@ -60,7 +60,7 @@ fn tokens_of(session: SessionId) -> RangeInclusive<(SessionId, Token)> {
 
 impl Invitations {
     /// Whether any session has deferred holds.
-    pub fn has_deferrals(&self) -> bool {
+    fn has_deferrals(&self) -> bool {
         !self.deferrals.is_empty()
     }
 
@@ -74,13 +74,14 @@ impl Invitations {
         self.deferrals.get(&session).map(|deferral| deferral.connection)
     }
 
-    /// Until when pools must leave a session's channels alone, because its deferred holds may yet come back.
+    /// Until when pools must leave a session's channels alone, because its holds may yet come back.
     /// A client is not counted as absent for as long as it is the leader that keeps it waiting.
     pub fn expected_until(&self, session: SessionId, bindings: &Bindings, host: &Host) -> Instant {
         if self.is_in_lane(session) {
             return host.now + host.config.absence;
         }
-        bindings.by_session.get(&session).map_or(Instant::ZERO, |binding| binding.expected_until)
+        let deferred = bindings.by_session.get(&session).map_or(Instant::ZERO, |it| it.expected_until);
+        deferred.max(bindings.seen_at(session, host.now) + host.config.absence)
     }
 
     fn is_in_lane(&self, session: SessionId) -> bool {

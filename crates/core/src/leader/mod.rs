@@ -387,6 +387,7 @@ impl Leading<'_> {
         }
         if !std::mem::replace(&mut self.leader.announced, true) {
             self.note_unsplit_topics();
+            self.leader.bindings.note_announcement(self.host.now);
             self.host.clients.broadcast(&event::Kind::Route(self.route()));
         }
         let is_unfenced =

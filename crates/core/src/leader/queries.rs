@@ -17,7 +17,7 @@ use crate::channel::{Key, Record};
 use crate::config::SLOW_BEAT;
 use crate::control;
 use crate::fingerprint::Fingerprint;
-use crate::ids::{ConnectionId, GroupId, SubjectId};
+use crate::ids::{ConnectionId, GroupId, SessionId, SubjectId};
 use crate::state::{Outcome, Recollection, SlotId, Usage};
 
 /// A change of the description is not answered until every node that is there has heard of it, or this long has passed.
@@ -75,6 +75,8 @@ pub enum Query {
     Open {
         connection: ConnectionId,
         open: Open,
+        /// The session that the client already had when this was read.
+        returning: Option<SessionId>,
         proposed_for: Option<SubjectId>,
     },
     Outcome {
@@ -122,6 +124,15 @@ impl Query {
             Query::Reattach { wanted, .. } | Query::Extend { wanted, .. } => Some(wanted.slot),
             Query::Inspect(_, slot) | Query::Follow { slot, .. } => Some(*slot),
             Query::Page(page) => page.slot(),
+        }
+    }
+
+    /// The hold that it would grant or give back to its holder.
+    pub(super) fn wanted_hold(&self) -> Option<Wanted> {
+        match *self {
+            Query::Outcome { wanted, .. } => wanted,
+            Query::Reattach { wanted, .. } => Some(wanted),
+            _ => None,
         }
     }
 
@@ -185,6 +196,7 @@ impl Leading<'_> {
         }
         let (slot, since) = (query.slot(), held_since.unwrap_or(self.host.now));
         let (connection, is_attach) = (query.connection(), query.is_attach());
+        let wanted_hold = query.wanted_hold();
         let superseded = |asker: Asker| {
             self.leader
                 .bindings
@@ -198,7 +210,10 @@ impl Leading<'_> {
         };
         match query {
             _ if query.asker().is_some_and(superseded) => {}
-            Query::Open { connection, open, proposed_for } => {
+            Query::Open { connection, open, returning, proposed_for } => {
+                if let Some(session) = returning {
+                    self.leader.bindings.end_opening(session, self.host.now);
+                }
                 if let Some(subject) = proposed_for {
                     self.leader.bindings.budget.proposed.remove(subject, Usage::SESSION);
                 }
@@ -261,6 +276,9 @@ impl Leading<'_> {
                 self.waited(connection, is_attach);
                 return self.queue_page(page);
             }
+        }
+        if let Some(Wanted { slot, group, .. }) = wanted_hold {
+            self.leader.holds.end_request(slot, group);
         }
         self.waited(connection, is_attach);
         slot.into_iter().for_each(|slot| self.state.table.unpin(slot));

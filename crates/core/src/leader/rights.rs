@@ -145,6 +145,9 @@ impl Leading<'_> {
                 self.host.clients.dismiss(id, too_many_calls(most));
             }
         }
+        if let Some(wanted) = query.wanted_hold() {
+            self.leader.holds.begin_request(wanted.slot, wanted.group);
+        }
         self.leader.batches.wait(query, self.host.now);
     }
 

@@ -52,7 +52,8 @@ pub struct Binding {
     /// Until then, pools leave the session's channels alone, because it has lately had deferred holds.
     pub expected_until: Instant,
     attempt: u64,
-    away_since: Instant,
+    /// When the session last lost its connection, or last had a request to come back that stopped waiting for this leader.
+    seen_at: Instant,
     forgetting: bool,
 }
 
@@ -66,6 +67,8 @@ impl Binding {
 pub struct Bindings {
     pub by_session: Map<SessionId, Binding>,
     pub by_connection: Map<ConnectionId, SessionId>,
+    /// How many `Open`s of each session wait for the log. Such a session may have no binding yet.
+    opening: Map<SessionId, u32>,
     /// A session without a binding has been away at least since then.
     since: Instant,
     swept_at: Instant,
@@ -80,6 +83,7 @@ impl Bindings {
         Bindings {
             by_session: Map::default(),
             by_connection: Map::default(),
+            opening: Map::default(),
             since: now,
             swept_at: now,
             budget: Budget::default(),
@@ -108,8 +112,36 @@ impl Bindings {
     pub fn away_for(&self, session: SessionId, now: Instant) -> Duration {
         match self.by_session.get(&session) {
             Some(binding) if binding.connection.is_some() => Duration::ZERO,
-            binding => now - binding.map_or(self.since, |binding| binding.away_since),
+            binding => now - binding.map_or(self.since, |binding| binding.seen_at),
         }
+    }
+
+    /// Call when the leader announces itself. No client could come back before that, so every absence counts from now.
+    pub fn note_announcement(&mut self, now: Instant) {
+        self.since = now;
+    }
+
+    /// The moment from which a session has had its time to bring its holds back. Waiting for the log uses none of it.
+    pub fn seen_at(&self, session: SessionId, now: Instant) -> Instant {
+        if self.opening.contains_key(&session) {
+            return now;
+        }
+        self.by_session.get(&session).map_or(self.since, |binding| binding.seen_at)
+    }
+
+    /// Call when one of a session's `Open`s has stopped waiting for the log, whether or not it is then bound.
+    pub fn end_opening(&mut self, session: SessionId, now: Instant) {
+        let waiting = self.opening.get_mut(&session).expect("it was counted when it was read");
+        *waiting -= 1;
+        if *waiting == 0 {
+            self.opening.remove(&session);
+        }
+        self.note_seen(session, now);
+    }
+
+    /// Starts a session's time to bring its holds back afresh.
+    pub fn note_seen(&mut self, session: SessionId, now: Instant) {
+        self.by_session.entry(session).or_default().seen_at = now;
     }
 
     /// Whether a session has yet to open the shard at this leader, which began less than `patience` ago.
@@ -133,11 +165,14 @@ impl Bindings {
 
 impl Leading<'_> {
     pub fn open(&mut self, connection: ConnectionId, open: Open) {
-        self.note_return(connection);
+        let returning = self.note_return(connection);
         if open.term > self.leader.term {
             self.close(connection);
         } else {
-            self.wait(Query::Open { connection, open, proposed_for: None });
+            if let Some(session) = returning {
+                *self.leader.bindings.opening.entry(session).or_default() += 1;
+            }
+            self.wait(Query::Open { connection, open, returning, proposed_for: None });
         }
     }
 
@@ -168,7 +203,7 @@ impl Leading<'_> {
             }
             self.leader.bindings.budget.proposed.add(subject, Usage::SESSION);
             self.leader.batches.push(Command::Open(client, subject), self.host.now);
-            return self.wait(Query::Open { connection, open, proposed_for: Some(subject) });
+            return self.wait(Query::Open { connection, open, returning: None, proposed_for: Some(subject) });
         };
         match bindings.get(&session).and_then(|binding| binding.connection) {
             Some(other) if other != connection => self.close(other),
@@ -180,7 +215,7 @@ impl Leading<'_> {
         binding.proposed = binding.proposed.max(self.state.sessions.last(session).unwrap_or(0));
         binding.inherited = binding.proposed;
         binding.subject = self.state.sessions.usage(session).expect("the session exists").0;
-        (binding.connection, binding.attempt) = (Some(connection), attempt);
+        (binding.connection, binding.attempt, binding.seen_at) = (Some(connection), attempt, self.host.now);
         let last_call = binding.received.max(binding.proposed);
         self.leader.bindings.by_connection.insert(connection, session);
         let (shard, term) = (self.leader.shard.0, self.leader.term);
@@ -234,7 +269,7 @@ impl Leading<'_> {
     /// Ends a connection's holds and follows here. Their tokens stay good.
     pub fn unbind(&mut self, connection: ConnectionId) {
         let Some((session, binding)) = self.leader.bindings.of(connection) else { return };
-        (binding.connection, binding.away_since) = (None, self.host.now);
+        (binding.connection, binding.seen_at) = (None, self.host.now);
         binding.generation += 1;
         let (holds, pages) = (std::mem::take(&mut binding.holds), std::mem::take(&mut binding.pages));
         self.leader.pools.remove_members(binding.members.drain(..).map(|member| (connection, member)));
@@ -292,14 +327,14 @@ impl Leading<'_> {
         bindings.by_session.retain(|session, _| self.state.summary.has_session(*session));
         self.leader.invitations.retain_sessions(|session| self.state.summary.has_session(session));
         for session in sessions.iter().copied().map(SessionId) {
-            let away = || Binding { away_since: bindings.since, ..Binding::default() };
+            let away = || Binding { seen_at: bindings.since, ..Binding::default() };
             let binding = bindings.by_session.entry(session).or_insert_with(away);
             if binding.connection.is_some() || binding.forgetting {
                 continue;
             }
             let is_in_the_way = (self.state.sessions.usage(session))
                 .is_some_and(|(subject, usage)| bindings.budget.is_in_the_way(ledger, subject, usage));
-            if now >= binding.away_since + patience(is_in_the_way) {
+            if now >= binding.seen_at + patience(is_in_the_way) {
                 binding.forgetting = true;
                 self.leader.batches.push(Command::Forget(session), now);
                 self.host.counters.sessions_forgotten += 1;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use runnel_client::protocol::{HoldOperation, Operation, Suspension};
 use runnel_client::{Code, NodeId, Position};
-use runnel_sim::{ClientId, HoldId, Terms, WorkerId, World};
+use runnel_sim::{ClientId, HoldId, Setup, Terms, WorkerId, World};
 
 use crate::cast::*;
 
@@ -54,6 +54,80 @@ fn a_holder_that_is_back_before_an_offer_is_taken_keeps_its_channel() {
         world.run_for(seconds(1));
         assert_eq!(world.worker(worker).loans, []);
         world.committed(hold, position);
+    });
+}
+
+#[test]
+fn an_old_offer_does_not_displace_a_holder_that_has_been_back_and_is_away_again() {
+    play(3, |world, client| {
+        let (hold, position) = (world.attached(client), world.sent(client));
+        let (member, worker) = join(world, seconds(30));
+        world.run_for(seconds(1));
+        world.freeze(client);
+        world.kill_connections(client);
+        world.run_for(Duration::from_millis(2_800));
+        world.freeze(member);
+        world.run_until("the channel is offered", seconds(1), |world| world.counter(A, "offers") > 0);
+        world.thaw(client);
+        world.run_for(seconds(1));
+        world.freeze(client);
+        world.kill_connections(client);
+        world.run_for(Duration::from_millis(200));
+        world.thaw(member);
+        world.run_for(Duration::from_millis(500));
+        world.thaw(client);
+        world.run_for(seconds(1));
+        assert_eq!(world.worker(worker).loans, []);
+        world.committed(hold, position);
+    });
+}
+
+/// Has the leader commit nothing for 5 s, during which it stays the leader. `meanwhile` runs as that begins.
+fn stall_log(world: &mut World, meanwhile: impl FnOnce(&mut World)) {
+    [B, C].into_iter().for_each(|node| world.slow_syncs(node, seconds(5)));
+    meanwhile(world);
+    world.run_for(seconds(2));
+    [B, C].into_iter().for_each(|node| world.slow_syncs(node, Duration::ZERO));
+    world.run_for(seconds(8));
+}
+
+#[test]
+fn a_holder_keeps_its_channel_while_its_open_or_its_reattach_waits_for_a_stalled_log() {
+    // The log stalls before the holder's `Open`, between that and its reattach, or after both.
+    for delay in (0..60).map(|step| Duration::from_micros(step * 500)) {
+        play_so_often(
+            1,
+            |seed| Setup::plain(3, seed),
+            |world, client| {
+                let (hold, position) = (world.attached(client), world.sent(client));
+                let (member, worker) = join(world, seconds(30));
+                world.run_for(seconds(1));
+                stall_log(world, |world| {
+                    world.kill_connections(client);
+                    world.run_for(delay);
+                    world.send(member, &chat(), 100);
+                });
+                assert_eq!(world.worker(worker).loans, []);
+                world.committed(hold, position);
+            },
+        );
+    }
+}
+
+#[test]
+fn a_holder_keeps_its_channel_if_its_attach_was_in_a_stalled_log_when_it_reconnected() {
+    play(3, |world, client| {
+        let (member, worker) = join(world, seconds(30));
+        world.inspect(client, &chat()).unwrap();
+        world.run_for(seconds(1));
+        stall_log(world, |world| {
+            world.attach(client, &chat(), GROUP);
+            world.run_for(Duration::from_millis(50));
+            world.send(member, &chat(), 100);
+            world.run_for(Duration::from_millis(50));
+            world.kill_connections(client);
+        });
+        assert_eq!(world.worker(worker).loans, []);
     });
 }
 

@@ -1,7 +1,8 @@
 //! Worker pools: offering the channels that have unread messages and no holder to members with room.
 //!
 //! An offer binds nobody. The member takes it with an attach that succeeds only if the channel's token
-//! is still the one that was offered, so whatever is wrong or stale here costs time and never a promise.
+//! is still the one that was offered and its holder is still absent, so whatever is wrong or stale here
+//! costs time and never a promise.
 //! What must not happen is that a channel is forgotten: each is either in its pools' [`Waiting`], or
 //! will be met by a sweep of the index's unread channels.
 
@@ -300,16 +301,23 @@ impl Leading<'_> {
         })
     }
 
-    /// Whether the holder whose fencing token was offered may have opened the shard since, and deferred that hold.
+    /// Whether a borrow must be refused because the holder whose fencing token was `offered` may still come back.
+    ///
+    /// The offer proves nothing. It may be old or an earlier leader's, and a holder keeps its token when it comes back.
     pub(super) fn expects_holder(&mut self, key: Key, group: GroupId, offered: Token) -> bool {
-        let Leader { pools, invitations, bindings, .. } = &mut *self.leader;
-        match pools.covering(key, group).find_map(|waiting| waiting.candidate(key.name)) {
-            Some(Candidate { session, .. }) => session.is_some_and(|session| {
-                invitations.expected_until(session, bindings, self.host) > self.host.now
-            }),
-            // An earlier leader made the offer, so the fencing token may be any session's.
-            None => offered != Token(0) && invitations.has_deferrals(),
+        if offered == Token(0) {
+            return false;
         }
+        let Leader { pools, invitations, bindings, holds, .. } = &mut *self.leader;
+        let mut candidates = pools.covering(key, group).filter_map(|waiting| waiting.candidate(key.name));
+        // The token may be any session's then. The channel will be offered again if it can be lent.
+        let Some(candidate) = candidates.find(|it| it.token == offered) else { return true };
+        candidate.session.is_some_and(|session| {
+            let is_requested = self.state.table.peek(key).is_some_and(|slot| holds.is_requested(slot, group));
+            // After a pause, the holder may only be waiting to be heard.
+            let until = invitations.expected_until(session, bindings, self.host).max(self.host.dazed_until);
+            is_requested || self.host.now < until
+        })
     }
 
     /// Makes every offer that can be made, and keeps the sweeps going.
