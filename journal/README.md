@@ -557,3 +557,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [920](920-a-shorter-history-was-answered-early.md) A shorter `history` was answered while far older messages could still be read.
 - [960](960-a-stalled-log-counted-as-absence.md) A stalled log counted as a holder's absence.
 - [961](961-an-old-offer-displaced-a-holder.md) An old offer displaced a holder that had been away for 0.2 s.
+- [962](962-rising-names-kept-a-sweep-from-ending.md) Rising names kept a sweep from ending, and starved a channel.

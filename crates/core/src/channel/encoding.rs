@@ -159,6 +159,12 @@ impl Record {
         record.read(bytes).map(|()| record)
     }
 
+    /// The life of an encoded record as it was written, or 0 if it has none or is malformed.
+    pub fn stored_life(bytes: &[u8]) -> u64 {
+        let mut reader = Reader(bytes);
+        reader.number::<u32>().and_then(|_era| reader.number()).unwrap_or(0)
+    }
+
     /// Decodes in place. A record is large, and to move it costs as much as to decode it.
     #[inline]
     pub fn read(&mut self, bytes: &[u8]) -> Result<(), Malformed> {

@@ -233,7 +233,7 @@ impl Leading<'_> {
         }
         let topics = self.state.summary.topics.iter().map(|eras| eras.topic());
         let sweeps = topics.flat_map(|topic| {
-            topic.groups.iter().map(|group| Sweep::of_index(TopicId(topic.id), GroupId(group.id)))
+            topic.groups.iter().map(|group| Sweep::of_index(TopicId(topic.id), GroupId(group.id), self.state))
         });
         self.leader.invitations.sweeps = Some(sweeps.collect());
         self.ask_for_unread();
@@ -255,7 +255,7 @@ impl Leading<'_> {
     pub(super) fn unread_page(&mut self, job: JobId, page: &Records) {
         let Some(sweeps) = &mut self.leader.invitations.sweeps else { return };
         let Some(sweep) = sweeps.front_mut().filter(|sweep| sweep.awaits(job)) else { return };
-        sweep.take(page, self.state);
+        let (page, _) = sweep.take(page, self.leader.shard, self.state, self.host);
         if sweeps.pop_front_if(|sweep| sweep.is_over()).is_some() {
             self.ask_for_unread();
         }

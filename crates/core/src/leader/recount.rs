@@ -95,7 +95,7 @@ impl Leading<'_> {
         if let Some(Recount { topic, version, era, sweep, .. }) = &mut self.leader.recount
             && sweep.awaits(job)
         {
-            sweep.take(page, self.state);
+            let (page, _) = sweep.take(page, self.leader.shard, self.state, self.host);
             let end = sweep.is_over().then_some((*topic, *version, *era));
             for (key, record) in page.iter() {
                 if self.is_uncounted(key, record) {

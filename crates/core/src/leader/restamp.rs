@@ -100,8 +100,8 @@ impl Leading<'_> {
     /// Takes a page of a sweep, if it is for this.
     pub(super) fn restamp_page(&mut self, job: JobId, page: &Records) {
         if let Some(restamp) = self.leader.restamp.as_mut().filter(|it| it.sweep.awaits(job)) {
-            restamp.sweep.take(page, self.state);
-            let names = self.names_to_restamp(page);
+            let (page, _) = restamp.sweep.take(page, self.leader.shard, self.state, self.host);
+            let names = self.names_to_restamp(&page);
             self.leader.restamp.as_mut().expect("it took the page").names.extend(names);
             self.continue_restamp();
         }

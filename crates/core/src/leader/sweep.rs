@@ -1,11 +1,13 @@
 //! Going once through a topic's channels, or only through those that a group has not read, a page at a time.
 //!
 //! A sweep meets every channel that was such when it began and has not changed since. Whoever sweeps must
-//! follow the changes by itself.
+//! follow the changes by itself. It passes over channels that were born since it began, or names that rise, such as
+//! counters and times, would keep it from ever ending.
 
 use bytes::Bytes;
 use runnel_proto::ShardId;
 
+use crate::channel::Record;
 use crate::host::{Host, Purpose};
 use crate::ids::{GroupId, TopicId};
 use crate::state::State;
@@ -18,10 +20,22 @@ pub struct Sweep {
     topic: TopicId,
     prefix: Bytes,
     unread_by: Option<GroupId>,
+    /// The shard's newest life when the sweep began.
+    last_life: u64,
     after: Bytes,
-    /// The page that is awaited, its size, and the checkpoint that the index had when it was asked for.
-    asked: Option<(JobId, usize, u64)>,
+    asked: Option<Asked>,
     is_over: bool,
+}
+
+/// The page that is awaited.
+struct Asked {
+    job: JobId,
+    /// The most records that it can have.
+    limit: usize,
+    /// The most records that the caller has room for.
+    wanted: usize,
+    /// The checkpoint that the index had when the page was asked for.
+    saved: u64,
 }
 
 impl Sweep {
@@ -42,51 +56,75 @@ impl Sweep {
                 unsaved.push(key, record);
             }
         }
-        (Sweep { topic, prefix, unread_by, after: Bytes::new(), asked: None, is_over: false }, unsaved)
+        (Sweep::new(topic, prefix, unread_by, state), unsaved)
     }
 
     /// A sweep of a group's unread channels, for a caller that looks through the table by itself.
-    pub fn of_index(topic: TopicId, unread_by: GroupId) -> Sweep {
-        let (prefix, after) = Default::default();
-        Sweep { topic, prefix, unread_by: Some(unread_by), after, asked: None, is_over: false }
+    pub fn of_index(topic: TopicId, unread_by: GroupId, state: &State) -> Sweep {
+        Sweep::new(topic, Bytes::new(), Some(unread_by), state)
+    }
+
+    fn new(topic: TopicId, prefix: Bytes, unread_by: Option<GroupId>, state: &State) -> Sweep {
+        let last_life = state.summary.lives;
+        Sweep { topic, prefix, unread_by, last_life, after: Bytes::new(), asked: None, is_over: false }
     }
 
     /// Asks for the next page, unless one is on its way.
     pub fn ask(&mut self, most: usize, shard: ShardId, state: &State, host: &mut Host) {
         if self.asked.is_none() {
-            let (job, limit) = (host.jobs.expect(shard, Purpose::Sweep), most.min(MAX_PAGE));
-            self.asked = Some((job, limit, state.saved_index()));
-            let Sweep { topic, unread_by, .. } = *self;
-            let (space, prefix, after) = (state.space, self.prefix.clone(), self.after.clone());
-            host.jobs.push(Job::List(
-                job,
-                List {
-                    space,
-                    topic,
-                    prefix,
-                    after,
-                    limit: limit as u32,
-                    unread_by,
-                    so_far: Default::default(),
-                },
-            ));
+            self.list(most, most, shard, state, host);
         }
     }
 
-    pub fn awaits(&self, job: JobId) -> bool {
-        self.asked.is_some_and(|(asked, ..)| asked == job)
+    fn list(&mut self, wanted: usize, limit: usize, shard: ShardId, state: &State, host: &mut Host) {
+        let (job, limit) = (host.jobs.expect(shard, Purpose::Sweep), limit.min(MAX_PAGE));
+        self.asked = Some(Asked { job, limit, wanted, saved: state.saved_index() });
+        let Sweep { topic, unread_by, .. } = *self;
+        let (space, prefix, after) = (state.space, self.prefix.clone(), self.after.clone());
+        host.jobs.push(Job::List(
+            job,
+            List { space, topic, prefix, after, limit: limit as u32, unread_by, so_far: Default::default() },
+        ));
     }
 
-    /// Takes the awaited page, and says whether each of its records is the latest, unless the table has one.
+    pub fn awaits(&self, job: JobId) -> bool {
+        self.asked.as_ref().is_some_and(|asked| asked.job == job)
+    }
+
+    /// Takes the awaited page, and gives those of its records that are for the caller. Also says whether each of them
+    /// is the latest, unless the table has one.
     ///
     /// That is not sure once a checkpoint has let records leave the table. The sweep goes on all the same, because a
     /// slow disk may never give a page between two checkpoints. An outdated record is one that was unsaved when the
     /// sweep began or has changed since, so the caller has had its news.
-    pub fn take(&mut self, page: &Records, state: &State) -> bool {
-        let (_, limit, saved) = self.asked.take().expect("a page is awaited");
+    pub fn take(
+        &mut self,
+        page: &Records,
+        shard: ShardId,
+        state: &State,
+        host: &mut Host,
+    ) -> (Records, bool) {
+        let Asked { limit, wanted, saved, .. } = self.asked.take().expect("a page is awaited");
+        let (mut records, mut last) = (Records::default(), None);
         self.is_over = page.len() < limit;
-        page.iter().last().into_iter().for_each(|(key, _)| self.after = Bytes::copy_from_slice(key.name));
-        saved == state.saved_index()
+        for (key, record) in page.iter() {
+            if records.len() == wanted {
+                self.is_over = false;
+                break;
+            }
+            if Record::stored_life(record) <= self.last_life {
+                records.push(key, record);
+            }
+            last = Some(key.name);
+        }
+        if let Some(name) = last {
+            self.after = Bytes::copy_from_slice(name);
+        }
+        if records.is_empty() && !self.is_over {
+            // At the caller's pace, the sweep might never overtake the births.
+            self.list(wanted, 2 * limit, shard, state, host);
+        }
+        (records, saved == state.saved_index())
     }
 
     pub fn is_over(&self) -> bool {

@@ -246,6 +246,31 @@ fn sweeps_end_although_a_checkpoint_overtakes_every_page() {
 }
 
 #[test]
+fn a_recount_is_not_paced_through_channels_that_were_born_since_it_began() {
+    let mut node = Node::new();
+    node.connect(BYSTANDER, 1);
+    let bear = |node: &mut Node, numbers: std::ops::Range<u32>| {
+        for number in numbers {
+            let send = call::Kind::Send(wire::Send::default());
+            node.begin_call(BYSTANDER, ("", &format!("{number:05}")), 0, send);
+        }
+        node.run(100);
+    };
+    bear(&mut node, 0..300);
+    node.late_listings = Some(Vec::new());
+    let longer = TopicChange { name: "default".into(), idle: Some(86_400_000), ..TopicChange::default() };
+    let set = wire::Admin { kind: Some(admin::Kind::SetTopic(longer)) };
+    node.call(BYSTANDER, "", "", call::Kind::Admin(set));
+    bear(&mut node, 300..8_000);
+    for page in node.late_listings.take().unwrap() {
+        node.broker.handle_done(page);
+    }
+    // At one page in a tick, it would take over 70 turns.
+    node.run(45);
+    assert_eq!(node.broker.status().counters["recounts"], 1);
+}
+
+#[test]
 fn one_frame_of_small_questions_with_large_answers_ends_its_connection() {
     let (mut node, greedy) = (Node::new(), ConnectionId(1));
     node.connect(greedy, 1);

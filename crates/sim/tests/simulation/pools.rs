@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use runnel_client::protocol::{HoldOperation, Operation, Suspension};
 use runnel_client::{Code, NodeId, Position};
-use runnel_sim::{ClientId, HoldId, Setup, Terms, WorkerId, World};
+use runnel_sim::{ClientId, HoldId, Setup, Subject, Terms, WorkerId, World};
 
 use crate::cast::*;
 
@@ -554,5 +554,53 @@ fn a_channel_is_not_offered_while_its_holder_is_there() {
         world.run_for(seconds(10));
         assert_eq!(world.counter(A, "offers"), 0);
         world.committed(hold, position);
+    });
+}
+
+fn send_to(world: &mut World, client: ClientId, name: &str) {
+    let send = world.send(client, &Subject::new("default", name), 10);
+    world.outcome(send).unwrap();
+}
+
+/// Waits for a member's loan with this number, commits its first message, and gives the channel's name.
+fn serve(world: &mut World, worker: WorkerId, number: usize) -> String {
+    world.run_until("a member has a message", seconds(5), |world| {
+        world.worker(worker).loans.get(number).is_some_and(|&loan| !world.hold(loan).taken.is_empty())
+    });
+    let loan = world.worker(worker).loans[number];
+    let name = world.hold(loan).subject().channel.to_string();
+    world.committed(loan, world.hold(loan).taken[0]);
+    name
+}
+
+fn one_at_a_time() -> Terms {
+    Terms { room: 1, turn: 1, ..Terms::new("default", GROUP) }
+}
+
+#[test]
+fn a_lasting_backlog_of_rising_names_starves_no_channel_with_a_lower_name() {
+    const BACKLOG: usize = 40;
+    let setup = |seed| {
+        let mut setup = with_short_memory(seed);
+        setup.config.pool_channels = 8;
+        setup
+    };
+    play_so_often(3, setup, |world, client| {
+        // The round must also get past the first of several rising prefixes.
+        let name = |number: usize| format!("{}/{number:04}", ["b", "b", "b", "c"][number % 4]);
+        (0..BACKLOG).for_each(|number| send_to(world, client, &name(number)));
+        world.run_for(seconds(2));
+        let (worker, mut lent) = (world.join_pool(client, one_at_a_time()), Vec::new());
+        for number in 0..3 * BACKLOG {
+            world.run_for(Duration::from_millis(50));
+            lent.push(serve(world, worker, number));
+            send_to(world, client, &name(BACKLOG + number));
+            if number == 5 {
+                world.run_for(Duration::from_millis(50));
+                send_to(world, client, "a");
+            }
+        }
+        assert!(lent.contains(&"a".into()) && lent.contains(&name(BACKLOG - 1)), "{lent:?}");
+        world.leave_pool(worker);
     });
 }

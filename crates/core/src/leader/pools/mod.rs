@@ -404,10 +404,11 @@ impl Leading<'_> {
         let awaits = |pool: &Pool| pool.sweep.as_ref().is_some_and(|sweep| sweep.awaits(job));
         let Some(at) = self.leader.pools.all.iter().position(awaits) else { return };
         let sweep = &mut self.leader.pools.all[at].sweep;
-        let is_current = sweep.as_mut().is_some_and(|sweep| sweep.take(page, self.state));
+        let (page, is_current) =
+            sweep.as_mut().expect("it awaits the page").take(page, self.leader.shard, self.state, self.host);
         sweep.take_if(|sweep| sweep.is_over());
         if is_current {
-            self.swept(at, page);
+            self.swept(at, &page);
         } else {
             // An outdated record would overwrite what the pool has heard since.
             self.leader.pools.reloading.extend(page.iter().map(|(key, _)| self.state.table.pin(key)));
