@@ -558,3 +558,5 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [960](960-a-stalled-log-counted-as-absence.md) A stalled log counted as a holder's absence.
 - [961](961-an-old-offer-displaced-a-holder.md) An old offer displaced a holder that had been away for 0.2 s.
 - [962](962-rising-names-kept-a-sweep-from-ending.md) Rising names kept a sweep from ending, and starved a channel.
+- [963](963-short-lived-workers-starved-a-channel.md) Short-lived workers were lent the same channels every time.
+- [964](964-a-new-pool-lent-the-newest-first.md) A new pool lent the newest channels first. Its order is still only an estimate.

@@ -197,6 +197,13 @@ impl Record {
         self.active_at = self.active_at.max(now);
     }
 
+    /// About when the channel began to wait for a worker. A commit or an attach puts it at the back, but the record
+    /// shows one only until the next send.
+    pub fn waits_since(&self) -> LogTime {
+        let was_served = self.active_at > self.stamps.last().unwrap_or(&self.aged).time;
+        self.backlog.since().filter(|_| !was_served).unwrap_or(self.active_at)
+    }
+
     /// Adds a message that has been accepted at `now`, and whose history counts from `active_at`. Gives the run that it completed, if it did.
     #[inline(always)]
     pub fn push(&mut self, history: u64, now: LogTime, location: Location) -> Option<Run> {

@@ -167,7 +167,7 @@ impl Leading<'_> {
     /// so pools have more kept, and only their own.
     fn keep_untaken(&mut self, Subject { slot, record }: Subject, seq: u64, message: &[u8]) {
         let limit = match &self.leader.pools {
-            pools if pools.is_empty() => self.host.config.recent_bytes,
+            pools if !pools.has_members() => self.host.config.recent_bytes,
             pools if pools.cover(self.state.table.get(slot).0) => self.host.config.pool_bytes,
             _ => return,
         };

@@ -223,7 +223,7 @@ impl Leader {
     }
 
     pub fn has_pools(&self) -> bool {
-        !self.pools.is_empty()
+        self.pools.has_members()
     }
 
     /// Whether [`Leading::tick`] has nothing urgent to do before `until`. The control group's leader has its reviews.
@@ -239,7 +239,7 @@ impl Leader {
             && self.recount.is_none()
             && self.restamp.is_none()
             && !self.invitations.is_sweeping()
-            && self.pools.is_empty()
+            && !self.pools.has_members()
             && self.departures.is_empty()
             && self.holds.loans.is_empty()
             && self.holds.next_due(latest).is_none()

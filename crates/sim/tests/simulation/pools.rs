@@ -604,3 +604,59 @@ fn a_lasting_backlog_of_rising_names_starves_no_channel_with_a_lower_name() {
         world.leave_pool(worker);
     });
 }
+
+#[test]
+fn a_worker_that_is_replaced_within_each_round_starves_no_channel() {
+    play_so_often(3, with_short_memory, |world, client| {
+        let names = ["a", "b", "c", "d", "e", "f"];
+        for name in names.iter().flat_map(|name| [name; 8]) {
+            send_to(world, client, name);
+        }
+        let mut lent = Vec::new();
+        for _ in 0..names.len() {
+            let worker = world.join_pool(client, one_at_a_time());
+            world
+                .run_until("a member has a loan", seconds(1), |world| !world.worker(worker).loans.is_empty());
+            world.leave_pool(worker);
+            lent.push(serve(world, worker, 0));
+            // After this, no record shows whose turn it has been.
+            names.iter().for_each(|name| send_to(world, client, name));
+        }
+        assert_eq!(lent, names);
+    });
+}
+
+/// Has a new member of a new leader's pool serve so many channels, and gives their names.
+fn served_after_a_failover(world: &mut World, client: ClientId, count: usize) -> Vec<String> {
+    world.kill(A);
+    world.run_until("B leads", seconds(5), |world| world.leader(SHARD) == Some(B));
+    let worker = world.join_pool(client, one_at_a_time());
+    let lent = (0..count).map(|number| serve(world, worker, number)).collect();
+    world.leave_pool(worker);
+    lent
+}
+
+#[test]
+fn a_new_pool_lends_channels_in_the_order_in_which_they_became_lendable() {
+    play_so_often(5, with_short_memory, |world, client| {
+        // The first three are in the index by then, and the last is only in memory.
+        ["c", "b", "a"].iter().for_each(|name| send_to(world, client, name));
+        world.run_for(seconds(2));
+        ["z", "c", "y", "x"].iter().for_each(|name| send_to(world, client, name));
+        assert_eq!(served_after_a_failover(world, client, 6), ["c", "b", "a", "z", "y", "x"]);
+    });
+}
+
+#[test]
+#[should_panic(expected = "it has had its turn")]
+fn a_channel_that_gets_a_message_after_its_turn_stays_at_the_back_through_a_failover() {
+    play_so_often(1, with_short_memory, |world, client| {
+        ["a", "a", "b"].iter().for_each(|name| send_to(world, client, name));
+        let worker = world.join_pool(client, one_at_a_time());
+        borrowed(world, worker, seconds(1));
+        world.leave_pool(worker);
+        assert_eq!(serve(world, worker, 0), "a");
+        send_to(world, client, "a");
+        assert_eq!(served_after_a_failover(world, client, 1), ["b"], "it has had its turn");
+    });
+}

@@ -25,17 +25,22 @@ use crate::ids::{ConnectionId, GroupId, SubjectId, TopicId};
 use crate::state::SlotId;
 use crate::storage::{JobId, Records};
 use members::{MemberId, Members};
-use waiting::{Candidate, Isolation, Now, Waiting};
+use waiting::{Age, Candidate, Isolation, Now, Waiting};
 
 /// Each change of a channel is held against every pool of its shard.
 const MAX_POOLS: usize = 256;
 /// So many more are only for subjects that have begun fewer than [`MODEST_POOLS`], so that one can't lock the others out.
 const SPARE_POOLS: usize = 64;
 const MODEST_POOLS: usize = 4;
+/// So many more are kept without members, for the sake of the order in which their channels wait.
+const MAX_IDLE_POOLS: usize = 64;
 /// How many members one connection can have in one shard.
 const MAX_MEMBERS: usize = 256;
 /// An offer that has not been answered for this long is made to another member as well.
 const OFFER_PATIENCE: Duration = Duration::from_millis(200);
+
+/// A new pool makes no offer while its first sweep may still find older channels, but waits no longer than this.
+const SORTING_PATIENCE: Duration = Duration::from_millis(200);
 
 /// The channels that a pool is for.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -59,7 +64,8 @@ struct Offered {
     at: Instant,
 }
 
-/// It lasts for as long as it has members.
+/// It lasts for as long as it has members or channels that wait. If it began afresh with each worker, a worker that lives
+/// for less than one round would be lent the same channels every time.
 pub struct Pool {
     scope: Scope,
     /// The subject of its first member.
@@ -69,12 +75,23 @@ pub struct Pool {
     /// The offers of the last [`OFFER_PATIENCE`].
     offers: VecDeque<Offered>,
     sweep: Option<Sweep>,
+    began_at: Instant,
+    /// What [`Pools::departures`] was when a member last left.
+    last_departure: u64,
+}
+
+impl Pool {
+    fn is_idle(&self) -> bool {
+        self.members.is_empty()
+    }
 }
 
 #[derive(Default)]
 pub struct Pools {
     all: Vec<Pool>,
     offers: u64,
+    /// How many members have left.
+    departures: u64,
     /// The channels of sweeps' pages that a checkpoint has overtaken. Each is pinned until its record is loaded.
     reloading: VecDeque<SlotId>,
 }
@@ -85,21 +102,30 @@ impl Pools {
         self.all.is_empty()
     }
 
-    /// Whether one of them is for a channel.
-    pub fn cover(&self, key: Key) -> bool {
-        self.all.iter().any(|pool| pool.scope.covers(key))
+    fn with_members(&self) -> impl Iterator<Item = &Pool> {
+        self.all.iter().filter(|pool| !pool.is_idle())
     }
 
+    #[inline]
+    pub fn has_members(&self) -> bool {
+        self.with_members().next().is_some()
+    }
+
+    /// Whether one that has members is for a channel.
+    pub fn cover(&self, key: Key) -> bool {
+        self.with_members().any(|pool| pool.scope.covers(key))
+    }
+
+    /// Whether that pool has members.
     pub fn has(&self, scope: &Scope) -> bool {
-        self.all.iter().any(|pool| pool.scope == *scope)
+        self.with_members().any(|pool| pool.scope == *scope)
     }
 
     fn has_room_for(&self, subject: SubjectId) -> bool {
-        let founded = || self.all.iter().filter(|pool| pool.founder == subject).count();
-        self.all.len() < MAX_POOLS
-            || self.all.len() < MAX_POOLS + SPARE_POOLS
-                && subject != SubjectId::NO_TOKEN
-                && founded() < MODEST_POOLS
+        let founded = || self.with_members().filter(|pool| pool.founder == subject).count();
+        let count = self.with_members().count();
+        count < MAX_POOLS
+            || count < MAX_POOLS + SPARE_POOLS && subject != SubjectId::NO_TOKEN && founded() < MODEST_POOLS
     }
 
     fn of(&mut self, member: MemberId) -> Option<&mut Pool> {
@@ -138,13 +164,25 @@ impl Pools {
     /// What they were offered goes to others at once.
     pub fn remove_members(&mut self, ids: impl IntoIterator<Item = MemberId>) {
         for id in ids {
+            self.departures += 1;
+            let departure = self.departures;
             let Some(pool) = self.of(id) else { continue };
             pool.members.remove(id);
+            pool.last_departure = departure;
             for offer in pool.offers.iter().filter(|offer| offer.to == id) {
                 pool.waiting.withdraw(&offer.channel, offer.number);
             }
         }
-        self.all.retain(|pool| !pool.members.is_empty());
+        self.drop_idle();
+    }
+
+    /// Drops the pools without members that have no order to keep, and those beyond the limit that have been idle longest.
+    fn drop_idle(&mut self) {
+        self.all.retain(|pool| !pool.is_idle() || pool.sweep.is_some() || !pool.waiting.is_empty());
+        while self.all.len() - self.with_members().count() > MAX_IDLE_POOLS {
+            let oldest = self.all.iter().filter(|pool| pool.is_idle()).map(|pool| pool.last_departure).min();
+            self.all.retain(|pool| !pool.is_idle() || Some(pool.last_departure) != oldest);
+        }
     }
 }
 
@@ -184,12 +222,22 @@ impl Leading<'_> {
             return Err(Error::new(Code::LimitReached, message));
         }
         numbers.extend(is_new.then_some(id.1));
-        if !pools.has(&scope) {
-            let (waiting, members, offers) =
-                (Waiting::new(self.host.config.pool_channels), Members::default(), VecDeque::new());
-            pools.all.push(Pool { scope: scope.clone(), founder, members, waiting, offers, sweep: None });
+        if !pools.all.iter().any(|pool| pool.scope == scope) {
+            pools.all.push(Pool {
+                scope: scope.clone(),
+                founder,
+                members: Members::default(),
+                waiting: Waiting::new(self.host.config.pool_channels),
+                offers: VecDeque::new(),
+                sweep: None,
+                began_at: self.host.now,
+                last_departure: 0,
+            });
         }
         if let Some(pool) = pools.all.iter_mut().find(|pool| pool.scope == scope) {
+            if pool.is_idle() {
+                pool.founder = founder;
+            }
             pool.members.join(id, room, keeps_alive, self.host.random() as u32);
         }
         Ok(())
@@ -225,6 +273,7 @@ impl Leading<'_> {
                 .clients
                 .send(id.0, event::Kind::Rejoin(Rejoin { shard: self.leader.shard.0, member: id.1 }));
         }
+        self.leader.pools.all.retain(|pool| !groups.contains(&pool.scope.group));
     }
 
     /// Call whenever a channel's record has changed, or a hold on it has ended.
@@ -271,7 +320,7 @@ impl Leading<'_> {
             true if self.is_last_attempt(topic, cursor) => Isolation::LastAttempt,
             true => Isolation::Isolated,
         };
-        let patience = cursor.patience();
+        let (patience, age) = (cursor.patience(), Age { since: record.waits_since(), life: record.life });
         if cursor.is_leased() {
             let open_at = cursor.open_at().max(cursor.lapses_at);
             return Some(Candidate {
@@ -281,6 +330,7 @@ impl Leading<'_> {
                 open_at,
                 isolation,
                 patience,
+                age,
             });
         }
         // A token without a hold is one whose attach has yet to be answered, or whose holder may be back.
@@ -298,6 +348,7 @@ impl Leading<'_> {
             open_at: cursor.open_at(),
             isolation,
             patience,
+            age,
         })
     }
 
@@ -323,11 +374,15 @@ impl Leading<'_> {
     /// Makes every offer that can be made, and keeps the sweeps going.
     pub(super) fn lend(&mut self) {
         for at in 0..self.leader.pools.all.len() {
+            self.end_sorting(at);
             self.continue_sweep(at);
             let now = self.now();
             let Leader { shard, pools: Pools { all, offers, .. }, invitations, bindings, .. } =
                 &mut *self.leader;
             let pool = &mut all[at];
+            if pool.waiting.is_sorting && now.instant < pool.began_at + SORTING_PATIENCE {
+                continue;
+            }
             while pool.members.in_turn().next().is_some() && pool.waiting.has_any(|_| true) {
                 pool.waiting
                     .skip_expected(now, |session| invitations.expected_until(session, bindings, self.host));
@@ -365,6 +420,7 @@ impl Leading<'_> {
 
     pub(super) fn tick_pools(&mut self) {
         self.take_reloaded();
+        self.leader.pools.drop_idle();
         let (both, now) = (self.now(), self.host.now);
         for pool in &mut self.leader.pools.all {
             while let Some(offer) = pool.offers.pop_front_if(|offer| now >= offer.at + OFFER_PATIENCE) {
@@ -379,14 +435,26 @@ impl Leading<'_> {
         self.lend();
     }
 
+    /// From the end of its first sweep on, a pool sees for itself in which order channels come.
+    fn end_sorting(&mut self, at: usize) {
+        let Pools { all, reloading, .. } = &mut self.leader.pools;
+        let Pool { sweep, waiting, .. } = &mut all[at];
+        if sweep.is_none() && waiting.sweep_at != Some(0) && reloading.is_empty() {
+            waiting.is_sorting = false;
+        }
+    }
+
     fn continue_sweep(&mut self, at: usize) {
-        let Pool { sweep, waiting, .. } = &self.leader.pools.all[at];
-        if sweep.is_none() && waiting.sweep_at.is_none() || !self.leader.pools.reloading.is_empty() {
+        let Pool { sweep, waiting, members, .. } = &self.leader.pools.all[at];
+        let has_nothing_to_find = sweep.is_none() && waiting.sweep_at.is_none();
+        if has_nothing_to_find || members.is_empty() || !self.leader.pools.reloading.is_empty() {
             return;
         }
         let time = self.time();
         let pool = &mut self.leader.pools.all[at];
-        let Some(room) = pool.waiting.room_for_sweep(pool.sweep.is_none()) else { return };
+        let Some(room) = pool.waiting.room_for_sweep(pool.sweep.is_none()) else {
+            return pool.waiting.is_sorting = false;
+        };
         let Scope { topic, group, ref prefix } = pool.scope;
         if pool.sweep.is_none() && pool.waiting.sweep_at.take_if(|at| *at <= time).is_some() {
             let (sweep, unsaved) = Sweep::begin(topic, prefix.clone(), Some(group), self.state);

@@ -42,6 +42,19 @@ pub struct Candidate {
     pub isolation: Isolation,
     /// It is overdue once it has been ready for this long.
     pub patience: Duration,
+    pub age: Age,
+}
+
+/// Orders the channels that a new pool finds, by what their records tell of when they became lendable.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Age {
+    pub since: LogTime,
+    /// Lives count births, so this orders new channels within a millisecond.
+    pub life: u64,
+}
+
+impl Age {
+    const NEWEST: Age = Age { since: LogTime::MAX, life: u64::MAX };
 }
 
 /// The present on both clocks.
@@ -65,6 +78,8 @@ impl Candidate {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct Place {
+    /// [`Age::NEWEST`], unless the channel came while the pool was sorting.
+    age: Age,
     /// It counts across all queues.
     number: u64,
     since: Instant,
@@ -96,12 +111,19 @@ pub struct Waiting {
     limit: usize,
     /// From then on there may be channels to lend that are not here.
     pub sweep_at: Option<LogTime>,
+    /// Whether channels are queued by their age, because the first sweep is still finding those that were there before.
+    pub is_sorting: bool,
 }
 
 impl Waiting {
     pub fn new(limit: usize) -> Waiting {
         let (all, ready, later) = Default::default();
-        Waiting { all, ready, later, places: 0, limit: limit.max(4), sweep_at: Some(0) }
+        Waiting { all, ready, later, places: 0, limit: limit.max(4), sweep_at: Some(0), is_sorting: true }
+    }
+
+    /// Whether no channel waits, here or for a sweep.
+    pub fn is_empty(&self) -> bool {
+        self.all.is_empty() && self.sweep_at.is_none()
     }
 
     /// How many channels a sweep may bring at a time, if it may go on or, with `anew`, begin.
@@ -125,7 +147,8 @@ impl Waiting {
                 {
                     self.ready[candidate.queue()].insert(place, name);
                 }
-                (known.isolation, known.patience) = (candidate.isolation, candidate.patience);
+                (known.isolation, known.patience, known.age) =
+                    (candidate.isolation, candidate.patience, candidate.age);
                 if !matches!(stage, Stage::Later { .. }) && candidate.due(now).is_none()
                     || *known == candidate
                 {
@@ -153,7 +176,8 @@ impl Waiting {
             self.leave_to_sweep(now.time + ISOLATED_SWEEP_MILLIS);
         } else if self.ready[candidate.queue()].len() < room {
             self.places += 1;
-            let place = Place { number: self.places, since: now.instant };
+            let age = if self.is_sorting { candidate.age } else { Age::NEWEST };
+            let place = Place { age, number: self.places, since: now.instant };
             self.ready[candidate.queue()].insert(place, name.clone());
             self.all.insert(name, (candidate, Stage::Ready(place)));
         } else {
@@ -258,6 +282,7 @@ mod tests {
         open_at: 0,
         isolation: Isolation::Ordinary,
         patience: Duration::ZERO,
+        age: Age::NEWEST,
     };
 
     fn at(time: LogTime) -> Now {
