@@ -560,3 +560,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [962](962-rising-names-kept-a-sweep-from-ending.md) Rising names kept a sweep from ending, and starved a channel.
 - [963](963-short-lived-workers-starved-a-channel.md) Short-lived workers were lent the same channels every time.
 - [964](964-a-new-pool-lent-the-newest-first.md) A new pool lent the newest channels first. Its order is still only an estimate.
+- [965](965-readers-waited-in-a-deleted-topic.md) Readers that awaited a creation waited in a deleted topic.

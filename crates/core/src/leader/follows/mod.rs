@@ -138,9 +138,14 @@ impl Leading<'_> {
             let refusal = self.refuse_without_headroom();
             return self.end_follow(id, answer::Kind::Refused(refusal));
         }
+        let is_topic_gone = self.state.summary.eras(self.state.table.get(slot).0.topic).is_none();
         let view = match follow.lease {
             Some(lease) => View::of_lease(&record, &follow.asked, lease, time),
-            None => View::of_reader(&record, &follow.asked),
+            None => match View::of_reader(&record, &follow.asked) {
+                // No birth could wake it, since a topic of the same name has another id.
+                Ok(_) if is_topic_gone => Err(Code::UnknownTopic.into()),
+                view => view,
+            },
         };
         let view = match view {
             Ok(view) if current_at.is_some() => view,

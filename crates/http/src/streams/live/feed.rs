@@ -7,6 +7,7 @@ use std::collections::{HashMap, VecDeque};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
+use axum::http::StatusCode;
 use parking_lot::Mutex;
 use runnel_client::limits::message_bytes;
 use runnel_client::{Bytes, Channel, Client, Code, Error, Follow, FollowStart, Position, wire};
@@ -150,6 +151,10 @@ impl Subscription {
             _ => match state.end.as_deref() {
                 // It speaks of the head, and this reader is further.
                 Some(_) if at > state.head => Found::Gone,
+                // It speaks of a deleted topic, and this reader may have begun in a new one of the same name.
+                Some(problem) if at == Position::START && problem.status == StatusCode::NOT_FOUND => {
+                    Found::Gone
+                }
                 Some(problem) => Found::Failed(problem.clone()),
                 None => {
                     if let Some(answers) = waited
@@ -290,5 +295,14 @@ mod tests {
         assert!(waiting.as_mut().now_or_never().is_none());
         assert_eq!(new.feed.state.lock().head, end);
         assert!(matches!(stalled.look(behind), Found::Gone));
+    }
+
+    #[tokio::test]
+    async fn a_reader_that_awaits_creation_asks_for_itself_whether_its_topic_is_gone() {
+        let client = Client::builder().servers(["127.0.0.1:1"]).build().unwrap();
+        let feeds = Arc::new(Feeds::default());
+        let reader = feeds.subscribe(&client, &Channel::from("chat"), Position::START).unwrap();
+        reader.feed.state.lock().end = Some(Problem::from(Error::from(Code::UnknownTopic)).into());
+        assert!(matches!(reader.look(Position::START), Found::Gone));
     }
 }
