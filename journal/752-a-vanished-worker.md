@@ -14,10 +14,10 @@ Any later request takes the attempt back. A leader that was paused, is overloade
 | TCP keep-alive or `TCP_USER_TIMEOUT` | Both end the connection, so a short cut would cost more than it does now. |
 | Probe at the deadline | The channel would be lent again a second late. |
 
-**What is left.** A relay or a proxy acknowledges for its client, so a machine that vanishes behind one is not noticed. `a_worker_that_vanishes_behind_a_relay_costs_an_attempt` is expected to fail.
-A relay could be asked to probe its client, which has not been tried. Nor is a machine noticed with a deadline under 3 s, or by a node that does not run on Linux.
+**What is left.** A relay or a proxy acknowledges for its client, so a machine that vanishes behind one is not noticed.
+[950](950-a-relay-hid-a-vanished-worker.md) fixes that for relays. Nor is a machine noticed with a deadline under 3 s, or by a node that does not run on Linux.
 
-**Tests.** `vanished-worker` and `blocked-worker`, and in `worker_deaths`: `a_message_that_takes_machines_down_is_parked` and the two tests after the expected failure, with the mutant `vanished-worker-is-not-counted`.
+**Tests.** `vanished-worker` and `blocked-worker`, and in `worker_deaths`: `a_message_that_takes_machines_down_is_parked` and the two tests of workers that only seem to have vanished, with the mutant `vanished-worker-is-not-counted`.
 
 **Cost.** One `Pong` for a silent worker near a deadline, and a system call every 12 ms at most until that is acknowledged. The call is the node's only unsafe code.
 A worker that is cut off at its deadline has one attempt counted until it is back, as a server of turns has.

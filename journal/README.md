@@ -561,3 +561,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [963](963-short-lived-workers-starved-a-channel.md) Short-lived workers were lent the same channels every time.
 - [964](964-a-new-pool-lent-the-newest-first.md) A new pool lent the newest channels first. Its order is still only an estimate.
 - [965](965-readers-waited-in-a-deleted-topic.md) Readers that awaited a creation waited in a deleted topic.
+- [950](950-a-relay-hid-a-vanished-worker.md) A relay hid a vanished worker.

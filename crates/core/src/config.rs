@@ -43,6 +43,8 @@ pub const QUORUM_LOST: Duration = millis(1_000);
 pub const UNWITNESSED: Duration = millis(900);
 /// Status reports a step of a message's path as stalled once it has taken this long. That is longer than a failover.
 pub const STALL: Duration = millis(3_000);
+/// A client's machine that acknowledges nothing for this long after a write has vanished or is cut off.
+pub const PROBE_TIMEOUT: Duration = millis(1_000);
 /// A connection that has been silent this long is closed.
 pub const CLIENT_SILENCE: Duration = millis(60_000);
 

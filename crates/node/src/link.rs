@@ -204,31 +204,6 @@ impl Link {
         let _ = socket2::SockRef::from(&self.outlet.stream).set_tcp_user_timeout(Some(LAST_WORDS_PATIENCE));
     }
 
-    /// Whether the other machine has acknowledged anything within `span`, at whose start something was written to it.
-    /// One whose process has long left its buffer full is asked seldom, so it is enough that it owes no answer.
-    #[cfg(target_os = "linux")]
-    #[expect(unsafe_code, reason = "no library here reads `TCP_INFO`")]
-    pub fn is_acknowledged(&self, span: Duration) -> bool {
-        /// The age of an acknowledgment is counted in these, so a prompt one can seem older than what it answers.
-        const KERNEL_TICK: Duration = Duration::from_millis(10);
-        let mut size = size_of::<libc::tcp_info>() as libc::socklen_t;
-        // SAFETY: `tcp_info` has only integers, and the system writes no more than `size` bytes of it.
-        let (result, info) = unsafe {
-            let mut info: libc::tcp_info = std::mem::zeroed();
-            let (socket, to) = (self.outlet.as_raw_fd(), (&raw mut info).cast());
-            (libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, to, &mut size), info)
-        };
-        let owes_nothing = info.tcpi_unacked == 0 && info.tcpi_probes == 0;
-        result != 0
-            || Duration::from_millis(info.tcpi_last_ack_recv.into()) < span + KERNEL_TICK
-            || owes_nothing && span >= RETRANSMISSION_PATIENCE
-    }
-
-    #[cfg(not(target_os = "linux"))]
-    pub fn is_acknowledged(&self, _: Duration) -> bool {
-        true
-    }
-
     pub fn release_buffer(&mut self) {
         if self.received.is_empty() {
             self.received = BytesMut::new();
@@ -255,6 +230,31 @@ struct Unsent {
 }
 
 impl Outlet {
+    /// Whether the other machine has acknowledged anything within `span`, at whose start something was written to it.
+    /// One whose process has long left its buffer full is asked seldom, so it is enough that it owes no answer.
+    #[cfg(target_os = "linux")]
+    #[expect(unsafe_code, reason = "no library here reads `TCP_INFO`")]
+    pub fn is_acknowledged(&self, span: Duration) -> bool {
+        /// The age of an acknowledgment is counted in these, so a prompt one can seem older than what it answers.
+        const KERNEL_TICK: Duration = Duration::from_millis(10);
+        let mut size = size_of::<libc::tcp_info>() as libc::socklen_t;
+        // SAFETY: `tcp_info` has only integers, and the system writes no more than `size` bytes of it.
+        let (result, info) = unsafe {
+            let mut info: libc::tcp_info = std::mem::zeroed();
+            let (socket, to) = (self.as_raw_fd(), (&raw mut info).cast());
+            (libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, to, &mut size), info)
+        };
+        let owes_nothing = info.tcpi_unacked == 0 && info.tcpi_probes == 0;
+        result != 0
+            || Duration::from_millis(info.tcpi_last_ack_recv.into()) < span + KERNEL_TICK
+            || owes_nothing && span >= RETRANSMISSION_PATIENCE
+    }
+
+    #[cfg(not(target_os = "linux"))]
+    pub fn is_acknowledged(&self, _: Duration) -> bool {
+        true
+    }
+
     /// Queues bytes, and says how many are queued in all.
     pub fn push(&self, mut bytes: Vec<u8>) -> usize {
         let mut unsent = self.unsent.lock();
@@ -377,7 +377,7 @@ mod tests {
             far.read_exact(&mut [0]).unwrap();
             far.write_all(b"!").unwrap();
             std::thread::sleep(Duration::from_millis(1));
-            link.is_acknowledged(sent_at.elapsed())
+            link.outlet.is_acknowledged(sent_at.elapsed())
         };
         // This thread can lose its core between reading the two clocks.
         assert!((0..400).filter(is_seen).count() >= 380);

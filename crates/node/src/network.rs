@@ -321,7 +321,7 @@ impl Network {
         self.take_postponed(broker);
         broker.check_probes(|id, span| {
             let connection = self.connections.get((id.0 & ((1 << KEY_BITS) - 1)) as usize);
-            connection.is_none_or(|connection| connection.link.is_acknowledged(span))
+            connection.is_none_or(|connection| connection.link.outlet.is_acknowledged(span))
         });
         if self.is_knocked_at {
             self.accept(broker);

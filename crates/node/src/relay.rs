@@ -10,6 +10,7 @@
 //! - **It says when its client has hung up.** The target could not otherwise tell a pool worker's death from the relay's.
 //!   A second relay only passes that on, since its own client is the first relay. A report on a connection of its
 //!   own needs no token, but must name the secret id of a connection that is being relayed, which is good for one report.
+//! - **It says when its client's machine acknowledges nothing,** since the target sees only the relay's acknowledgments.
 //! - **It buffers almost nothing.** Each direction reads again only when its last read has been written. So a slow
 //!   reader pushes back on the writer through TCP, as it does without a relay.
 
@@ -23,6 +24,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use runnel_core::Relay;
+use runnel_core::config::PROBE_TIMEOUT;
 use runnel_proto::frame::{self, Boundaries, Caller};
 use runnel_proto::wire::{Empty, Event, Hello, Request, event, request};
 use runnel_proto::{Code, Error, NodeId};
@@ -32,9 +34,9 @@ use rustls::pki_types::ServerName;
 use tokio::io::unix::AsyncFd;
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::runtime::Runtime;
-use tokio::sync::Semaphore;
+use tokio::sync::{Notify, Semaphore, watch};
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_rustls::TlsConnector;
 
 use crate::limits::Share;
@@ -146,7 +148,7 @@ impl Relays {
                     counters.established.fetch_add(1, Relaxed);
                     let name = (relay.target, relay_id);
                     reportable.lock().extend((!is_first_relay).then_some(name));
-                    let ending = copy_both_ways(&mut client, &mut target, &counters).await;
+                    let ending = copy_both_ways(&mut client, &mut target, is_first_relay, &counters).await;
                     reportable.lock().remove(&name);
                     match ending {
                         Ending::HungUp => {
@@ -351,12 +353,29 @@ enum Ending {
 }
 
 /// Copies until either side has closed or failed.
-async fn copy_both_ways(client: &mut End, target: &mut End, counters: &Counters) -> Ending {
+async fn copy_both_ways(
+    client: &mut End,
+    target: &mut End,
+    is_first_relay: bool,
+    counters: &Counters,
+) -> Ending {
+    let ((written, writes), unreachable) = (watch::channel(Instant::now()), Notify::new());
     let to_target = async {
         let mut frames = Boundaries::default();
         loop {
             let pass_on = async {
-                let Ok(bytes) = receive(&mut client.link, &client.socket, counters).await else {
+                let received = loop {
+                    tokio::select! {
+                        biased;
+                        received = receive(&mut client.link, &client.socket, counters) => break received,
+                        () = unreachable.notified(), if frames.is_between_frames() => {}
+                    }
+                    let report = Request { kind: Some(request::Kind::Unreachable(Empty {})) };
+                    if write(&target.socket, framed([report])).await.is_err() {
+                        return Break(Ending::Other);
+                    }
+                };
+                let Ok(bytes) = received else {
                     return Break(if frames.is_between_frames() {
                         Ending::HungUp
                     } else {
@@ -373,6 +392,7 @@ async fn copy_both_ways(client: &mut End, target: &mut End, counters: &Counters)
     };
     let to_client = async {
         while let Ok(bytes) = receive(&mut target.link, &target.socket, counters).await {
+            written.send_replace(Instant::now());
             if write(&client.socket, bytes).await.is_err() {
                 // The other direction passes on the client's last requests, and then meets its end too.
                 return sleep(LINGER).await;
@@ -382,6 +402,19 @@ async fn copy_both_ways(client: &mut End, target: &mut End, counters: &Counters)
     tokio::select! {
         ending = to_target => ending,
         () = to_client => Ending::Other,
+        () = watch_acknowledgments(client.socket.get_ref(), writes, &unreachable), if is_first_relay => Ending::Other,
+    }
+}
+
+/// Tells `unreachable` of each second in which a write to the client has waited, and its machine has acknowledged nothing.
+async fn watch_acknowledgments(client: &Outlet, mut writes: watch::Receiver<Instant>, unreachable: &Notify) {
+    while writes.changed().await.is_ok() {
+        let written_at = *writes.borrow_and_update();
+        sleep_until(written_at + PROBE_TIMEOUT).await;
+        while !client.is_acknowledged(written_at.elapsed()) {
+            unreachable.notify_waiters();
+            sleep(PROBE_TIMEOUT).await;
+        }
     }
 }
 

@@ -378,6 +378,7 @@ export interface Request {
     | { $case: "pass"; value: Pass }
     | { $case: "renew"; value: string }
     | { $case: "hungUp"; value: Empty }
+    | { $case: "unreachable"; value: Empty }
     | { $case: "deferred"; value: Deferred }
     | undefined;
 }
@@ -1338,6 +1339,9 @@ export const Request: MessageFns<Request> = {
       case "hungUp":
         Empty.encode(message.kind.value, writer.uint32(114).fork()).join();
         break;
+      case "unreachable":
+        Empty.encode(message.kind.value, writer.uint32(7602).fork()).join();
+        break;
       case "deferred":
         Deferred.encode(message.kind.value, writer.uint32(802).fork()).join();
         break;
@@ -1452,6 +1456,14 @@ export const Request: MessageFns<Request> = {
             }
 
             message.kind = { $case: "hungUp", value: Empty.decode(reader, reader.uint32()) };
+            continue;
+          }
+          case 950: {
+            if (tag !== 7602) {
+              break;
+            }
+
+            message.kind = { $case: "unreachable", value: Empty.decode(reader, reader.uint32()) };
             continue;
           }
           case 100: {

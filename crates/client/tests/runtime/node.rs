@@ -56,6 +56,7 @@ impl Node {
                 | request::Kind::Cluster(_)
                 | request::Kind::Pass(_)
                 | request::Kind::HungUp(_)
+                | request::Kind::Unreachable(_)
                 | request::Kind::Renew(_) => continue,
             };
             self.tell([reply]).await;

@@ -44,13 +44,14 @@ pub(super) fn client_of(hello: &Hello) -> Result<ClientId, Error> {
 /// Whether a request is for operators of the whole cluster. Each call is checked by its shard's leader.
 pub(super) fn check_request(grants: &Grants, kind: &request::Kind) -> Result<(), Error> {
     use request::Kind::{
-        Call, Cluster, Credit, Deferred, Hello, HungUp, Open, Pass, Ping, Renew, Salvage, Status, Vouch,
+        Call, Cluster, Credit, Deferred, Hello, HungUp, Open, Pass, Ping, Renew, Salvage, Status,
+        Unreachable, Vouch,
     };
     match kind {
         Status(_) | Vouch(_) | Salvage(_) => grants.check(Action::Admin, Scope::Cluster),
         // These touch only the connection's own session, holds and members.
         Call(_) | Cluster(_) | Credit(_) | Deferred(_) | Hello(_) | Open(_) | Pass(_) | Ping(_)
-        | HungUp(_) | Renew(_) => Ok(()),
+        | HungUp(_) | Unreachable(_) | Renew(_) => Ok(()),
     }
 }
 

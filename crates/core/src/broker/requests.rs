@@ -162,6 +162,10 @@ impl Broker {
         else {
             return;
         };
+        // These are the relay's words, and no sign that its client lives.
+        if connection.is_relayed && matches!(request.kind, Some(request::Kind::Unreachable(_))) {
+            return connection.unreachable_at = self.host.now;
+        }
         connection.heard_at = self.host.now;
         if let Some(relay) = &mut connection.relay {
             return relay.early.push(request);

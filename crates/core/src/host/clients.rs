@@ -101,6 +101,8 @@ pub struct Connection {
     pub acknowledged_at: Instant,
     /// When a probe was last answered so late that a cut may just have ended.
     pub reachable_since: Instant,
+    /// When its relay last said that its machine acknowledges nothing.
+    pub unreachable_at: Instant,
     /// Nothing more is taken from it, and it is closed once its output has gone.
     pub closing: bool,
     out: frame::Writer,

@@ -1,19 +1,20 @@
 //! Finding out why a pool worker is silent, before one of its loans overruns.
 //!
 //! The node sends the worker a `Pong`, and the driver says whether TCP acknowledges it. A process that has frozen still has
-//! a system that does. A machine that has vanished or is cut off does not. Only the last relay would acknowledge for a
-//! relayed connection, so there the node asks each relay for a heartbeat, which shows that the silence is not the relay's.
+//! a system that does. A machine that has vanished or is cut off does not. For a relayed connection only the first
+//! relay can see that, and it reports a machine that does not. The node also asks each relay for a heartbeat, which shows
+//! that the silence is not the relay's.
 
 use std::time::Duration;
 
 use runnel_proto::wire::{Empty, event};
 
 use super::Host;
-use crate::config::{Instant, TICK};
+use crate::config::{Instant, PROBE_TIMEOUT, TICK};
 use crate::ids::ConnectionId;
 
-/// A machine that leaves a probe unacknowledged for this long has vanished or is cut off.
-const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A relay repeats its report after each [`PROBE_TIMEOUT`] for as long as it is true, so an older one has lapsed.
+const REPORT_LIFETIME: Duration = Duration::from_millis(1_250);
 /// A probe whose answer takes this long may have been lost in a cut, and sent again.
 const PROBE_MISSED: Duration = Duration::from_millis(400);
 /// How long a node exchanges heartbeats with a relay for the sake of one probe.
@@ -35,13 +36,11 @@ impl Host {
             return;
         }
         self.clients.probes.insert(id, Probe { sent_at: self.now, checked_at: self.now });
-        if !client.is_relayed {
-            return self.clients.send(id, event::Kind::Pong(Empty {}));
-        }
         for &relay in client.relays.iter().filter(|&&relay| self.cluster.member(relay).is_some()) {
             self.peers.all.entry(relay).or_default().needed_until = self.now + RELAY_PATIENCE;
             self.peers.probe(relay);
         }
+        self.clients.send(id, event::Kind::Pong(Empty {}));
     }
 
     /// See [`Broker::check_probes`](crate::Broker::check_probes).
@@ -71,12 +70,15 @@ impl Host {
 
     /// Whether a client's machine acknowledges nothing, while this node still hears from others.
     pub fn has_vanished(&self, id: ConnectionId) -> bool {
-        let Some((client, probe)) = self.clients.all.get(&id).zip(self.clients.probes.get(&id)) else {
-            return false;
-        };
+        let Some(client) = self.clients.all.get(&id) else { return false };
+        if client.is_relayed {
+            // A report that has waited during this node's pause may be of any age.
+            return client.unreachable_at > client.heard_at.max(self.dazed_until)
+                && self.now <= client.unreachable_at + REPORT_LIFETIME;
+        }
+        let Some(probe) = self.clients.probes.get(&id) else { return false };
         let is_heard = |peer: &super::Peer| peer.sent_arrived_at > probe.sent_at + PROBE_TIMEOUT / 2;
-        !client.is_relayed
-            && client.heard_at <= probe.sent_at
+        client.heard_at <= probe.sent_at
             && probe.sent_at.max(self.dazed_until) + PROBE_TIMEOUT <= probe.checked_at
             && (self.cluster.members.len() == 1 || self.peers.all.values().any(is_heard))
     }

@@ -50,7 +50,7 @@ fn rule_of_request(kind: &request::Kind) -> Rule {
     match kind {
         Status(_) | Vouch(_) | Salvage(_) => Some((Action::Admin, Reach::Cluster)),
         Call(_) | Credit(_) | Deferred(_) | Open(_) | Hello(_) | Ping(_) | Cluster(_) | Pass(_)
-        | HungUp(_) | Renew(_) => None,
+        | HungUp(_) | Unreachable(_) | Renew(_) => None,
     }
 }
 

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use runnel_client::protocol;
 use runnel_core::Relay;
+use runnel_core::config::PROBE_TIMEOUT;
 use runnel_core::ids::ConnectionId;
 use runnel_proto::frame::Caller;
 use runnel_proto::{NodeId, wire};
@@ -69,6 +70,8 @@ enum Passage {
 pub struct Connections {
     all: BTreeMap<ConnectionId, Connection>,
     dialled: u64,
+    /// The relayed connections whose clients have left a write unacknowledged, each with when its relay next says so.
+    unacknowledged: BTreeMap<ConnectionId, Duration>,
     /// Nothing moves this way between these two.
     pub stalled: BTreeSet<(ClientId, NodeId, Direction)>,
     /// No relay can connect a client to these nodes.
@@ -263,7 +266,24 @@ impl World {
         }
     }
 
+    /// Does what the first relays of the connections to `node` do about clients that acknowledge nothing.
+    fn report_unreachable_clients(&mut self, node: NodeId) {
+        for (id, due) in Vec::from_iter(self.connections.unacknowledged.clone()) {
+            if self.connections.is_acknowledged(id) || self.connections.all[&id].relays.is_empty() {
+                self.connections.unacknowledged.remove(&id);
+            } else if self.connections.all[&id].node == node
+                && due <= self.now
+                && matches!(self.passage(id, Direction::ToNode), Passage::Open)
+            {
+                self.connections.unacknowledged.insert(id, self.now + PROBE_TIMEOUT);
+                let kind = Some(wire::request::Kind::Unreachable(wire::Empty {}));
+                self.post(node, Input::Requests(id, vec![wire::Request { kind }]));
+            }
+        }
+    }
+
     pub(super) fn write_to_clients(&mut self, node: NodeId) {
+        self.report_unreachable_clients(node);
         let mut sent = Vec::new();
         while let Some((id, bytes, is_last)) =
             self.process_mut(node).and_then(|process| process.broker.poll_client())
@@ -277,6 +297,11 @@ impl World {
                     self.clients[connection.client.0 as usize].losses.push(error.code());
                 }
                 sent.push((id, event));
+            }
+            if self.connections.all.get(&id).is_some_and(|it| !it.relays.is_empty())
+                && !self.connections.is_acknowledged(id)
+            {
+                self.connections.unacknowledged.entry(id).or_insert(self.now + PROBE_TIMEOUT);
             }
             self.put(id, Direction::ToClient, Piece::Bytes(bytes));
             if is_last {

@@ -678,6 +678,35 @@ fn a_message_that_takes_machines_down_is_parked() {
 /// This bug is open, and is among the README's known issues.
 #[test]
 #[should_panic(expected = "a vanished worker has cost no attempt")]
+fn a_worker_that_vanishes_during_a_very_short_loan_costs_an_attempt() {
+    play(3, |world, client| {
+        world.sent(client);
+        let member = slow_worker(world, seconds(1));
+        vanish(world, member);
+        world.run_for(seconds(2));
+        assert_eq!(paused(world, client, &chat()).attempts, 1, "a vanished worker has cost no attempt");
+    });
+}
+
+#[test]
+fn a_blocked_worker_behind_a_relay_costs_no_attempt_for_a_cut_that_has_long_ended() {
+    play(3, |world, client| {
+        world.sent(client);
+        let member = slow_worker(world, seconds(20));
+        world.cut_client(member, A);
+        world.sent(member);
+        vanish(world, member);
+        // The delivery is not acknowledged, and the relay says so.
+        world.sent(client);
+        world.freeze(member);
+        world.run_for(seconds(3));
+        world.unstall(member);
+        world.run_for(seconds(21));
+        assert_eq!(paused(world, client, &chat()).attempts, 0);
+    });
+}
+
+#[test]
 fn a_worker_that_vanishes_behind_a_relay_costs_an_attempt() {
     play(3, |world, client| {
         world.sent(client);

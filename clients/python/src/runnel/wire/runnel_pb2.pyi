@@ -117,7 +117,7 @@ class ServerFrame(_message.Message):
     def __init__(self, events: _Optional[_Iterable[_Union[Event, _Mapping]]] = ...) -> None: ...
 
 class Request(_message.Message):
-    __slots__ = ("call", "credit", "open", "hello", "ping", "status", "vouch", "cluster", "salvage", "renew", "hung_up", "deferred")
+    __slots__ = ("call", "credit", "open", "hello", "ping", "status", "vouch", "cluster", "salvage", "renew", "hung_up", "unreachable", "deferred")
     CALL_FIELD_NUMBER: _ClassVar[int]
     CREDIT_FIELD_NUMBER: _ClassVar[int]
     OPEN_FIELD_NUMBER: _ClassVar[int]
@@ -130,6 +130,7 @@ class Request(_message.Message):
     PASS_FIELD_NUMBER: _ClassVar[int]
     RENEW_FIELD_NUMBER: _ClassVar[int]
     HUNG_UP_FIELD_NUMBER: _ClassVar[int]
+    UNREACHABLE_FIELD_NUMBER: _ClassVar[int]
     DEFERRED_FIELD_NUMBER: _ClassVar[int]
     call: Call
     credit: Credit
@@ -142,8 +143,9 @@ class Request(_message.Message):
     salvage: _cluster_pb2.Salvage
     renew: str
     hung_up: Empty
+    unreachable: Empty
     deferred: Deferred
-    def __init__(self, call: _Optional[_Union[Call, _Mapping]] = ..., credit: _Optional[_Union[Credit, _Mapping]] = ..., open: _Optional[_Union[Open, _Mapping]] = ..., hello: _Optional[_Union[Hello, _Mapping]] = ..., ping: _Optional[_Union[Empty, _Mapping]] = ..., status: _Optional[_Union[StatusRequest, _Mapping]] = ..., vouch: _Optional[_Union[Empty, _Mapping]] = ..., cluster: _Optional[_Union[Empty, _Mapping]] = ..., salvage: _Optional[_Union[_cluster_pb2.Salvage, _Mapping]] = ..., renew: _Optional[str] = ..., hung_up: _Optional[_Union[Empty, _Mapping]] = ..., deferred: _Optional[_Union[Deferred, _Mapping]] = ..., **kwargs) -> None: ...
+    def __init__(self, call: _Optional[_Union[Call, _Mapping]] = ..., credit: _Optional[_Union[Credit, _Mapping]] = ..., open: _Optional[_Union[Open, _Mapping]] = ..., hello: _Optional[_Union[Hello, _Mapping]] = ..., ping: _Optional[_Union[Empty, _Mapping]] = ..., status: _Optional[_Union[StatusRequest, _Mapping]] = ..., vouch: _Optional[_Union[Empty, _Mapping]] = ..., cluster: _Optional[_Union[Empty, _Mapping]] = ..., salvage: _Optional[_Union[_cluster_pb2.Salvage, _Mapping]] = ..., renew: _Optional[str] = ..., hung_up: _Optional[_Union[Empty, _Mapping]] = ..., unreachable: _Optional[_Union[Empty, _Mapping]] = ..., deferred: _Optional[_Union[Deferred, _Mapping]] = ..., **kwargs) -> None: ...
 
 class Event(_message.Message):
     __slots__ = ("answer", "delivery", "interrupt", "opened", "closed", "route", "welcome", "cluster", "pong", "status", "fatal", "newest", "placed", "offer", "rejoin", "renewed", "finished", "invite")
