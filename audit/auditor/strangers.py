@@ -192,7 +192,8 @@ class Strangers:
         async def idle(node):
             async with Caller() as caller:
                 await caller.dial(node.address)
-                told.add(code(await caller.until("fatal", patience=min(HANDSHAKE_TIME, deadline - now()))))
+                # It listens beyond the deadline too, since a starved flood may only then fill the node's lobby.
+                told.add(code(await caller.until("fatal", patience=HANDSHAKE_TIME)))
 
         async def forge(node):
             async with Caller() as caller:
