@@ -11,7 +11,7 @@ Somebody who wrote none of the code repeated, at `2cdf1f9`, the runs that the co
 
 **The failure is unresolved.** "Only a named attach displaces a holder that is connected" broke once in 828,953 checks. A named attach waited 7.5 s for a stalled shard, and its client hung up meanwhile.
 A loan was asked for 18 ms before the retried attach was answered. The holder got five deliveries, and then `DISPLACED`. The guarantees allow that after 3 s of absence, while `audit/auditor/loans.py`
-excuses a retry only if nothing was delivered. So the checker may be what is wrong, but that has not been shown.
+excuses a retry only if nothing was delivered. So the checker may be what is wrong, but that has not been shown. [890](890-the-seventh-check.md) has since shown that the system is.
 
 **The undoing of [870](870-a-salvage-trusted-a-waiting-node.md).** The cases of 878 and 879 pass. `salvage-vouches-for-an-old-disk` fails again with `SHARDS=24`, which is the known issue of a rolled-back survivor.
 With 2 shards it passes only because the shard stays without a leader. D36 is therefore still broken, although no longer by 878 and 879.

@@ -562,3 +562,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [964](964-a-new-pool-lent-the-newest-first.md) A new pool lent the newest channels first. Its order is still only an estimate.
 - [965](965-readers-waited-in-a-deleted-topic.md) Readers that awaited a creation waited in a deleted topic.
 - [950](950-a-relay-hid-a-vanished-worker.md) A relay hid a vanished worker.
+- [890](890-the-seventh-check.md) The seventh check of the promises: a stall costs a holder its channel, and write load makes times early.
