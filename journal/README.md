@@ -549,6 +549,8 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [893](893-a-probe-passed-a-node-without-witnesses.md) A probe passed a node that confirmed no writes.
 - [894](894-a-json-log-ended-in-plain-text.md) A JSON log ended in plain text.
 - [895](895-an-empty-stream-seq-was-no-guard.md) An empty `Stream-Seq` was no guard.
+- [896](896-a-wrong-clock-dated-a-run.md) A clock that was once wrong stopped a restored node.
+- [897](897-four-mutants-survived.md) Four mutants survived, because later fixes had blunted their tests.
 - [916](916-a-second-fail-blamed-the-next-message.md) A second `fail` blamed the message after a parked one that was committed.
 - [917](917-a-suspension-went-with-the-last-group.md) An operator's suspension ended when the topic's last group was removed.
 - [918](918-a-message-was-dated-before-its-send.md) A message's time could be a millisecond before its send.

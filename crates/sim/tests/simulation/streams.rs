@@ -327,21 +327,17 @@ fn a_deposed_leader_does_not_abandon_a_channel_that_is_written_to_elsewhere() {
 
 #[test]
 fn a_follow_that_goes_on_in_a_quiet_shard_gets_no_message_that_has_expired() {
-    // The shard logs the time after pauses that double. Any other entry shifts them, so several moments are tried.
-    for (idle, quiet) in [(35, 47), (27, 29), (50, 52), (100, 102)] {
-        follow_after_an_expiry(idle * 1_000, seconds(quiet));
-    }
-}
-
-fn follow_after_an_expiry(idle: u64, quiet: std::time::Duration) {
     play(|world, [client, _], first| {
         let (name, remove_groups) = ("feeds".into(), vec![GROUP.into()]);
         let brief =
-            runnel_client::TopicChange { name, remove_groups, idle: Some(idle), ..Default::default() };
+            runnel_client::TopicChange { name, remove_groups, idle: Some(35_000), ..Default::default() };
         let set = world.administer(client, Operation::SetTopic(brief));
         world.outcome(set).unwrap();
         sent(world, client);
-        world.run_for(quiet);
+        // Without its lease the leader waits for an entry anyway. Over quick links, a lease is too short to last from beat to beat.
+        world.slow_links(None, Duration::from_millis(80));
+        // The shard logs the time after 32 s of quiet, and next after 64 s.
+        world.run_for(seconds(47));
         let call = follow(world, client, after(first, 0, true));
         assert_eq!(world.outcome(call).map(drop).map_err(|failure| failure.code()), Err(Code::NoSuchChannel));
     });

@@ -306,20 +306,21 @@ fn a_limit_that_was_reached_refuses_nothing_once_it_is_raised_or_set_anew() {
 
 #[test]
 fn expiries_just_before_a_handover_are_counted() {
-    // The handover must come among the expiries, and not just after the count that a leader makes once a second.
-    [6_000, 7_330, 8_660].into_iter().for_each(count_expiries_across_a_handover);
-}
-
-fn count_expiries_across_a_handover(idle: u64) {
     let exact = std::cell::Cell::new(0);
     play(3, |world, client| {
-        let brief = TopicChange { name: "streams".into(), idle: Some(idle), ..TopicChange::default() };
+        let brief = TopicChange { name: "streams".into(), idle: Some(6_000), ..TopicChange::default() };
         assert_eq!(world.ask(client, Operation::SetTopic(brief)), Ok(()));
         for number in 0..50 {
             world.send(client, &Subject::new("streams", &format!("stream-{number}")), 1);
             world.run_for(seconds(1) / 10);
         }
-        world.run_for(seconds(2));
+        // Expiries are due on whole seconds, and the leader counts them a second after its last count. A deletion is
+        // counted at once, so this one leaves half a second in which some are due and not yet counted.
+        world.run_for(seconds(1) / 2);
+        let last = Subject::new("streams", "stream-49");
+        let delete = world.call(client, &last, None, |channel| Operation::Delete { channel, force: true });
+        world.outcome(delete).unwrap();
+        world.run_for(seconds(3) / 2);
         world.hang_disk(A);
         world.send(client, &chat(), 1);
         world.run_for(seconds(10));
