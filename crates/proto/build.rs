@@ -8,6 +8,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         .btree_map(["."])
         .type_attribute(".runnel.v1.Position", "#[derive(PartialOrd, Ord)]")
         .boxed(".runnel.v1.Call.kind.append")
+        .boxed(".runnel.v1.Call.lease_condition")
         .boxed(".runnel.v1.Answer.kind.followed")
         .boxed(".runnel.v1.ChannelInfo.form")
         .compile_fds(files)?;

@@ -224,6 +224,31 @@ async def test_a_handler_that_raises_after_it_has_detached_has_made_an_attempt(
     assert (group.committed.seq, group.failure_reason) == (1, "ValueError: bad")
 
 
+@pytest.mark.parametrize("way", ["attach", "lease"])
+async def test_a_handler_that_raises_after_it_has_detached_displaces_no_named_holder(
+    way: str, client: runnel.Client, topic: str
+) -> None:
+    holds: list[runnel.Hold | runnel.Lease] = []
+
+    async def handle(loan: runnel.Loan) -> None:
+        pool.close()
+        await loan.next()
+        await loan.detach()
+        if way == "attach":
+            hold = await client.attach("c", topic=topic)
+            await hold.next()
+            holds.append(hold)
+        else:
+            holds.append(await client.lease("c", topic=topic))
+        raise ValueError
+
+    position = await client.send("c", "first", topic=topic)
+    pool = client.join(topic=topic, concurrency=1)
+    await pool.run(handle)
+    assert (await client.inspect("c", topic=topic)).groups["default"].paused.attempts == 0
+    await holds[0].commit(position)
+
+
 @pytest.mark.parametrize("way", ["commits", "fails", "is overtaken"])
 async def test_a_handler_that_raises_after_it_has_detached_fails_no_other_attempt(
     way: str, client: runnel.Client, topic: str

@@ -702,6 +702,50 @@ async def test_a_late_stop_leaves_the_next_turn_s_pause_alone(
     assert [await paused()] == before
 
 
+@pytest.mark.parametrize("pause", ["attempts", "suspension"])
+async def test_a_late_stop_leaves_the_next_turn_s_worker_alone(
+    pause: str,
+    client: runnel.Client,
+    topic: str,
+    turns: Turns,
+    spawn: Spawn,
+    device: Device,
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    has_stopped = asyncio.Event()
+
+    async def answer(turn: Turn) -> AsyncIterator[str]:
+        yield "begun"
+        await has_stopped.wait()
+
+    async def lease_late(*arguments: Any, **options: Any) -> runnel.Lease:
+        monkeypatch.undo()
+        if pause == "suspension":
+            await client.resume("c", topic=topic)
+        spawn(turns.serve(answer, deadline=600))
+        await device.sees("next", text="begun")
+        return await client.lease(*arguments, **options)
+
+    await client.admin.set_topic(topic, backoff=0.01)
+    if pause == "attempts":
+        await turns.send("c", "?", id="first")
+    await turns.send("c", "?", id="next")
+    async with client.attach("c", topic=topic) as hold:
+        await hold.next()
+        if pause == "attempts":
+            await hold.fail()
+            await hold.next()
+        else:
+            # The next turn can then start without a commit.
+            await hold.suspend(3600)
+    monkeypatch.setattr(client, "lease", lease_late)
+    await turns.stop("c", "first")
+    assert (await client.inspect("c", topic=topic)).groups["default"].holder
+    has_stopped.set()
+    await device.sees("next", status="completed")
+    assert (await turns.read("c"))[-1]["attempt"] == 1
+
+
 @pytest.mark.parametrize("failures", [1, 3])
 async def test_an_interruption_is_ok_only_once_the_conversation_has_been_resumed(
     failures: int, client: runnel.Client, topic: str, turns: Turns, monkeypatch: pytest.MonkeyPatch

@@ -102,6 +102,7 @@ export class Call<K extends CallKind = CallKind> implements Queued {
       salt: 0,
       previous: 0n,
       onBehalfOf: NOTHING,
+      leaseCondition: undefined,
       kind,
     };
   }

@@ -93,6 +93,8 @@ export interface ReadOptions extends ChannelOptions {
 export interface LeaseOptions extends GroupOptions {
   /** The lease lapses after so many milliseconds unused, which may be an hour at most. Default 60,000. */
   span?: number | undefined;
+  /** @internal The lease is refused with `NOT_AVAILABLE` unless this holds. */
+  condition?: Partial<wire.LeaseCondition>;
 }
 
 export interface JoinOptions {
@@ -215,14 +217,22 @@ export class Client implements AsyncDisposable {
 
   /** Like `attach`, but the hold belongs to no client. It lasts until it has gone unused for its `span`. */
   lease(channel: string, options: LeaseOptions = {}): Promise<Lease> {
-    return limits.attemptWith(options, [...limits.GROUP_OPTIONS, "span"], () => {
+    return limits.attemptWith(options, [...limits.GROUP_OPTIONS, "span", "condition"], () => {
       const subject = limits.onChannel(channel, options.topic, options.group);
       const value = limits.span("a span", options.span ?? 60_000, Infinity);
       if (value === 0 || value > limits.MAX_LEASE_MS)
         throw new Refused("BAD_REQUEST", "a lease's span must be more than 0, and an hour at most");
       const convert = (held: wire.Held) =>
         new Lease(this.#engine, subject, Number(held.token), heldFrom(held));
-      return this.#engine.ask(new Call(subject, { $case: "lease", value } as const), convert, options);
+      const call = new Call(subject, { $case: "lease", value } as const);
+      const sparesNobody = {
+        committed: undefined,
+        sparesAttach: false,
+        sparesLoan: false,
+        sparesLease: false,
+      };
+      if (options.condition) call.wire.leaseCondition = { ...sparesNobody, ...options.condition };
+      return this.#engine.ask(call, convert, options);
     });
   }
 

@@ -8,7 +8,7 @@ import type { Client } from "./client.js";
 import { RunnelError, ignore } from "./errors.js";
 import { Hold, type WaitOptions } from "./hold.js";
 import { ENDINGS } from "./holding.js";
-import { CALL_OPTIONS, DEFAULT, attemptWith, checkOptions, loanDeadline } from "./limits.js";
+import { CALL_OPTIONS, DEFAULT, attemptWith, checkOptions, loanDeadline, position } from "./limits.js";
 import type { Member } from "./member.js";
 import { textFrom } from "./values.js";
 
@@ -55,7 +55,8 @@ export class Loan extends Hold {
    * @internal Counts an attempt. If the handler has let go of its loan, that takes a lease.
    *
    * The lease displaces a worker that has been lent the same message since. Waiting for the channel to be free
-   * would count nothing for a message that is failed and lent again without a pause.
+   * would count nothing for a message that is failed and lent again without a pause. Any other holder keeps
+   * the channel, and so does a worker that has committed the message. The lease is then refused.
    */
   async countAttempt(client: Client, reason: string): Promise<unknown> {
     const committed = this.holding.givenUpAfter();
@@ -64,7 +65,8 @@ export class Loan extends Hold {
     const group = textFrom(this.holding.subject.group) || DEFAULT;
     const info = (await client.inspect(channel, { topic })).groups.get(group);
     if (info?.committed.compare(committed) !== 0 || info.paused.parked || info.paused.retryAtMs) return;
-    const lease = await client.lease(channel, { span: LEASE_MS, topic, group });
+    const condition = { committed: position(committed), sparesAttach: true, sparesLease: true };
+    const lease = await client.lease(channel, { span: LEASE_MS, topic, group, condition });
     try {
       const { held } = lease;
       if (held?.committed.compare(committed) === 0 && !held.paused.parked)

@@ -78,6 +78,7 @@ class Release implements Queued {
     salt: 0,
     previous: 0n,
     onBehalfOf: new Uint8Array(),
+    leaseCondition: undefined,
     kind: { $case: "release", value: {} },
   };
   readonly size = 0;

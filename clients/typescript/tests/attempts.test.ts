@@ -7,7 +7,7 @@ import { once } from "node:events";
 import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import type { Loan } from "../dist/index.js";
+import type { Hold, Lease, Loan } from "../dist/index.js";
 import { Isolation } from "../dist/isolation.js";
 import { type TurnState, Turns, applyEvent } from "../dist/turns/index.js";
 import { Offer } from "../dist/wire/runnel.js";
@@ -97,6 +97,28 @@ for (const way of ["detach", "release"] as const) {
     await running;
     const { committed, failureReason } = await group();
     deepEqual([committed.seq, failureReason], [1, "RangeError: bad"]);
+  });
+}
+
+for (const way of ["attach", "lease"] as const) {
+  test(`a handler that lets go and throws displaces no ${way}`, async () => {
+    const topic = `attempts-${randomUUID()}`;
+    await client.admin.createTopic(topic);
+    const position = await client.send("c", "first", { topic });
+    const pool = client.join({ topic, concurrency: 1 });
+    const holds: (Hold | Lease)[] = [];
+    async function handle(loan: Loan) {
+      pool.close();
+      await loan.next();
+      await loan.detach();
+      const hold = await client[way]("c", { topic });
+      if ("next" in hold) await hold.next();
+      holds.push(hold);
+      throw new RangeError();
+    }
+    await pool.run(handle, { onError: () => {} });
+    equal((await client.inspect("c", { topic })).groups.get("default")!.paused.attempts, 0);
+    await holds[0]!.commit(position);
   });
 }
 

@@ -754,6 +754,37 @@ for (const pause of ["attempts", "postponement"]) {
   });
 }
 
+for (const pause of ["attempts", "suspension"]) {
+  test(`a late stop leaves the next turn's worker alone, after ${pause}`, async (t) => {
+    const { topic, turns, serve, sees } = await setUp(t);
+    const stopped = new AbortController();
+    async function* answer({ signal }: Turn<string>) {
+      yield "begun";
+      if (!stopped.signal.aborted) await Promise.race([once(stopped.signal, "abort"), once(signal, "abort")]);
+    }
+    await client.admin.setTopic(topic, { backoff: 10 });
+    if (pause === "attempts") await turns.send("c", "?", { id: "first" });
+    await turns.send("c", "?", { id: "next" });
+    const hold = await client.attach("c", { topic });
+    await hold.next();
+    // After a suspension, the next turn can start without a commit.
+    await (pause === "attempts" ? hold.fail().then(() => hold.next()) : hold.suspend(3_600_000));
+    await hold.detach();
+    const lease = t.mock.method(client, "lease", async (...call: Parameters<typeof client.lease>) => {
+      lease.mock.restore();
+      if (pause === "suspension") await client.resume("c", { topic });
+      serve(answer, LONG);
+      await sees("next", { text: "begun" });
+      return client.lease(...call);
+    });
+    await turns.stop("c", "first");
+    const { holder } = (await client.inspect("c", { topic })).groups.get("default")!;
+    stopped.abort();
+    ok(holder !== undefined);
+    equal((await sees("next", { status: "completed" })).attempt, 1);
+  });
+}
+
 for (const times of [1, 3]) {
   test(`an interruption is ok only once the conversation has been resumed, after ${times} failures`, async (t) => {
     const { topic, turns } = await setUp(t);

@@ -8,6 +8,7 @@
 //!
 //! An entry without any bytes is the one with which Raft begins a term.
 
+use runnel_proto::wire::LeaseCondition;
 use runnel_proto::{Position, Token};
 
 use crate::append::Append;
@@ -116,6 +117,7 @@ pub enum Change<'a> {
     /// An attach whose hold belongs to no session, and lapses after so many milliseconds unused.
     Lease {
         span: u32,
+        condition: LeaseCondition,
     },
     /// With an end that is a time, or else a duration.
     CommitAndSuspend {
@@ -266,6 +268,10 @@ impl<'a> Command<'a> {
                 match change {
                     Change::CommitAndSuspend { end, .. } => out.number(end),
                     Change::Fail { reason, .. } if !reason.is_empty() => out.string(reason.as_bytes()),
+                    Change::Lease { condition: LeaseCondition { committed: Some(position), .. }, .. } => {
+                        out.number(position.life);
+                        out.number(position.seq);
+                    }
                     _ => {}
                 }
             }
@@ -407,7 +413,7 @@ impl<'a> Change<'a> {
             Change::Skip(position) => [180, position.life, position.seq],
             Change::Delete { force } => [8, force.into(), 0],
             Change::Borrow { turn } => [9, turn, 0],
-            Change::Lease { span } => [12, span.into(), 0],
+            Change::Lease { span, condition } => [12, span.into(), lease_flags(condition)],
             Change::CommitAndSuspend { position, is_time, .. } => {
                 [10 + u64::from(is_time), position.life, position.seq]
             }
@@ -436,10 +442,30 @@ impl<'a> Change<'a> {
                 end: rest.number()?,
                 is_time: kind == 11,
             },
-            12 => Change::Lease { span: first.try_into().map_err(|_| Malformed)? },
+            12 => Change::Lease {
+                span: first.try_into().map_err(|_| Malformed)?,
+                condition: decode_lease_condition(second, rest)?,
+            },
             _ => return Err(Malformed),
         })
     }
+}
+
+/// One bit for each part of the condition. If it has a committed position, that follows the command's numbers.
+fn lease_flags(condition: LeaseCondition) -> u64 {
+    u64::from(condition.committed.is_some())
+        | u64::from(condition.spares_attach) << 1
+        | u64::from(condition.spares_loan) << 2
+        | u64::from(condition.spares_lease) << 3
+}
+
+fn decode_lease_condition(flags: u64, rest: &mut Reader) -> Result<LeaseCondition, Malformed> {
+    if flags >> 4 != 0 {
+        return Err(Malformed);
+    }
+    let has = |bit: u32| flags >> bit & 1 != 0;
+    let committed = if has(0) { Some(Position::new(rest.number()?, rest.number()?)) } else { None };
+    Ok(LeaseCondition { committed, spares_attach: has(1), spares_loan: has(2), spares_lease: has(3) })
 }
 
 /// An entry's time and its commands. Nothing may be taken after an error.
@@ -522,6 +548,12 @@ mod tests {
             let origin = Origin { session: SessionId(a), number: b, awaited: small, fingerprint: Fingerprint([1, 2, 3, 4]), previous: 0 };
             let key = Key { topic: TopicId(small), name: &bytes };
             let change = Change::from_numbers([kind, b, c], &mut Reader(&[1, 5])).unwrap();
+            let condition = LeaseCondition {
+                committed: (a % 2 == 0).then(|| Position::new(b, c)),
+                spares_attach: b % 2 == 0,
+                spares_loan: c % 2 == 0,
+                spares_lease: small % 2 == 0,
+            };
             let commands = [
                 Command::Open([3; 16], SubjectId(a)),
                 Command::Call(origin, Action::Release),
@@ -535,7 +567,7 @@ mod tests {
                 Command::Call(origin, Action::Change(key, GroupId(small), Token(0), Change::Skip(Position::new(b, c)))),
                 Command::Touch(key),
                 Command::Renew(key, GroupId(small), Token(a), b),
-                Command::Call(origin, Action::Change(key, GroupId(small), Token(0), Change::Lease { span: small })),
+                Command::Call(origin, Action::Change(key, GroupId(small), Token(0), Change::Lease { span: small, condition })),
                 Command::Swept(TopicId(small), b),
                 Command::ForgetEras(TopicId(small), small),
                 Command::Restamp(key, Position::new(a, b), c),

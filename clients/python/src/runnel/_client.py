@@ -211,6 +211,7 @@ class Client:
         topic: str = DEFAULT,
         group: str | None = None,
         timeout: float | None = None,
+        _condition: pb.LeaseCondition | None = None,
     ) -> asyncio.Future[Lease]:
         """Like `attach`, but the hold belongs to no client. It lasts until it has gone unused for `span`.
 
@@ -218,7 +219,7 @@ class Client:
         """
         if not 0 < limits.millis(span) <= limits.MAX_LEASE_MS:
             raise Refused(Code.BAD_REQUEST, "a lease's span must be more than 0, and an hour at most")
-        wire = pb.Call(lease=limits.millis(span))
+        wire = pb.Call(lease=limits.millis(span), lease_condition=_condition)
 
         def convert(answer: pb.Answer) -> Lease:
             return Lease(self._engine, wire, answer.held.token, held_from(answer.held))

@@ -13,11 +13,12 @@ from ._calls import DONE
 from ._errors import Error, Refused
 from ._hold import Hold
 from ._holding import Holding
-from ._limits import DEFAULT, MAX_UINT32, Duration, millis
+from ._limits import DEFAULT, MAX_UINT32, Duration, millis, put_position
 from ._member import Member
 from ._refusals import refuses_through_future
 from ._threads import callable_from_any_thread
 from ._values import Finished, Held, Message
+from .wire import runnel_pb2 as pb
 from .wire.codes import Code
 
 if TYPE_CHECKING:
@@ -198,7 +199,8 @@ async def _fail(client: Client, loan: Loan, reason: str) -> None:
     """Counts an attempt. If the handler has let go of its loan, that takes a lease.
 
     The lease displaces a worker that has been lent the same message since. Waiting for the channel to be free
-    would count nothing for a message that is failed and lent again without a pause.
+    would count nothing for a message that is failed and lent again without a pause. Any other holder keeps
+    the channel, and so does a worker that has committed the message. The lease is then refused.
     """
     committed = loan._holding.given_up_after()
     if committed is None:
@@ -208,7 +210,9 @@ async def _fail(client: Client, loan: Loan, reason: str) -> None:
     group = (await client.inspect(channel, topic=topic)).groups.get(name)
     if group is None or group.committed != committed or group.paused.parked or group.paused.retry_at_ms:
         return
-    lease = await client.lease(channel, LEASE_SECONDS, topic=topic, group=name)
+    condition = pb.LeaseCondition(spares_attach=True, spares_lease=True)
+    put_position(condition.committed, committed)
+    lease = await client.lease(channel, LEASE_SECONDS, topic=topic, group=name, _condition=condition)
     try:
         if lease.held and lease.held.committed == committed and not lease.held.paused.parked:
             await lease.fail(reason, round=lease.held.round)

@@ -7,7 +7,8 @@
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { RunnelError, Unknown } from "../errors.js";
-import { DEFAULT } from "../limits.js";
+import type { Lease } from "../lease.js";
+import { DEFAULT, position } from "../limits.js";
 import { type GroupInfo, type Held, Position } from "../values.js";
 import { Transcript, type Unfinished, hasCode } from "./transcript.js";
 
@@ -17,6 +18,8 @@ const LEASE_MS = 5_000;
 const [MAX_TRIES, RETRY_MS] = [3, 200];
 /** A parking cannot be ended during an operator's suspension. The tries outlast a short one. */
 const SUSPENDED_RETRY_MS = 2_000;
+/** Within one try, the conversation may move on this often between an inspect and its lease. */
+const MAX_STALE_INSPECTS = 16;
 
 /** Throws `Unknown` if the pause may remain. It never refuses, since the caller's record is stored. */
 export async function endNeedlessPause(transcript: Transcript<unknown>): Promise<void> {
@@ -42,14 +45,18 @@ export async function endNeedlessPause(transcript: Transcript<unknown>): Promise
 
 /** Resumes as a holder, which needs no `admin` and cannot end an operator's suspension. */
 async function tryToResume(transcript: Transcript<unknown>): Promise<void> {
-  const { client, topic, conversation } = transcript;
-  const group = (await client.inspect(conversation, { topic })).groups.get(DEFAULT);
-  if (!group || !(group.unread || group.paused.suspendedUntilMs)) return;
-  await transcript.catchUp();
-  if (!mayPause(group, transcript) || isNeeded(group, transcript.current)) return;
-  const lease = await client.lease(conversation, { span: LEASE_MS, topic });
+  let lease;
+  for (let inspects = 1; ; inspects++) {
+    try {
+      lease = await leaseIfPaused(transcript);
+      break;
+    } catch (error) {
+      if (!hasCode(error, "NOT_AVAILABLE") || inspects === MAX_STALE_INSPECTS) throw error;
+    }
+  }
+  if (!lease) return;
   try {
-    // The next turn may have paused the channel since the inspect. Now no worker can.
+    // The pause may have changed since the inspect. Now no worker can change it.
     await transcript.catchUp();
     const { current } = transcript;
     if (isNeeded(lease.held!, current)) return;
@@ -64,6 +71,24 @@ async function tryToResume(transcript: Transcript<unknown>): Promise<void> {
   } finally {
     await lease.detach();
   }
+}
+
+/**
+ * Takes a lease if there is a needless pause. It is refused if a worker may have begun another turn.
+ *
+ * A worker commits a stopped turn's message before it starts the next turn. And a paused channel has no
+ * loan, so one that it has by now was made after the stop.
+ */
+async function leaseIfPaused(transcript: Transcript<unknown>): Promise<Lease | undefined> {
+  const { client, topic, conversation } = transcript;
+  const group = (await client.inspect(conversation, { topic })).groups.get(DEFAULT);
+  if (!group || !(group.unread || group.paused.suspendedUntilMs)) return undefined;
+  await transcript.catchUp();
+  if (!mayPause(group, transcript) || isNeeded(group, transcript.current)) return undefined;
+  const { parked, retryAtMs, suspendedUntilMs } = group.paused;
+  const sparesLoan = parked || retryAtMs > 0 || suspendedUntilMs > 0;
+  const condition = { committed: position(group.committed), sparesLoan };
+  return client.lease(conversation, { span: LEASE_MS, topic, condition });
 }
 
 /** A worker that has postponed a turn may not have suspended the channel yet. The lease fences it. */

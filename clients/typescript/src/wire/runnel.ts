@@ -475,6 +475,7 @@ export interface Call {
   previous: bigint;
   elapsed?: number | undefined;
   onBehalfOf: Uint8Array;
+  leaseCondition: LeaseCondition | undefined;
   kind:
     | { $case: "send"; value: Send }
     | { $case: "commit"; value: Position }
@@ -543,6 +544,13 @@ export interface Message {
 export interface Attach {
   window: number;
   loan: Loan | undefined;
+}
+
+export interface LeaseCondition {
+  committed: Position | undefined;
+  sparesAttach: boolean;
+  sparesLoan: boolean;
+  sparesLease: boolean;
 }
 
 export interface Reattach {
@@ -2462,6 +2470,7 @@ function createBaseCall(): Call {
     previous: 0n,
     elapsed: undefined,
     onBehalfOf: new Uint8Array(0),
+    leaseCondition: undefined,
     kind: undefined,
   };
 }
@@ -2509,6 +2518,9 @@ export const Call: MessageFns<Call> = {
     }
     if (message.onBehalfOf.length !== 0) {
       writer.uint32(4802).bytes(message.onBehalfOf);
+    }
+    if (message.leaseCondition !== undefined) {
+      LeaseCondition.encode(message.leaseCondition, writer.uint32(7842).fork()).join();
     }
     switch (message.kind?.$case) {
       case "send":
@@ -2677,6 +2689,14 @@ export const Call: MessageFns<Call> = {
             }
 
             message.onBehalfOf = reader.bytes();
+            continue;
+          }
+          case 980: {
+            if (tag !== 7842) {
+              break;
+            }
+
+            message.leaseCondition = LeaseCondition.decode(reader, reader.uint32());
             continue;
           }
           case 8: {
@@ -3344,6 +3364,85 @@ export const Attach: MessageFns<Attach> = {
             }
 
             message.loan = Loan.decode(reader, reader.uint32());
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseLeaseCondition(): LeaseCondition {
+  return { committed: undefined, sparesAttach: false, sparesLoan: false, sparesLease: false };
+}
+
+export const LeaseCondition: MessageFns<LeaseCondition> = {
+  encode(message: LeaseCondition, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.committed !== undefined) {
+      Position.encode(message.committed, writer.uint32(10).fork()).join();
+    }
+    if (message.sparesAttach !== false) {
+      writer.uint32(16).bool(message.sparesAttach);
+    }
+    if (message.sparesLoan !== false) {
+      writer.uint32(24).bool(message.sparesLoan);
+    }
+    if (message.sparesLease !== false) {
+      writer.uint32(32).bool(message.sparesLease);
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): LeaseCondition {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseLeaseCondition();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 10) {
+              break;
+            }
+
+            message.committed = Position.decode(reader, reader.uint32());
+            continue;
+          }
+          case 2: {
+            if (tag !== 16) {
+              break;
+            }
+
+            message.sparesAttach = reader.bool();
+            continue;
+          }
+          case 3: {
+            if (tag !== 24) {
+              break;
+            }
+
+            message.sparesLoan = reader.bool();
+            continue;
+          }
+          case 4: {
+            if (tag !== 32) {
+              break;
+            }
+
+            message.sparesLease = reader.bool();
             continue;
           }
         }

@@ -29,6 +29,8 @@ pub enum Operation {
     Follow(Channel, wire::Follow),
     /// Begins a lease that lapses after so long unused.
     Lease(Channel, Duration),
+    /// Begins such a lease only if the condition holds.
+    LeaseIf(Channel, Duration, wire::LeaseCondition),
     /// A call on behalf of the lease with this token.
     Leased(Channel, Token, LeaseOperation),
     /// Makes the client the channel's holder.
@@ -188,6 +190,10 @@ impl Operation {
             }
             Operation::Follow(channel, follow) => (channel, checked_follow(follow)?),
             Operation::Lease(channel, span) => (channel, checked_lease(span)?),
+            Operation::LeaseIf(channel, span, condition) => {
+                let call = Operation::Lease(channel, span).into_call(window)?;
+                return Ok(wire::Call { lease_condition: Some(condition.into()), ..call });
+            }
             Operation::Leased(channel, token, operation) => return leased(channel, token, operation),
             Operation::Attach(channel) => (channel, Kind::Attach(wire::Attach { window, loan: None })),
             Operation::Suspend(channel, suspension) => (channel, suspension.into_kind(None)),

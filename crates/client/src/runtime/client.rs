@@ -270,6 +270,16 @@ impl Client {
         self.call(Operation::Lease(channel.into(), span), LEASED)
     }
 
+    /// Like [`lease`](Self::lease), but refused with `NOT_AVAILABLE` unless the condition holds.
+    pub fn lease_if(
+        &self,
+        channel: impl Into<Channel>,
+        span: Duration,
+        condition: wire::LeaseCondition,
+    ) -> Pending<wire::Held> {
+        self.call(Operation::LeaseIf(channel.into(), span, condition), LEASED)
+    }
+
     /// The calls of the lease with this token, whichever client began it.
     pub fn leased(&self, channel: impl Into<Channel>, token: Token) -> Lease {
         Lease::new(self.handle.clone(), self.patience, channel.into(), token)

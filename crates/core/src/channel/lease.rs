@@ -1,5 +1,6 @@
 //! Leases: holds that belong to no session. Whoever knows the token can act for one, and it lapses by the log's time.
 
+use runnel_proto::wire::LeaseCondition;
 use runnel_proto::{Code, Token};
 
 use super::{Cursor, Record};
@@ -23,6 +24,20 @@ impl Cursor {
 }
 
 impl Record {
+    /// Refuses a lease whose caller decided on it before the group moved on or got a holder that is to be spared.
+    pub fn check_lease(&self, group: GroupId, condition: LeaseCondition) -> Result<(), Code> {
+        let cursor = self.cursor(group).ok_or(Code::UnknownGroup)?;
+        let is_spared = if cursor.is_leased() {
+            condition.spares_lease
+        } else if cursor.lent_until != 0 {
+            condition.spares_loan
+        } else {
+            cursor.token != Token(0) && condition.spares_attach
+        };
+        let has_moved = condition.committed.is_some_and(|seen| seen != self.position(cursor.committed));
+        if is_spared || has_moved { Err(Code::NotAvailable) } else { Ok(()) }
+    }
+
     /// Makes `token` the group's hold, whoever had it, until it has gone unused for `span`.
     pub fn lease(&mut self, group: GroupId, token: Token, span: u32, now: LogTime) -> Result<(), Code> {
         self.attach(group, token, NO_SESSION, now)?;

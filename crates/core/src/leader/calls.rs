@@ -179,8 +179,10 @@ impl Leading<'_> {
             call::Kind::Attach(Attach { loan: Some(loan), .. }) => {
                 Change::Borrow { turn: if loan.turn == 0 { DEFAULT_TURN } else { loan.turn.into() } }
             }
-            call::Kind::Lease(0) => Change::Lease { span: limits::DEFAULT_LEASE },
-            call::Kind::Lease(span) => Change::Lease { span: limits::MAX_LEASE.min(*span) },
+            call::Kind::Lease(span) => Change::Lease {
+                span: if *span == 0 { limits::DEFAULT_LEASE } else { limits::MAX_LEASE.min(*span) },
+                condition: call.lease_condition.as_deref().copied().unwrap_or_default(),
+            },
             call::Kind::Detach(_) => Change::Detach,
             call::Kind::Suspend(suspend) => self.suspension(suspend, token)?,
             call::Kind::Resume(_) => Change::Resume,

@@ -445,9 +445,9 @@ impl State {
                 self.summary.tokens = token.0;
                 return Ok(Outcome::Attached(token));
             }
-            Change::Lease { span } => {
+            Change::Lease { span, condition } => {
+                record.check_lease(group, condition)?;
                 // A lease outlasts its caller's connection and session, so only this limit bounds leased names.
-                record.cursor(group).ok_or(Code::UnknownGroup)?;
                 eras.census.admit(eras.topic(), !record.is_in_use(), false, now)?;
                 let token = Token(self.summary.tokens + 1);
                 record.lease(group, token, span, latest)?;

@@ -8,6 +8,7 @@ use runnel_client::{
     Token,
 };
 use runnel_proto::name::{DEFAULT, LEASE_HOLDER};
+use runnel_proto::wire::LeaseCondition;
 use serde_json::json;
 
 use super::connection::{Connection, Named};
@@ -144,10 +145,14 @@ async fn delete(
         note!("{} has no channel, but a lease keeps its name in use; --end-leases ends that", named.channel);
         return Ok(deleted?);
     }
+    let only_a_lease = LeaseCondition { spares_attach: true, spares_loan: true, ..LeaseCondition::default() };
     for (ended, group) in leased.into_iter().enumerate() {
         let channel = named.channel().for_group(group.name);
-        let lease = client.lease(&channel, Duration::from_secs(60)).await;
-        let lease = lease.map_err(|it| explain(it, !was_absent || ended > 0))?;
+        let lease = match client.lease_if(&channel, Duration::from_secs(60), only_a_lease).await {
+            // Another holder has ended the lease since the inspect.
+            Err(failure) if failure.code() == Code::NotAvailable => continue,
+            lease => lease.map_err(|it| explain(it, !was_absent || ended > 0))?,
+        };
         client.leased(channel, Token(lease.token)).detach().await.map_err(|it| explain(it, true))?;
     }
     Ok(())

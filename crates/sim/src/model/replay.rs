@@ -377,7 +377,18 @@ impl Replay {
         let cursor = cursors.get_mut(&group).ok_or(Code::UnknownGroup)?;
         let owner = match change {
             Change::Attach => Some(Owner::Session(session)),
-            Change::Lease { span } => Some(Owner::Lease { span: span.into(), lapses_at: 0 }),
+            Change::Lease { span, condition } => {
+                let is_spared = cursor.hold.is_some_and(|hold| match hold.owner {
+                    Owner::Session(_) => condition.spares_attach,
+                    Owner::Loan(..) => condition.spares_loan,
+                    Owner::Lease { .. } => condition.spares_lease,
+                });
+                let committed = Position::new(life.number, cursor.committed);
+                if is_spared || condition.committed.is_some_and(|seen| seen != committed) {
+                    return Err(Code::NotAvailable);
+                }
+                Some(Owner::Lease { span: span.into(), lapses_at: 0 })
+            }
             Change::Borrow { turn } => {
                 let is_free = cursor.hold.is_none_or(|hold| hold.token == token) && !is_leased(cursor);
                 if !is_free || cursor.committed == life.last || cursor.opens_at() != 0 {

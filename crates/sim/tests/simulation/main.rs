@@ -16,6 +16,7 @@ mod judge;
 mod known_elsewhere;
 mod leader_lease;
 mod leaps;
+mod lease_conditions;
 mod log_only;
 mod members;
 mod old_news;

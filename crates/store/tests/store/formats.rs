@@ -10,6 +10,7 @@ use runnel_core::fingerprint::Fingerprint;
 use runnel_core::ids::{GroupId, ReplicaId, SessionId, SpaceId, SubjectId, TopicId};
 use runnel_core::message::{Address, Location, Stored};
 use runnel_core::storage::{EntryHeader, Log, Mark};
+use runnel_proto::wire::LeaseCondition;
 use runnel_proto::{Position, Token, wire};
 use runnel_store::{Folder, Identity};
 
@@ -97,7 +98,15 @@ fn the_commands_of_an_entry() {
         change(Change::Delete { force: true }),
         change(Change::Borrow { turn: 5 }),
         change(Change::CommitAndSuspend { position: Position::new(5, 6), end: 7, is_time: true }),
-        change(Change::Lease { span: 5 }),
+        change(Change::Lease { span: 5, condition: LeaseCondition::default() }),
+        change(Change::Lease {
+            span: 5,
+            condition: LeaseCondition {
+                committed: Some(Position::new(6, 7)),
+                spares_loan: true,
+                ..LeaseCondition::default()
+            },
+        }),
         Command::Recall(key, GroupId(2), Token(4)),
         Command::Touch(key),
         Command::Renew(key, GroupId(2), Token(4), 5),
@@ -136,6 +145,7 @@ fn the_commands_of_an_entry() {
         "05020301f1f2f3f40104636861740204090500",
         "05020301f1f2f3f401046368617402040b050607",
         "05020301f1f2f3f401046368617402040c0500",
+        "05020301f1f2f3f401046368617402040c05050607",
         "0a0104636861740204",
         "0e010463686174",
         "0f010463686174020405",

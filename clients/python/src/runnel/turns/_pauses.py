@@ -6,11 +6,14 @@ The broker lends no paused channel, so no worker would ever see that stop. Whoev
 from __future__ import annotations
 
 import asyncio
+import itertools
 import logging
 
-from .._errors import Error, Unknown
-from .._limits import DEFAULT
+from .._errors import Error, Refused, Unknown
+from .._lease import Lease
+from .._limits import DEFAULT, put_position
 from .._values import GroupInfo, Held, Position
+from ..wire import runnel_pb2 as pb
 from ..wire.codes import Code
 from ._transcript import Transcript
 
@@ -23,6 +26,8 @@ MAX_TRIES = 3
 RETRY_SECONDS = 0.2
 # A parking cannot be ended during an operator's suspension. The tries outlast a short one.
 SUSPENDED_RETRY_SECONDS = 2.0
+# Within one try, the conversation may move on this often between an inspect and its lease.
+MAX_STALE_INSPECTS = 16
 
 
 async def end_needless_pause(transcript: Transcript) -> None:
@@ -48,16 +53,17 @@ async def end_needless_pause(transcript: Transcript) -> None:
 
 async def _try_to_resume(transcript: Transcript) -> None:
     """Resumes as a holder, which needs no `admin` and cannot end an operator's suspension."""
-    client, conversation, topic = transcript.client, transcript.conversation, transcript.topic
-    group = (await client.inspect(conversation, topic=topic)).groups.get(DEFAULT)
-    if group is None or not (group.unread or group.paused.suspended_until_ms):
+    for inspects in itertools.count(1):
+        try:
+            lease = await _lease_if_paused(transcript)
+            break
+        except Refused as error:
+            if error.code != Code.NOT_AVAILABLE or inspects == MAX_STALE_INSPECTS:
+                raise
+    if lease is None:
         return
-    await transcript.catch_up()
-    if not _may_pause(group, transcript) or _is_needed(group, transcript):
-        return
-    lease = await client.lease(conversation, LEASE_SECONDS, topic=topic)
     try:
-        # The next turn may have paused the channel since the inspect. Now no worker can.
+        # The pause may have changed since the inspect. Now no worker can change it.
         await transcript.catch_up()
         assert lease.held is not None
         if not _is_needed(lease.held, transcript):
@@ -74,6 +80,27 @@ async def _try_to_resume(transcript: Transcript) -> None:
                     raise
     finally:
         await lease.detach()
+
+
+async def _lease_if_paused(transcript: Transcript) -> Lease | None:
+    """Takes a lease if there is a needless pause. It is refused if a worker may have begun another turn.
+
+    A worker commits a stopped turn's message before it starts the next turn. And a paused channel has no
+    loan, so one that it has by now was made after the stop.
+    """
+    client, conversation, topic = transcript.client, transcript.conversation, transcript.topic
+    group = (await client.inspect(conversation, topic=topic)).groups.get(DEFAULT)
+    if group is None or not (group.unread or group.paused.suspended_until_ms):
+        return None
+    await transcript.catch_up()
+    if not _may_pause(group, transcript) or _is_needed(group, transcript):
+        return None
+    paused = group.paused
+    condition = pb.LeaseCondition(
+        spares_loan=paused.parked or paused.retry_at_ms > 0 or paused.suspended_until_ms > 0
+    )
+    put_position(condition.committed, group.committed)
+    return await client.lease(conversation, LEASE_SECONDS, topic=topic, _condition=condition)
 
 
 def _may_pause(group: GroupInfo, transcript: Transcript) -> bool:

@@ -161,6 +161,7 @@ impl Session {
         self.last_number += 1;
         self.socket.request(request::Kind::Call(Call {
             on_behalf_of: Default::default(),
+            lease_condition: None,
             shard: self.shard.0,
             number: self.last_number,
             awaited: self.last_number as u32 - 1,
