@@ -1050,6 +1050,47 @@ async def test_a_stop_passes_over_a_skipped_turn_although_records_keep_coming(
     assert [turn["status"] for turn in await turns.read("c")] == ["failed", "stopped", "queued"]
 
 
+async def start_without_a_worker(client: runnel.Client, topic: str, id: str) -> None:
+    """Leaves a turn running, as a server that has died does."""
+    await client.append("c", json.dumps({"type": "start", "id": id, "epoch": 0, "text": ""}), topic=topic)
+
+
+@pytest.mark.parametrize("traffic", ["quiet", "flood", "rival"])
+async def test_a_stop_passes_over_a_running_turn_that_has_been_stopped(
+    traffic: str, client: runnel.Client, topic: str, turns: Turns, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def stop_first(record: Any) -> None:
+        if traffic == "rival" and record.get("tentative"):
+            await client.append("c", json.dumps({"type": "stop", "id": "b"}), topic=topic)
+
+    for id in "abcd":
+        await turns.send("c", "?", id=id)
+    await start_without_a_worker(client, topic, "a")
+    await turns.stop("c")
+    if traffic != "quiet":
+        flood(monkeypatch, stop_first)
+    for _ in range(2):
+        await turns.stop("c", key="once")
+    third = "stopped" if traffic == "rival" else "queued"
+    assert [turn["status"] for turn in await turns.read("c")] == ["running", "stopped", third, "queued"]
+
+
+async def test_a_stop_that_cannot_read_passes_over_a_running_turn_that_has_been_stopped(
+    client: runnel.Client, topic: str, turns: Turns, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def refuse(_: Transcript) -> None:
+        raise runnel.Refused(runnel.Code.FORBIDDEN)
+
+    for id in "ab":
+        await turns.send("c", "?", id=id)
+    await start_without_a_worker(client, topic, "a")
+    with monkeypatch.context() as patch:
+        patch.setattr(Transcript, "catch_up", refuse)
+        for _ in range(2):
+            await turns.stop("c")
+    assert (await turns.read("c"))[1]["status"] == "stopped"
+
+
 async def test_a_worker_settles_the_stops_of_a_server_that_cannot_read(
     client: runnel.Client, topic: str, turns: Turns, spawn: Spawn, device: Device
 ) -> None:

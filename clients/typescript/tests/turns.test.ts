@@ -785,6 +785,27 @@ for (const pause of ["attempts", "suspension"]) {
   });
 }
 
+for (const traffic of ["quiet", "flood", "rival"]) {
+  test(`a stop passes over a running turn that has been stopped: ${traffic}`, async (t) => {
+    const { topic, turns } = await setUp(t);
+    const record = (fields: object) => client.append("c", [JSON.stringify(fields)], { topic });
+    for (const id of "abcd") await turns.send("c", "?", { id });
+    // The turn's server has died.
+    await record({ type: "start", id: "a", epoch: 0, text: "" });
+    await turns.stop("c");
+    const { append } = Transcript.prototype;
+    async function loseRace(this: Transcript<unknown>, ...call: Parameters<typeof append>) {
+      const hasRival = traffic === "rival" && String(call[0]).includes('"tentative"');
+      await record(hasRival ? { type: "stop", id: "b" } : {});
+      return append.apply(this, call);
+    }
+    if (traffic !== "quiet") t.mock.method(Transcript.prototype, "append", loseRace);
+    for (let repeats = 0; repeats < 2; repeats++) await turns.stop("c", undefined, { key: "once" });
+    const statuses = (await turns.read("c")).map(({ status }) => status);
+    deepEqual(statuses, ["running", "stopped", traffic === "rival" ? "stopped" : "queued", "queued"]);
+  });
+}
+
 for (const times of [1, 3]) {
   test(`an interruption is ok only once the conversation has been resumed, after ${times} failures`, async (t) => {
     const { topic, turns } = await setUp(t);

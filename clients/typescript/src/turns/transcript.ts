@@ -44,7 +44,7 @@ export type Ending = { status: Status; until?: number };
 export type EndRecord = { type: "end"; id: string; text: string; resumed: Resumed; life?: number } & Ending;
 export type ConversationRecord =
   | { type: "message"; id: string; content: unknown; interrupt: boolean; checked?: true; tentative?: true }
-  | { type: "stop"; id: string | null; key?: string | undefined; tentative?: true }
+  | { type: "stop"; id: string | null; key?: string | undefined; tentative?: true; unstopped?: true }
   | { type: "unread"; seq: number }
   | { type: "wake" }
   | StartRecord
@@ -182,6 +182,12 @@ export class Transcript<Content> {
     let first = this.current;
     for (const turn of this.#unsettled.values()) if (!first || byAge(turn, first) < 0) first = turn;
     return first;
+  }
+
+  /** The oldest unfinished turn that nobody has stopped or interrupted yet. */
+  get nextToStop(): Unfinished<Content> | undefined {
+    for (const turn of this.#unfinished.values()) if (!turn.stopStatus) return turn;
+    return undefined;
   }
 
   /** About how many bytes of memory a reader of the conversation needs. */
@@ -478,8 +484,9 @@ export class Transcript<Content> {
       if (unsettled) return [this.#settle(unsettled, "failed")];
     }
     if (record.type === "stop" && !this.#noteStopKey(record.key)) return [];
-    const turn =
-      record.type === "stop" && record.id == null ? this.current : this.#unfinished.get(record.id!);
+    let turn = this.#unfinished.get(record.id!);
+    if (record.type === "stop" && record.id == null)
+      turn = record.unstopped === true ? this.nextToStop : this.current;
     if (!turn) return [];
     switch (record.type) {
       case "stop":

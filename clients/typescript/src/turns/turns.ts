@@ -204,8 +204,8 @@ export class Turns<Content = unknown> {
   }
 
   /**
-   * Stops a turn, wherever it runs, or else the oldest unfinished one. Its text so far is kept. A stop whose `key`
-   * an earlier one had is ignored, so that repeating a stop without an `id` does not end a second turn.
+   * Stops a turn, wherever it runs, or else the oldest that is unfinished and not yet stopped. Its text so far is kept.
+   * A stop whose `key` an earlier one had is ignored, so that repeating a stop without an `id` does not end a second turn.
    */
   async stop(conversation: string, id?: string, options: { key?: string | undefined } = {}): Promise<void> {
     limits.checkOptions(options, ["key"]);
@@ -233,15 +233,20 @@ export class Turns<Content = unknown> {
       // A skip changes the status only of a queued turn, and no turn is queued twice.
       const named = id === undefined ? undefined : transcript.turns.get(id);
       const mayBeQueued = !named || named.status === "queued";
+      // A running turn stays the oldest unfinished one after its stop, until a worker ends it.
+      // Naming the next one needs no `unstopped`, which an earlier release's worker would ignore.
+      const turn = transcript.nextToStop;
+      const isPassingOver = id === undefined && turn !== transcript.current;
+      const aimed = turn && isPassingOver ? { ...record, id: turn.state.id } : record;
       try {
-        await transcript.append([encode(record)], mayBeQueued ? transcript.asItStands() : {});
+        await transcript.append([encode(aimed)], mayBeQueued ? transcript.asItStands() : {});
         return;
       } catch (error) {
         if (!hasCode(error, "WRONG_POSITION")) throw error;
       }
     }
     // The order of the records gives the stop its turn, which may be one that has just been skipped.
-    await transcript.append([encode({ ...record, tentative: true })]);
+    await transcript.append([encode({ ...record, tentative: true, unstopped: true })]);
   }
 
   /** The conversation's turns as they are now, oldest first. */

@@ -192,6 +192,11 @@ class Transcript:
         turns = [turn for turn in (self.current, *self._unsettled.values()) if turn]
         return min(turns, key=lambda turn: turn.message.position, default=None)
 
+    @property
+    def next_to_stop(self) -> Unfinished | None:
+        """The oldest unfinished turn that nobody has stopped or interrupted yet."""
+        return next((turn for turn in self._unfinished.values() if not turn.stop_status), None)
+
     def size(self) -> int:
         """About how many bytes of memory a reader of the conversation needs."""
         answers = sum(len(state["text"]) for state in self.turns.values())
@@ -401,7 +406,9 @@ class Transcript:
         elif kind == "stop" and (key := record.get("key")) not in self._stop_keys:
             if isinstance(key, str):
                 self._stop_keys.append(key)
-            if turn := self.current if id is None else turn:
+            if id is None:
+                turn = self.next_to_stop if record.get("unstopped") is True else self.current
+            if turn:
                 changed += self._stop(turn, "stopped", is_tentative)
         elif kind == "start" and turn:
             self._start(turn.state, record)

@@ -201,7 +201,9 @@ class Turns:
         raise Refused(Code.OVERLOADED, why)
 
     async def stop(self, conversation: str, id: str | None = None, *, key: str | None = None) -> None:
-        """Stops a turn, wherever it runs, or else the oldest unfinished one. Its text so far is kept.
+        """Stops a turn, wherever it runs, or else the oldest that is unfinished and not yet stopped.
+
+        Its text so far is kept.
 
         Args:
             key: A stop whose key an earlier one had is ignored, so that repeating a stop without an `id` does
@@ -229,16 +231,21 @@ class Turns:
                 break
             # A skip changes the status only of a queued turn, and no turn is queued twice.
             may_be_queued = id not in transcript.turns or transcript.turns[id]["status"] == "queued"
+            # A running turn stays the oldest unfinished one after its stop, until a worker ends it.
+            # Naming the next one needs no `unstopped`, which an earlier release's worker would ignore.
+            turn = transcript.next_to_stop
+            is_passing_over = id is None and turn is not transcript.current
+            aimed = {**record, "id": turn.state["id"]} if turn and is_passing_over else record
             try:
                 await transcript.append(
-                    [encode(record)], **(transcript.as_it_stands() if may_be_queued else {})
+                    [encode(aimed)], **(transcript.as_it_stands() if may_be_queued else {})
                 )
                 return
             except ConditionFailed as error:
                 if error.code != Code.WRONG_POSITION:
                     raise
         # The order of the records gives the stop its turn, which may be one that has just been skipped.
-        await transcript.append([encode({**record, "tentative": True})])
+        await transcript.append([encode({**record, "tentative": True, "unstopped": True})])
 
     async def read(self, conversation: str) -> list[TurnState]:
         """The conversation's turns as they are now, oldest first."""
