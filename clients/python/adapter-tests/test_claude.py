@@ -274,3 +274,27 @@ async def test_a_load_that_a_deletion_overtakes_gives_no_part_of_a_transcript(
     loaded = await store.load(KEY)
     assert next(count) > reads
     assert [each["uuid"] for each in loaded or []] in ([], ["a 0", "a 1", "a 2"], ["b 0", "b 1", "b 2"])
+
+
+@pytest.mark.parametrize("is_deleted_here", [False, True])
+async def test_a_fork_of_a_compacted_session_can_begin_under_a_reused_key(
+    is_deleted_here: bool, client: runnel.Client
+) -> None:
+    def compaction(uuid: str, parent: str) -> sdk.SessionStoreEntry:
+        return message(uuid) | {"type": "system", "subtype": "compact_boundary", "logicalParentUuid": parent}
+
+    prefix, original = uuid.uuid4().hex, KEY | {"session_id": "original"}
+    store, other = (RunnelSessionStore(client, prefix=prefix) for _ in range(2))
+    fork = [compaction("2", "1"), message("3", "2"), message("4", "3")]
+    await other.append(original, [message("1"), *fork[:2]])
+    await other.append(KEY, [message("1"), compaction("old 2", "1")])
+    await store.load(KEY)
+    await (store if is_deleted_here else other).delete(KEY)
+    assert await store.load(KEY) is None
+    await store.load(original)
+    for each in fork:
+        for rest in (compaction("old 2", "1"), compaction("old 3", "old 2")):
+            with pytest.raises(runnel.Refused, match="has expired or been deleted"):
+                await store.append(KEY, [rest])
+        await store.append(KEY, [each])
+    assert await other.load(KEY) == fork

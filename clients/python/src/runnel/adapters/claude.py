@@ -63,6 +63,8 @@ class RunnelSessionStore(SessionStore):
         # For each of those channels that has lost a session, the known `uuid`s of the next one. The lost
         # session may still be running, and only a message's parent tells which of the two it is from.
         self._successors: dict[str, set[str]] = {}
+        # For each of those channels, the `uuid`s of the compactions that its latest load found.
+        self._compactions: dict[str, set[str]] = {}
 
     async def append(self, key: SessionKey, entries: list[SessionStoreEntry]) -> None:
         """Stores a batch whole or not at all, and returns once it is synced on 2 of 3 replicas."""
@@ -70,7 +72,7 @@ class RunnelSessionStore(SessionStore):
             return
         log = self._log(self._channel(key))
         first = next((entry for entry in entries if "uuid" in entry), None)
-        parent = _parent_of(first)
+        parent = None if self._begins_fork(log.channel, first) else _parent_of(first)
         # The SDK gives up a batch that keeps failing, and the next one must still be recognised.
         self._note_successor(log.channel, parent, entries)
         async with self._locks.setdefault(log.channel, asyncio.Lock()):
@@ -121,6 +123,8 @@ class RunnelSessionStore(SessionStore):
         if records and (seen or self._lives.get(log.channel, found) == found):
             self._remember(log.channel, found)
             self._note_successor(log.channel, None, entries)
+            if compactions := _uuids_of(filter(_is_compaction, entries)):
+                self._compactions[log.channel] = compactions
         elif life is not None and self._lives.get(log.channel) == life:
             self._remember(log.channel, None)
         return entries or None
@@ -159,6 +163,12 @@ class RunnelSessionStore(SessionStore):
             if channel in self._lives:
                 self._remember(channel, None)
 
+    def _begins_fork(self, channel: str, first: SessionStoreEntry | None) -> bool:
+        """To fork a compacted session, the SDK loads it and copies it from its last compaction on."""
+        if first is None or not _is_compaction(first):
+            return False
+        return any(first["uuid"] in uuids and each != channel for each, uuids in self._compactions.items())
+
     async def _is_from_lost_session(self, log: RecordLog, parent: str | None) -> bool:
         known = self._successors.get(log.channel)
         if known is None or parent is None or parent in known:
@@ -178,7 +188,9 @@ class RunnelSessionStore(SessionStore):
         self._lives[channel] = life
         self._lives.move_to_end(channel)
         if len(self._lives) > MAX_REMEMBERED_TRANSCRIPTS:
-            self._successors.pop(self._lives.popitem(last=False)[0], None)
+            oldest, _ = self._lives.popitem(last=False)
+            self._successors.pop(oldest, None)
+            self._compactions.pop(oldest, None)
 
     def _channel(self, key: SessionKey) -> str:
         if (subpath := key.get("subpath")) is None:
@@ -206,6 +218,10 @@ def _entries_in(records: list[Record]) -> Iterator[SessionStoreEntry]:
 
 def _uuids_of(entries: Iterable[SessionStoreEntry]) -> set[str]:
     return {uuid for entry in entries if isinstance(uuid := entry.get("uuid"), str)}
+
+
+def _is_compaction(entry: SessionStoreEntry) -> bool:
+    return bool(entry.get("logicalParentUuid")) and not entry.get("parentUuid")
 
 
 def _parent_of(entry: SessionStoreEntry | None) -> str | None:
