@@ -567,4 +567,5 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [890](890-the-seventh-check.md) The seventh check of the promises: a stall costs a holder its channel, and write load makes times early.
 - [980](980-a-late-lease-displaced-a-holder.md) A library's lease displaced a holder that it had not seen.
 - [981](981-a-stop-was-spent-on-a-stopped-turn.md) A stop without an `id` was spent on a turn that had been stopped already.
+- [982](982-a-hold-lapsed-during-a-read.md) A hold over HTTP lapsed while its holder was slowly reading a large message.
 - [983](983-a-fork-passed-for-a-lost-session-s-rest.md) A fork of a compacted Claude session was refused under a deleted session's id.

@@ -25,6 +25,8 @@ pub struct Exchange {
     pub(super) due: Mutex<Option<Instant>>,
     /// For a live read: whose it is, and whether it may go on.
     read: OnceLock<(SubjectId, Condition)>,
+    /// Called whenever the caller has taken part of a piece, and has more of it to take.
+    pub(super) on_progress: OnceLock<Box<dyn Fn() + Send + Sync>>,
 }
 
 impl Exchange {
@@ -36,6 +38,7 @@ impl Exchange {
             waker: AtomicWaker::new(),
             due: Mutex::default(),
             read: OnceLock::new(),
+            on_progress: OnceLock::new(),
         })
     }
 
@@ -60,6 +63,11 @@ impl Exchange {
         self.seat.begin_read(subject)?;
         assert!(self.read.set((subject, Box::new(condition))).is_ok(), "a request is one live read at most");
         Ok(())
+    }
+
+    /// Has `listener` called while the caller is slowly taking a piece of the answer. It may be called once.
+    pub fn watch_progress(&self, listener: impl Fn() + Send + Sync + 'static) {
+        assert!(self.on_progress.set(Box::new(listener)).is_ok(), "a request has one listener at most");
     }
 
     /// Ready with the reason once the live read is over. The task is woken for that within a second.

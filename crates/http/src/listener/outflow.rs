@@ -100,6 +100,9 @@ impl Buf for Piece {
         self.bytes.advance(count);
         if count > 0 && !self.bytes.is_empty() {
             *self.exchange.due.lock() = Some(Instant::now() + PATIENCE);
+            if let Some(listener) = self.exchange.on_progress.get() {
+                listener();
+            }
         }
     }
 }

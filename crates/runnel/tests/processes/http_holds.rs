@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use runnel_client::{Client, Code, NodeId, TopicChange};
 use serde_json::json;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::harness::holder::{CHAT, EventSource, call, get, json, offset, post};
 use crate::harness::web::{code, expect, watched_cluster};
@@ -207,4 +208,32 @@ async fn a_failure_with_an_offset_from_before_a_skip_is_refused() {
     assert_eq!(code(call(412, node, &format!("fail&offset={before}"))), "WRONG_POSITION");
     let after = offset(&get(200, node, &format!("offset={before}")));
     assert_eq!(json(call(200, node, &format!("fail&offset={after}")))["attempts"], 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_hold_lasts_while_its_holder_slowly_takes_one_large_message() {
+    const SIZE: usize = 1_000_000;
+    /// A lease of 4 s that is not renewed is over after 6 s.
+    const READ_TIME: Duration = Duration::from_secs(8);
+    let (_cluster, http) = watched_cluster(1);
+    let node = http[0];
+    expect(201, node, &format!("PUT {CHAT}"), &[("Content-Type", "text/plain")], &"x".repeat(SIZE));
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.set_recv_buffer_size(16 << 10).unwrap();
+    let mut stream = socket.connect(node).await.unwrap();
+    let request = format!("GET {CHAT}?{ATTACH}&live=sse&lease=4000 HTTP/1.1\r\nHost: {node}\r\n\r\n");
+    stream.write_all(request.as_bytes()).await.unwrap();
+
+    let (began, mut received) = (Instant::now(), Vec::new());
+    while received.len() < SIZE {
+        let mut piece = [0; 4 << 10];
+        let count = stream.read(&mut piece).await.unwrap();
+        assert_ne!(count, 0, "the stream has ended");
+        received.extend_from_slice(&piece[..count]);
+        let due = began + READ_TIME.mul_f64(received.len() as f64 / SIZE as f64);
+        tokio::time::sleep_until(due.into()).await;
+    }
+    let text = String::from_utf8(received).unwrap();
+    let offset = text.lines().find_map(|line| line.strip_prefix("id:")).unwrap();
+    call(204, node, &format!("commit&offset={offset}"));
 }

@@ -5,6 +5,7 @@
 mod calls;
 mod hold;
 mod reader;
+mod renewal;
 mod shapes;
 
 use super::asked::{Asked, Family};

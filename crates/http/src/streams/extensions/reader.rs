@@ -8,6 +8,7 @@ use runnel_auth::Action;
 use runnel_client::{Channel, Client, Follow, FollowStart, Form, Position};
 
 use super::hold::{self, HeldOffset};
+use super::renewal::Renewal;
 use super::shapes;
 use crate::Problem;
 use crate::streams::asked::Asked;
@@ -40,8 +41,18 @@ pub async fn read(streams: &Streams, asked: &Asked) -> Result<Response, Problem>
         offset => Place::Plain(Offset::parse(offset)?.start()),
     };
     let await_creation = live.as_ref().is_some_and(|live| live.awaits_creation);
-    let mut reader =
-        Reader { client: client.clone(), channel: channel.clone(), place, lists_messages, await_creation };
+    let renewal = match place {
+        Place::Held(held) => Some(Renewal::begin(asked, client.leased(&channel, held.token))),
+        Place::Plain(_) => None,
+    };
+    let mut reader = Reader {
+        client: client.clone(),
+        channel: channel.clone(),
+        place,
+        renewal,
+        lists_messages,
+        await_creation,
+    };
     let max_bytes = if live.is_some() { STEP_BYTES } else { 0 };
     let first = reader.follow(Follow { max_bytes, ..Follow::default() });
     let first = streams.reads.in_turn(asked, client, &channel, first).await;
@@ -80,6 +91,7 @@ struct Reader {
     client: Client,
     channel: Channel,
     place: Place,
+    renewal: Option<Arc<Renewal>>,
     lists_messages: bool,
     await_creation: bool,
 }
@@ -96,6 +108,9 @@ impl Reader {
             }
         };
         let followed = followed.await?;
+        if let Some(renewal) = &self.renewal {
+            renewal.note(&followed);
+        }
         let (held, mut chunk) = (followed.held, Chunk::from(followed));
         self.place = match held {
             Some(held) => Place::Held(HeldOffset { position: chunk.next(), ..held.into() }),
