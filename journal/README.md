@@ -569,3 +569,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [981](981-a-stop-was-spent-on-a-stopped-turn.md) A stop without an `id` was spent on a turn that had been stopped already.
 - [982](982-a-hold-lapsed-during-a-read.md) A hold over HTTP lapsed while its holder was slowly reading a large message.
 - [983](983-a-fork-passed-for-a-lost-session-s-rest.md) A fork of a compacted Claude session was refused under a deleted session's id.
+- [990](990-readings-of-the-clock-waited-behind-entries.md) Readings of the clock waited behind entries, so load made messages' times early.

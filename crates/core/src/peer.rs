@@ -17,7 +17,7 @@ use crate::storage::Mark;
 #[derive(Clone, PartialEq, prost::Message)]
 pub struct Item {
     /// Absent if it is of a later version.
-    #[prost(oneof = "Kind", tags = "1, 2, 3, 4, 5, 6, 7, 140")]
+    #[prost(oneof = "Kind", tags = "1, 2, 3, 4, 5, 6, 7, 140, 990")]
     pub kind: Option<Kind>,
 }
 
@@ -49,6 +49,20 @@ pub enum Kind {
     /// Entries for a candidate, from a log-only replica. It is an append whose term is that of the sender's last entry.
     #[prost(message, tag = "140")]
     LogOffer(RaftMessage),
+    /// A copy of a beat's time of day, which travels in [`Lane::Clock`]. The rest of the beat is left empty.
+    #[prost(message, tag = "990")]
+    Time(Beat),
+}
+
+/// Which of two connections to a node a frame must take. No order is kept between them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Lane {
+    /// Everything but [`Kind::Time`].
+    #[default]
+    Main,
+    /// Only [`Kind::Time`], so that a reading of the clock never waits behind entries or chunks. A reading says only
+    /// that the time is no earlier than it shows, so the log's time would fall behind by as long as readings wait.
+    Clock,
 }
 
 /// A node that wants to be a member, or a member that has been given another zone.

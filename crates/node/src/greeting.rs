@@ -74,6 +74,9 @@ pub struct Greeting {
     /// From a member. Nothing else that it says counts if this has forked from the receiver's.
     #[prost(message, optional, tag = "830")]
     pub history: Option<History>,
+    /// From a member that dials: the connection is the [clock's lane](runnel_core::peer::Lane::Clock).
+    #[prost(bool, tag = "990")]
+    pub is_for_clock: bool,
 }
 
 impl Greeting {

@@ -24,6 +24,7 @@ use mio::{Interest, Registry, Token};
 use runnel_auth::Verifier;
 use runnel_core::Broker;
 use runnel_core::ids::ConnectionId;
+use runnel_core::peer::Lane;
 use runnel_proto::frame::{self, Caller, PREAMBLE_BYTES};
 use runnel_proto::{Code, Error, NodeId, wire};
 use runnel_tls::Credentials;
@@ -81,6 +82,8 @@ struct Connection {
     party: Party,
     /// The node that this end dialled, if it did.
     dialled: Option<NodeId>,
+    /// What a connection between nodes is for. The end that dials decides.
+    lane: Lane,
     heard_at: Instant,
     /// Until it has proved who it is.
     ticket: Option<Ticket>,
@@ -105,6 +108,7 @@ impl Connection {
     }
 }
 
+/// The connections of one lane to one node.
 #[derive(Default)]
 struct Peer {
     /// If both ends dial at once there are two. The first is written to.
@@ -117,7 +121,7 @@ struct Peer {
 }
 
 /// A dial's result, which comes from a thread of its own since names may take long to resolve.
-pub type Dialled = (NodeId, io::Result<Line>);
+pub type Dialled = (NodeId, Lane, io::Result<Line>);
 
 pub struct Network {
     registry: Registry,
@@ -146,7 +150,7 @@ pub struct Network {
     postponed: Postponed,
     /// The bytes of clients' frames that this part of the turn has passed to the broker.
     parsed: usize,
-    peers: BTreeMap<NodeId, Peer>,
+    peers: BTreeMap<(NodeId, Lane), Peer>,
     clients_so_far: u64,
     refusals: Complaints,
     complaints: Complaints,
@@ -269,6 +273,7 @@ impl Network {
             buffered: 0,
             party,
             dialled,
+            lane: Lane::Main,
             heard_at: self.now,
             ticket: None,
             is_welcomed: false,
@@ -503,13 +508,13 @@ impl Network {
         if connection.is_welcomed {
             connection.link.limit_last_words();
         }
-        connection.dialled.into_iter().for_each(|node| self.dial_ended(node));
+        connection.dialled.into_iter().for_each(|node| self.dial_ended(node, connection.lane));
         match connection.party {
             Party::Client(id) => broker.handle_hung_up(id),
             Party::Node(node) => {
-                let peer = self.peers.entry(node).or_default();
+                let peer = self.peers.entry((node, connection.lane)).or_default();
                 peer.links.retain(|&link| link != key);
-                if peer.links.is_empty() {
+                if peer.links.is_empty() && connection.lane == Lane::Main {
                     broker.handle_peer_lost(node);
                 }
             }
@@ -535,7 +540,7 @@ impl Network {
         let is_needed = |node, peer: &Peer| {
             peer.dialling || !peer.links.is_empty() || !broker.cluster().has_removed(node)
         };
-        self.peers.retain(|&node, peer| is_needed(node, peer));
+        self.peers.retain(|&(node, _), peer| is_needed(node, peer));
         self.accept(broker);
     }
 }

@@ -74,7 +74,11 @@ impl World {
                     && damage != Damage::Index
                     && world.gauge(damaged, "transfers") != transfers
                     && world.places_of(damaged, &body).iter().any(|place| !earlier_places.contains(place));
-                is_replaced || (world.starts(damaged), world.gauge(damaged, "damaged_replicas")) != before
+                // If the absent node has been given up, the shard may have moved away, and left only garbage.
+                let has_moved = damage != Damage::Index && !world.cluster().shards[shard + 1].is_on(damaged);
+                is_replaced
+                    || has_moved
+                    || (world.starts(damaged), world.gauge(damaged, "damaged_replicas")) != before
             });
             for other in self.node_ids().into_iter().filter(|&other| other != absent) {
                 self.mend(good, other);

@@ -13,7 +13,7 @@ use crate::config::{BEAT, Instant};
 use crate::control::MAX_MEMBERS;
 use crate::host::Peer;
 use crate::notes::{Note, Witnessed};
-use crate::peer::{Beat, Chunk, Item, Kind, Moment};
+use crate::peer::{Beat, Chunk, Item, Kind};
 use crate::replica::Replica;
 use crate::storage::{Export, Job, Log, Mark};
 use crate::witness::Answer;
@@ -38,6 +38,7 @@ impl Broker {
         match item.kind {
             Some(Kind::Mark(mark)) => self.witnessing.hear(from, mark),
             Some(Kind::Beat(beat)) => self.beat_arrived(from, beat),
+            Some(Kind::Time(time)) => self.time_arrived(from, &time),
             Some(Kind::Cluster(cluster)) => self.description_arrived(&cluster),
             _ if !self.host.health.serving => {}
             // A leader hears of every write that it counts, but that protects nothing if no start has to ask it.
@@ -99,10 +100,14 @@ impl Broker {
         }
     }
 
+    /// When this process sent what a beat echoes, unless another process did.
+    pub(super) fn echoed_moment(&self, beat: &Beat) -> Option<Instant> {
+        (beat.echo.process == self.process).then(|| Instant::from_micros(beat.echo.micros).min(self.host.now))
+    }
+
     fn beat_arrived(&mut self, from: NodeId, mut beat: Beat) {
         let now = self.host.now;
-        let moment =
-            (beat.echo.process == self.process).then(|| Instant::from_micros(beat.echo.micros).min(now));
+        let moment = self.echoed_moment(&beat);
         // An old description may have named witnesses that knew nothing. No second rebuild need follow from that.
         if beat.heard > self.witnessing.mark
             && self.replicas.iter().all(Replica::is_empty)
@@ -162,12 +167,13 @@ impl Broker {
         peer.topics_with_excess_eras = take(&mut beat.topics_with_excess_eras);
         peer.shard_rooms.clone_from(&beat.shard_rooms);
         peer.run = if beat.health.serving { beat.mark.run } else { peer.run };
+        let has_newest_time = !peer.has_told_time_of(beat.sent);
         self.host.peers.check_topics |= has_newer_topics;
         if is_back || beat.is_probe {
             self.host.peers.beat_soon(from);
         }
         // Only an echo shows that a reading of the time is not an old one.
-        if let Some(since) = moment {
+        if let Some(since) = moment.filter(|_| has_newest_time) {
             self.hear_time(from, &beat, since);
         }
         self.check_time();
@@ -309,12 +315,16 @@ impl Broker {
             let is_there = peer.heard_within(now, FORGOTTEN);
             let is_often = peer.close || (peer.wants_beats || awaits_move) && is_there;
             peer.beat_due = if is_often { self.ticks.beat_at() } else { self.ticks.slow_beat_at() };
+            let time_echo = (is_there && peer.are_beats_late(now)).then(|| peer.newest_moment());
             let is_behind = is_there && peer.cluster_version < self.host.cluster.version;
             if is_behind && peer.cluster_sent_at.is_none_or(|at| now >= at + 3 * BEAT) {
                 peer.cluster_sent_at = Some(now);
                 self.host.peers.send(node, Kind::Cluster(self.host.cluster.clone()));
             }
             self.host.peers.send(node, Kind::Beat(beat));
+            if let Some(echo) = time_echo {
+                self.host.peers.send_time(node, self.time_of_day(echo));
+            }
         }
     }
 
@@ -351,18 +361,10 @@ impl Broker {
             topics_in_force: if has_seat { self.topics_in_force().collect() } else { Vec::new() },
             topics_with_excess_eras: host.topics_with_excess_eras.iter().copied().collect(),
             moved: if has_seat { self.finished_moves() } else { Vec::new() },
-            sent: Moment { process: self.process, micros: host.now.as_micros() as u64 },
-            echo: peer.sent,
             echo_age_micros: (host.now - peer.sent_arrived_at).as_micros() as u64,
             is_probe: peer.must_probe,
             timeout_floor_millis: host.timeout_floor.timeout(host.now).as_millis() as u32,
             timeout_floor_remaining_seconds: host.timeout_floor.remaining_seconds(host.now),
-            wall: host.clock.wall(),
-            trust: host.clock.trust().into(),
-            earliest: host.clock.earliest(host.now),
-            latest: host.clock.latest(host.now),
-            is_clock_set: host.clock.is_checked(host.now),
-            reckoning: host.clock.reckoning(),
             mark: host.peers.mark,
             at_start: self.witnessing.at_start(),
             asks_about: self.questions_for(node),
@@ -371,13 +373,13 @@ impl Broker {
             recorded: testimony.recorded,
             cluster_version: host.cluster.version,
             close: peer.close,
-            health: host.health,
             replicas: self
                 .replicas
                 .iter()
                 .filter(concerns)
                 .map(|replica| replica.report(node, host))
                 .collect(),
+            ..self.time_of_day(peer.sent)
         }
     }
 }

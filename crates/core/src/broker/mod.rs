@@ -45,6 +45,7 @@ use crate::history::Runs;
 use crate::host::{Host, Load, Turn};
 use crate::ids::ConnectionId;
 use crate::message::Address;
+use crate::peer::Lane;
 use crate::replica::{Chore, Replica};
 use crate::state::Eviction;
 use crate::storage::{Job, Log, Mark};
@@ -424,7 +425,7 @@ impl Broker {
     }
 
     /// Frames for another node. They may be dropped if it can't be reached.
-    pub fn poll_peer(&mut self) -> Option<(NodeId, Vec<u8>)> {
+    pub fn poll_peer(&mut self) -> Option<(NodeId, Lane, Vec<u8>)> {
         self.host.peers.poll()
     }
 

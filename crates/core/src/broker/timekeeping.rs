@@ -8,7 +8,7 @@ use super::Broker;
 use crate::config::{Boot, Instant, TICK};
 use crate::host::{Leap, Reading};
 use crate::notes::{Note, SavedClock};
-use crate::peer::{Beat, Trust};
+use crate::peer::{Beat, Moment, Trust};
 use crate::storage::Log;
 
 /// A peer's time of day is timely if the beat that it echoes is no older than the link's round trip and this.
@@ -59,6 +59,39 @@ impl Timekeeping {
 }
 
 impl Broker {
+    /// The part of a beat that [`Broker::hear_time`] reads.
+    pub(super) fn time_of_day(&self, echo: Moment) -> Beat {
+        let host = &self.host;
+        Beat {
+            sent: Moment { process: self.process, micros: host.now.as_micros() as u64 },
+            echo,
+            wall: host.clock.wall(),
+            trust: host.clock.trust().into(),
+            earliest: host.clock.earliest(host.now),
+            latest: host.clock.latest(host.now),
+            is_clock_set: host.clock.is_checked(host.now),
+            reckoning: host.clock.reckoning(),
+            health: host.health,
+            ..Beat::default()
+        }
+    }
+
+    /// Takes a time of day that has come by the clock's own lane. Only beats say which of a node's processes is the
+    /// present one, and only they show that it is alive.
+    pub(super) fn time_arrived(&mut self, from: NodeId, time: &Beat) {
+        let since = self.echoed_moment(time);
+        let Some(peer) = self.host.peers.all.get_mut(&from) else { return };
+        let is_overtaken = time.sent.micros < peer.sent.micros || peer.has_told_time_of(time.sent);
+        if time.sent.process != peer.sent.process || is_overtaken {
+            return;
+        }
+        peer.time_sent = time.sent;
+        if let Some(since) = since {
+            self.hear_time(from, time, since);
+            self.check_time();
+        }
+    }
+
     /// Takes the time of day from a peer's beat, which was sent after the moment `since` on this node's clock.
     pub(super) fn hear_time(&mut self, from: NodeId, beat: &Beat, since: Instant) {
         let (now, is_quarantined) = (self.host.now, beat.trust() == Trust::Quarantined);

@@ -8,8 +8,11 @@ use runnel_proto::{NodeId, frame};
 use super::Reading;
 use super::timing::{Lateness, RoundTrips};
 use crate::config::{BEAT, Instant, TICK};
-use crate::peer::{Beat, Health, Item, Kind, Moment, Moved, ShardRoom, TopicsInForce, Usage};
+use crate::peer::{Beat, Health, Item, Kind, Lane, Moment, Moved, ShardRoom, TopicsInForce, Usage};
 use crate::storage::Mark;
+
+/// Beats are late if none that was sent within this long has been echoed. On a quick link an echo takes two beats.
+const LATE_ECHO: Duration = Duration::from_millis(350);
 
 #[derive(Default)]
 pub struct Peer {
@@ -19,6 +22,8 @@ pub struct Peer {
     pub sent: Moment,
     /// When the beat that carried `sent` arrived. Unlike `heard_at`, this outlasts the connection.
     pub sent_arrived_at: Instant,
+    /// From its newest [`Kind::Time`], which may have overtaken its beats.
+    pub time_sent: Moment,
     /// When its last Raft message arrived, for any shard.
     pub replicated_at: Instant,
     pub lateness: Lateness,
@@ -68,6 +73,21 @@ impl Peer {
         self.heard_at.is_some_and(|at| now < at + span)
     }
 
+    /// Whether frequent beats take so long, in either direction, that the time of day must also go by [`Lane::Clock`].
+    pub fn are_beats_late(&self, now: Instant) -> bool {
+        (self.close || self.wants_beats) && now > self.echoed + LATE_ECHO
+    }
+
+    /// The newest moment at which it is known to have read its clock, by either lane.
+    pub fn newest_moment(&self) -> Moment {
+        if self.has_told_time_of(self.sent) { self.time_sent } else { self.sent }
+    }
+
+    /// Whether a [`Kind::Time`] has come that was sent at that moment or later.
+    pub fn has_told_time_of(&self, sent: Moment) -> bool {
+        sent.process == self.time_sent.process && sent.micros <= self.time_sent.micros
+    }
+
     /// Measures a new beat's lateness and round trip. `echoed` is when this node sent the beat that it echoes.
     /// Call before anything else is taken from the beat.
     pub fn time_beat(&mut self, beat: &Beat, echoed: Option<Instant>, now: Instant) {
@@ -96,6 +116,8 @@ pub struct Peers {
     /// Some shard may have come to have newer topics, which the control group's leader must look into.
     pub check_topics: bool,
     with_output: Vec<NodeId>,
+    /// The frames for [`Lane::Clock`].
+    times: Vec<(NodeId, Vec<u8>)>,
 }
 
 impl Peers {
@@ -128,6 +150,13 @@ impl Peers {
         self.push(to, kind);
     }
 
+    /// Sends a [`Kind::Time`].
+    pub fn send_time(&mut self, to: NodeId, time: Beat) {
+        let mut out = frame::Writer::default();
+        out.push(&Item { kind: Some(Kind::Time(time)) });
+        self.times.push((to, out.take()));
+    }
+
     /// Tells a node how far this disk has got, unless it knows. Whoever gets a confirmation is thus a
     /// witness to the write behind it.
     pub fn tell_mark(&mut self, to: NodeId) {
@@ -144,8 +173,11 @@ impl Peers {
         out.push(&Item { kind: Some(kind) });
     }
 
-    pub fn poll(&mut self) -> Option<(NodeId, Vec<u8>)> {
+    pub fn poll(&mut self) -> Option<(NodeId, Lane, Vec<u8>)> {
+        if let Some((node, bytes)) = self.times.pop() {
+            return Some((node, Lane::Clock, bytes));
+        }
         let mut waiting = std::iter::from_fn(|| self.with_output.pop());
-        waiting.find_map(|node| Some((node, self.all.get_mut(&node)?.out.take())))
+        waiting.find_map(|node| Some((node, Lane::Main, self.all.get_mut(&node)?.out.take())))
     }
 }

@@ -1,5 +1,7 @@
 //! The engine's links to other nodes: dialling, greeting, and choosing one of two.
 //!
+//! Each [`Lane`] has links of its own. One is dialled when there is something to send, and closed when it falls silent.
+//!
 //! With TLS, a connection comes here only if the other end has shown a node's certificate.
 
 use std::io;
@@ -8,6 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use mio::net::TcpStream;
 use runnel_core::Broker;
+use runnel_core::peer::Lane;
 use runnel_proto::frame::{self, Caller};
 use runnel_proto::{Error, NodeId};
 
@@ -56,13 +59,13 @@ impl Network {
         let is_ours = greeting.cluster_id == cluster.id && node != self.node;
         let is_meant = dialled.map_or([0, self.node.0].contains(&greeting.called), |dialled| dialled == node);
         if let Some(dialled) = dialled {
-            self.peers.entry(dialled).or_default().foreign =
+            self.peers.entry((dialled, Lane::Main)).or_default().foreign =
                 Some(greeting.cluster_id).filter(|&id| id != cluster.id && id != 0);
         } else if greeting.joins == cluster.id {
             self.asked_to_admit(greeting.address, greeting.zone, broker);
         } else if cluster.last_node == 1 && greeting.called != 0 && greeting.cluster_id != cluster.id {
             // A node that is alone calls nobody, so only this can show that it has founded a cluster in error.
-            self.peers.entry(node).or_default().foreign = Some(greeting.cluster_id);
+            self.peers.entry((node, Lane::Main)).or_default().foreign = Some(greeting.cluster_id);
         }
         if dialled.is_none() || greeting.cluster_id == 0 {
             let cluster = (greeting.cluster_id == 0).then(|| broker.cluster().clone());
@@ -84,13 +87,16 @@ impl Network {
             }
             return Ok(());
         }
-        connection.party = Party::Node(node);
+        let lane = if greeting.is_for_clock { Lane::Clock } else { connection.lane };
+        (connection.party, connection.lane) = (Party::Node(node), lane);
         self.leave_lobby(key);
         // Both ends prefer the link that the lower node dialled, so that replies carry TCP's
         // acknowledgments. The other falls silent, and is closed.
-        let links = &mut self.peers.entry(node).or_default().links;
+        let links = &mut self.peers.entry((node, lane)).or_default().links;
         links.insert(if dialled.is_some() == (self.node < node) { 0 } else { links.len() }, key);
-        broker.handle_peer_connected(node);
+        if lane == Lane::Main {
+            broker.handle_peer_connected(node);
+        }
         Ok(())
     }
 
@@ -131,8 +137,8 @@ impl Network {
         broker: &mut Broker,
         report: &(impl Fn(Dialled) + Clone + Send + 'static),
     ) {
-        while let Some((node, bytes)) = broker.poll_peer() {
-            let peer = self.peers.entry(node).or_default();
+        while let Some((node, lane, bytes)) = broker.poll_peer() {
+            let peer = self.peers.entry((node, lane)).or_default();
             if let Some(&key) = peer.links.first() {
                 self.send(key, bytes, broker);
             } else if let Some(member) = broker.cluster().member(node)
@@ -141,13 +147,13 @@ impl Network {
             {
                 let (from, to, report) = (self.own_ip, member.address.clone(), report.clone());
                 let tls = self.tls.clone();
-                let dial = move || report((node, link::call(from, &to, tls.as_deref())));
+                let dial = move || report((node, lane, link::call(from, &to, tls.as_deref())));
                 peer.dialling = std::thread::Builder::new().name("dial".into()).spawn(dial).is_ok();
             }
         }
     }
 
-    pub fn handle_dialled(&mut self, (node, line): Dialled, broker: &mut Broker) {
+    pub fn handle_dialled(&mut self, (node, lane, line): Dialled, broker: &mut Broker) {
         let added = line.and_then(|Line { stream, session }| {
             stream.set_nonblocking(true)?;
             let link = Link::new(TcpStream::from_std(stream), session, self.tls.is_some())?;
@@ -155,14 +161,16 @@ impl Network {
         });
         match added {
             Ok(key) => {
-                let greeting = Greeting { called: node.0, ..self.greeting(broker) };
+                self.connections[key].lane = lane;
+                let greeting =
+                    Greeting { called: node.0, is_for_clock: lane == Lane::Clock, ..self.greeting(broker) };
                 self.send(key, [&Caller::Node.preamble()[..], &greeting.to_frame()].concat(), broker)
             }
             Err(error) => {
                 if error.kind() == io::ErrorKind::InvalidData {
                     self.complain_of(node, &error.to_string());
                 }
-                self.dial_ended(node)
+                self.dial_ended(node, lane)
             }
         }
     }
@@ -173,8 +181,8 @@ impl Network {
         }
     }
 
-    pub(super) fn dial_ended(&mut self, node: NodeId) {
-        let peer = self.peers.entry(node).or_default();
+    pub(super) fn dial_ended(&mut self, node: NodeId, lane: Lane) {
+        let peer = self.peers.entry((node, lane)).or_default();
         (peer.dialling, peer.failed_at) = (false, Some(self.now));
     }
 

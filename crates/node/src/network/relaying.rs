@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
 
 use mio::unix::SourceFd;
+use runnel_core::peer::Lane;
 use runnel_core::{Broker, Relay};
 use runnel_proto::NodeId;
 
@@ -33,7 +34,7 @@ impl Network {
     /// The IP address from which a peer speaks to this node, with its advertised port. A node that has restarted with
     /// a new IP address dials its peers at once, so this is right long before its name resolves to the new address.
     fn linked_address(&self, node: NodeId, advertised: &str) -> Option<String> {
-        let key = *self.peers.get(&node)?.links.first()?;
+        let key = *self.peers.get(&(node, Lane::Main))?.links.first()?;
         let ip = self.connections[key].link.outlet.stream.peer_addr().ok()?.ip().to_canonical();
         let port = advertised.rsplit_once(':')?.1.parse().ok()?;
         Some(SocketAddr::new(ip, port).to_string())

@@ -1,10 +1,10 @@
-//! The network between nodes. Healthy, it keeps each direction's order. Otherwise it does far worse
+//! The network between nodes. Healthy, it keeps the order of each direction and lane. Otherwise it does far worse
 //! than TCP would: any packet may be lost, repeated, or late enough to reach a later process.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use runnel_core::peer::{Item, Kind};
+use runnel_core::peer::{Item, Kind, Lane};
 use runnel_proto::NodeId;
 
 use super::nodes::{Input, items};
@@ -28,11 +28,13 @@ pub struct Links {
     pub cut: BTreeSet<(NodeId, NodeId)>,
     /// From and to, with what the link adds to every packet's way.
     pub delays: BTreeMap<(NodeId, NodeId), Duration>,
+    /// From and to, with how long packets wait behind others in the main lane's connection.
+    pub queues: BTreeMap<(NodeId, NodeId), Duration>,
     /// Every description that is sent to one of these is lost, and nothing else.
     pub uninformed: BTreeSet<NodeId>,
     /// Of the chunks that each node has been sent for shards that were moving to it. Only those may be throttled.
     moved_bytes: BTreeMap<NodeId, u64>,
-    last_arrival: BTreeMap<(NodeId, NodeId), Moment>,
+    last_arrival: BTreeMap<(NodeId, NodeId, Lane), Moment>,
 }
 
 impl World {
@@ -47,7 +49,9 @@ impl World {
     }
 
     pub(super) fn write_to_nodes(&mut self, from: NodeId) {
-        while let Some((to, bytes)) = self.process_mut(from).and_then(|process| process.broker.poll_peer()) {
+        while let Some((to, lane, bytes)) =
+            self.process_mut(from).and_then(|process| process.broker.poll_peer())
+        {
             self.digest(&bytes);
             let mut items: Vec<Item> = items(&bytes);
             if self.links.uninformed.contains(&to) {
@@ -73,21 +77,24 @@ impl World {
             }
             if self.chance.percent(weather.duplication) {
                 self.coverage.reach("packets_duplicated");
-                self.launch(from, to, items.clone(), true);
+                self.launch(from, to, lane, items.clone(), true);
             }
             let is_late = self.chance.percent(weather.lateness);
-            self.launch(from, to, items, is_late);
+            self.launch(from, to, lane, items, is_late);
         }
     }
 
-    fn launch(&mut self, from: NodeId, to: NodeId, items: Vec<Item>, is_late: bool) {
+    fn launch(&mut self, from: NodeId, to: NodeId, lane: Lane, items: Vec<Item>, is_late: bool) {
         let mut at =
             self.now + self.latency() + self.links.delays.get(&(from, to)).copied().unwrap_or_default();
+        if lane == Lane::Main {
+            at += self.links.queues.get(&(from, to)).copied().unwrap_or_default();
+        }
         if is_late {
             let longest = self.links.weather.delay;
             at += self.chance.span(longest / 64..longest);
         } else {
-            let last = self.links.last_arrival.entry((from, to)).or_default();
+            let last = self.links.last_arrival.entry((from, to, lane)).or_default();
             at = at.max(*last);
             *last = at;
         }
@@ -108,7 +115,7 @@ impl World {
     /// Lets a node notice that its connection to a peer has broken, if that news can reach it.
     pub(super) fn tell_of_loss(&mut self, node: NodeId, peer: NodeId) {
         if node != peer && !self.links.cut.contains(&(peer, node)) {
-            let after = self.links.last_arrival.get(&(peer, node)).copied().unwrap_or_default();
+            let after = self.links.last_arrival.get(&(peer, node, Lane::Main)).copied().unwrap_or_default();
             let at = after.max(self.now + self.latency());
             self.agenda.add(at, Event::PeerLost { node, peer });
         }

@@ -133,7 +133,7 @@ impl Node {
         done.into_iter().for_each(|done| broker.handle_done(done));
         assert_eq!((broker.distrust(), broker.counters().damaged_replicas), (None, 0));
 
-        while let Some((_, bytes)) = broker.poll_peer() {
+        while let Some((_, _, bytes)) = broker.poll_peer() {
             let mut bytes = BytesMut::from(&bytes[..]);
             while frame::split(&mut bytes).expect("what it tells other nodes is in legal frames").is_some() {}
         }

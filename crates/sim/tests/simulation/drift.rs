@@ -536,6 +536,48 @@ fn a_read_since_a_time_has_what_was_sent_after_it_over_very_slow_links() {
     assert!(page.messages.iter().any(|it| it.position == message), "the message is left out");
 }
 
+/// Gives all links round trips of 200 ms, and lets queues build up in them that take `wait_ms` in each direction.
+fn fill_links(world: &mut World, wait_ms: u64) {
+    world.slow_links(None, Duration::from_millis(100));
+    for step in 1..=20 {
+        for (from, to) in [(A, B), (A, C), (B, A), (B, C), (C, A), (C, B)] {
+            world.queue_link(from, to, Duration::from_millis(wait_ms * step / 20));
+        }
+        world.run_for(Duration::from_millis(500));
+    }
+}
+
+#[test]
+fn a_read_since_a_time_has_what_was_sent_after_it_although_beats_wait_behind_entries() {
+    play(3, |world, client| {
+        fill_links(world, 700);
+        world.sent(client);
+        let since = (EPOCH + world.now()).as_millis() as u64;
+        world.run_for(Duration::from_millis(400));
+        let message = world.sent(client);
+        let read = world.call(client, &chat(), None, |chat| Operation::Read(chat, Start::Since(since), 9));
+        let Ok(Reply::Page(page)) = world.outcome(read) else { panic!("a read has failed") };
+        assert!(page.messages.iter().any(|it| it.position == message), "the message is left out");
+    });
+}
+
+#[test]
+fn a_drifting_clock_is_outvoted_although_beats_wait_behind_entries() {
+    play_drifts(&[8, -8], |world, client, drift| {
+        fill_links(world, 700);
+        drift(world);
+        for _ in 0..8 {
+            world.sent(client);
+            let sent_at = (EPOCH + world.now()).as_millis() as u64;
+            world.sent(client);
+            let read = world.call(client, &chat(), None, |chat| Operation::Read(chat, Start::Last(1), 1));
+            let Ok(Reply::Page(page)) = world.outcome(read) else { panic!("a read has failed") };
+            let error = page.messages[0].time as i64 - sent_at as i64;
+            assert!(error.abs() <= 400, "the message's time is out by {error} ms");
+        }
+    });
+}
+
 #[test]
 fn a_leader_whose_two_clocks_jump_less_than_a_second_together_stamps_nothing_with_that_time() {
     for millis in [500, 700, 950] {
