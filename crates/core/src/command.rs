@@ -55,7 +55,7 @@ pub enum Command<'a> {
     ForgetEras(TopicId, u32),
     /// The messages of a channel's life up to this one were sent by this time.
     Restamp(Key<'a>, Position, LogTime),
-    /// A topic's stamps have been split for the shorter `history` that began with the era of this number.
+    /// A topic's stamps have been split for the `history` that began with the era of this number.
     Restamped(TopicId, u32),
     /// The limits that a topic has reached in the whole cluster.
     Full(TopicId, Full),

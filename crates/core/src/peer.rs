@@ -189,7 +189,7 @@ pub struct TopicsInForce {
     /// The `topics_version` of the description that the topics come from.
     #[prost(uint64, tag = "2")]
     pub version: u64,
-    /// The topics whose stamps have yet to be split for a shorter `history`.
+    /// The topics whose stamps have yet to be split for a new `history`.
     #[prost(uint32, repeated, tag = "3")]
     pub unsplit: Vec<u32>,
 }

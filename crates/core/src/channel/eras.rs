@@ -38,9 +38,9 @@ pub struct Eras {
     /// The eras before the one with this number have been forgotten, because no living channel was in them any more.
     #[prost(uint32, tag = "3")]
     pub(super) oldest_alive: u32,
-    /// The number of the last era that began with a shorter `history`, or 0 once the stamps have been split for that.
+    /// The number of the last era whose `history` [divides stamps](Eras::would_divide_stamps), or 0 once the stamps have been split for that.
     #[prost(uint32, tag = "79")]
-    pub shortened_in: u32,
+    pub periods_changed_in: u32,
 }
 
 impl Eras {

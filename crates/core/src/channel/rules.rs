@@ -7,7 +7,7 @@
 //! time can be, since they begin spans. The two differ only while the time is in doubt.
 
 use runnel_proto::wire::Topic;
-use runnel_proto::{Code, Position, Token};
+use runnel_proto::{Code, NEVER, Position, Token};
 
 use super::{Cursor, Era, Eras, NO_SESSION, RUN_LENGTH, Record, Requester, Run, Stamp};
 use crate::ids::{GroupId, LogTime, SessionId};
@@ -22,6 +22,11 @@ fn stamp_width(history: u64) -> u64 {
 }
 
 impl Eras {
+    /// Whether a stamp that was made under the present `history` may lie across two of the periods of another.
+    pub fn would_divide_stamps(&self, history: u64) -> bool {
+        history != NEVER && !stamp_width(history).is_multiple_of(stamp_width(self.topic().history))
+    }
+
     /// By when a message that was sent at `time`, under the present settings, has left the history.
     pub fn history_ends(&self, time: LogTime) -> LogTime {
         time.saturating_add(self.topic().history).saturating_add(stamp_width(self.topic().history))

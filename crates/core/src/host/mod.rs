@@ -56,7 +56,7 @@ impl Load {
     }
 }
 
-/// How far the shards have got with splitting stamps for shorter histories.
+/// How far the shards have got with splitting stamps for new histories.
 #[derive(Default)]
 pub struct Splits {
     /// Every shard has reported this version of the topics, or a later one.

@@ -1,7 +1,8 @@
-//! Splitting a topic's stamps after its `history` has been shortened.
+//! Splitting a topic's stamps after its `history` has been changed.
 //!
 //! A stamp has only the newest time of messages that were sent within a quarter of the `history` of their day, so under
-//! a shorter one its oldest messages would stay too long. Only the messages themselves say when they were sent. So the
+//! a shorter one its oldest messages would stay too long. So they would under a longer one, if the stamp lies across two
+//! of the new periods and takes in the rest of the second. Only the messages themselves say when they were sent. So the
 //! leader goes through the topic once, looks those times up, and puts them in the log for every replica.
 //! The call that set the `history` is answered when every shard has done so.
 
@@ -53,7 +54,7 @@ enum Search {
 impl Leading<'_> {
     /// Brings up to date what the control group is told of the passes, and says whether that has changed.
     pub(super) fn note_unsplit_topics(&mut self) -> bool {
-        let unsplit = self.state.summary.topics.iter().filter(|eras| eras.shortened_in != 0);
+        let unsplit = self.state.summary.topics.iter().filter(|eras| eras.periods_changed_in != 0);
         let unsplit: Vec<u32> = unsplit.map(|eras| eras.topic().id).collect();
         std::mem::replace(&mut self.leader.unsplit_topics, unsplit) != self.leader.unsplit_topics
     }
@@ -77,12 +78,14 @@ impl Leading<'_> {
     fn choose_restamp(&mut self) {
         let present = self.leader.restamp.as_ref().map(|it| (it.topic, it.era));
         let summary = &self.state.summary;
-        if present.is_some_and(|(topic, era)| summary.eras(topic).is_some_and(|it| it.shortened_in == era)) {
+        if present
+            .is_some_and(|(topic, era)| summary.eras(topic).is_some_and(|it| it.periods_changed_in == era))
+        {
             return;
         }
-        let due = summary.topics.iter().filter(|eras| eras.shortened_in != 0);
+        let due = summary.topics.iter().filter(|eras| eras.periods_changed_in != 0);
         let next = due.min_by_key(|eras| present.is_some_and(|(last, _)| eras.topic().id <= last.0));
-        let next = next.map(|eras| (TopicId(eras.topic().id), eras.shortened_in));
+        let next = next.map(|eras| (TopicId(eras.topic().id), eras.periods_changed_in));
         self.drop_restamp();
         let Some((topic, era)) = next else { return };
         let (sweep, unsaved) = Sweep::begin(topic, Bytes::new(), None, self.state);

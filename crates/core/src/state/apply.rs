@@ -248,8 +248,10 @@ impl State {
                     observer.recalled(self, Subject { slot, record: &record });
                 }
                 Command::Restamped(topic, era) => {
-                    if let Some(eras) = self.summary.eras_mut(topic).filter(|eras| eras.shortened_in == era) {
-                        eras.shortened_in = 0;
+                    if let Some(eras) =
+                        self.summary.eras_mut(topic).filter(|eras| eras.periods_changed_in == era)
+                    {
+                        eras.periods_changed_in = 0;
                     }
                 }
                 Command::Full(topic, full) => {
@@ -507,14 +509,14 @@ impl State {
                 if eras.topic().groups.iter().any(|group| !topic.groups.contains(group)) {
                     eras.census.forget_holds();
                 }
-                let is_shortened = topic.history < eras.topic().history;
+                let divides_stamps = eras.would_divide_stamps(topic.history);
                 let is_listed = |group: &&Group| {
                     eras.topic().groups.contains(group) && eras.census.lists(GroupId(group.id))
                 };
                 let new_groups = topic.groups.iter().filter(|it| !is_listed(it)).map(|it| it.id).collect();
                 eras.change(&topic, now);
-                if is_shortened && self.summary.lives != 0 {
-                    eras.shortened_in = eras.number();
+                if divides_stamps && self.summary.lives != 0 {
+                    eras.periods_changed_in = eras.number();
                 }
                 // A shard that has never had a channel can still have names that are suspended or leased.
                 let has_names = eras.census.channels(now) != 0 || eras.census.recount != 0;

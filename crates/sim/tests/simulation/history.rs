@@ -1,4 +1,4 @@
-//! A topic's `history` is shortened while a channel is in use.
+//! A topic's `history` is changed while a channel is in use.
 
 use std::time::Duration;
 
@@ -66,6 +66,27 @@ fn the_next_leader_splits_the_stamps_if_the_first_dies() {
         world.kill(A);
         world.run_for(seconds(4));
         assert_each_leaves_in_time(world, client, &sent);
+    });
+}
+
+#[test]
+fn a_message_leaves_in_time_after_the_history_is_made_a_little_longer() {
+    play_so_often(3, with_model, |world, client| {
+        set_history(world, client, 20_000);
+        // A period of 5 s begins at 45 s, and one of 5.5 s at 49.5 s.
+        let phase = (EPOCH + world.now()).as_millis() as u64 % 55_000;
+        world.run_for(Duration::from_millis((100_200 - phase) % 55_000));
+        let (old, old_at) = (world.sent(client), world.now());
+        world.run_for(Duration::from_millis(4_500));
+        let second = world.sent(client);
+        set_history(world, client, 22_000);
+        world.run_for(old_at + Duration::from_millis(9_500) - world.now());
+        let last = world.sent(client);
+        commit(world, client, last);
+        world.run_for(old_at + Duration::from_millis(21_600) - world.now());
+        assert_eq!(first(world, client), Some(old));
+        world.run_for(old_at + Duration::from_millis(27_900) - world.now());
+        assert_eq!(first(world, client), Some(second), "a message stays for over 1.25 times the history");
     });
 }
 
