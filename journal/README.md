@@ -571,3 +571,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [983](983-a-fork-passed-for-a-lost-session-s-rest.md) A fork of a compacted Claude session was refused under a deleted session's id.
 - [990](990-readings-of-the-clock-waited-behind-entries.md) Readings of the clock waited behind entries, so load made messages' times early.
 - [991](991-a-longer-history-kept-old-messages.md) A longer history kept a message for 1.5 times itself.
+- [992](992-a-new-group-hid-the-age.md) A new group hid the age of the oldest unread message.

@@ -20,7 +20,7 @@ struct Part {
 }
 
 /// The newest messages of a channel, as far as some group has yet to commit them. Those that a late
-/// group has made unread again are not among them.
+/// group has made unread again have [an age, but no size](Backlog::reach_back).
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Backlog(SmallVec<[Part; 1]>);
 
@@ -40,20 +40,37 @@ impl Backlog {
     #[inline]
     pub(super) fn push(&mut self, bytes: u32, now: LogTime) {
         self.0.push(Part { count: 1, bytes: bytes.into(), since: now });
-        if self.0.len() > MAX_PARTS {
+        while self.0.len() > MAX_PARTS {
             let together = |at: &usize| self.0[*at].bytes + self.0[*at + 1].bytes;
-            let at = (0..MAX_PARTS).rev().min_by_key(together).expect("there are several");
+            let at = (0..self.0.len() - 1).rev().min_by_key(together).expect("there are several");
             let next = self.0.remove(at + 1);
             self.0[at].count += next.count;
             self.0[at].bytes += next.bytes;
         }
     }
 
+    /// Notes that older messages are unread again, of which none was sent before `since`. So many were `unread` until now.
+    ///
+    /// An empty part stands for the newest of them, and so stays until all have been read. No parts are joined here, even if
+    /// there is then one too many, because a group that is removed again must leave no trace: its era may be forgotten.
+    pub(super) fn reach_back(&mut self, unread: u64, since: LogTime) {
+        // An earlier time, or such a part that is there already, covers these messages too.
+        let is_covered = self.since().is_some_and(|known| known <= since);
+        if !is_covered && self.count() == unread {
+            self.0.insert(0, Part { count: 1, bytes: 0, since });
+        }
+    }
+
+    #[inline]
+    fn count(&self) -> u64 {
+        self.0.iter().map(|part| part.count).sum()
+    }
+
     /// Keeps only the newest so many messages. Trimming in several steps leaves exactly what trimming once does,
     /// because the bytes that do not divide evenly are taken to lie one each in a part's first messages.
     #[inline]
     pub(super) fn keep(&mut self, unread: u64) {
-        let mut read = self.0.iter().map(|part| part.count).sum::<u64>().saturating_sub(unread);
+        let mut read = self.count().saturating_sub(unread);
         while read > 0 {
             let first = &mut self.0[0];
             let count = read.min(first.count);

@@ -148,7 +148,7 @@ impl Record {
 
     fn encode_stamp(&self, out: &mut Vec<u8>, stamp: Stamp) {
         out.number(self.last - stamp.seq);
-        if stamp.seq != 0 {
+        if self.last != 0 {
             out.number(self.active_at - stamp.time);
         }
     }
@@ -250,7 +250,7 @@ impl Record {
 
     fn decode_stamp(&self, reader: &mut Reader) -> Result<Stamp, Malformed> {
         let seq = below(self.last, reader)?;
-        Ok(Stamp { seq, time: if seq == 0 { 0 } else { below(self.active_at, reader)? }, bytes: 0 })
+        Ok(Stamp { seq, time: if self.last == 0 { 0 } else { below(self.active_at, reader)? }, bytes: 0 })
     }
 }
 

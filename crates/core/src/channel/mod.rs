@@ -68,7 +68,7 @@ pub struct Record {
     pub suspended_without_groups_until: LogTime,
     /// The size and age of what is unread.
     pub backlog: Backlog,
-    /// The newest message that has outlived the topic's `history`.
+    /// The newest message that has outlived the topic's `history`. Until one has, its `time` is that of the first message.
     aged: Stamp,
     /// When the later ones were sent, a quarter of `history` at a time. So the record alone says
     /// which messages are held, whatever this replica happens still to have on disk.

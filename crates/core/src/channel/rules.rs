@@ -120,8 +120,12 @@ impl Record {
         let until = suspended.map_or(self.suspended_without_groups_until, |it| it.operator_suspended_until);
         new.suspend_with_every_group(until);
         self.suspended_without_groups_until = if topic.groups.is_empty() { until } else { 0 };
+        let was_read = self.read_by_all();
         let cursor = |group| self.cursor(group).copied().unwrap_or(Cursor { group, ..new });
         self.cursors = topic.groups.iter().map(|group| cursor(GroupId(group.id))).collect();
+        if self.read_by_all() < was_read {
+            self.backlog.reach_back(self.last - was_read, self.aged.time);
+        }
         self.reasons.retain(|(group, _)| self.cursors.iter().any(|cursor| cursor.group == *group));
     }
 
@@ -212,6 +216,9 @@ impl Record {
     /// Adds a message that has been accepted at `now`, and whose history counts from `active_at`. Gives the run that it completed, if it did.
     #[inline(always)]
     pub fn push(&mut self, history: u64, now: LogTime, location: Location) -> Option<Run> {
+        if self.last == 0 {
+            self.aged.time = now;
+        }
         self.last += 1;
         let width = stamp_width(history);
         let mut bytes = u64::from(location.length);

@@ -247,6 +247,33 @@ fn a_split_stamp_takes_neither_an_unread_message_nor_one_of_another_life() {
 }
 
 #[test]
+fn the_age_of_what_is_unread_takes_in_the_messages_that_a_new_group_has_yet_to_read() {
+    let oldest = |shard: &Shard| {
+        let record = shard.record();
+        assert_eq!(record.census_entry(shard.eras.topic()).map(|it| it.time), record.backlog.since());
+        record.backlog.since().unwrap()
+    };
+    for (history, unread, expected) in [(NEVER, 0, 10), (NEVER, 9, 10), (75, 0, 20), (75, 9, 20)] {
+        let mut shard = Shard::new();
+        shard.act("settings", [NEVER, history, 1]).unwrap();
+        for time in [10, 20, 50, 60] {
+            shard.now = time;
+            shard.act("send", [0; 3]).unwrap();
+        }
+        for (verb, numbers) in [("attach", [0; 3]), ("commit", [1, 1, 4]), ("at", [100, 0, 0])] {
+            shard.act(verb, numbers).unwrap();
+        }
+        (0..unread).for_each(|_| shard.act("send", [0; 3]).unwrap());
+        shard.act("settings", [NEVER, history, 2]).unwrap();
+        shard.store(&Record { is_uncounted: false, ..shard.record() });
+        assert_eq!(oldest(&shard), expected);
+        shard.act("send", [0; 3]).unwrap();
+        shard.now = 900;
+        assert_eq!(oldest(&shard), expected);
+    }
+}
+
+#[test]
 fn a_removed_group_leaves_no_failure_reason_behind() {
     let mut shard = Shard::new();
     for kind in [9, 12, 19, 6] {
