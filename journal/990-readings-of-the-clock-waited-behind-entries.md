@@ -27,4 +27,4 @@ In `load-makes-times-early` the worst time was 0.44 s early before the fix, and 
 **Seeds that play other stories now.** The simulator carries the new packets, so nearly every seed has changed. With only this fix, two of those that the tests draw failed:
 
 - In 20000018, the shard moved away from a node just before the test damaged its message there, and the test waited for damage to garbage to be found. That wait now also ends if the shard has left the node.
-- In 12000053, round trips took 1,175 ms, and an answer named a suspension that had ended 440 ms before. That is the open bug of [683](683-what-slow-links-cannot-tell.md), which any seed with such links can meet.
+- In 12000053, round trips took 1,175 ms, and an answer named a suspension that had ended 440 ms before. That is the open bug of [683](683-what-slow-links-cannot-tell.md), which any seed with such links can meet. The seed still runs, and is marked as expected to fail in that one way.
