@@ -572,3 +572,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [990](990-readings-of-the-clock-waited-behind-entries.md) Readings of the clock waited behind entries, so load made messages' times early.
 - [991](991-a-longer-history-kept-old-messages.md) A longer history kept a message for 1.5 times itself.
 - [992](992-a-new-group-hid-the-age.md) A new group hid the age of the oldest unread message.
+- [1020](1020-an-append-undid-a-load.md) An append that ended after a Claude store's load undid it, and a new session was refused.

@@ -298,3 +298,29 @@ async def test_a_fork_of_a_compacted_session_can_begin_under_a_reused_key(
                 await store.append(KEY, [rest])
         await store.append(KEY, [each])
     assert await other.load(KEY) == fork
+
+
+@pytest.mark.parametrize("way", ["deleted here", "deleted meanwhile", "found gone meanwhile"])
+async def test_an_append_that_ends_after_a_load_does_not_undo_it(
+    way: str, client: runnel.Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    prefix, append = uuid.uuid4().hex, client.append
+    store, other = (RunnelSessionStore(client, prefix=prefix) for _ in range(2))
+    new = [message("new 1"), message("new 2", "new 1")]
+    await store.append(KEY, [message("old")])
+    if way == "deleted here":
+        await store.delete(KEY)
+
+    async def append_and_load(*arguments: Any, **options: Any) -> Any:
+        monkeypatch.undo()
+        appended = await append(*arguments, **options)
+        await other.delete(KEY)
+        if way != "found gone meanwhile":
+            await other.append(KEY, [new.pop(0)])
+        await store.load(KEY)
+        return appended
+
+    monkeypatch.setattr(client, "append", append_and_load)
+    await store.append(KEY, [{"type": "last-prompt"}])
+    await store.append(KEY, new)
+    assert [each["uuid"] for each in await other.load(KEY)] == ["new 1", "new 2"]

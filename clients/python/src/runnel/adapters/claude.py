@@ -78,6 +78,7 @@ class RunnelSessionStore(SessionStore):
         async with self._locks.setdefault(log.channel, asyncio.Lock()):
             while True:
                 last, end = await log.last()
+                remembered = self._lives.get(log.channel)
                 life = self._lives.get(log.channel, end.life)
                 if life is None:
                     is_rest = parent is not None
@@ -94,7 +95,10 @@ class RunnelSessionStore(SessionStore):
                     summary = fold_session_summary(previous, key, entries)["data"]
                 try:
                     end = await log.append(json.dumps({"entries": entries, "summary": summary}).encode(), end)
-                    return self._remember(log.channel, end.life if first or life is not None else None)
+                    # A load may have ended during the write, and what it has found must stand.
+                    if self._lives.get(log.channel) == remembered:
+                        self._remember(log.channel, end.life if first or life is not None else None)
+                    return
                 except ConditionFailed as error:
                     if error.code != Code.WRONG_POSITION:
                         raise
