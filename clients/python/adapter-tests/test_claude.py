@@ -324,3 +324,45 @@ async def test_an_append_that_ends_after_a_load_does_not_undo_it(
     await store.append(KEY, [{"type": "last-prompt"}])
     await store.append(KEY, new)
     assert [each["uuid"] for each in await other.load(KEY)] == ["new 1", "new 2"]
+
+
+@pytest.mark.parametrize("is_loaded", [False, True])
+@pytest.mark.parametrize("left", ["nothing", "a note", "a title"])
+async def test_a_store_that_never_saw_a_gone_session_refuses_its_rest(
+    left: str, is_loaded: bool, client: runnel.Client
+) -> None:
+    prefix = uuid.uuid4().hex
+    store, other = (RunnelSessionStore(client, prefix=prefix) for _ in range(2))
+    title = {"type": "custom-title", "uuid": "title", "customTitle": "Greetings"}
+    notes = {"nothing": [], "a note": [{"type": "mode"}], "a title": [title]}[left]
+    await other.append(KEY, notes)
+    if is_loaded:
+        assert await store.load(KEY) == (notes or None)
+    for rest in ([message("3", "2")], [title, message("4", "3")]):
+        with pytest.raises(runnel.Refused, match="has expired or been deleted"):
+            await store.append(KEY, rest)
+    # An import of the SDK's own file stores the whole.
+    whole = [message("1"), message("2", "1"), message("3", "2")]
+    for each in whole:
+        await store.append(KEY, [each])
+    assert await other.load(KEY) == notes + whole
+
+
+async def test_a_session_that_was_resumed_although_it_had_gone_leaves_no_part(client: runnel.Client) -> None:
+    store, subagent = empty_store(client), KEY | {"subpath": "subagents/agent-1"}
+    assert await store.load(KEY) is None
+    for key, rest in [(KEY, message("3") | {"logicalParentUuid": "2"}), (subagent, message("b", "a"))]:
+        with pytest.raises(runnel.Refused, match="has expired or been deleted"):
+            await store.append(key, [rest])
+    await store.append(KEY, [message("new")])
+    with pytest.raises(runnel.Refused, match="has expired or been deleted"):
+        await store.append(KEY, [message("4", "3")])
+
+
+async def test_a_store_that_has_loaded_nothing_continues_what_has_begun_since(client: runnel.Client) -> None:
+    prefix = uuid.uuid4().hex
+    store, other = (RunnelSessionStore(client, prefix=prefix) for _ in range(2))
+    assert await store.load(KEY) is None
+    await other.append(KEY, [message("1")])
+    await store.append(KEY, [message("2", "1")])
+    assert await other.load(KEY) == [message("1"), message("2", "1")]

@@ -1,7 +1,8 @@
 """A `SessionStore` for `claude-agent-sdk`, so that any server can resume any session.
 
 Each transcript is one channel, and each batch of entries is one record. A main transcript's records also hold
-the session's summary so far, which a listing finds by reading only the last of them.
+the session's summary so far, which a listing finds by reading only the last of them. Each record also says
+whether the transcript has a message so far, since the first message of a whole session has no parent.
 """
 
 from __future__ import annotations
@@ -71,7 +72,7 @@ class RunnelSessionStore(SessionStore):
         if not entries:
             return
         log = self._log(self._channel(key))
-        first = next((entry for entry in entries if "uuid" in entry), None)
+        first = next(filter(_is_message, entries), None)
         parent = None if self._begins_fork(log.channel, first) else _parent_of(first)
         # The SDK gives up a batch that keeps failing, and the next one must still be recognised.
         self._note_successor(log.channel, parent, entries)
@@ -80,12 +81,17 @@ class RunnelSessionStore(SessionStore):
                 last, end = await log.last()
                 remembered = self._lives.get(log.channel)
                 life = self._lives.get(log.channel, end.life)
-                if life is None:
-                    is_rest = parent is not None
-                else:
-                    is_rest = life != end.life or await self._is_from_lost_session(log, parent)
-                if is_rest:
-                    why = "has expired or been deleted, and its rest would pass for the whole"
+                has_message = _has_message(last)
+                if life is None and parent is not None:
+                    # Only a session that has begun since the loss can have the parent.
+                    self._successors[log.channel] = set()
+                if (
+                    life not in (None, end.life)
+                    or (not has_message and self._needs_earlier_message(key, first))
+                    or await self._is_from_lost_session(log, parent)
+                ):
+                    why = "has expired or been deleted, or never had its start"
+                    why += ", and its rest would pass for the whole"
                     advice = "after a `load` or a `delete`, a new session can begin under its key"
                     raise Refused(Code.NO_SUCH_CHANNEL, f"the transcript {log.channel!r} {why}; {advice}")
                 self._note_successor(log.channel, parent, entries)
@@ -93,8 +99,9 @@ class RunnelSessionStore(SessionStore):
                 if key.get("subpath") is None:
                     previous = _summary(key["session_id"], last, 0) if last else None
                     summary = fold_session_summary(previous, key, entries)["data"]
+                record = {"entries": entries, "summary": summary, "has_message": has_message or bool(first)}
                 try:
-                    end = await log.append(json.dumps({"entries": entries, "summary": summary}).encode(), end)
+                    end = await log.append(json.dumps(record).encode(), end)
                     # A load may have ended during the write, and what it has found must stand.
                     if self._lives.get(log.channel) == remembered:
                         self._remember(log.channel, end.life if first or life is not None else None)
@@ -124,12 +131,13 @@ class RunnelSessionStore(SessionStore):
             entries.append(entry)
         # The old session may have begun a new life that has no message, so the key then stays marked as gone.
         found = records[0].position.life if records else None
-        if records and (seen or self._lives.get(log.channel, found) == found):
+        if records and (any(map(_is_message, entries)) or self._lives.get(log.channel, found) == found):
             self._remember(log.channel, found)
             self._note_successor(log.channel, None, entries)
             if compactions := _uuids_of(filter(_is_compaction, entries)):
                 self._compactions[log.channel] = compactions
-        elif life is not None and self._lives.get(log.channel) == life:
+        elif self._lives.get(log.channel) == life:
+            # Even a key that is new to this store may have lost a session, which the SDK resumes from a file.
             self._remember(log.channel, None)
         return entries or None
 
@@ -166,6 +174,13 @@ class RunnelSessionStore(SessionStore):
             await self._log(channel).delete()
             if channel in self._lives:
                 self._remember(channel, None)
+
+    def _needs_earlier_message(self, key: SessionKey, first: SessionStoreEntry | None) -> bool:
+        """A subagent's first message may have its parent in the main transcript, unless that has gone."""
+        if first is None or not first.get("parentUuid"):
+            return False
+        main = self._channel({"project_key": key["project_key"], "session_id": key["session_id"]})
+        return key.get("subpath") is None or (main in self._lives and self._lives[main] is None)
 
     def _begins_fork(self, channel: str, first: SessionStoreEntry | None) -> bool:
         """To fork a compacted session, the SDK loads it and copies it from its last compaction on."""
@@ -222,6 +237,16 @@ def _entries_in(records: list[Record]) -> Iterator[SessionStoreEntry]:
 
 def _uuids_of(entries: Iterable[SessionStoreEntry]) -> set[str]:
     return {uuid for entry in entries if isinstance(uuid := entry.get("uuid"), str)}
+
+
+def _is_message(entry: SessionStoreEntry) -> bool:
+    """A title or a tag that the SDK adds through the store has a `uuid` too, but is outside the chain."""
+    return "uuid" in entry and ("parentUuid" in entry or entry.get("type") == "user")
+
+
+def _has_message(last: Record | None) -> bool:
+    """Whether the transcript that ends with this record has one. An earlier release's records do not say."""
+    return last is not None and bool(json.loads(last.data).get("has_message", True))
 
 
 def _is_compaction(entry: SessionStoreEntry) -> bool:
