@@ -574,3 +574,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [992](992-a-new-group-hid-the-age.md) A new group hid the age of the oldest unread message.
 - [1020](1020-an-append-undid-a-load.md) An append that ended after a Claude store's load undid it, and a new session was refused.
 - [1021](1021-a-new-store-kept-a-tail.md) After a restart, the rest of a gone Claude session loaded as the whole.
+- [1022](1022-a-refused-session-was-continued.md) What a refused Claude session left was taken for the latest session.

@@ -366,3 +366,21 @@ async def test_a_store_that_has_loaded_nothing_continues_what_has_begun_since(cl
     await other.append(KEY, [message("1")])
     await store.append(KEY, [message("2", "1")])
     assert await other.load(KEY) == [message("1"), message("2", "1")]
+
+
+async def test_what_a_refused_session_leaves_does_not_pass_for_a_session(client: runnel.Client) -> None:
+    prefix = uuid.uuid4().hex
+    store, other = (RunnelSessionStore(client, prefix=prefix) for _ in range(2))
+    note = {"type": "last-prompt", "lastPrompt": "And then?", "leafUuid": "2"}
+    with pytest.raises(runnel.Refused, match="has expired or been deleted"):
+        await store.append(KEY, [message("2", "1")])
+    await store.append(KEY, [note])
+    # `continue_conversation` takes the latest session that loads anything.
+    assert await store.load(KEY) is None
+    assert await other.load(KEY) is None
+    assert await other.list_session_summaries("project") == []
+    with pytest.raises(runnel.Refused, match="has expired or been deleted"):
+        await other.append(KEY, [message("3") | {"logicalParentUuid": "2"}])
+    await other.append(KEY, [message("new")])
+    assert await store.load(KEY) == [note, message("new")]
+    assert len(await store.list_session_summaries("project")) == 1

@@ -131,7 +131,9 @@ class RunnelSessionStore(SessionStore):
             entries.append(entry)
         # The old session may have begun a new life that has no message, so the key then stays marked as gone.
         found = records[0].position.life if records else None
-        if records and (any(map(_is_message, entries)) or self._lives.get(log.channel, found) == found):
+        is_remnant = bool(records) and _is_remnant(records[-1])
+        expected = self._lives.get(log.channel, None if is_remnant else found)
+        if records and (any(map(_is_message, entries)) or expected == found):
             self._remember(log.channel, found)
             self._note_successor(log.channel, None, entries)
             if compactions := _uuids_of(filter(_is_compaction, entries)):
@@ -139,7 +141,7 @@ class RunnelSessionStore(SessionStore):
         elif self._lives.get(log.channel) == life:
             # Even a key that is new to this store may have lost a session, which the SDK resumes from a file.
             self._remember(log.channel, None)
-        return entries or None
+        return None if is_remnant else entries or None
 
     async def list_sessions(self, project_key: str) -> list[SessionStoreListEntry]:
         channels = await self._list(self._sessions_prefix(project_key))
@@ -148,7 +150,9 @@ class RunnelSessionStore(SessionStore):
     async def list_session_summaries(self, project_key: str) -> list[SessionSummaryEntry]:
         async def read(channel: ChannelInfo) -> SessionSummaryEntry | None:
             last, _ = await self._log(channel.name).last()
-            return _summary(_last_segment(channel), last, channel.active_at_ms) if last else None
+            if last is None or _is_remnant(last):
+                return None
+            return _summary(_last_segment(channel), last, channel.active_at_ms)
 
         summaries = await read_each(read, await self._list(self._sessions_prefix(project_key)))
         return [summary for summary in summaries if summary is not None]
@@ -247,6 +251,11 @@ def _is_message(entry: SessionStoreEntry) -> bool:
 def _has_message(last: Record | None) -> bool:
     """Whether the transcript that ends with this record has one. An earlier release's records do not say."""
     return last is not None and bool(json.loads(last.data).get("has_message", True))
+
+
+def _is_remnant(last: Record) -> bool:
+    """Whether a transcript notes its last prompt but has no message, as that of a refused session does."""
+    return not _has_message(last) and "last_prompt" in (json.loads(last.data)["summary"] or {})
 
 
 def _is_compaction(entry: SessionStoreEntry) -> bool:
