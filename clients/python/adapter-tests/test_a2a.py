@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import itertools
 import math
 import uuid
 from collections.abc import AsyncIterator
@@ -19,6 +20,7 @@ from a2a.types import (
     CancelTaskRequest,
     GetTaskRequest,
     ListTasksRequest,
+    ListTasksResponse,
     Message,
     Part,
     Role,
@@ -255,6 +257,30 @@ async def test_no_nesting_makes_a_task_or_its_owner_s_list_unreadable(store: Run
             await save(store, deep)
             saved += 1
     assert 0 < len((await store.list(ListTasksRequest(), CONTEXT)).tasks) == saved < 4
+
+
+@pytest.mark.parametrize("state", [WORKING, CANCELED])
+async def test_no_nesting_outside_its_event_makes_a_task_unreadable(
+    state: TaskState, store: RunnelTaskStore
+) -> None:
+    saved = 0
+    for objects, arrays in itertools.product((31, 32), range(4)):
+        deep = task(WORKING, task_id=f"{objects} {arrays}")
+        version = await save(store, deep)
+        # The SDK puts a reply into the history, and saves that with an event which does not hold it.
+        deep.status.state, value = state, deep.history.add().parts.add().data
+        for _ in range(objects):
+            value = value.struct_value.fields["inner"]
+        for _ in range(arrays):
+            value = value.list_value.values.add()
+        value.bool_value = True
+        with contextlib.suppress(runnel.Refused, DecodeError):
+            await store.save(deep, event=status_event(state), prev_version=version, context=CONTEXT)
+            saved += 1
+        assert await store.get(deep.id, CONTEXT) is not None
+    listed = await store.list(ListTasksRequest(), CONTEXT)
+    assert len(ListTasksResponse.FromString(listed.SerializeToString()).tasks) == 8
+    assert 0 < saved < 8
 
 
 async def test_a_task_that_has_lost_all_its_records_does_not_pass_for_absent(client: runnel.Client) -> None:

@@ -269,8 +269,11 @@ def _encode(event: Event | None, *, snapshot: Task | None = None, snapshot_seq: 
     try:
         # Protobuf writes what is nested too deeply for it to read, and the envelope adds a level.
         StreamResponse.FromString(event_bytes)
+        if snapshot is not None:
+            # A listing or a subscription puts the task into an envelope too.
+            StreamResponse.FromString(to_stream_response(snapshot).SerializeToString())
     except DecodeError as error:
-        raise Refused(Code.BAD_REQUEST, f"the task's event is nested too deeply: {error}") from None
+        raise Refused(Code.BAD_REQUEST, f"the task or its event is nested too deeply: {error}") from None
     task_bytes: bytes = b"" if snapshot is None else snapshot.SerializeToString()
     return _RECORD_HEADER.pack(snapshot_seq, len(event_bytes)) + event_bytes + task_bytes
 
