@@ -39,3 +39,6 @@ Three tests were changed.
 - "A stop gets in although records keep coming" is no longer expected to fail with a skip, and requires the exact statuses. It skips the first turn once, where it skipped before every append without `expected_last`.
 - In "stops that race each end a turn", skips stand for a worker's commits. The rivals now come only before a `stop` record, as many times as before. Before an `unread` record, such a skip is an operator's, and rightly fails the turn.
 - `a-distant-stop-ends-no-turn` finds a stop's record by its type and id, since the record has another field.
+
+A tester of the clients found that both had become weaker, and they were tightened. Without skips, rivals again come before every record, and the test asserts how many came.
+The case had excused every stop that names no turn. It now excuses only one that came while a turn ran, and then tries again, so it fails if readers ignore tentative stops.

@@ -11,14 +11,29 @@ from verdict import judge, require, say
 # A turn takes a tenth of a second for each. `COUNT=30` leaves the trigger out.
 COUNT = int(os.environ.get("COUNT", 1))
 ROUND_TRIP_MS, DISTANT_HOST, TURNS = 200, 2, 60
+# A stop that may have come too late for its turn proves nothing, so it is tried again this often.
+MAX_EXCUSES = 8
 
 
 def connect_from(source):
     sh(f"ip route change default dev links src 127.0.0.{source} table 100")
 
 
-async def is_lost(client, turns, caller):
-    name = caller.language
+def came_during_a_turn(records):
+    """Whether a stop that names no turn lies between a turn's `start` and its `end`."""
+    running = None
+    for each in records:
+        if each["type"] == "start":
+            running = each["id"]
+        elif each["type"] == "end" and each["id"] == running:
+            running = None
+        elif each["type"] == "stop" and each["id"] is None and running is not None:
+            return True
+    return False
+
+
+async def is_lost(client, turns, caller, excuses=MAX_EXCUSES):
+    name = f"{caller.language} {excuses}"
     for number in range(TURNS):
         record = {"type": "message", "id": str(number), "content": f"count {COUNT}", "interrupt": False}
         await client.append(name, json.dumps(record), topic="turns")
@@ -32,7 +47,9 @@ async def is_lost(client, turns, caller):
     require("queued" in found, "The queue ran out.")
     # A stop that names no turn was for the one that ran, which may have completed before its worker saw it.
     records = [json.loads(message.body) async for message in client.replay(name, topic="turns")]
-    return "stopped" not in found and not any(each["type"] == "stop" and each["id"] is None for each in records)
+    if "stopped" not in found and excuses and came_during_a_turn(records):
+        return await is_lost(client, turns, caller, excuses - 1)
+    return "stopped" not in found
 
 
 async def is_outrun(client, turns, caller):

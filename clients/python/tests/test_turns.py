@@ -1229,7 +1229,7 @@ async def test_stops_that_race_each_end_a_turn(
 
     async def lose_race(transcript: Transcript, *arguments: Any, **conditions: Any) -> None:
         # The skips stand for a worker's commits, and no worker commits a turn before it has been settled.
-        if rivals and b'"type":"stop"' in arguments[0][0]:
+        if rivals and (not is_committed or b'"type":"stop"' in arguments[0][0]):
             stopped = rivals.pop(0)
             await client.append("c", json.dumps({"type": "stop", "id": None}), topic=topic)
             if is_committed:
@@ -1239,6 +1239,7 @@ async def test_stops_that_race_each_end_a_turn(
     monkeypatch.setattr(Transcript, "append", lose_race)
     await turns.stop("c")
     assert [turn["status"] for turn in await turns.read("c")].count("stopped") == 6 - len(rivals)
+    assert len(rivals) == (1 if is_committed else 0)
 
 
 async def test_a_conversation_that_has_lost_its_start_does_not_pass_for_whole(

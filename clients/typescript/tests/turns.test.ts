@@ -1004,13 +1004,14 @@ for (const isCommitted of [false, true])
     const rivals = (await client.read("c", { topic })).messages.slice(0, 5);
     t.mock.method(client, "append", async (...call: Parameters<typeof append>) => {
       // The skips stand for a worker's commits, and no worker commits a turn before it has been settled.
-      const stopped = /"type":"stop"/.test(String(call[1])) ? rivals.shift() : undefined;
+      const stopped = !isCommitted || /"type":"stop"/.test(String(call[1])) ? rivals.shift() : undefined;
       if (stopped) await append("c", [JSON.stringify({ type: "stop", id: null })], { topic });
       if (stopped && isCommitted) await client.skip("c", stopped.position, { topic });
       return append(...call);
     });
     await turns.stop("c");
     equal((await turns.read("c")).filter((turn) => turn.status === "stopped").length, 6 - rivals.length);
+    equal(rivals.length, isCommitted ? 1 : 0);
   });
 
 test("a conversation that has lost its start does not pass for whole", async (t) => {
