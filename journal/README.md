@@ -576,3 +576,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [1021](1021-a-new-store-kept-a-tail.md) After a restart, the rest of a gone Claude session loaded as the whole.
 - [1022](1022-a-refused-session-was-continued.md) What a refused Claude session left was taken for the latest session.
 - [1023](1023-a-nested-reply-spoiled-a-task.md) A deeply nested A2A reply made its task and its owner's list unreadable.
+- [1024](1024-a-deletion-failed-a-read.md) A deletion made a read of turns fail with `NOT_HELD`.

@@ -1242,6 +1242,20 @@ async def test_stops_that_race_each_end_a_turn(
     assert len(rivals) == (1 if is_committed else 0)
 
 
+async def test_a_read_that_a_deletion_overtakes_gives_the_new_conversation(
+    client: runnel.Client, topic: str, turns: Turns, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def inspect_late(*arguments: Any, **options: Any) -> runnel.ChannelInfo:
+        monkeypatch.undo()
+        await client.delete("c", topic=topic, force=True)
+        await turns.send("c", "?", id="new")
+        return await client.inspect(*arguments, **options)
+
+    await turns.send("c", "?", id="old")
+    monkeypatch.setattr(client, "inspect", inspect_late)
+    assert [(turn["id"], turn["status"]) for turn in await turns.read("c")] == [("new", "queued")]
+
+
 async def test_a_conversation_that_has_lost_its_start_does_not_pass_for_whole(
     client: runnel.Client, topic: str, turns: Turns, spawn: Spawn
 ) -> None:

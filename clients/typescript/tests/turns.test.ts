@@ -1014,6 +1014,19 @@ for (const isCommitted of [false, true])
     equal(rivals.length, isCommitted ? 1 : 0);
   });
 
+test("a read that a deletion overtakes gives the new conversation", async (t) => {
+  const { topic, turns } = await setUp(t);
+  await turns.send("unwatched", "?", { id: "old" });
+  const inspect = t.mock.method(client, "inspect", async (...call: Parameters<typeof client.inspect>) => {
+    inspect.mock.restore();
+    await client.delete("unwatched", { topic, force: true });
+    await turns.send("unwatched", "?", { id: "new" });
+    return client.inspect(...call);
+  });
+  const shown = (await turns.read("unwatched")).map(({ id, status }) => `${id} ${status}`);
+  deepEqual(shown, ["new queued"]);
+});
+
 test("a conversation that has lost its start does not pass for whole", async (t) => {
   const { topic, turns, serve } = await setUp(t);
   serve(echo, { onError: () => {} });

@@ -251,9 +251,16 @@ export class Turns<Content = unknown> {
 
   /** The conversation's turns as they are now, oldest first. */
   async read(conversation: string): Promise<TurnState<Content>[]> {
-    const transcript = this.#transcript(conversation);
-    await transcript.catchUp();
-    return transcript.snapshot();
+    for (;;) {
+      const transcript = this.#transcript(conversation);
+      try {
+        await transcript.catchUp();
+        return await transcript.snapshot();
+      } catch (error) {
+        // The conversation has been deleted during the read, and may have begun again.
+        if (!hasCode(error, "NO_SUCH_CHANNEL", "NOT_HELD")) throw error;
+      }
+    }
   }
 
   /**

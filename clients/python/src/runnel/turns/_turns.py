@@ -249,9 +249,15 @@ class Turns:
 
     async def read(self, conversation: str) -> list[TurnState]:
         """The conversation's turns as they are now, oldest first."""
-        transcript = self._transcript(conversation)
-        await transcript.catch_up()
-        return await transcript.snapshot()
+        while True:
+            transcript = self._transcript(conversation)
+            try:
+                await transcript.catch_up()
+                return await transcript.snapshot()
+            except Refused as error:
+                # The conversation has been deleted during the read, and may have begun again.
+                if error.code not in (Code.NO_SUCH_CHANNEL, Code.NOT_HELD):
+                    raise
 
     async def watch(self, conversation: str) -> AsyncGenerator[Event, None]:
         """Gives a `snapshot` event, and then `turn`, `text` and `heartbeat` events without end.
