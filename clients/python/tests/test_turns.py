@@ -1256,6 +1256,29 @@ async def test_a_read_that_a_deletion_overtakes_gives_the_new_conversation(
     assert [(turn["id"], turn["status"]) for turn in await turns.read("c")] == [("new", "queued")]
 
 
+async def test_a_parked_turn_whose_stop_is_unsettled_does_not_pass_for_skipped(
+    client: runnel.Client, topic: str, turns: Turns, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def stop_and_inspect(*arguments: Any, **options: Any) -> runnel.ChannelInfo:
+        if b'"stop"' in (await client.read("c", last=1, topic=topic)).messages[0].body:
+            # Another server's stop comes after this one has settled all that it knows of.
+            monkeypatch.undo()
+            await client.append("c", json.dumps({"type": "stop", "id": "a", "tentative": True}), topic=topic)
+        return await inspect(*arguments, **options)
+
+    inspect = client.inspect
+    await client.admin.set_topic(topic, max_attempts=1)
+    for id in "abc":
+        await turns.send("c", "?", id=id)
+    async with client.attach("c", topic=topic) as hold:
+        await hold.next()
+        while not (await hold.fail()).parked:
+            pass
+    monkeypatch.setattr(client, "inspect", stop_and_inspect)
+    await turns.stop("c", "c")
+    assert [turn["status"] for turn in await turns.read("c")] == ["stopped", "queued", "stopped"]
+
+
 async def test_a_conversation_that_has_lost_its_start_does_not_pass_for_whole(
     client: runnel.Client, topic: str, turns: Turns, spawn: Spawn
 ) -> None:

@@ -1027,6 +1027,29 @@ test("a read that a deletion overtakes gives the new conversation", async (t) =>
   deepEqual(shown, ["new queued"]);
 });
 
+test("a parked turn whose stop is unsettled does not pass for skipped", async (t) => {
+  const { topic, turns } = await setUp(t);
+  await client.admin.setTopic(topic, { maxAttempts: 1 });
+  for (const id of "abc") await turns.send("unwatched", "?", { id });
+  {
+    await using hold = await client.attach("unwatched", { topic });
+    await hold.next();
+    while (!(await hold.fail()).parked);
+  }
+  const inspect = client.inspect.bind(client);
+  const mocked = t.mock.method(client, "inspect", async (...call: Parameters<typeof inspect>) => {
+    if ((await client.read("unwatched", { topic, last: 1 })).messages[0]!.text.includes('"stop"')) {
+      // Another server's stop comes after this one has settled all that it knows of.
+      mocked.mock.restore();
+      await client.append("unwatched", JSON.stringify({ type: "stop", id: "a", tentative: true }), { topic });
+    }
+    return inspect(...call);
+  });
+  await turns.stop("unwatched", "c");
+  const statuses = (await turns.read("unwatched")).map(({ status }) => status);
+  deepEqual(statuses, ["stopped", "queued", "stopped"]);
+});
+
 test("a conversation that has lost its start does not pass for whole", async (t) => {
   const { topic, turns, serve } = await setUp(t);
   serve(echo, { onError: () => {} });

@@ -58,11 +58,14 @@ async function tryToResume(transcript: Transcript<unknown>): Promise<void> {
   try {
     // The pause may have changed since the inspect. Now no worker can change it.
     await transcript.catchUp();
+    const { committed, paused } = lease.held!;
+    const isParked = paused.parked && paused.attempts > 0;
+    // To commit the message of an unsettled turn would pass for a skip.
+    while (isParked && transcript.isUnsettled(committed.seq + 1)) await transcript.settle();
     const { current } = transcript;
     if (isNeeded(lease.held!, current)) return;
     // A holder can end a parking only by committing the message, which no turn may need any more.
-    const { committed, paused } = lease.held!;
-    if (paused.parked && paused.attempts > 0 && (!current || committed.compare(current.message.position) < 0))
+    if (isParked && (!current || committed.compare(current.message.position) < 0))
       await lease.commit(new Position(committed.life, committed.seq + 1));
     await lease.resume().catch((error) => {
       // Of all pauses, only a parking outlasts an operator's suspension for good.

@@ -190,6 +190,11 @@ export class Transcript<Content> {
     return undefined;
   }
 
+  /** Whether the record with this `seq` is the message of an unsettled turn. */
+  isUnsettled(seq: number): boolean {
+    return [...this.#unsettled.values()].some(({ message }) => message.position.seq === seq);
+  }
+
   /** About how many bytes of memory a reader of the conversation needs. */
   size(): number {
     const answers = [...this.turns.values()].reduce((sum, { text }) => sum + text.length, 0);

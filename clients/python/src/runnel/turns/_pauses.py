@@ -66,10 +66,14 @@ async def _try_to_resume(transcript: Transcript) -> None:
         # The pause may have changed since the inspect. Now no worker can change it.
         await transcript.catch_up()
         assert lease.held is not None
+        committed = lease.held.committed
+        is_parked = lease.held.paused.parked and lease.held.paused.attempts > 0
+        # To commit the message of an unsettled turn would pass for a skip.
+        while is_parked and transcript.is_unsettled(committed.seq + 1):
+            await transcript.settle()
         if not _is_needed(lease.held, transcript):
             # A holder can end a parking only by committing the message, which no turn may need any more.
-            committed, current = lease.held.committed, transcript.current
-            is_parked = lease.held.paused.parked and lease.held.paused.attempts > 0
+            current = transcript.current
             if is_parked and (current is None or committed < current.message.position):
                 await lease.commit(Position(committed.life, committed.seq + 1))
             try:

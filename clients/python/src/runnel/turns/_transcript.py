@@ -197,6 +197,10 @@ class Transcript:
         """The oldest unfinished turn that nobody has stopped or interrupted yet."""
         return next((turn for turn in self._unfinished.values() if not turn.stop_status), None)
 
+    def is_unsettled(self, seq: int) -> bool:
+        """Whether the record with this `seq` is the message of an unsettled turn."""
+        return any(turn.message.position.seq == seq for turn in self._unsettled.values())
+
     def size(self) -> int:
         """About how many bytes of memory a reader of the conversation needs."""
         answers = sum(len(state["text"]) for state in self.turns.values())
