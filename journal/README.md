@@ -578,3 +578,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [1023](1023-a-nested-reply-spoiled-a-task.md) A deeply nested A2A reply made its task and its owner's list unreadable.
 - [1024](1024-a-deletion-failed-a-read.md) A deletion made a read of turns fail with `NOT_HELD`.
 - [1025](1025-an-unparked-turn-passed-for-skipped.md) Ending a parking made a stopped turn pass for skipped.
+- [1026](1026-a-long-outage-ended-a-stream.md) A long outage ended a resumable stream whose writer was alive.

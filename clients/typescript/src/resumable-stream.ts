@@ -8,10 +8,11 @@
  */
 
 import type { UnderlyingSource } from "node:stream/web";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { Waiters } from "./aborts.js";
 import { Client } from "./client.js";
-import { ConditionFailed, Refused, ignore } from "./errors.js";
+import { ConditionFailed, Refused, RunnelError, Unknown, ignore } from "./errors.js";
 import * as limits from "./limits.js";
 import type { AppendOptions, Appended, Followed, Outgoing } from "./streams.js";
 import { type Message, Position, millisFrom } from "./values.js";
@@ -27,6 +28,8 @@ const HEARTBEATS = 4;
 const MAX_PIECE = 256 * 1024;
 /** More than the headers of one message take. */
 const HEADER_BYTES = 32;
+/** A writer's pause before it repeats an append that an outage has ended. */
+const RETRY_MS = 100;
 
 export interface CreateResumableStreamContextOptions {
   /** Keeps a serverless function alive until its stream has been written, as Next.js's `after` does. */
@@ -178,12 +181,14 @@ export class ResumableStreamContext {
     if (!created) return undefined;
 
     const ended = new AbortController();
-    const pace = { heartbeatMs: abandonAfter / HEARTBEATS, maxPiece };
+    const pace = { heartbeatMs: abandonAfter / HEARTBEATS, maxPiece, patienceMs: expires };
     const written = writePieces(channel, created.end, makeStream, pace, ended.signal);
     // The writer reads its own channel. That tells it of a stop, and gives its caller only text that others see too.
     const pieces = readPieces(channel, { after: created.end, abandonAfter });
     const { stream, drained } = drain(pieces);
-    const finished = Promise.all([written, drained.then(() => ended.abort())]);
+    // An outage ends that reader but not the writer, which then learns of a stop from its next append.
+    const watched = drained.then((error) => (isOutage(error) ? written : undefined));
+    const finished = Promise.all([written, watched.then(() => ended.abort())]);
     waitUntil?.(finished);
     return stream;
   }
@@ -269,7 +274,7 @@ async function writePieces(
   channel: Channel,
   last: Position,
   makeStream: MakeStream,
-  { heartbeatMs, maxPiece }: { heartbeatMs: number; maxPiece: number },
+  { heartbeatMs, maxPiece, patienceMs }: { heartbeatMs: number; maxPiece: number; patienceMs: number },
   ended: AbortSignal,
 ): Promise<void> {
   const stopped = new AbortController();
@@ -284,12 +289,36 @@ async function writePieces(
       const { text, ending } = source.take();
       const message = { body: text, headers: ending === "failed" ? { [ERROR]: ending } : undefined };
       const options = { close: ending !== undefined, expectedLast: last };
-      last = (await append(channel, [message], options)).end;
+      last = await appendDespiteOutage(channel, message, options, patienceMs);
       if (ending) return;
     }
   } catch (error) {
     if (!(error instanceof ConditionFailed)) console.error(`runnel: can't write to ${channel.name}:`, error);
     stop();
+  }
+}
+
+/** Gives the position of a writer's message. It repeats the append through an outage, for up to `patienceMs`. */
+async function appendDespiteOutage(
+  channel: Channel,
+  message: Outgoing,
+  options: { close: boolean; expectedLast: Position },
+  patienceMs: number,
+): Promise<Position> {
+  const deadline = performance.now() + patienceMs;
+  const next = new Position(options.expectedLast.life, options.expectedLast.seq + 1);
+  let mayBeStored = false;
+  for (;;) {
+    try {
+      return (await append(channel, [message], options)).end;
+    } catch (error) {
+      // Only the writer adds a message without closing the channel, so this one is an earlier try's.
+      const found = error instanceof ConditionFailed ? error.appended : undefined;
+      if (mayBeStored && found && !found.closed && found.end.compare(next) === 0) return next;
+      if (!isOutage(error) || performance.now() > deadline) throw error;
+      mayBeStored ||= error instanceof Unknown;
+    }
+    await sleep(RETRY_MS);
   }
 }
 
@@ -351,8 +380,11 @@ class SourceBuffer {
   }
 }
 
-/** Takes the pieces as fast as they come, whether or not anybody reads the returned stream. `drained` never rejects. */
-function drain(pieces: AsyncIterable<string>): { stream: ReadableStream<string>; drained: Promise<void> } {
+/**
+ * Takes the pieces as fast as they come, whether or not anybody reads the returned stream. `drained` never rejects, and
+ * gives their error if there was one.
+ */
+function drain(pieces: AsyncIterable<string>): { stream: ReadableStream<string>; drained: Promise<unknown> } {
   const changed = new Waiters();
   let [unread, isCancelled] = ["", false];
   let ending: { error?: unknown } | undefined;
@@ -367,6 +399,7 @@ function drain(pieces: AsyncIterable<string>): { stream: ReadableStream<string>;
       ending = { error };
     }
     changed.wake();
+    return ending.error;
   })();
   const source: UnderlyingSource<string> = {
     async pull(controller) {
@@ -389,6 +422,11 @@ function header(message: Message | undefined, name: string): string | undefined 
 function ignoreAbsence(error: unknown): undefined {
   if (error instanceof Refused && ["NO_SUCH_CHANNEL", "NOT_HELD"].includes(error.code)) return undefined;
   throw error;
+}
+
+function isOutage(error: unknown): boolean {
+  const codes = ["UNAVAILABLE", "DEADLINE", "OVERLOADED", "SESSION_FORGOTTEN"];
+  return error instanceof RunnelError && codes.includes(error.code);
 }
 
 function ignoreUnmetCondition(error: unknown): undefined {

@@ -4,7 +4,7 @@ import { deepEqual, equal, ok, rejects } from "node:assert/strict";
 import { once } from "node:events";
 import { after, test } from "node:test";
 
-import { connect } from "../dist/index.js";
+import { Unknown, connect } from "../dist/index.js";
 import { createResumableStreamContext } from "../dist/resumable-stream.js";
 import { LocalCluster } from "../dist/testing.js";
 import { PATIENCE_MS, PROGRAM, until } from "./cluster.js";
@@ -208,3 +208,42 @@ test("a reader does not take an outage of the brokers for the writer's silence",
   for await (const piece of resumed!) text += piece;
   equal(text, "whole");
 });
+
+test("a writer outlives an outage that is longer than its client's timeout", async () => {
+  const model = new Model();
+  await using server = await connect(cluster.servers, { timeout: 5_000 });
+  const waits: Promise<unknown>[] = [];
+  const options = { client: server, abandonAfter: 30_000, waitUntil: waits.push.bind(waits) };
+  await server.inspect("resumable-stream/long", { topic: "streams", timeout: PATIENCE_MS });
+  const first = await createResumableStreamContext(options).createNewResumableStream("long", model.make);
+  await say(model, first, "before ");
+  for (const node of [1, 2, 3]) cluster.pause(node);
+  try {
+    model.controller.enqueue("during ");
+    // A reader does not hang. Its call ends after the append's has.
+    await rejects(textOf(first), { code: "UNAVAILABLE" });
+  } finally {
+    for (const node of [1, 2, 3]) cluster.resume(node);
+  }
+  const resumed = await streams.resumeExistingStream("long");
+  equal(model.signal!.aborted, false);
+  model.finish("after");
+  equal(await textOf(resumed), "before during after");
+  await Promise.all(waits);
+});
+
+for (const isStored of [false, true]) {
+  test(`text whose append ended as unknown and was ${isStored ? "" : "not "}stored arrives once`, async (t) => {
+    const model = new Model();
+    const stream = await streams.createNewResumableStream(`unknown ${isStored}`, model.make);
+    const mocked = t.mock.method(client, "append", async (...call: Parameters<typeof client.append>) => {
+      mocked.mock.restore();
+      if (isStored) await client.append(...call);
+      throw new Unknown("SESSION_FORGOTTEN");
+    });
+    await say(model, stream, "once");
+    equal(model.signal!.aborted, false);
+    model.finish(" more");
+    equal(await textOf(stream), " more");
+  });
+}
