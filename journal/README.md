@@ -579,3 +579,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [1024](1024-a-deletion-failed-a-read.md) A deletion made a read of turns fail with `NOT_HELD`.
 - [1025](1025-an-unparked-turn-passed-for-skipped.md) Ending a parking made a stopped turn pass for skipped.
 - [1026](1026-a-long-outage-ended-a-stream.md) A long outage ended a resumable stream whose writer was alive.
+- [970](970-a-boot-without-volumes-condemned-them.md) A boot without their volumes condemned two intact disks.

@@ -396,6 +396,9 @@ pub struct Lead {
     /// How far away that end was when the beat was sent.
     #[prost(uint64, tag = "91")]
     pub lease_micros: u64,
+    /// How long ago a majority last confirmed this leader. Only a receiver that does not serve yet is told.
+    #[prost(uint32, optional, tag = "92")]
+    pub majority_age_millis: Option<u32>,
     /// What it takes to catch up.
     #[prost(message, required, tag = "70")]
     pub catch_up: CatchUp,

@@ -13,7 +13,6 @@ use runnel_core::control::REPLICAS;
 use runnel_core::history::Run;
 use runnel_core::peer::{Item, Kind};
 use runnel_proto::NodeId;
-use runnel_proto::wire::node_status::State;
 use runnel_proto::wire::{Cluster, Shard};
 
 use crate::greeting::Greeting;
@@ -71,7 +70,7 @@ impl<'a> Membership<'a> {
 
     /// To be called a few times a second. `has_links` says whether any other node is connected.
     pub fn keep(&mut self, broker: &mut Broker, has_links: bool, now: Instant) -> Result<(), Error> {
-        self.has_served = self.has_served || broker.status().state() != State::Waiting;
+        self.has_served |= broker.serves();
         if self.has_served && (has_links || broker.cluster().members.len() == 1) {
             self.in_touch_at = now;
         }

@@ -175,6 +175,7 @@ impl Broker {
         // Only an echo shows that a reading of the time is not an old one.
         if let Some(since) = moment.filter(|_| has_newest_time) {
             self.hear_time(from, &beat, since);
+            self.note_leaders(&beat.replicas, since);
         }
         self.check_time();
         self.witnesses_changed();
@@ -213,7 +214,7 @@ impl Broker {
     /// Takes the next step towards serving, if the witnesses now allow it.
     pub(super) fn witnesses_changed(&mut self) {
         if !self.host.health.serving {
-            if self.witnessing.awaited().is_empty() && !self.is_removed() {
+            if self.witnessing.awaited().is_empty() && self.unled_shards().is_empty() && !self.is_removed() {
                 match self.witnessing.has_unrecorded_run() {
                     // The next tick tells them of it.
                     true => self.host.peers.mark = self.witnessing.mark,

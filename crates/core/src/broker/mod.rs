@@ -9,6 +9,7 @@ mod beats;
 mod checkpoint;
 mod description;
 mod disk;
+mod first_run;
 mod forks;
 mod guard;
 mod health;
@@ -51,6 +52,7 @@ use crate::state::Eviction;
 use crate::storage::{Job, Log, Mark};
 use crate::witness::{Proof, Witnessing};
 use checkpoint::Checkpoints;
+use first_run::FirstRun;
 use health::Joiners;
 use hearsay::Hearsay;
 use room::RoomKeeper;
@@ -150,6 +152,7 @@ pub struct Broker {
     restored_peers: BTreeSet<NodeId>,
     is_undone: bool,
     hearsay: Hearsay,
+    first_run: FirstRun,
     steward: Steward,
     joiners: Joiners,
     usages: Usages,
@@ -467,6 +470,11 @@ impl Broker {
         };
         let record = || self.host.has_unreadable_record.then(|| "a record in the index".to_owned());
         self.replicas.iter().find_map(name).or_else(record)
+    }
+
+    /// Whether it has begun a run, and takes part in its shards.
+    pub fn serves(&self) -> bool {
+        self.host.health.serving
     }
 
     /// Whether it serves, every replica that it should have is a voter, and it can speak as a witness.

@@ -6,7 +6,7 @@ use prost::Message;
 use runnel_proto::wire::Cluster;
 use runnel_proto::{NodeId, ShardId};
 
-use super::{Broker, Replicas, Timekeeping};
+use super::{Broker, FirstRun, Replicas, Timekeeping};
 use crate::config::{Boot, Config, Instant};
 use crate::excuse::Excuse;
 use crate::history::Runs;
@@ -123,6 +123,7 @@ impl Broker {
             restored_peers: Default::default(),
             is_undone: false,
             hearsay: Default::default(),
+            first_run: FirstRun::new(start.now),
             steward: Default::default(),
             joiners: Default::default(),
             usages: Default::default(),

@@ -202,7 +202,7 @@ impl Broker {
                 self.host.clients.send(id, event::Kind::Status(self.status()));
             }
             Some(request::Kind::Vouch(_)) => {
-                if !self.witnessing.awaited().is_empty() {
+                if !self.witnessing.awaited().is_empty() || !self.unled_shards().is_empty() {
                     tracing::warn!("an operator has vouched for this node's disk");
                     self.trust_disk();
                 }
@@ -320,7 +320,10 @@ impl Broker {
         let is_waiting = |replica: &&Replica| replica.repair_status() == Repair::Waiting;
         let unrepairable: Vec<ShardId> = self.replicas.iter().filter(is_waiting).map(|it| it.shard).collect();
         let refuses_subjects = self.host.writers.is_refusing(self.host.now);
+        let unled = self.unled_shards().first().copied().filter(|_| self.witnessing.awaited().is_empty());
         let (state, detail) = match behind {
+            // Operators are told to vouch for nodes that are `waiting`, which would condemn this one's former disk.
+            _ if let Some(shard) = unled => (node_status::State::CatchingUp, why_unbuilt(shard)),
             _ if !self.host.health.serving => (node_status::State::Waiting, self.why_waiting()),
             _ if !unrepairable.is_empty() => (node_status::State::CatchingUp, why_unrepaired(&unrepairable)),
             0 if unknown != 0 => (
@@ -451,6 +454,13 @@ impl Broker {
             address(self.host.node),
         )
     }
+}
+
+fn why_unbuilt(shard: ShardId) -> String {
+    format!(
+        "its data folder is empty, and shard {shard} has no leader to rebuild it from. If the node's former disk can be \
+         had back, start it on that. Otherwise bring back that shard's other nodes, or see `runnel cluster salvage`"
+    )
 }
 
 /// The detail of a node whose damaged replicas of these shards have been offered no good copy.

@@ -29,7 +29,12 @@ impl Broker {
         let now = self.host.clock.estimate(self.host.now);
         let cluster = salvage::describe(&self.host.cluster, order, now)?;
         tracing::error!(lost = ?order.lost, "an operator has ordered a salvage: acknowledged data may be lost");
+        let awaits_only_leaders = !self.unled_shards().is_empty() && self.witnessing.awaited().is_empty();
         self.host.adopt(&cluster);
+        // The control group begins anew here. An empty disk that got it before its first run would pass for an old one.
+        if awaits_only_leaders {
+            self.trust_disk();
+        }
         Ok(())
     }
 

@@ -177,7 +177,10 @@ impl Replica {
             let known = self.followers.heard.get(&node).map(|heard| heard.replica);
             let members = self.consensus.followers().filter(|follower| follower.id.node() == node);
             let lease_until = self.leases.wanted_until(host.now);
+            let is_starting = host.peers.all.get(&node).is_some_and(|peer| !peer.health.serving);
+            let majority_age = host.now - self.followers.majority_at;
             let mut lead = Lead {
+                majority_age_millis: is_starting.then_some(majority_age.as_millis() as u32),
                 everywhere: self.everywhere,
                 lease_until_micros: lease_until.as_micros() as u64,
                 lease_micros: (lease_until - host.now).as_micros() as u64,

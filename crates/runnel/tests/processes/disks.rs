@@ -259,3 +259,42 @@ async fn a_bit_that_flips_in_a_message_is_never_delivered_and_is_repaired() {
     scene.cluster.until_whole();
     scene.read_back_from(HARMED).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_disks_are_still_good_after_their_nodes_have_run_without_them() {
+    let mut scene = Scene::set().await;
+    let (behind, unmounted) = (NodeId(1), [NodeId(2), NodeId(3)]);
+    scene.cluster.kill(behind).unwrap();
+    scene.ledger.write(&scene.client).await;
+    scene.kill_once_witnessed(&unmounted).await;
+    scene.cluster.start_node(behind).unwrap();
+    run_without_volumes_and_then_with_them(scene, unmounted).await;
+}
+
+/// The third node still leads its shards when the two start.
+#[tokio::test(flavor = "multi_thread")]
+async fn two_disks_are_still_good_after_their_nodes_have_restarted_at_once_without_them() {
+    let (mut scene, unmounted) = (Scene::set().await, [NodeId(2), NodeId(3)]);
+    unmounted.iter().for_each(|&node| scene.cluster.kill(node).unwrap());
+    run_without_volumes_and_then_with_them(scene, unmounted).await;
+}
+
+async fn run_without_volumes_and_then_with_them(scene: Scene, unmounted: [NodeId; 2]) {
+    let Scene { mut cluster, client, ledger } = scene;
+    let volumes =
+        unmounted.map(|node| (node, cluster.folder(node), cluster.root().join(format!("volume-{node}"))));
+    for (node, folder, volume) in &volumes {
+        std::fs::rename(folder, volume).unwrap();
+        cluster.start_node(*node).unwrap();
+    }
+    // That is time enough to begin a run, and have it recorded.
+    tokio::time::sleep(2 * UNWITNESSED).await;
+    unmounted.iter().for_each(|&node| cluster.kill(node).unwrap());
+    for (node, folder, volume) in &volumes {
+        _ = std::fs::remove_dir_all(folder);
+        std::fs::rename(volume, folder).unwrap();
+        cluster.start_node(*node).unwrap();
+    }
+    cluster.until_whole();
+    ledger.verify(&client).await;
+}

@@ -75,7 +75,12 @@ fn an_empty_disk_that_began_a_run_under_the_founding_description_is_not_set_asid
             world.stand_in(founder, &founding);
             world.start(founder);
         }
-        world.run_until("A has begun a run", seconds(5), |world| !world.is_waiting(A));
+        // Without a leader in reach, an empty disk begins a run only at an operator's word.
+        world.run_for(seconds(1));
+        world.vouch_for_empty_disk(A);
+        world.run_until("A has begun a run", seconds(4), |world| {
+            !world.status(A).unwrap().replicas.is_empty()
+        });
 
         // The members remember a higher run. The simulator fails the script if A takes its disk for an old one.
         world.heal();

@@ -1,8 +1,8 @@
 //! A real broker on a disk that can be copied. It has no clients, and hears nothing of Raft.
 
 use bytes::Bytes;
-use runnel_proto::NodeId;
 use runnel_proto::wire::Cluster;
+use runnel_proto::{NodeId, ShardId};
 
 use crate::broker::{Broker, Start};
 use crate::config::{BEAT, Config, Instant};
@@ -75,6 +75,8 @@ impl Machine {
         let mut machine = Machine { notes: Notes(disk.notes.clone()), disk, broker, unsynced: Vec::new() };
         machine.broker.set_time(Instant::ZERO, WALL);
         machine.broker.host.clock.start_from(WALL, WALL, Instant::ZERO);
+        // No leader is ever heard of here, and an empty disk that waited for one would put no witness to the test.
+        machine.broker.first_run.led.extend(machine.disk.given.shards.iter().map(|shard| ShardId(shard.id)));
         machine.flush();
         machine
     }
