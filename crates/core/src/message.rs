@@ -6,6 +6,8 @@
 //! ```text
 //! crc32 (4, little-endian) | topic | channel | time | header count | (name, value)* | body
 //! ```
+//!
+//! A *tombstone* ends after `time`. It takes the place of a message whose only copy was damaged.
 
 use bytes::Bytes;
 use runnel_proto::{Position, id, wire};
@@ -43,17 +45,40 @@ pub struct Stored<'a> {
 impl<'a> Stored<'a> {
     /// Appends the encoding of a message.
     pub fn encode(out: &mut Vec<u8>, topic: TopicId, channel: &[u8], time: LogTime, send: &wire::Send) {
+        Stored::encode_with(out, topic, channel, time, |out| {
+            out.number(send.headers.len() as u64);
+            for header in &send.headers {
+                out.string(header.name.as_bytes());
+                out.string(&header.value);
+            }
+            out.extend_from_slice(&send.body);
+        });
+    }
+
+    /// Appends a tombstone. The lost message's time is not known, so `time` is only an upper bound.
+    pub fn encode_tombstone(out: &mut Vec<u8>, topic: TopicId, channel: &[u8], time: LogTime) {
+        Stored::encode_with(out, topic, channel, time, |_| {});
+    }
+
+    /// Whether this stands for a message that is lost. [`Stored::to_wire`] refuses it.
+    pub fn is_tombstone(&self) -> bool {
+        self.content.is_empty()
+    }
+
+    #[inline]
+    fn encode_with(
+        out: &mut Vec<u8>,
+        topic: TopicId,
+        channel: &[u8],
+        time: LogTime,
+        content: impl FnOnce(&mut Vec<u8>),
+    ) {
         let start = out.len();
         out.extend_from_slice(&[0; 4]);
         out.number(topic.0);
         out.string(channel);
         out.number(time);
-        out.number(send.headers.len() as u64);
-        for header in &send.headers {
-            out.string(header.name.as_bytes());
-            out.string(&header.value);
-        }
-        out.extend_from_slice(&send.body);
+        content(out);
         let checksum = crc32fast::hash(&out[start + 4..]);
         out[start..][..4].copy_from_slice(&checksum.to_le_bytes());
     }

@@ -201,6 +201,8 @@ pub enum Missing {
     Gone,
     /// It failed its checksum.
     Damaged,
+    /// A [tombstone](crate::message) has taken its place. No replica has the message, so a repair would not help.
+    Lost,
 }
 
 /// Reads consecutive messages of one life.
@@ -270,6 +272,8 @@ pub struct Export {
     pub transfer: u64,
     /// From 0.
     pub chunk: u64,
+    /// No other replica has the shard, so a message that fails its checksum goes as a [tombstone](crate::message).
+    pub is_only_copy: bool,
 }
 
 /// What has changed since the last checkpoint.

@@ -86,6 +86,8 @@ pub(crate) fn is_bad_sector(error: &io::Error) -> bool {
 pub(crate) enum Fault {
     Disk(Error),
     Space(SpaceId, String),
+    /// Bytes of a space were read, and fail their checksum. Unlike a read that fails, that will not mend.
+    Checksum(SpaceId, String),
 }
 
 impl From<Error> for Fault {
@@ -99,7 +101,7 @@ impl Fault {
     pub(crate) fn report(self, done: &mut Vec<Done>) -> Result<(), Error> {
         match self {
             Fault::Disk(error) => return Err(error),
-            Fault::Space(space, why) => done.push(Done::Damaged(space, why)),
+            Fault::Space(space, why) | Fault::Checksum(space, why) => done.push(Done::Damaged(space, why)),
         }
         Ok(())
     }

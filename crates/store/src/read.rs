@@ -144,7 +144,9 @@ pub fn messages(
     while read.since > 0 && first < late {
         let middle = first.midpoint(late);
         let Some(found) = message(middle)? else { return Ok(Some(Err(Missing::Gone))) };
-        if found.stored().time < read.since { first = middle + 1 } else { late = middle }
+        // A lost message may have been late enough, so the search never passes over one on its own word.
+        let is_early = found.stored().time < read.since && !found.stored().is_tombstone();
+        if is_early { first = middle + 1 } else { late = middle }
     }
 
     let (mut messages, mut cost, mut turn) = (take(&mut read.so_far), 0, Turn::begin(parts));
@@ -153,6 +155,13 @@ pub fn messages(
         let Some(found) = message(seq)? else {
             return Ok(Some(if messages.is_empty() { Err(Missing::Gone) } else { Ok(messages) }));
         };
+        if found.stored().is_tombstone() {
+            return Ok(Some(if read.may_end_early && !messages.is_empty() {
+                Ok(messages)
+            } else {
+                Err(Missing::Lost)
+            }));
+        }
         let position = Position::new(read.first.life, seq);
         let message = found.stored().to_wire(position, &found.0);
         let message =
@@ -203,7 +212,7 @@ impl Verified {
 
 fn damage(space: SpaceId, what: String, Location { address, .. }: Location) -> Fault {
     let (file, offset) = (SegmentId::of(address).file_name(), offset_of(address));
-    Fault::Space(space, format!("{what} fails its checksum, in {file} at {offset}"))
+    Fault::Checksum(space, format!("{what} fails its checksum, in {file} at {offset}"))
 }
 
 /// A name's record, settled by its space's summary. `None` if the view has no such space.

@@ -90,9 +90,10 @@ impl Broker {
                 let Some(job) = self.host.jobs.expect_export(replica.shard, from, transfer, number) else {
                     return;
                 };
+                let (space, is_only_copy) = (replica.state.space, replica.is_damaged_only_copy());
                 self.host
                     .jobs
-                    .push(Job::Export(job, Export { space: replica.state.space, transfer, chunk: number }));
+                    .push(Job::Export(job, Export { space, transfer, chunk: number, is_only_copy }));
             }
             None => {
                 self.host.peers.send(from, Kind::Chunk(Chunk { shard, transfer, number, ..Chunk::default() }))

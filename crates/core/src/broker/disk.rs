@@ -9,7 +9,7 @@ use crate::host::Purpose;
 use crate::ids::SpaceId;
 use crate::message::Address;
 use crate::peer::{Chunk, Kind};
-use crate::storage::{Done, JobId, Mark};
+use crate::storage::{Done, JobId, Mark, Missing};
 
 impl Broker {
     /// Says for how long the oldest [`Job::Read`](crate::storage::Job::Read) or listing that a thread is running has
@@ -40,10 +40,13 @@ impl Broker {
             Done::Read(job, result) => {
                 let (shard, _) = self.finish(job);
                 let Some(replica) = self.replicas.touch(shard) else { return };
+                let is_lost = matches!(result, Err(Missing::Lost));
                 let stranded =
                     replica.leading(&mut self.host).and_then(|mut leading| leading.read_done(job, result));
                 if let Some(stranded) = stranded {
-                    replica.found_damage("a message that is held can't be read", &mut self.host);
+                    if !is_lost {
+                        replica.found_damage("a message that is held can't be read", &mut self.host);
+                    }
                     // A replica that can be repaired has resigned, which sends its clients to the next leader.
                     if let Some(mut leading) = replica.leading(&mut self.host) {
                         leading.give_up(stranded);

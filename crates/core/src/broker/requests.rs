@@ -319,6 +319,7 @@ impl Broker {
         let lacking = self.witnessing.lacking(self.host.now);
         let is_waiting = |replica: &&Replica| replica.repair_status() == Repair::Waiting;
         let unrepairable: Vec<ShardId> = self.replicas.iter().filter(is_waiting).map(|it| it.shard).collect();
+        let damaged = self.replicas.iter().find(|replica| replica.is_damaged_only_copy());
         let refuses_subjects = self.host.writers.is_refusing(self.host.now);
         let unled = self.unled_shards().first().copied().filter(|_| self.witnessing.awaited().is_empty());
         let (state, detail) = match behind {
@@ -341,6 +342,10 @@ impl Broker {
             0 if self.host.health.nearly_full => (
                 node_status::State::Serving,
                 "the disk is nearly full, so a shard that cannot do without it refuses sends".into(),
+            ),
+            0 if let Some(Replica { shard, .. }) = damaged => (
+                node_status::State::Serving,
+                format!("its copy of shard {shard} is damaged and is the only one, so calls that need a damaged message are refused"),
             ),
             0 if refuses_subjects => (
                 node_status::State::Serving,

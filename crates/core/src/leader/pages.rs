@@ -249,7 +249,7 @@ impl Leading<'_> {
                     Ok(messages) => answer::Kind::Page(Page { messages, end: Some(end) }),
                     Err(missing) => {
                         let slot = self.state.table.peek(Key { topic, name: &name });
-                        if missing == Missing::Damaged
+                        if missing != Missing::Gone
                             || slot.is_some_and(|slot| self.state.record(slot).holds(first))
                         {
                             return Some(Stranded::Read(asker));

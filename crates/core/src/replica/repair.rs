@@ -81,6 +81,13 @@ impl Replica {
         self.repair.is_damaged && (!self.is_voter() || self.voters().any(|voter| may_be_good(voter.node())))
     }
 
+    /// Whether the replica is damaged and its shard's only voter, as after a salvage. No repair can bring back what is
+    /// damaged then, so other nodes copy the rest. Once one of them votes, this replica is repaired from that copy.
+    pub fn is_damaged_only_copy(&self) -> bool {
+        // A replica that does not lead yet may have other voters in the entries that it has not applied.
+        self.repair.is_damaged && !self.has_lost_checkpoint() && self.leads() && self.voters().eq([self.id()])
+    }
+
     /// Whether the replica has nothing but its recent entries, because it started without its checkpoint.
     pub fn has_lost_checkpoint(&self) -> bool {
         self.state.is_placeholder() && self.repair.is_damaged && self.has_copy()
@@ -148,7 +155,7 @@ impl Replica {
     /// The size of this replica's checkpoint, if the replica on `node` is damaged and could be repaired from it.
     pub(super) fn offer_to(&self, node: NodeId, host: &Host) -> Option<u64> {
         let needed = self.repair.damaged_peers.get(&node)?;
-        (self.can_export() && self.state.saved_index() >= needed.index)
+        (self.can_export() && !self.repair.is_damaged && self.state.saved_index() >= needed.index)
             .then(|| host.room.size_of(self.state.space))
     }
 

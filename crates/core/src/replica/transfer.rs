@@ -206,7 +206,7 @@ impl Replica {
 
     /// Whether another node may copy this replica's last checkpoint.
     pub fn can_export(&self) -> bool {
-        self.state.saved_index() != 0 && !self.repair.is_damaged
+        self.state.saved_index() != 0 && (!self.repair.is_damaged || self.is_damaged_only_copy())
     }
 
     pub fn chunk_arrived(&mut self, chunk: Chunk, host: &mut Host) {

@@ -1,10 +1,11 @@
 //! Nodes join a cluster that is in use, and what that changes for the first of them.
 
 use std::net::SocketAddr;
+use std::os::unix::fs::FileExt;
 
 use runnel_bench::cluster::probe::probe;
 use runnel_bench::cluster::{disk, free_addresses};
-use runnel_client::NodeId;
+use runnel_client::{Code, NodeId, Start};
 
 use crate::harness::program::{Running, run, runnel};
 use crate::harness::*;
@@ -142,4 +143,61 @@ async fn waiting_outlasts_a_pause_in_the_evening_out() {
     cluster.start_node(new).unwrap();
     cluster.run("cluster wait").await.ok();
     assert!(is_even(&cluster.description().await, 4));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_only_copy_with_a_damaged_message_gets_three_copies_which_all_refuse_that_message() {
+    let mut cluster = Cluster::start(1);
+    let (client, first) = (cluster.client().await, NodeId(1));
+    let (bodies, mut sent) = ([(); 3].map(|()| random_body(100)), Vec::new());
+    for body in &bodies {
+        sent.push(client.send("chat", body.clone()).await.unwrap());
+    }
+    cluster.prepare_to_grow(first);
+    // After the second checkpoint of this start, no intact entry is left in memory.
+    let is_saved = async || {
+        client.send("other", "a change").await.unwrap();
+        (cluster.status(first).await.counters["checkpoints"] >= 2).then_some(())
+    };
+    until_some("the messages are behind a checkpoint", is_saved).await;
+    let (segment, offset) = cluster.find_in_log(first, &bodies[1]).unwrap();
+    let segment = std::fs::File::options().write(true).open(segment).unwrap();
+    segment.write_all_at(&[bodies[1][0] ^ 1], offset).unwrap();
+
+    let refuses_just_that = async || {
+        for at in [0, 2] {
+            let page = client.read("chat", Start::From(sent[at]), 1).await.unwrap();
+            assert_eq!(page.messages[0].body, bodies[at]);
+        }
+        for start in [Start::Oldest, Start::From(sent[1]), Start::Since(1)] {
+            assert_refused(client.read("chat", start, 0).await, Code::Damaged);
+        }
+    };
+    refuses_just_that().await;
+    let detail = cluster.status(first).await.detail;
+    assert!(detail.contains("damaged"), "{detail}");
+
+    cluster.join().await;
+    cluster.join().await;
+    cluster.until_even(3).await;
+    cluster.until_whole();
+    refuses_just_that().await;
+    cluster.kill(first).unwrap();
+    refuses_just_that().await;
+    // The hold ends at the lost message, which may be before its holder has taken the first.
+    let mut hold = client.attach("chat").await.unwrap();
+    let mut outcome = in_time("a message or the end", hold.next()).await;
+    if let Ok(message) = &outcome {
+        assert_eq!(message.body, bodies[0]);
+        outcome = in_time("the hold ends", hold.next()).await;
+    }
+    assert_eq!(outcome.unwrap_err().code(), Code::Damaged);
+    for position in &sent[..2] {
+        cluster.run(&format!("channel skip chat {position}")).await.ok();
+    }
+    let mut hold = client.attach("chat").await.unwrap();
+    assert_eq!(next(&mut hold).await.body, bodies[2]);
+    for node in cluster.others(first) {
+        assert_eq!(cluster.status(node).await.counters["damaged_replicas"], 0);
+    }
 }

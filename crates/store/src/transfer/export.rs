@@ -15,7 +15,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use runnel_core::channel::{Key, Record};
 use runnel_core::ids::{LogTime, SpaceId, TopicId};
-use runnel_core::message::{Address, Location};
+use runnel_core::message::{Address, Location, Stored};
 use runnel_core::storage::Export;
 use runnel_core::summary::Summary;
 use runnel_proto::Position;
@@ -77,7 +77,7 @@ impl Exports {
             && let Some(mut source) = progress.source.take()
         {
             let mut chunk = ChunkWriter::new(export.transfer, export.chunk);
-            match source.fill(parts, &mut chunk)? {
+            match source.fill(parts, export.is_only_copy, &mut chunk)? {
                 Filled::Chunk => progress.source = Some(source),
                 Filled::LastChunk => chunk.push(Item::End),
                 Filled::Nothing => return Ok(None),
@@ -161,7 +161,7 @@ impl Source {
         Some(Source { space, summary, index: view.index, entries, unsent_summary: None, channel: None })
     }
 
-    fn fill(&mut self, parts: &Parts, chunk: &mut ChunkWriter) -> Result<Filled, Fault> {
+    fn fill(&mut self, parts: &Parts, is_only_copy: bool, chunk: &mut ChunkWriter) -> Result<Filled, Fault> {
         let (mut passed_over, due) = (0, (parts.options.clock)() + CHUNK_TIME);
         loop {
             let before = chunk.bytes();
@@ -175,8 +175,14 @@ impl Source {
             } else if let Some(channel) = &mut self.channel
                 && let Some(seq) = channel.unsent.next()
             {
-                if !channel.send(parts, self.space, &*self.index, seq, chunk)? {
-                    return Ok(Filled::Nothing);
+                match channel.send(parts, self.space, &*self.index, seq, chunk) {
+                    Ok(true) => {}
+                    Ok(false) => return Ok(Filled::Nothing),
+                    // A disk that fails every read for a while must not have its whole shard given up.
+                    Err(Fault::Checksum(_, why)) if is_only_copy => {
+                        channel.send_tombstone(seq, self.summary.time, &why, chunk)
+                    }
+                    Err(fault) => return Err(fault),
                 }
             } else if let Some((key, value)) = self.entries.next().transpose()? {
                 self.send_entry(&key, &value, chunk)?;
@@ -221,6 +227,14 @@ impl Source {
 }
 
 impl Channel {
+    fn send_tombstone(&self, seq: u64, time: LogTime, why: &str, chunk: &mut ChunkWriter) {
+        let (channel, position) = (String::from_utf8_lossy(&self.name), Position::new(self.life, seq));
+        tracing::error!(topic = self.topic.0, ?channel, %position, "a message is lost, since it has no other copy: {why}");
+        let mut tombstone = Vec::new();
+        Stored::encode_tombstone(&mut tombstone, self.topic, &self.name, time);
+        chunk.push(Item::Message(seq, &tombstone));
+    }
+
     /// Adds a message to a chunk if it is still held. Says whether the export can go on.
     fn send(
         &self,

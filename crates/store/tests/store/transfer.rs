@@ -5,20 +5,20 @@ use proptest::prelude::*;
 use prost::Message;
 use runnel_core::codec::Malformed;
 use runnel_core::ids::SpaceId;
-use runnel_core::storage::{Done, Export, Job, JobId, Saved};
+use runnel_core::storage::{Done, Export, Job, JobId, Missing, Read, Saved};
 use runnel_core::summary::Summary;
 use runnel_proto::wire::Group;
 use runnel_store::memory::Drive;
 use runnel_store::{Error, Options, Store};
 
 use crate::jobs::flip;
-use crate::rig::{HISTORY, Rig, SPACE, TINY, random, run, tidy};
+use crate::rig::{HISTORY, Rig, SPACE, TINY, random, read_messages, run, tidy};
 
 /// Above those that the rig's checkpoints give up.
 const COPY: SpaceId = SpaceId(20);
 
 fn export(store: &Store, transfer: u64, chunk: u64) -> Option<Bytes> {
-    let job = Job::Export(JobId(0), Export { space: SPACE, transfer, chunk });
+    let job = Job::Export(JobId(0), Export { space: SPACE, transfer, chunk, is_only_copy: false });
     let Ok(Done::Exported(_, chunk)) = run(store, job) else { panic!("not exported") };
     chunk
 }
@@ -228,7 +228,46 @@ fn damage_is_not_sent() {
     rig.chatter(1).unwrap();
     flip(&drive, rig.last_entry.1);
     let mut done = Vec::new();
-    rig.store.run(Job::Export(JobId(0), Export { space: SPACE, transfer: 1, chunk: 0 }), &mut done).unwrap();
+    let export = Export { space: SPACE, transfer: 1, chunk: 0, is_only_copy: false };
+    rig.store.run(Job::Export(JobId(0), export), &mut done).unwrap();
+    assert!(matches!(done[..], [Done::Damaged(SPACE, _), Done::Exported(_, None)]));
+}
+
+#[test]
+fn an_only_copy_sends_a_tombstone_for_a_damaged_message_and_so_do_its_copies() {
+    let drive = Drive::new(0);
+    let mut rig = Rig::on(&drive);
+    let sent = [(); 3].map(|()| (rig.send("chat", 20), rig.last_entry.1));
+    rig.checkpoint().unwrap();
+    flip(&drive, sent[1].1);
+    let export = |chunk| {
+        let export = Export { space: SPACE, transfer: 1, chunk, is_only_copy: true };
+        let Ok(Done::Exported(_, chunk)) = run(&rig.store, Job::Export(JobId(0), export)) else { panic!() };
+        chunk
+    };
+    let mut chunks: Vec<Bytes> = (0..).map_while(export).collect();
+    for seed in 1..=2 {
+        let store = Drive::new(seed).open(TINY).unwrap().store;
+        import_all(&store, SPACE, &chunks).unwrap();
+        let outcomes = sent.map(|(first, _)| {
+            let read = Read { first, last: first.seq, known: Vec::new(), ..rig.shard.read(SPACE, "chat") };
+            read_messages(&store, read).unwrap().map(|messages| messages.len())
+        });
+        assert_eq!(outcomes, [Ok(1), Err(Missing::Lost), Ok(1)]);
+        chunks = export_all(&store);
+    }
+}
+
+#[test]
+fn an_only_copy_gives_up_no_message_that_it_merely_cannot_read() {
+    let drive = Drive::new(0);
+    let mut rig = Rig::on(&drive);
+    rig.chatter(1).unwrap();
+    let address = rig.last_entry.1.address.0;
+    drive.spoil_sector(&format!("{:010}.log", address >> 32), u64::from(address as u32));
+    let mut done = Vec::new();
+    let export = Export { space: SPACE, transfer: 1, chunk: 0, is_only_copy: true };
+    rig.store.run(Job::Export(JobId(0), export), &mut done).unwrap();
     assert!(matches!(done[..], [Done::Damaged(SPACE, _), Done::Exported(_, None)]));
 }
 
