@@ -581,3 +581,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [1026](1026-a-long-outage-ended-a-stream.md) A long outage ended a resumable stream whose writer was alive.
 - [970](970-a-boot-without-volumes-condemned-them.md) A boot without their volumes condemned two intact disks.
 - [971](971-a-damaged-only-copy-was-never-copied.md) One damaged message kept a shard's only copy from being copied.
+- [972](972-one-vouch-was-not-enough.md) One vouch did not release a node that had excused a witness.

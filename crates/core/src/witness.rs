@@ -444,6 +444,10 @@ impl Witnessing {
         }
         // Until a run is recorded its mark must stand still.
         if !self.is_established() {
+            // A vouch that began the run came before any witness could record it, so too early to show this.
+            if self.is_vouched_for && self.is_stranded(now) {
+                self.drop_excuse();
+            }
             return;
         }
         let is_absent = |node: &NodeId| now >= self.contacts[node].at + patience;

@@ -178,3 +178,16 @@ fn a_node_that_stops_hearing_both_witnesses_a_moment_apart_excuses_neither() {
         assert_eq!(world.gauge(A, "lacking_witnesses"), 0);
     });
 }
+
+#[test]
+fn one_vouch_releases_a_node_that_starts_beside_the_witness_that_it_had_excused() {
+    play(3, |world, client| {
+        lose_c(world, client);
+        [A, B, C].into_iter().for_each(|node| world.kill(node));
+        world.rejoin(C);
+        [B, C].into_iter().for_each(|node| world.start(node));
+        world.run_for(seconds(5));
+        [B, C].into_iter().for_each(|node| world.vouch(node));
+        world.sent(client);
+    });
+}
