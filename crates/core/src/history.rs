@@ -28,7 +28,7 @@ pub struct Run {
     /// The node.
     #[prost(uint32, tag = "1")]
     pub node: u32,
-    /// Its disk, whose id a backup shares.
+    /// Its disk, whose [id](Run::disk_id) a backup shares.
     #[prost(fixed64, tag = "2")]
     pub disk: u64,
     /// The `run` of its marks.
@@ -52,6 +52,12 @@ pub struct Run {
 }
 
 impl Run {
+    /// The id under which a disk's runs are named. It changes when the node is given up and gets new witnesses. The former
+    /// ones may not have heard of that, and could let an earlier copy of the disk begin a run whose number has been used.
+    pub(crate) fn disk_id(disk: u64, emptied_version: u64) -> u64 {
+        disk ^ emptied_version.rotate_left(32)
+    }
+
     fn is_numbered_like(&self, other: &Run) -> bool {
         (self.node, self.disk, self.number) == (other.node, other.disk, other.number)
     }

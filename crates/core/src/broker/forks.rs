@@ -50,9 +50,10 @@ impl Broker {
             return;
         }
         let named = self.runs.all().into_iter().find(|run| run.name == self.process);
+        let member = self.host.cluster.member(self.host.node);
         let run = named.unwrap_or(Run {
             node: self.host.node.0,
-            disk: self.disk,
+            disk: Run::disk_id(self.disk, member.map_or(0, |member| member.emptied_version)),
             number: self.witnessing.mark.run,
             name: self.process,
             began_at: self.host.clock.estimate(self.host.now),
