@@ -583,3 +583,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [971](971-a-damaged-only-copy-was-never-copied.md) One damaged message kept a shard's only copy from being copied.
 - [972](972-one-vouch-was-not-enough.md) One vouch did not release a node that had excused a witness.
 - [973](973-an-old-copy-passed-for-a-restore.md) A copy from before its node was given up passed for a restore.
+- [1000](1000-the-eighth-check.md) The eighth check of the promises: a death just after growth stops every shard, and three tests were wrong.
