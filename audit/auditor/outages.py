@@ -347,7 +347,8 @@ class Crowded(Watched, FullDisks):
 
     async def make_room(self, start, shards, full, down=()):
         for node in full:
-            (node.disk / "filler").unlink()
+            # That can take seconds on a busy machine, and the callers share this event loop.
+            await asyncio.to_thread((node.disk / "filler").unlink)
         self.record.write("no_room", shards=shards, start=start, end=now() + SERVES_WITHIN)
         await self.window("room again", self.majority_without(*down), down, ["down"])
         for node in down:

@@ -12,7 +12,7 @@ FLAW_CODES = {
     "over the unread limit": "LIMIT_REACHED",
     "wrong position": "WRONG_POSITION",
 }
-REFUSED_STATUS = 3
+ERROR_STATUS, REFUSED_STATUS = 1, 3
 # Spans of a monotonic clock are given a tenth.
 SURELY = 0.9
 
@@ -62,7 +62,9 @@ def first_refusal(round, send, require):
 
 
 def lines(trial, require):
-    exact = digests(trial) == list(trial["before"]) and trial["status"] == REFUSED_STATUS
+    # The status of a refusal says that nothing has happened, so it is right only if the first line failed.
+    status = ERROR_STATUS if trial["before"] else REFUSED_STATUS
+    exact = digests(trial) == list(trial["before"]) and trial["status"] == status
     require("pipelines", "`send --lines` stores just the lines before the one that fails", exact, trial["errors"])
 
 

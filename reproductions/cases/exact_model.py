@@ -112,6 +112,8 @@ class State:
         it = self.groups[group]
         if it.committed == len(self.messages):
             return "NOTHING_UNREAD"
+        if it.is_parked and not it.attempts:
+            return "WRONG_POSITION"
         it.attempts, it.reason = it.attempts + 1, reason
         it.is_backing_off, it.is_parked = True, it.is_parked or it.attempts >= MAX_ATTEMPTS
         return it.pause()
