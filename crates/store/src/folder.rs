@@ -327,7 +327,8 @@ impl Folder {
             let (id, version) = note.split_once(' ').unwrap_or_default();
             let is_foreign =
                 id.parse().map_or_else(|_| !has_identity_of(&place, cluster), |id: u64| id != cluster.id);
-            let is_irreplaceable = place.join(IRREPLACEABLE).try_exists()?;
+            // A place that can't be looked into, such as an operator's file, is kept.
+            let is_irreplaceable = place.join(IRREPLACEABLE).try_exists().unwrap_or(true);
             if is_foreign || is_irreplaceable || version.parse().unwrap_or(0) < salvaged_at {
                 kept.push(place);
             } else {
