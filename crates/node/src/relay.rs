@@ -24,7 +24,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use runnel_core::Relay;
-use runnel_core::config::PROBE_TIMEOUT;
+use runnel_core::config::{CLIENT_SILENCE, PROBE_TIMEOUT};
 use runnel_proto::frame::{self, Boundaries, Caller};
 use runnel_proto::wire::{Empty, Event, Hello, Request, event, request};
 use runnel_proto::{Code, Error, NodeId};
@@ -57,7 +57,8 @@ const DIAL_STAGGER: Duration = Duration::from_millis(250);
 /// The time for reaching the target. A client waits 3 s for its `Welcome`, and should hear why there is none.
 const DIAL_TIMEOUT: Duration = Duration::from_millis(2_750);
 /// A connection ends if none of the client's bytes has been passed on for this long. Clients ping every 5 s.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// The target must give up first: it counts an attempt for a worker that has vanished, but none for a relay that closes.
+const IDLE_TIMEOUT: Duration = CLIENT_SILENCE.saturating_add(Duration::from_secs(10));
 /// How long a client is given to read the last bytes, and to close its end.
 const LINGER: Duration = Duration::from_secs(1);
 
