@@ -209,7 +209,7 @@ impl Engine<'_> {
     /// Takes the next step of a stop, and says whether the node may go.
     fn continue_stop(&mut self, vitals: &Vitals) -> bool {
         // The HTTP requests under way usually end through the other nodes, after this one has stopped.
-        let has_last_requests = self.broker.is_needed() && !vitals.drain();
+        let has_last_requests = self.broker.must_end_requests_first() && !vitals.drain();
         self.broker.announce_stop(has_last_requests);
         if has_last_requests {
             return false;

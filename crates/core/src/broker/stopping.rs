@@ -12,7 +12,8 @@ use runnel_proto::NodeId;
 use runnel_proto::wire::replica_status::Role;
 
 use super::Broker;
-use crate::config::{Instant, SILENCE};
+use crate::config::{Instant, SILENCE, SLOW_BEAT};
+use crate::host::Peer;
 use crate::replica::Replica;
 
 /// It gives up when it has been rid of no shard for this long,
@@ -62,8 +63,7 @@ impl Broker {
     /// Whether a node that has prepared to stop has done all that it can. Ask after every turn.
     pub fn may_stop(&mut self) -> bool {
         let (now, led) = (self.host.now, self.count_led());
-        let mut present = self.host.peers.all.values().filter(|peer| peer.heard_within(now, SILENCE));
-        let is_awaited = present.any(|peer| peer.health.has_last_requests) && self.is_needed();
+        let is_awaited = self.present_peers().any(|peer| peer.health.has_last_requests) && self.is_needed();
         let Some(stopping) = &mut self.stopping else { return false };
         if led < stopping.led.0 {
             stopping.led = (led, now);
@@ -75,10 +75,21 @@ impl Broker {
         is_alone || now >= stopping.since + LONGEST || now >= stopping.led.1 + linger && !is_awaited
     }
 
-    /// Whether some shard has no majority without this node and the peers that are stopping, so that its calls cannot
-    /// end once the node has stopped.
-    pub fn is_needed(&self) -> bool {
+    /// Whether this node's last requests might find nobody to end through once it has stopped. A node that votes in no
+    /// shard can't tell from its replicas that the whole cluster is stopping, so it goes by any peer that is.
+    pub fn must_end_requests_first(&self) -> bool {
+        let votes = self.replicas.iter().any(|replica| replica.status().voters.contains(&self.host.node.0));
+        self.is_needed() || !votes && self.present_peers().any(|peer| peer.health.is_stopping)
+    }
+
+    /// Whether some shard has no majority without this node and the peers that are stopping.
+    fn is_needed(&self) -> bool {
         self.replicas.iter().any(|replica| self.is_needed_by(replica))
+    }
+
+    /// The peers that still run. One that shares no shard with this node beats only slowly.
+    fn present_peers(&self) -> impl Iterator<Item = &Peer> {
+        self.host.peers.all.values().filter(|peer| peer.heard_within(self.host.now, SLOW_BEAT + SILENCE))
     }
 
     fn count_led(&self) -> usize {

@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io::{BufRead, BufReader, Write};
-use std::net::TcpStream;
+use std::net::{SocketAddr, TcpStream};
 use std::time::{Duration, Instant};
 
 use runnel_client::{NodeId, ShardId};
@@ -69,16 +69,30 @@ fn a_node_without_which_nothing_serves_answers_the_http_request_under_way_before
 
 #[test]
 fn nodes_that_all_stop_at_once_answer_the_http_request_under_way() {
-    let (mut cluster, http) = web::watched_cluster(3);
+    let (cluster, http) = web::watched_cluster(3);
+    stop_all_beside_an_http_request(cluster, &http);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_drained_node_that_stops_with_all_others_answers_its_http_request_under_way() {
+    let (cluster, http) = web::watched_cluster(4);
+    cluster.run("node drain 1").await.ok();
+    wait(&cluster, "60s").await.ok();
+    stop_all_beside_an_http_request(cluster, &http);
+}
+
+fn stop_all_beside_an_http_request(mut cluster: Cluster, http: &[SocketAddr]) {
     web::expect(201, http[0], "PUT /v1/stream/answer", &[("Content-Type", "text/plain")], "");
     let head = "POST /v1/stream/answer HTTP/1.1\r\nHost: localhost\r\nContent-Type: text/plain\r\n\
                 Content-Length: 2\r\nExpect: 100-continue\r\n\r\n";
     let slow = TcpStream::connect(http[0]).unwrap();
     assert!(status(&slow, head).contains("100"));
 
-    // The other two have no requests, and would be gone after a second.
+    // The others have no requests, and would be gone after a second.
     let began = Instant::now();
-    [3, 2, 1].into_iter().for_each(|node| cluster.ask_to_stop(NodeId(node)).unwrap());
+    for node in (1..=http.len() as u32).rev() {
+        cluster.ask_to_stop(NodeId(node)).unwrap();
+    }
     std::thread::sleep(Duration::from_millis(1_400).saturating_sub(began.elapsed()));
     let answer = status(&slow, "ab");
     assert!(answer.contains("204"), "the append under way has got {answer:?}");
