@@ -26,8 +26,18 @@ const READER_GONE: u8 = 141;
 /// so this one must end otherwise.
 pub fn after_effect(error: anyhow::Error, done: impl std::fmt::Display) -> anyhow::Error {
     match error.downcast_ref() {
-        Some(Failure::Refused(cause)) => anyhow::anyhow!("{done}, and the rest was refused: {cause}"),
+        Some(Failure::Refused(_)) => error.context(PartlyDone(done.to_string())),
         _ => error,
+    }
+}
+
+/// What a command had done before a refusal. The refusal stays inside the error, for `--json` to print.
+#[derive(Debug)]
+struct PartlyDone(String);
+
+impl std::fmt::Display for PartlyDone {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(&self.0)
     }
 }
 
@@ -36,6 +46,10 @@ pub fn report(error: &anyhow::Error) -> ExitCode {
         return ExitCode::from(READER_GONE);
     }
     match error.downcast_ref() {
+        Some(Failure::Refused(cause)) if let Some(done) = error.downcast_ref::<PartlyDone>() => {
+            note!("error: {done}, and the rest was refused: {cause}");
+            ExitCode::FAILURE
+        }
         Some(Failure::Refused(cause)) => {
             note!("refused: {cause}");
             ExitCode::from(REFUSED)

@@ -161,6 +161,8 @@ async fn send_ends_as_refused_only_if_it_has_stored_no_line() {
     shell.run("topic create small --max-unread-messages 2").await.ok();
     shell.feed("1\n2\n3\n", "send log --lines --topic small").await.failed(1, "stored up to line 2");
     shell.feed("3\n", "send log --lines --topic small").await.failed(REFUSED, "refused");
+    let ended = shell.feed("1\n2\n3\n", "send other --lines --topic small --json").await.failed(1, "line 2");
+    assert!(ended.stdout.lines().last().unwrap().contains("LIMIT_REACHED"), "{}", ended.stdout);
 }
 
 #[tokio::test(flavor = "multi_thread")]
