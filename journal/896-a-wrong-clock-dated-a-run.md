@@ -5,7 +5,8 @@ The restored node stopped as the side that had been undone, in `past-wrong-clock
 
 **Cause.** Of two histories, the one that was restored last goes on. A run took its time from the node's wall clock, even while the other nodes outvoted that clock. So the old run seemed later than the restore.
 
-**Fix.** Runs and salvages take `Clock::estimate`: the wall clock's time, kept within the cluster's bounds once there are any. A node that hears nobody still has only its own clock, as the guide to restores says.
+**Fix.** Runs take `Clock::estimate`: the wall clock's time, kept within the cluster's bounds once there are any. A node that hears nobody still has only its own clock, as the guide to restores says.
+Salvages took it too at first, [which was wrong](898-a-salvage-ignored-a-right-clock.md).
 
 **Cost.** None.
 

@@ -26,7 +26,11 @@ impl Broker {
             let message = format!("nothing has been salvaged: node {node} was running a moment ago");
             return Err(Error::new(Code::Unsafe, message));
         }
-        let now = self.host.clock.estimate(self.host.now);
+        // The operator has checked the restored node's wall clock, but this node and the bounds may be emptied machines'.
+        // New lives must be above those of an earlier restore, so a time that is too late is the lesser harm.
+        let sources = order.sources.iter().filter_map(|source| self.host.peers.all.get(&NodeId(source.node)));
+        let own = self.host.clock.wall().max(self.host.clock.earliest(self.host.now));
+        let now = sources.map(|peer| peer.claimed_time).fold(own, u64::max);
         let cluster = salvage::describe(&self.host.cluster, order, now)?;
         tracing::error!(lost = ?order.lost, "an operator has ordered a salvage: acknowledged data may be lost");
         let awaits_only_leaders = !self.unled_shards().is_empty() && self.witnessing.awaited().is_empty();

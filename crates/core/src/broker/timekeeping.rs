@@ -95,7 +95,9 @@ impl Broker {
     /// Takes the time of day from a peer's beat, which was sent after the moment `since` on this node's clock.
     pub(super) fn hear_time(&mut self, from: NodeId, beat: &Beat, since: Instant) {
         let (now, is_quarantined) = (self.host.now, beat.trust() == Trust::Quarantined);
-        let round_trips = self.host.peers.all.get(&from).and_then(|peer| peer.round_trips.extremes(now));
+        let peer = self.host.peers.all.entry(from).or_default();
+        peer.claimed_time = beat.wall;
+        let round_trips = peer.round_trips.extremes(now);
         // A beat that has waited out a pause or a cut measures a round trip too, but one that is far too long.
         let link_delay = round_trips.map(|extremes| extremes.shortest).filter(|&delay| delay < STALE);
         let is_timely = now < since + STALE.min(TIMELY + link_delay.unwrap_or_default());

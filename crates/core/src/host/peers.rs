@@ -8,6 +8,7 @@ use runnel_proto::{NodeId, frame};
 use super::Reading;
 use super::timing::{Lateness, RoundTrips};
 use crate::config::{BEAT, Instant, TICK};
+use crate::ids::LogTime;
 use crate::peer::{Beat, Health, Item, Kind, Lane, Moment, Moved, ShardRoom, TopicsInForce, Usage};
 use crate::storage::Mark;
 
@@ -37,6 +38,8 @@ pub struct Peer {
     next_probe_at: Instant,
     /// The last reading of its wall clock that came without delay.
     pub wall: Option<Reading>,
+    /// What its wall clock showed in its last beat, right or wrong.
+    pub claimed_time: LogTime,
     /// The latest run in which it has been heard to serve.
     pub run: u64,
     pub health: Health,
