@@ -584,3 +584,9 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [972](972-one-vouch-was-not-enough.md) One vouch did not release a node that had excused a witness.
 - [973](973-an-old-copy-passed-for-a-restore.md) A copy from before its node was given up passed for a restore.
 - [1000](1000-the-eighth-check.md) The eighth check of the promises: a death just after growth stops every shard, and three tests were wrong.
+- [951](951-a-file-in-set-aside-stopped-a-node.md) A plain file in `set-aside/` stopped its node.
+- [952](952-a-relay-gave-up-before-the-leader.md) A relay closed a vanished worker's connection before the leader could count an attempt.
+- [953](953-a-drained-node-cut-its-requests.md) A drained node cut its HTTP requests when all nodes stopped.
+- [898](898-a-salvage-ignored-a-right-clock.md) A salvage ignored its node's right clock, and lives went back.
+- [899](899-json-lost-a-refusal.md) `send --lines --json` did not print its refusal.
+- [921](921-a-late-split-left-doomed-messages.md) A late split left messages that then went at the next change of groups.

@@ -41,6 +41,9 @@ pub struct Eras {
     /// The number of the last era whose `history` [divides stamps](Eras::would_divide_stamps), or 0 once the stamps have been split for that.
     #[prost(uint32, tag = "79")]
     pub periods_changed_in: u32,
+    /// What was sent before this time had outlived the `history` of an era that has ended.
+    #[prost(uint64, tag = "80")]
+    pub(super) outlived_before: LogTime,
 }
 
 impl Eras {
@@ -88,6 +91,7 @@ impl Eras {
     pub fn change(&mut self, topic: &Topic, now: LogTime) {
         let old = self.topic();
         if (old.idle, old.history, &old.groups) != (topic.idle, topic.history, &topic.groups) {
+            self.outlived_before = self.outlived_before.max(now.saturating_sub(old.history));
             let ended = self.all.last_mut().expect("a topic has an era");
             ended.topic.groups.iter_mut().for_each(|group| group.name = Default::default());
             self.all.push(Era { from: now, topic: topic.clone(), forgotten: self.present().forgotten });

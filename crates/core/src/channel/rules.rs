@@ -101,7 +101,12 @@ impl Record {
         if self.exists() && idle && !self.is_suspended() && self.read_by_all() == self.last {
             self.end_life();
         }
-        while self.stamps.first().is_some_and(|stamp| stamp.time.saturating_add(topic.history) < now) {
+        self.age_stamps_before(now.saturating_sub(topic.history));
+    }
+
+    #[inline]
+    fn age_stamps_before(&mut self, time: LogTime) {
+        while self.stamps.first().is_some_and(|stamp| stamp.time < time) {
             self.aged = Stamp { bytes: 0, ..self.stamps.remove(0) };
         }
         let held = (self.last + 1 - self.first()) as usize;
@@ -268,9 +273,12 @@ impl Record {
     }
 
     /// Takes that news, and says whether it has changed the record. The bytes stay with the later part.
-    pub fn split_stamp(&mut self, history: u64, message: Position, time: LogTime) -> bool {
+    ///
+    /// A part that had outlived an earlier `history` goes at once. Otherwise it would go whenever that era is forgotten.
+    pub fn split_stamp(&mut self, eras: &Eras, message: Position, time: LogTime) -> bool {
         let Some(at) = self.stamp_to_split(message, time) else { return false };
-        let (width, before) = (stamp_width(history), self.stamps[..at].last().unwrap_or(&self.aged));
+        let (width, before) =
+            (stamp_width(eras.topic().history), self.stamps[..at].last().unwrap_or(&self.aged));
         let (mut stamps, time) = (self.stamps.clone(), time.max(before.time));
         stamps.insert(at, Stamp { seq: message.seq, time, bytes: 0 });
         stamps.dedup_by(|later, earlier| {
@@ -283,6 +291,7 @@ impl Record {
         let fits = stamps.len() <= MAX_STAMPS;
         if fits {
             self.stamps = stamps;
+            self.age_stamps_before(eras.outlived_before);
         }
         fits
     }

@@ -238,12 +238,32 @@ fn a_split_stamp_takes_neither_an_unread_message_nor_one_of_another_life() {
     }
     let mut record = shard.record();
     assert_eq!(record.next_split(&shard.eras, shard.now, 0, shard.now), Some((1, 960)));
-    assert!(!record.split_stamp(40, runnel_proto::Position::new(2, 3), 959));
-    assert!(record.split_stamp(40, record.position(3), 959));
+    assert!(!record.split_stamp(&shard.eras, runnel_proto::Position::new(2, 3), 959));
+    assert!(record.split_stamp(&shard.eras, record.position(3), 959));
     shard.store(&record);
     assert_eq!(shard.record().first(), 2);
     shard.act("commit", [1, 1, 4]).unwrap();
     assert_eq!(shard.record().first(), 4);
+}
+
+#[test]
+fn a_change_of_groups_takes_no_message_that_a_late_split_has_left() {
+    let mut shard = Shard::new();
+    shard.act("settings", [NEVER, NEVER, 0]).unwrap();
+    for time in [10, 20, 30, 1_000] {
+        shard.now = time;
+        shard.act("send", [0; 3]).unwrap();
+    }
+    // The split is for the short history, and is applied under the next.
+    for history in [40, 2_000] {
+        shard.act("settings", [NEVER, history, 0]).unwrap();
+    }
+    let mut record = shard.record();
+    assert!(record.split_stamp(&shard.eras, record.position(3), 30));
+    shard.store(&record);
+    let first = shard.record().first();
+    shard.act("settings", [NEVER, 2_000, 1]).unwrap();
+    assert_eq!(shard.record().first(), first);
 }
 
 #[test]

@@ -241,8 +241,12 @@ impl State {
                 }
                 Command::Restamp(key, message, sent_by) => {
                     let (_, slot) = slots.next().expect(CHECKED);
-                    let history = self.summary.eras(key.topic).map_or(0, |eras| eras.topic().history);
-                    self.amend(slot, |record, _| record.split_stamp(history, message, sent_by));
+                    let mut record = self.record(slot);
+                    let before = self.counted(key.topic, &record);
+                    let eras = self.summary.eras(key.topic);
+                    if eras.is_some_and(|eras| record.split_stamp(eras, message, sent_by)) {
+                        self.put(slot, &mut record, before);
+                    }
                     // A recount passes over a record that has been written, so this must tell what that would have.
                     let record = self.record(slot);
                     observer.recalled(self, Subject { slot, record: &record });

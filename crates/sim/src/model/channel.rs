@@ -318,7 +318,8 @@ impl Channel {
 
 impl Life {
     /// Begins a new step after a message, and then keeps only the last step of each `width`.
-    pub fn split(&mut self, seq: u64, time: u64, width: u64) {
+    /// Steps from before `outlived` have gone.
+    pub fn split(&mut self, seq: u64, time: u64, width: u64, outlived: u64) {
         let (earlier, later) = self.steps.split_at(self.steps.partition_point(|step| step.0 < seq));
         if seq <= self.aged || !later.first().is_some_and(|next| seq < next.0 && time < next.1) {
             return;
@@ -329,6 +330,9 @@ impl Life {
             Vec::from_iter(all.chunk_by(|a, b| a.1 / width == b.1 / width).map(|it| it[it.len() - 1]));
         if steps.len() <= 8 {
             self.steps = steps;
+            while self.steps.first().is_some_and(|(_, time)| *time < outlived) {
+                (self.aged, self.aged_at) = self.steps.remove(0);
+            }
         }
     }
 

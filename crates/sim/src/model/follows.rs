@@ -78,7 +78,10 @@ impl Judge<'_> {
             answer::Kind::Followed(followed) => {
                 let after = followed.after.unwrap_or_default();
                 let is_its_start = call.token != 0 || starts.contains(&after);
-                assert!(is_its_start, "a follow starts in the wrong place: {after}\n{exchange:?}");
+                assert!(
+                    is_its_start,
+                    "a follow starts in the wrong place: {after}, not one of {starts:?}\n{exchange:?}"
+                );
                 self.followed(name, follow, exchange, followed);
                 self.assert_prompt(name, follow, exchange, after);
             }

@@ -60,6 +60,8 @@ pub struct Replay {
     pub touches: BTreeMap<Bytes, u64>,
     pub topics: BTreeMap<u32, Rc<Topic>>,
     topics_version: u64,
+    /// For each topic, the time before which messages have outlived one of its earlier histories.
+    outlived: HashMap<u32, u64>,
     /// For each session, the calls behind which a pipelined send may be stored: those that succeeded, until a
     /// later call says that they are no longer awaited.
     successes: HashMap<SessionId, BTreeSet<u64>>,
@@ -184,9 +186,10 @@ impl Replay {
                     sent_by <= time,
                     "{message} may have been sent at {sent_by}, and is restamped with {time}"
                 );
+                let outlived = self.outlived.get(&key.topic.0).copied().unwrap_or(0);
                 self.amend(key, coverage, |channel| {
                     if channel.life.number == message.life {
-                        channel.life.split(message.seq, time, (channel.topic.history / 4).max(1));
+                        channel.life.split(message.seq, time, (channel.topic.history / 4).max(1), outlived);
                     }
                 })
             }
@@ -223,6 +226,10 @@ impl Replay {
             return;
         }
         self.topics_version = cluster.version;
+        for topic in self.topics.values() {
+            let outlived = self.outlived.entry(topic.id).or_default();
+            *outlived = self.now.saturating_sub(topic.history).max(*outlived);
+        }
         self.topics = cluster.topics.into_iter().map(|topic| (topic.id, Rc::new(topic))).collect();
         for ((topic, _), steps) in &mut self.steps {
             let mut channel = steps.last().expect("it has had a call").channel.clone();

@@ -239,15 +239,15 @@ fn a_creation_without_messages_wakes_the_reader_that_waits_for_it() {
 #[test]
 fn a_reader_that_awaits_creation_is_told_when_the_topic_is_deleted() {
     crate::cast::play(3, |world, client| {
-        let topic = runnel_client::TopicChange { name: "brief".into(), ..Default::default() };
+        let topic = runnel_client::TopicChange { name: "feeds".into(), ..Default::default() };
         let create = world.administer(client, Operation::CreateTopic(topic));
         world.outcome(create).unwrap();
         let follow = Follow { wait: 30_000, await_creation: true, ..Follow::default() };
         let read =
-            world.call(client, &Subject::new("brief", "unborn"), None, |it| Operation::Follow(it, follow));
+            world.call(client, &Subject::new("feeds", "unborn"), None, |it| Operation::Follow(it, follow));
         world.run_for(seconds(1));
         assert!(!world.has_ended(read));
-        let delete = world.administer(client, Operation::DeleteTopic("brief".into()));
+        let delete = world.administer(client, Operation::DeleteTopic("feeds".into()));
         world.outcome(delete).unwrap();
         world.run_until("the follow is answered", seconds(1), |world| world.has_ended(read));
         assert_eq!(world.outcome(read).unwrap_err().code(), Code::UnknownTopic);
