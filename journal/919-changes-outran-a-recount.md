@@ -11,5 +11,7 @@ A refusal failed in 602 because eras were never forgotten then, so it was for go
 
 **Cost.** A beat has one more field. A deployment that changes a topic over a hundred times within two recounts must try again later. The bound is passed by the changes that come within two ticks and a beat.
 
-**Tests.** `index_room::a_flood_of_changes_during_a_long_recount_leaves_few_eras`,
-and `index_room::a_topic_with_too_many_eras_takes_other_changes_and_takes_all_once_it_is_recounted`, with the mutant `channel-eras-pile-up-during-a-recount`.
+**Tests.** They are in `index_room`. Hung reads hold the recount up, because a lack of room refuses a flood by itself, with the same code.
+`a_flood_of_changes_during_a_long_recount_leaves_few_eras` has the mutant `channel-eras-pile-up-during-a-recount`, and its twin for another node's shard has `channel-excess-eras-missing-from-beats`.
+`changes_that_make_room_are_taken_with_too_many_eras_on_nearly_full_disks` has `channel-excess-eras-refuse-every-change`.
+`a_topic_with_too_many_eras_takes_other_changes_and_takes_all_once_it_is_recounted` shows that the refusal ends.

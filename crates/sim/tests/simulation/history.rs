@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use runnel_client::protocol::Operation;
-use runnel_client::{Position, Reply, Start, TopicChange};
+use runnel_client::{Position, Reply, ShardId, Start, TopicChange};
 use runnel_proto::NEVER;
-use runnel_sim::{ClientId, EPOCH, Setup, Subject, World};
+use runnel_sim::{ClientId, EPOCH, Setup, Subject, Ticket, World};
 
 use crate::cast::{A, B, C, SHARD, Script, chat, play_so_often, seconds, with_short_memory};
 
@@ -216,7 +216,7 @@ fn a_message_that_was_taken_just_before_doubt_ended_does_not_leave_early_after_a
 }
 
 /// Shortens the history while no node can look the messages' times up, and lets `mend` end that.
-fn assert_exact_once_answered(mend: impl Fn(&mut World)) {
+fn assert_exact_once_answered(mend: impl Fn(&mut World, Ticket)) {
     play_so_often(3, with_model, |world, client| {
         let sent = fill(world, client);
         for node in [A, B, C] {
@@ -226,7 +226,7 @@ fn assert_exact_once_answered(mend: impl Fn(&mut World)) {
         let call = world.administer(client, Operation::SetTopic(change));
         world.run_for(Duration::from_millis(500));
         if !world.has_ended(call) {
-            mend(world);
+            mend(world, call);
         }
         world.outcome(call).unwrap();
         assert_ne!(first(world, client), Some(sent[0].0), "a message of 39 s is still held");
@@ -236,13 +236,20 @@ fn assert_exact_once_answered(mend: impl Fn(&mut World)) {
 
 #[test]
 fn a_shorter_history_is_exact_as_soon_as_it_is_answered() {
-    assert_exact_once_answered(World::heal);
+    assert_exact_once_answered(|world, _| world.heal());
 }
 
 #[test]
 fn a_shorter_history_is_exact_when_it_is_answered_after_a_failover() {
-    assert_exact_once_answered(|world| {
+    assert_exact_once_answered(|world, call| {
+        // A leads the control group too. Its successors can't look the times up either, so they must not answer.
+        assert_eq!(world.leader(ShardId::CONTROL), Some(A));
         world.kill(A);
+        world.run_until("others lead", seconds(5), |world| {
+            [ShardId::CONTROL, SHARD].iter().all(|&shard| world.leader(shard).is_some_and(|node| node != A))
+        });
+        world.run_for(seconds(2));
+        assert!(!world.has_ended(call), "a new leader has answered before the split");
         world.heal();
     });
 }

@@ -2,7 +2,7 @@
 //! index, and a delete must bring sends back. A simulated index takes no room on its disk, so the scripts compare the two.
 
 use runnel_client::protocol::{HoldOperation, Operation};
-use runnel_client::{Code, Reply, Token, TopicChange};
+use runnel_client::{Code, Reply, ShardId, Token, TopicChange};
 use runnel_proto::wire::form::Expiry;
 use runnel_proto::wire::{Append, Follow, Form};
 use runnel_sim::{ClientId, Crowd, Setup, Subject, Terms, World};
@@ -146,27 +146,87 @@ fn a_new_group_s_pool_is_lent_a_channel_that_the_recount_has_no_room_for() {
     world.run_until("it is lent", seconds(10), |world| world.worker(worker).loans.len() == 1);
 }
 
-/// A lack of room holds the recount up here, as a very large topic would.
-#[test]
-fn a_flood_of_changes_during_a_long_recount_leaves_few_eras() {
-    let (mut world, client, _) = starve_a_recount();
+fn longer_idle(days: u64) -> Operation {
+    Operation::SetTopic(TopicChange {
+        name: TOPIC.into(),
+        idle: Some(days * 86_400_000),
+        ..TopicChange::default()
+    })
+}
+
+/// Reads that hang hold the topic's recount up, as a very large topic would, so nothing is refused for a lack of room.
+/// The topic's only channel is in a shard whose leader leads the control group too if `is_local`, and otherwise not.
+/// Only that node's reads hang, so the control group's leader can learn of the eras in only one way.
+fn hang_a_recount(is_local: bool) -> (World, ClientId) {
+    let mut world = World::ready(Setup { shards: 3, ..with_short_memory(0) });
+    let client = world.add_client();
+    let topic = TopicChange { name: TOPIC.into(), ..TopicChange::default() };
+    assert_eq!(world.ask(client, Operation::CreateTopic(topic)), Ok(()));
+    world.run_for(seconds(10));
+    let leader =
+        |it: &Subject| world.leader(world.cluster().shard_of(TOPIC.as_bytes(), it.channel.as_bytes())?);
+    let is_wanted = |it: &Subject| (leader(it) == world.leader(ShardId::CONTROL)) == is_local;
+    let channel = channels(100, 4).into_iter().find(is_wanted).expect("each node leads a shard");
+    let leader = leader(&channel).unwrap();
+    send_to_each(&mut world, client, &[channel]);
+    world.hang_reads(leader);
+    (world, client)
+}
+
+fn assert_a_flood_leaves_few_eras((mut world, client): (World, ClientId)) {
     for days in 1..1_500 {
-        let change =
-            TopicChange { name: TOPIC.into(), idle: Some(days * 86_400_000), ..TopicChange::default() };
-        _ = world.ask(client, Operation::SetTopic(change));
+        _ = world.ask(client, longer_idle(days));
         assert!(world.most_eras <= 200, "eras pile up: {}", world.most_eras);
     }
+    assert!(world.most_eras > 128, "the recount was not held up");
+}
+
+#[test]
+fn a_flood_of_changes_during_a_long_recount_leaves_few_eras() {
+    assert_a_flood_leaves_few_eras(hang_a_recount(true));
+}
+
+#[test]
+fn a_flood_of_changes_during_another_node_s_long_recount_leaves_few_eras() {
+    assert_a_flood_leaves_few_eras(hang_a_recount(false));
+}
+
+fn assert_a_shorter_idle_and_a_removal_are_taken(mut world: World, client: ClientId) {
+    let named = || TopicChange { name: TOPIC.into(), ..TopicChange::default() };
+    let mut set = |change| world.ask(client, Operation::SetTopic(change));
+    assert_eq!(set(TopicChange { add_groups: vec!["new".into()], ..named() }), Err(Code::DiskFull));
+    assert_eq!(set(TopicChange { idle: Some(3_600_000), ..named() }), Ok(()));
+    let remove_groups = (0..31).map(|it| format!("g{it}")).collect();
+    assert_eq!(set(TopicChange { remove_groups, ..named() }), Ok(()));
+}
+
+#[test]
+fn changes_that_make_room_are_taken_while_a_recount_has_none() {
+    let (mut world, client, _) = starve_a_recount();
+    world.run_for(seconds(5));
+    assert_eq!(world.ask(client, longer_idle(9)), Ok(()));
+    assert_a_shorter_idle_and_a_removal_are_taken(world, client);
+}
+
+#[test]
+fn changes_that_make_room_are_taken_with_too_many_eras_on_nearly_full_disks() {
+    let (mut world, client) = start();
+    add_groups(&mut world, client);
+    send_to_each(&mut world, client, &channels(1, 4));
+    world.node_ids().into_iter().for_each(|node| world.hang_reads(node));
+    let taken = (1..200).take_while(|&days| world.ask(client, longer_idle(days)).is_ok()).count();
+    assert!((120..199).contains(&taken), "{taken} changes were taken");
+    for node in world.node_ids() {
+        world.leave_free(node, RESERVE * 3 / 4);
+    }
+    world.run_for(seconds(2));
+    assert_eq!(world.ask(client, longer_idle(200)), Err(Code::Overloaded));
+    assert_a_shorter_idle_and_a_removal_are_taken(world, client);
 }
 
 #[test]
 fn a_topic_with_too_many_eras_takes_other_changes_and_takes_all_once_it_is_recounted() {
-    // Reads that hang hold the recount up here, so that nothing is refused for a lack of room.
-    let mut world = World::ready(Setup { shards: 1, ..Setup::plain(3, 0) });
-    let client = world.add_client();
-    let topic = TopicChange { name: TOPIC.into(), ..TopicChange::default() };
-    assert_eq!(world.ask(client, Operation::CreateTopic(topic)), Ok(()));
-    send_to_each(&mut world, client, &channels(1, 4));
-    world.node_ids().into_iter().for_each(|node| world.hang_reads(node));
+    let (mut world, client) = hang_a_recount(true);
     let named = |name: &str| TopicChange { name: name.into(), ..TopicChange::default() };
     let set = |world: &mut World, change| world.ask(client, Operation::SetTopic(change));
     let idle = |name, days: u64| TopicChange { idle: Some(days * 86_400_000), ..named(name) };
