@@ -11,4 +11,5 @@ Sorting a new pool's channels, as [964](964-a-new-pool-lent-the-newest-first.md)
 
 **Cost.** A pool that nobody joins again keeps its bounded queue until its channels are read, its group goes or the leader changes. Each change of one of its channels costs a lookup meanwhile.
 
-**Tests.** `short-lived-workers-starve-a-channel` passes. `a_worker_that_is_replaced_within_each_round_starves_no_channel` has the mutant `pool-begins-afresh-with-each-worker`.
+**Tests.** `short-lived-workers-starve-a-channel` and `a_worker_that_is_replaced_within_each_round_starves_no_channel` pass. Since [968](968-many-pools-starved-a-channel.md) a record shows whose turn it has been,
+so the mutant `pool-begins-afresh-with-each-worker` needs `short_lived_workers_get_through_more_channels_than_fit_in_the_queue`.

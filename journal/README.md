@@ -563,6 +563,9 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [963](963-short-lived-workers-starved-a-channel.md) Short-lived workers were lent the same channels every time.
 - [964](964-a-new-pool-lent-the-newest-first.md) A new pool lent the newest channels first. Its order is still only an estimate.
 - [965](965-readers-waited-in-a-deleted-topic.md) Readers that awaited a creation waited in a deleted topic.
+- [966](966-short-lived-workers-starved-a-shard.md) Short-lived workers served the same shards every time.
+- [967](967-untaken-loans-lost-their-turn.md) Loans that a library had borrowed ahead lost their turn when the worker left.
+- [968](968-many-pools-starved-a-channel.md) With over 64 pools in rotation, the same channel of each got every loan. Open: pools whose queues overflow.
 - [950](950-a-relay-hid-a-vanished-worker.md) A relay hid a vanished worker.
 - [890](890-the-seventh-check.md) The seventh check of the promises: a stall costs a holder its channel, and write load makes times early.
 - [980](980-a-late-lease-displaced-a-holder.md) A library's lease displaced a holder that it had not seen.

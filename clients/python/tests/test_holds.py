@@ -252,6 +252,50 @@ async def test_a_shard_that_does_not_answer_keeps_no_room(stage: Stage) -> None:
     assert (await stage.a.call("detach")).token == 51
 
 
+async def test_only_a_loan_that_the_application_never_got_is_detached_as_untaken(stage: Stage) -> None:
+    client = await stage.opened()
+    pool = client.join(concurrency=3)
+    stage.a.answer(await stage.a.call("join"))
+    for channel in (b"taken", b"waiting", b"late"):
+        offer(stage.a, channel)
+    taken, waiting, late = [await stage.a.call("attach") for _ in range(3)]
+    stage.a.grant(taken, token=1)
+    stage.a.grant(waiting, token=2)
+    loan = await anext(pool)
+    await stage.a.settle(client)
+    pool.close()
+    loan.release()
+    stage.a.grant(late, token=3)
+    requests = [await stage.a.requests.get() for _ in range(4)]
+    detaches = {it.call.token: it.call.untaken for it in requests if it.call.HasField("detach")}
+    assert detaches == {1: False, 2: True, 3: True}
+
+
+async def test_each_new_member_joins_one_random_shard_before_the_others(stage: Stage) -> None:
+    client, _ = await joined(stage, shards=3)
+
+    async def next_join() -> pb.Call:
+        while not (request := await stage.a.requests.get()).call.HasField("join"):
+            pass
+        return request.call
+
+    firsts = set()
+    for _ in range(60):
+        async with client.join():
+            first = await next_join()
+            stage.a.answer(first)
+            assert {first.shard, (await next_join()).shard, (await next_join()).shard} == {1, 2, 3}
+            firsts.add(first.shard)
+    assert firsts == {1, 2, 3}
+
+    # The others wait for a first shard that does not answer, but not for ever.
+    began = time.monotonic()
+    async with client.join():
+        await next_join()
+        await next_join()
+        assert time.monotonic() - began > 0.4
+
+
 async def test_a_member_and_its_loan_come_through_a_failover(stage: Stage) -> None:
     _, pool = await joined(stage)
     stage.a.push(rejoin=pb.Rejoin(shard=SHARD, member=1))

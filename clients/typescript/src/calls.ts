@@ -101,6 +101,7 @@ export class Call<K extends CallKind = CallKind> implements Queued {
       token,
       salt: 0,
       previous: 0n,
+      untaken: false,
       onBehalfOf: NOTHING,
       leaseCondition: undefined,
       kind,
@@ -147,8 +148,9 @@ export class Call<K extends CallKind = CallKind> implements Queued {
 
 /** The shard keeps a token until it is detached, so this goes on trying when its caller has gone. */
 export class Detach extends Call<{ $case: "detach"; value: wire.Empty }> {
-  constructor(hold: Subject) {
+  constructor(hold: Subject, untaken = false) {
     super(hold, { $case: "detach", value: {} });
+    this.wire.untaken = untaken;
   }
 
   override expire(_: Refused, unknown: Unknown): void {
@@ -158,7 +160,7 @@ export class Detach extends Call<{ $case: "detach"; value: wire.Empty }> {
   override end(ending: Ending): void {
     const session = this.session;
     if (session && ending instanceof Refused && ending.code === "OVERLOADED") {
-      afterOverload(() => new Detach(this.wire).enqueue(session));
+      afterOverload(() => new Detach(this.wire, this.wire.untaken).enqueue(session));
       ending = new Unknown(ending.code, ending.message);
     }
     super.end(ending);

@@ -122,19 +122,19 @@ export class Holding implements SessionHold {
     return answer;
   }
 
-  /** Like `detach`, but with nothing to report. */
-  release(): void {
+  /** Like `detach`, but with nothing to report. An `untaken` loan never reached the application. */
+  release({ untaken = false } = {}): void {
     if (this.isLetGo) return;
     this.isLetGo = true;
-    if (!this.lost) this.giveUp(new HoldLost("HOLD_LOST"));
+    if (!this.lost) this.giveUp(new HoldLost("HOLD_LOST"), { untaken });
     this.onLetGo?.();
   }
 
   /** Ends a hold that the shard may still have. */
-  giveUp(reason: HoldLost): void {
+  giveUp(reason: HoldLost, { untaken = false } = {}): void {
     if (this.lost) return;
     this.tape?.end(this.isLetGo ? undefined : reason.code);
-    new Detach(this.subject).enqueue(this.#session);
+    new Detach(this.subject, untaken).enqueue(this.#session);
     this.#end(reason);
   }
 

@@ -3,6 +3,9 @@
  *
  * It never has more loans than room, counting those on their way and those that the application has not
  * taken. A shard that was turned down for want of room waits in a queue, so each has its turn.
+ *
+ * A new member joins one random shard before the others. Otherwise the same shards would always answer first,
+ * and workers that live for a few loans would serve no other.
  */
 
 import { setTimeout as sleep } from "node:timers/promises";
@@ -25,6 +28,11 @@ import type * as wire from "./wire/runnel.js";
  */
 const PATIENCE_MS = 500;
 
+function shuffled<T>(items: Iterable<T>): T[] {
+  const drawn = Array.from(items, (item) => ({ item, rank: Math.random() }));
+  return drawn.sort((one, other) => one.rank - other.rank).map(({ item }) => item);
+}
+
 export class Member implements SessionMember {
   hasLeft = false;
   /** Why it has left, unless the application wanted it to. */
@@ -41,6 +49,8 @@ export class Member implements SessionMember {
   /** The joins among them that still count against the room. */
   readonly #asking = new Map<Session, NodeJS.Timeout>();
   readonly #passed = new Set<Session>();
+  /** No other shard is joined until this one has answered, or is late. */
+  #first: Session | undefined;
 
   constructor(engine: Engine, terms: Terms) {
     if (!engine.isRunning) throw new Refused("CLOSED");
@@ -53,7 +63,12 @@ export class Member implements SessionMember {
   }
 
   learn(description: Description): void {
-    for (const shard of description.dataShards) {
+    const shards = shuffled(description.dataShards);
+    if (shards.length > 1 && !this.#sessions.size) {
+      this.#first = this.#engine.session(shards[0]!);
+      setTimeout(() => this.#endHeadStart(), PATIENCE_MS).unref();
+    }
+    for (const shard of shards) {
       const session = this.#engine.session(shard);
       if (this.#sessions.has(session)) continue;
       this.#sessions.add(session);
@@ -64,7 +79,7 @@ export class Member implements SessionMember {
   }
 
   join(session: Session): void {
-    if (this.hasLeft || !session.isOpen) return;
+    if (this.hasLeft || !session.isOpen || (this.#first && this.#first !== session)) return;
     this.#forgetJoin(session);
     this.#passed.delete(session);
     const { subject, member, prefix, keepsAlive } = this.#terms;
@@ -135,7 +150,7 @@ export class Member implements SessionMember {
       };
       session.tell({ $case: "pass", value: pass });
     }
-    for (const loan of this.#loans.keys()) loan.release();
+    for (const loan of this.#loans.keys()) loan.release({ untaken: true });
     this.#loans.clear();
     this.changed.wake();
   }
@@ -171,7 +186,7 @@ export class Member implements SessionMember {
     // The answer may be late, or the channel may have become isolated since the offer.
     const hasRival = loan.isIsolated && isolation.hasRival(call);
     if (this.hasLeft || hasRival || !(hasRoom ||= this.#takeRoom())) {
-      loan.release();
+      loan.release({ untaken: true });
       return giveUpRoom();
     }
     isolation.add(call, loan.isIsolated, loan.isLastAttempt);
@@ -187,7 +202,15 @@ export class Member implements SessionMember {
       if (!this.#mayPass(ending.code)) return this.leave(new Refused(ending.code, ending.message));
       afterOverload(() => this.join(session));
     }
+    this.#endHeadStart();
     this.askForMore();
+  }
+
+  #endHeadStart(): void {
+    const first = this.#first;
+    if (!first) return;
+    this.#first = undefined;
+    for (const session of this.#sessions) if (session !== first) this.join(session);
   }
 
   #mayPass(code: wire.Code): boolean {

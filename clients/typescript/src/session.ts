@@ -77,6 +77,7 @@ class Release implements Queued {
     token: 0n,
     salt: 0,
     previous: 0n,
+    untaken: false,
     onBehalfOf: new Uint8Array(),
     leaseCondition: undefined,
     kind: { $case: "release", value: {} },

@@ -9,6 +9,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import type { EventKind } from "../dist/connection.js";
 import { Client, type Held, type Loan, Position } from "../dist/index.js";
 import { Topic } from "../dist/wire/cluster.js";
+import type * as wire from "../dist/wire/runnel.js";
 import { until } from "./cluster.js";
 import { type Node, TOKEN, answer, at, delivery, held, interrupt, refused, route, stage } from "./stage.js";
 
@@ -164,6 +165,53 @@ test("a member without room passes, joins again when it has some, and says when 
   ok((await s.one.expect("pass")).leave);
   s.one.send(offer("c"));
   ok((await s.one.expect("pass")).leave);
+});
+
+test("only a loan that the application never got is detached as untaken", async () => {
+  using s = await stage();
+  const pool = s.client.join({ concurrency: 3 });
+  await s.one.open();
+  s.one.send(offer("taken"), offer("waiting"), offer("late"), answer(await s.one.call("join")));
+  const [taken, waiting] = [await s.one.call("attach"), await s.one.call("attach")];
+  const late = await s.one.call("attach");
+  s.one.send(held(taken, 1n, 1n), held(waiting, 1n, 2n));
+  const loan = (await pool.loans().next()).value!;
+  await sleep(0);
+  pool.close();
+  loan.release();
+  s.one.send(held(late, 1n, 3n));
+  await until(() => s.one.requests.length === 4);
+  const calls = s.one.requests.flatMap((it) => (it.$case === "call" ? [it.value] : []));
+  deepEqual(calls.map((it) => `${it.token} ${it.untaken}`).sort(), ["1 false", "2 true", "3 true"]);
+});
+
+test("each new member joins one random shard before the others", async () => {
+  using s = await stage({}, [0, 1, 2]);
+  const nextJoin = async (): Promise<wire.Call> => {
+    for (;;) {
+      await until(() => s.one.requests.length);
+      if (s.one.requests[0]!.$case === "open") await s.one.open();
+      else if (s.one.requests[0]!.$case === "pass") await s.one.expect("pass");
+      else return s.one.call("join");
+    }
+  };
+  const firsts = new Set<number>();
+  for (let workers = 0; workers < 60; workers++) {
+    const pool = s.client.join();
+    const first = await nextJoin();
+    s.one.send(answer(first));
+    deepEqual([first.shard, (await nextJoin()).shard, (await nextJoin()).shard].sort(), [1, 2, 3]);
+    firsts.add(first.shard);
+    pool.close();
+  }
+  equal(firsts.size, 3);
+
+  // The others wait for a first shard that does not answer, but not for ever.
+  const began = performance.now();
+  s.client.join();
+  await nextJoin();
+  await nextJoin();
+  ok(performance.now() - began > 400);
 });
 
 test("a node that does not know the group ends a member only if the client does not either", async () => {

@@ -96,7 +96,10 @@ pub enum Action<'a> {
 pub enum Change<'a> {
     Commit(Position),
     Attach,
-    Detach,
+    Detach {
+        /// The holder says that this is a loan which its application never got.
+        untaken: bool,
+    },
     SuspendUntil(LogTime),
     SuspendFor(u64),
     Resume,
@@ -375,7 +378,7 @@ impl<'a> Command<'a> {
 impl<'a> Change<'a> {
     /// Whether its answer tells the caller that some deliveries have stopped.
     pub fn stops_deliveries(self) -> bool {
-        !matches!(self, Change::Commit(_) | Change::Detach | Change::Resume)
+        !matches!(self, Change::Commit(_) | Change::Detach { .. } | Change::Resume)
     }
 
     /// Whether it writes a record for a name that has none. A holder's change fails for such a name anyway.
@@ -403,7 +406,7 @@ impl<'a> Change<'a> {
         match self {
             Change::Commit(position) => [1, position.life, position.seq],
             Change::Attach => [2, 0, 0],
-            Change::Detach => [3, 0, 0],
+            Change::Detach { untaken } => [3, untaken.into(), 0],
             Change::SuspendUntil(time) => [4, time, 0],
             Change::SuspendFor(duration) => [5, duration, 0],
             Change::Resume => [6, 0, 0],
@@ -425,7 +428,7 @@ impl<'a> Change<'a> {
         Ok(match kind {
             1 => Change::Commit(Position::new(first, second)),
             2 => Change::Attach,
-            3 => Change::Detach,
+            3 => Change::Detach { untaken: first != 0 },
             4 => Change::SuspendUntil(first),
             5 => Change::SuspendFor(first),
             6 => Change::Resume,

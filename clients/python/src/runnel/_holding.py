@@ -120,20 +120,22 @@ class Holding:
             self._end(Error(Code.HOLD_LOST))
         return future
 
-    def release(self) -> None:
-        """Like `detach`, but with nothing to report."""
+    def release(self, *, untaken: bool = False) -> None:
+        """Like `detach`, but with nothing to report. An `untaken` loan never reached the application."""
         self.is_let_go = True
-        self.give_up(Error(Code.HOLD_LOST))
+        self.give_up(Error(Code.HOLD_LOST), untaken=untaken)
         on_let_go, self.on_let_go = self.on_let_go, None
         if on_let_go is not None:
             on_let_go()
 
-    def give_up(self, reason: Error) -> None:
+    def give_up(self, reason: Error, *, untaken: bool = False) -> None:
         """Ends a hold that the shard may still have."""
         if self.lost is None:
             if self.tape is not None:
                 self.tape.end(None if self.is_let_go else reason.code)
-            Detach(self.wire()).enqueue(self.session)
+            wire = self.wire()
+            wire.untaken = untaken
+            Detach(wire).enqueue(self.session)
             self._end(reason)
 
     def lose(self, reason: Error) -> None:

@@ -2,11 +2,15 @@
 
 It never has more loans than room, counting those on their way and those that the application has not taken.
 A shard that was turned down for want of room waits in a queue, so each has its turn.
+
+A new member joins one random shard before the others. Otherwise the same shards would always answer first,
+and workers that live for a few loans would serve no other.
 """
 
 from __future__ import annotations
 
 import asyncio
+import random
 from collections import deque
 from itertools import islice
 
@@ -24,6 +28,9 @@ from .wire.codes import Code
 # A borrow or a join that is unanswered for this long stops counting against the room. Otherwise one shard
 # whose leader has died would keep the member from all the others.
 PATIENCE = 0.5
+
+# An application may seed the shared generator alike in each of its workers.
+_random = random.SystemRandom()
 
 
 class Member:
@@ -44,6 +51,8 @@ class Member:
         # The joins among them that still count against the room.
         self._asking: dict[Session, asyncio.TimerHandle] = {}
         self._passed: dict[Session, None] = {}
+        # No other shard is joined until this one has answered, or is late.
+        self._first: Session | None = None
         if not engine.is_running:
             self.leave(Error(engine.closed_by))
             return
@@ -54,7 +63,7 @@ class Member:
             self._learn(engine.nodes.description)
 
     def join(self, session: Session) -> None:
-        if self.has_left or not session.is_open:
+        if self.has_left or not session.is_open or self._first not in (None, session):
             return
         self._forget_join(session)
         self._passed.pop(session, None)
@@ -75,6 +84,7 @@ class Member:
             if not self._may_pass(error):
                 return self.leave(error)
             self.engine.loop.call_later(OVERLOAD_PAUSE, self.join, session)
+        self._end_head_start()
         self.ask_for_more()
 
     def _may_pass(self, refused: Error) -> bool:
@@ -141,16 +151,27 @@ class Member:
             self._forget_join(session)
             session.tell(decline(session.shard, self._number, None, leave=True))
         while self.loans:
-            self.loans.popleft()[0].release()
+            self.loans.popleft()[0].release(untaken=True)
         self.changed.set()
 
     def _learn(self, description: Description) -> None:
-        for shard in description.data_shards:
-            if shard not in self._sessions:
-                session = self._sessions[shard] = self.engine.session(shard)
-                session.members[self._number] = self
-                self.join(session)
-                session.seek_if_idle()
+        shards = [shard for shard in description.data_shards if shard not in self._sessions]
+        _random.shuffle(shards)
+        if len(shards) > 1 and not self._sessions:
+            self._first = self.engine.session(shards[0])
+            self.engine.loop.call_later(PATIENCE, self._end_head_start)
+        for shard in shards:
+            session = self._sessions[shard] = self.engine.session(shard)
+            session.members[self._number] = self
+            self.join(session)
+            session.seek_if_idle()
+
+    def _end_head_start(self) -> None:
+        first, self._first = self._first, None
+        if first is not None:
+            for session in self._sessions.values():
+                if session is not first:
+                    self.join(session)
 
     def _forget_join(self, session: Session) -> None:
         session.withdraw(self._joins.pop(session, 0))
@@ -187,7 +208,7 @@ class _Borrow:
         # The answer may be late, or the channel may have become isolated since the offer.
         has_rival = loan.is_isolated and member.engine.isolation.has_rival(self)
         if member.has_left or has_rival or not (self._has_room or member.take_room()):
-            loan.release()
+            loan.release(untaken=True)
             return self._give_up_room()
         member.engine.isolation.add(self, loan.is_isolated, loan.is_last_attempt)
         if member.keeps_alive and loan.lost is None:

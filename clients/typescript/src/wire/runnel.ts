@@ -474,6 +474,7 @@ export interface Call {
   salt: number;
   previous: bigint;
   elapsed?: number | undefined;
+  untaken: boolean;
   onBehalfOf: Uint8Array;
   leaseCondition: LeaseCondition | undefined;
   kind:
@@ -2469,6 +2470,7 @@ function createBaseCall(): Call {
     salt: 0,
     previous: 0n,
     elapsed: undefined,
+    untaken: false,
     onBehalfOf: new Uint8Array(0),
     leaseCondition: undefined,
     kind: undefined,
@@ -2515,6 +2517,9 @@ export const Call: MessageFns<Call> = {
     }
     if (message.elapsed !== undefined) {
       writer.uint32(480).uint32(message.elapsed);
+    }
+    if (message.untaken !== false) {
+      writer.uint32(488).bool(message.untaken);
     }
     if (message.onBehalfOf.length !== 0) {
       writer.uint32(4802).bytes(message.onBehalfOf);
@@ -2681,6 +2686,14 @@ export const Call: MessageFns<Call> = {
             }
 
             message.elapsed = reader.uint32();
+            continue;
+          }
+          case 61: {
+            if (tag !== 488) {
+              break;
+            }
+
+            message.untaken = reader.bool();
             continue;
           }
           case 600: {

@@ -12,6 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use rand::rngs::Xoshiro256PlusPlus;
+use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use runnel_proto::NodeId;
 use runnel_proto::wire::{Cluster, Empty, request};
@@ -74,6 +75,11 @@ impl Connections {
             servers,
             random,
         }
+    }
+
+    /// Puts items in a random order. The client's only generator is kept here.
+    pub fn shuffle<T>(&mut self, items: &mut [T]) {
+        items.shuffle(&mut self.random);
     }
 
     pub fn get_mut(&mut self, id: ConnectionId) -> Option<&mut Connection> {

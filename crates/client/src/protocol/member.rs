@@ -32,12 +32,33 @@ pub(super) struct Member {
     pub joins: BTreeMap<ShardId, (CallNumber, Instant)>,
     /// The shards that were told that it is full, in the order in which they will hear otherwise.
     pub passed: VecDeque<ShardId>,
+    pub head_start: HeadStart,
     /// The shards that could not take a join for now.
     pub postponed: Vec<ShardId>,
     borrows: Asked,
     late_borrows: Asked,
     /// The latest borrow of an isolated channel.
     isolated_borrow: Option<((ShardId, CallNumber), Isolation)>,
+}
+
+/// A new member joins one random shard before the others. Otherwise the same shards would always answer first,
+/// and workers that live for a few loans would serve no other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum HeadStart {
+    /// The shards are not known yet.
+    Undrawn,
+    /// No other shard is joined until this one has answered, or is late.
+    Given {
+        shard: ShardId,
+        until: Instant,
+    },
+    Over,
+}
+
+impl HeadStart {
+    pub fn give(now: Instant, shard: ShardId) -> HeadStart {
+        HeadStart::Given { shard, until: now + PATIENCE }
+    }
 }
 
 /// How far a loan is kept apart from its client's others.
@@ -124,6 +145,7 @@ impl Member {
             ended,
             joins,
             passed,
+            head_start: HeadStart::Undrawn,
             postponed,
             borrows,
             late_borrows,

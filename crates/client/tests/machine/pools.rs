@@ -170,6 +170,31 @@ fn a_node_that_does_not_know_the_group_is_believed_only_if_the_description_agree
 }
 
 #[test]
+fn only_a_loan_that_the_application_never_got_is_detached_as_untaken() {
+    let detaches = |stage: &mut Stage| {
+        stage.settle();
+        let calls = stage.calls().into_iter().filter(|call| matches!(call.kind, Some(call::Kind::Detach(_))));
+        calls.map(|call| call.untaken).collect::<Vec<_>>()
+    };
+    for is_answered in [false, true] {
+        let (mut stage, member) = joined();
+        offer(&mut stage, "chat");
+        if is_answered {
+            stage.answer(1, 3, held(5, 0));
+        }
+        stage.machine.leave(stage.now, member);
+        if !is_answered {
+            stage.answer(1, 3, held(5, 0));
+        }
+        assert_eq!(detaches(&mut stage), [true]);
+    }
+    let (mut stage, member, hold) = lent();
+    stage.machine.leave(stage.now, member);
+    stage.machine.release(stage.now, hold);
+    assert_eq!(detaches(&mut stage), [false]);
+}
+
+#[test]
 fn a_member_that_has_left_keeps_its_loan_and_takes_no_other() {
     let (mut stage, member, hold) = lent();
     stage.machine.leave(stage.now, member);

@@ -6,8 +6,10 @@
 //! counts  stamps + 16 * parts + 128 if it has [extras](super::form)
 //! part    messages | bytes | active_at - since
 //! stamp   last - seq | active_at - time
-//! cursor  group | last - committed | token | session | lease | skip? | failure? | rare
+//! cursor  group | last - committed | token | session | lease | served? | before? | skip? | failure? | rare
 //! lease   span | lapses_at, only if there is a token and the session is 0
+//! served  10 | active_at - served_at, only if served_at is not 0
+//! before  11 | active_at - served_before_loan, likewise
 //! skip    7 | 2 * round_after_skip + may_fail_late, only if that is not 0
 //! failure 6 | deaths | reason, only if there is either
 //! deaths  worker_deaths + 256 * doubtful_deaths + 65536 * awaits_parking
@@ -36,6 +38,10 @@ const FAILURE: u8 = 6;
 const SKIP: u8 = 7;
 /// Like [`SUSPENDED_BY_OPERATOR`], if the operator named no group.
 const SUSPENDED_WITH_EVERY_GROUP: u8 = 8;
+/// Precedes a cursor's `served_at`.
+const SERVED: u8 = 10;
+/// Precedes a cursor's `served_before_loan`.
+const SERVED_BEFORE_LOAN: u8 = 11;
 /// Stands in place of the count of cursors, which is 0, in a record that is suspended while its topic has no groups.
 const SUSPENDED_WITHOUT_GROUPS: u8 = 127;
 /// Above any count of stamps and parts, so that only a record with extras takes a second byte for it.
@@ -102,6 +108,14 @@ impl Record {
                 [cursor.lease_span.into(), cursor.lapses_at]
                     .into_iter()
                     .for_each(|number: u64| out.number(number));
+            }
+            if cursor.served_at != 0 {
+                out.push(SERVED);
+                out.number(self.active_at - cursor.served_at);
+            }
+            if cursor.served_before_loan != 0 {
+                out.push(SERVED_BEFORE_LOAN);
+                out.number(self.active_at - cursor.served_before_loan);
             }
             if cursor.round_after_skip != 0 {
                 out.push(SKIP);
@@ -208,6 +222,14 @@ impl Record {
                 }
             }
             let mut paused = reader.number::<u8>()?;
+            if paused == SERVED {
+                cursor.served_at = below(record.active_at, reader)?;
+                paused = reader.number()?;
+            }
+            if paused == SERVED_BEFORE_LOAN {
+                cursor.served_before_loan = below(record.active_at, reader)?;
+                paused = reader.number()?;
+            }
             if paused == SKIP {
                 let skip = reader.number::<u64>()?;
                 (cursor.round_after_skip, cursor.may_fail_late) = (skip / 2, skip % 2 == 1);

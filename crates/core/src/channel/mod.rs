@@ -124,6 +124,11 @@ pub struct Cursor {
     pub parked: bool,
     /// If the hold is a loan, the last message that it may have. Otherwise 0.
     pub lent_until: u64,
+    /// The group's latest attach or commit, which decides the channel's place in a new pool's queue.
+    /// It is 0 once every group has read everything, so a dormant record does not pay for it.
+    pub served_at: LogTime,
+    /// If the hold is a loan, what `served_at` was before it. Otherwise 0.
+    pub served_before_loan: LogTime,
     /// If the hold is a lease, how many milliseconds it lasts unused. Otherwise 0.
     pub lease_span: u32,
     /// When that lease ends.

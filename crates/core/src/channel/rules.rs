@@ -211,11 +211,23 @@ impl Record {
         self.active_at = self.active_at.max(now);
     }
 
-    /// About when the channel began to wait for a worker. A commit or an attach puts it at the back, but the record
-    /// shows one only until the next send.
-    pub fn waits_since(&self) -> LogTime {
-        let was_served = self.active_at > self.stamps.last().unwrap_or(&self.aged).time;
-        self.backlog.since().filter(|_| !was_served).unwrap_or(self.active_at)
+    /// Records an attach or a commit of a group. See [`Cursor::served_at`].
+    #[inline]
+    fn note_service(&mut self, group: GroupId, now: LogTime) {
+        self.note_activity(now);
+        let is_read = self.read_by_all() == self.last;
+        for cursor in &mut self.cursors {
+            if is_read {
+                cursor.served_at = 0;
+            } else if cursor.group == group {
+                cursor.served_at = self.active_at;
+            }
+        }
+    }
+
+    /// About when the channel began to wait for one of a group's workers.
+    pub fn waits_since(&self, cursor: &Cursor) -> LogTime {
+        cursor.served_at.max(self.backlog.since().unwrap_or(0))
     }
 
     /// Adds a message that has been accepted at `now`, and whose history counts from `active_at`. Gives the run that it completed, if it did.
@@ -309,7 +321,7 @@ impl Record {
         cursor.release();
         (cursor.token, cursor.session) = (token, session);
         if self.exists() {
-            self.note_activity(now);
+            self.note_service(group, now);
         }
         Ok(())
     }
@@ -329,8 +341,10 @@ impl Record {
         if !is_free || cursor.committed == self.last || cursor.open_at() != 0 {
             return Err(Code::NotAvailable);
         }
+        let served_at = cursor.served_at;
         self.attach(group, token, session, now)?;
         let cursor = self.held(group, token, session)?;
+        cursor.served_before_loan = served_at;
         cursor.lent_until = cursor.committed.saturating_add(turn.max(1));
         Ok(())
     }
@@ -382,7 +396,7 @@ impl Record {
             if cursor.lent_until != 0 && cursor.committed >= cursor.lent_until.min(last) {
                 cursor.release();
             }
-            self.note_activity(now);
+            self.note_service(hold.0, now);
             self.backlog.keep(last - self.read_by_all());
         }
         Ok(())
@@ -464,9 +478,18 @@ impl Cursor {
         Ok(())
     }
 
+    /// Ends the hold at its holder's wish. An `untaken` loan does not count as the channel's turn.
+    pub fn detach(&mut self, untaken: bool) {
+        if untaken && self.lent_until != 0 {
+            self.served_at = self.served_before_loan;
+        }
+        self.release();
+    }
+
     /// Ends the hold.
     pub fn release(&mut self) {
         *self = Cursor { token: Token(0), session: NO_SESSION, round: 0, lent_until: 0, ..*self };
         (self.round_after_skip, self.may_fail_late, self.lease_span, self.lapses_at) = (0, false, 0, 0);
+        self.served_before_loan = 0;
     }
 }

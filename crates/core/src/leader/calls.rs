@@ -183,7 +183,7 @@ impl Leading<'_> {
                 span: if *span == 0 { limits::DEFAULT_LEASE } else { limits::MAX_LEASE.min(*span) },
                 condition: call.lease_condition.as_deref().copied().unwrap_or_default(),
             },
-            call::Kind::Detach(_) => Change::Detach,
+            call::Kind::Detach(_) => Change::Detach { untaken: call.untaken },
             call::Kind::Suspend(suspend) => self.suspension(suspend, token)?,
             call::Kind::Resume(_) => Change::Resume,
             call::Kind::Fail(fail) => {
@@ -425,7 +425,9 @@ impl Leading<'_> {
         self.reserve_outcome(asker.session, call)?;
         let now = self.host.now;
         let due = match action {
-            Action::Change(.., Change::Commit(_) | Change::Detach) | Action::Release if self.host.is_busy => {
+            Action::Change(.., Change::Commit(_) | Change::Detach { .. }) | Action::Release
+                if self.host.is_busy =>
+            {
                 now + self.host.config.commit_delay
             }
             _ => now,

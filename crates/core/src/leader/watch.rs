@@ -125,6 +125,9 @@ impl Leading<'_> {
             }
             self.invite_for(action, subject, displaced);
             self.took_effect(action, subject, entry);
+            if let Action::Change(key, group, _, Change::Detach { untaken: true }) = action {
+                self.put_back(key, group, subject.slot, subject.record);
+            }
             if awaited_parking && matches!(action, Action::Change(.., Change::Commit(_))) {
                 self.invite_holders(subject.slot, subject.record);
                 self.changed(subject, None);
@@ -144,7 +147,7 @@ impl Leading<'_> {
                     self.name_now(session, token);
                 }
             }
-            Action::Change(.., Change::Commit(_) | Change::Detach) => {}
+            Action::Change(.., Change::Commit(_) | Change::Detach { .. }) => {}
             _ => self.invite_holders(subject.slot, subject.record),
         }
     }
@@ -172,7 +175,8 @@ impl Leading<'_> {
                 if matches!(change, Change::Delete { .. }) {
                     self.count_deaths();
                 }
-                self.changed(subject, (change != Change::Detach).then_some(Code::LoanEnded));
+                let is_detach = matches!(change, Change::Detach { .. });
+                self.changed(subject, (!is_detach).then_some(Code::LoanEnded));
             }
             Action::Admin(_) | Action::Release => {}
         }

@@ -384,8 +384,10 @@ impl State {
         attached: Option<SessionId>,
         caller: SessionId,
     ) {
-        if matches!(change, Change::Attach | Change::Detach | Change::Borrow { .. } | Change::Lease { .. })
-            && let Some(eras) = self.summary.eras_mut(topic)
+        if matches!(
+            change,
+            Change::Attach | Change::Detach { .. } | Change::Borrow { .. } | Change::Lease { .. }
+        ) && let Some(eras) = self.summary.eras_mut(topic)
         {
             if let Some(session) = attached {
                 eras.census.remove_hold(session);
@@ -466,7 +468,7 @@ impl State {
                 self.summary.tokens = lent.0;
                 return Ok(Outcome::Attached(lent));
             }
-            Change::Detach => record.held(group, token, session)?.release(),
+            Change::Detach { untaken } => record.held(group, token, session)?.detach(untaken),
             Change::SuspendUntil(end) => return suspend(record, hold, by, end, eras, now),
             Change::SuspendFor(duration) => {
                 return suspend(record, hold, by, end_after(duration, now), eras, now);

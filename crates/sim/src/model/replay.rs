@@ -499,7 +499,7 @@ impl Replay {
                 (cursor.paused, cursor.operator_until, cursor.deaths) = (Paused::default(), 0, 0);
                 cursor.is_for_all = false;
             }
-            Change::Detach => cursor.hold = None,
+            Change::Detach { .. } => cursor.hold = None,
             _ => {}
         }
         if !matches!(change, Change::Skip(_)) {

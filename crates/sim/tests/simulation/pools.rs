@@ -1,5 +1,6 @@
 //! Pools at the moments that drawn seeds seldom hit, or can't judge while faults excuse everything.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use runnel_client::protocol::{HoldOperation, Operation, Suspension};
@@ -648,7 +649,6 @@ fn a_new_pool_lends_channels_in_the_order_in_which_they_became_lendable() {
 }
 
 #[test]
-#[should_panic(expected = "it has had its turn")]
 fn a_channel_that_gets_a_message_after_its_turn_stays_at_the_back_through_a_failover() {
     play_so_often(1, with_short_memory, |world, client| {
         ["a", "a", "b"].iter().for_each(|name| send_to(world, client, name));
@@ -659,4 +659,129 @@ fn a_channel_that_gets_a_message_after_its_turn_stays_at_the_back_through_a_fail
         send_to(world, client, "a");
         assert_eq!(served_after_a_failover(world, client, 1), ["b"], "it has had its turn");
     });
+}
+
+/// This bug is open, and is among the README's known issues.
+#[test]
+#[should_panic(expected = "it became lendable last")]
+fn a_channel_whose_suspension_has_ended_stays_at_the_back_through_a_failover() {
+    play_so_often(1, with_short_memory, |world, client| {
+        ["a", "b"].iter().for_each(|name| send_to(world, client, name));
+        let suspend = |it| Operation::Suspend(it, Suspension::For(seconds(1)));
+        let call = world.call(client, &Subject::new("default", "a"), None, suspend);
+        world.outcome(call).unwrap();
+        world.run_for(seconds(2));
+        assert_eq!(served_after_a_failover(world, client, 1), ["b"], "it became lendable last");
+    });
+}
+
+/// Has a new member serve one loan and leave, and gives the channel's name.
+fn serve_once(world: &mut World, client: ClientId, prefix: &str) -> String {
+    let worker = world.join_pool(client, Terms { prefix: prefix.into(), ..one_at_a_time() });
+    borrowed(world, worker, seconds(2));
+    world.leave_pool(worker);
+    serve(world, worker, 0)
+}
+
+/// Goes round so many pools of so many channels with one loan each time, while no channel ever catches up.
+fn assert_rotation_starves_none(pools: usize, channels: usize, pool_channels: usize) {
+    let setup = |seed| {
+        let mut setup = with_short_memory(seed);
+        setup.config.pool_channels = pool_channels;
+        setup
+    };
+    play_so_often(1, setup, |world, client| {
+        for (pool, channel) in (0..pools).flat_map(|pool| (0..channels).map(move |it| (pool, it))) {
+            (0..2).for_each(|_| send_to(world, client, &format!("{pool}/{channel:02}")));
+        }
+        world.run_for(seconds(2));
+        let mut lent = BTreeSet::new();
+        for pool in (0..pools).cycle().take(2 * pools * channels) {
+            let name = serve_once(world, client, &format!("{pool}/"));
+            // The oldest unread message must not show whose turn it has been.
+            (0..4).for_each(|_| send_to(world, client, &name));
+            lent.insert(name);
+        }
+        assert_eq!(lent.len(), pools * channels, "some channels starve");
+    });
+}
+
+#[test]
+fn a_worker_that_goes_round_more_pools_than_are_kept_starves_no_channel() {
+    play_so_often(1, with_short_memory, |world, client| {
+        let prefixes: Vec<_> = (0..70).map(|pool| format!("{pool}/")).collect();
+        for (prefix, name) in prefixes.iter().flat_map(|it| ["a", "a", "a", "b"].map(|name| (it, name))) {
+            send_to(world, client, &format!("{prefix}{name}"));
+        }
+        for (prefix, name) in ["a", "b"].iter().flat_map(|name| prefixes.iter().map(move |it| (it, name))) {
+            let lent = serve_once(world, client, prefix);
+            assert_eq!(lent, format!("{prefix}{name}"));
+            send_to(world, client, &lent);
+        }
+    });
+}
+
+#[test]
+fn short_lived_workers_get_through_more_channels_than_fit_in_the_queue() {
+    assert_rotation_starves_none(1, 12, 4);
+}
+
+/// This bug is open, and is among the README's known issues.
+#[test]
+#[should_panic(expected = "some channels starve")]
+fn a_worker_that_goes_round_many_pools_with_overflowing_queues_starves_no_channel() {
+    assert_rotation_starves_none(70, 8, 4);
+}
+
+#[test]
+fn workers_that_live_for_one_loan_starve_no_shard() {
+    let setup = |seed| Setup { shards: 6, ..Setup::plain(3, seed) };
+    play_so_often(2, setup, |world, client| {
+        let mut names = BTreeMap::new();
+        for name in (0..100).map(|number| format!("job-{number}")) {
+            names.insert(world.cluster().shard_of(b"default", name.as_bytes()), name);
+        }
+        names.values().flat_map(|name| [name; 2]).for_each(|name| send_to(world, client, name));
+        let mut lent = BTreeSet::new();
+        for _ in 0..60 {
+            let name = serve_once(world, client, "");
+            send_to(world, client, &name);
+            lent.insert(name);
+        }
+        assert_eq!(lent.len(), 6, "{lent:?}");
+    });
+}
+
+/// Four channels wait, and "d" has had its turn. Twice a worker borrows ahead and leaves before it has taken a loan.
+fn assert_untaken_loans_keep_their_places(serve_all: impl Fn(&mut World, ClientId) -> Vec<String>) {
+    let pace = Duration::from_millis(300)..Duration::from_millis(400);
+    let setup = |seed| Setup { pace: pace.clone(), ..with_short_memory(seed) };
+    play_so_often(3, setup, |world, client| {
+        ["d", "d", "c", "b", "a"].iter().for_each(|name| send_to(world, client, name));
+        assert_eq!(serve_once(world, client, ""), "d");
+        for room in [4, 2] {
+            let loans = world.counter(A, "loans");
+            let worker = world.join_pool(client, Terms { room, ..one_at_a_time() });
+            world.run_for(Duration::from_millis(200));
+            world.leave_pool(worker);
+            assert_eq!(
+                (world.counter(A, "loans") - loans, world.worker(worker).loans.len()),
+                (room.into(), 0)
+            );
+            world.run_for(Duration::from_millis(200));
+        }
+        assert_eq!(serve_all(world, client), ["c", "b", "a", "d"]);
+    });
+}
+
+#[test]
+fn loans_that_the_application_never_took_keep_their_places() {
+    assert_untaken_loans_keep_their_places(|world, client| {
+        (0..4).map(|_| serve_once(world, client, "")).collect()
+    });
+}
+
+#[test]
+fn loans_that_the_application_never_took_keep_their_places_in_a_new_pool() {
+    assert_untaken_loans_keep_their_places(|world, client| served_after_a_failover(world, client, 4));
 }

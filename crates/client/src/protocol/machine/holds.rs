@@ -90,6 +90,16 @@ impl Machine {
         self.forget(now, id);
     }
 
+    /// Releases a loan that the application never got, so that the channel keeps its place in the shard's queue.
+    pub(super) fn release_untaken(&mut self, now: Instant, id: HoldId) {
+        if self.lost(id).is_none() {
+            let hold = self.hold(id);
+            let (shard, detach) = (hold.shard, hold.call(Kind::Detach(Empty {})));
+            self.enqueue(now, shard, Call::new(wire::Call { untaken: true, ..detach }, None));
+        }
+        self.forget(now, id);
+    }
+
     pub(super) fn hold_by_token(&self, shard: ShardId, token: Token) -> Option<HoldId> {
         self.sessions.get(&shard)?.holds.find(token, &self.holds)
     }

@@ -14,7 +14,7 @@ use crate::outcome::{Failure, Reply};
 use crate::pool::{Lent, Pool};
 use crate::protocol::agenda::{CallNumber, HoldId, MemberId, Output};
 use crate::protocol::call::Call;
-use crate::protocol::member::{Isolation, Member, Terms};
+use crate::protocol::member::{HeadStart, Isolation, Member, Terms};
 use crate::protocol::session::{Session, State};
 
 /// A last attempt begins no sooner than this after the client's latest other borrow.
@@ -31,8 +31,6 @@ impl Machine {
         self.last_member += 1;
         let id = MemberId(self.last_member);
         self.members.insert(id, Member::new(pool));
-        let known = self.shards_where(|session| session.has_members);
-        known.into_iter().for_each(|shard| self.ask_to_join(now, id, shard));
         self.spread_members(now);
         Ok(id)
     }
@@ -73,6 +71,32 @@ impl Machine {
                 && !std::mem::replace(&mut self.sessions.entry(shard).or_default().has_members, true)
             {
                 members.iter().for_each(|&id| self.ask_to_join(now, id, shard));
+            }
+        }
+        for id in members {
+            if self.member(id).head_start == HeadStart::Undrawn
+                && let Some(&shard) = self.shuffled_shards().first()
+            {
+                self.member(id).head_start = HeadStart::give(now, shard);
+                self.ask_to_join(now, id, shard);
+            }
+        }
+    }
+
+    fn shuffled_shards(&mut self) -> Vec<ShardId> {
+        let mut shards = self.shards_where(|session| session.has_members);
+        self.connections.shuffle(&mut shards);
+        shards
+    }
+
+    /// Has a live member join the other shards, if `is_over` says so of its first shard and the end of its patience.
+    fn end_head_start(&mut self, now: Instant, id: MemberId, is_over: impl Fn(ShardId, Instant) -> bool) {
+        if let HeadStart::Given { shard: first, until } = self.member(id).head_start
+            && is_over(first, until)
+        {
+            self.member(id).head_start = HeadStart::Over;
+            for shard in self.shuffled_shards().into_iter().filter(|&shard| shard != first) {
+                self.ask_to_join(now, id, shard);
             }
         }
     }
@@ -162,6 +186,7 @@ impl Machine {
             Err(Failure::Refused(error)) if may_pass(error.code()) => member.postponed.push(shard),
             Err(failure) => return self.dismiss(now, id, failure.error().clone()),
         }
+        self.end_head_start(now, id, |first, _| first == shard);
         self.tell_of_room(now, id);
     }
 
@@ -182,7 +207,7 @@ impl Machine {
             let held = Held::from_wire(call.0, held);
             let hold = self.add_hold(&borrow.wire, &held);
             let Some(asked) = asked else {
-                self.release(now, hold);
+                self.release_untaken(now, hold);
                 return self.tell_of_room(now, id);
             };
             let member = self.member(id);
@@ -248,6 +273,7 @@ impl Machine {
             for shard in std::mem::take(&mut member.postponed) {
                 self.ask_to_join(now, id, shard);
             }
+            self.end_head_start(now, id, |_, until| until <= now);
             self.tell_of_room(now, id);
         }
     }
@@ -265,7 +291,7 @@ impl Machine {
             self.session(shard).has_members = are_others_left;
             self.pass(wire::Pass { shard: shard.0, member: id.0, leave: true, ..wire::Pass::default() });
         }
-        waiting.into_iter().for_each(|(hold, _)| self.release(now, hold));
+        waiting.into_iter().for_each(|(hold, _)| self.release_untaken(now, hold));
         self.announce_member(id);
     }
 
@@ -288,6 +314,11 @@ impl Machine {
 
     /// An earlier join may have reached the shard ahead of a `Pass`, so it does not stand in for this one.
     fn ask_to_join(&mut self, now: Instant, id: MemberId, shard: ShardId) {
+        match self.member(id).head_start {
+            HeadStart::Undrawn => return,
+            HeadStart::Given { shard: first, .. } if first != shard => return,
+            HeadStart::Given { .. } | HeadStart::Over => {}
+        }
         if let Some((earlier, _)) = self.member(id).joins.remove(&shard) {
             self.withdraw(shard, earlier);
         }

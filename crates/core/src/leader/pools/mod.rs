@@ -64,8 +64,8 @@ struct Offered {
     at: Instant,
 }
 
-/// It lasts for as long as it has members or channels that wait. If it began afresh with each worker, a worker that lives
-/// for less than one round would be lent the same channels every time.
+/// It lasts for as long as it has members or channels that wait. If its sweep began afresh with each worker, a worker that
+/// lives for less than one round would never get past the first names.
 pub struct Pool {
     scope: Scope,
     /// The subject of its first member.
@@ -284,6 +284,16 @@ impl Leading<'_> {
         }
     }
 
+    /// Returns the channel of an untaken loan to its old place. At the back, it might be borrowed ahead by
+    /// one short-lived worker after another, and never reach an application.
+    pub(super) fn put_back(&mut self, key: Key, group: GroupId, slot: SlotId, record: &Record) {
+        let Some(candidate) = self.candidate(key.topic, record, Some(slot), group) else { return };
+        let now = self.now();
+        for waiting in self.leader.pools.covering(key, group) {
+            waiting.put_back(key.name, candidate, now);
+        }
+    }
+
     fn tell_pools(&mut self, slot: SlotId, record: &Record, is_swept: bool) {
         let (now, key) = (self.now(), self.state.table.get(slot).0);
         for at in 0..self.leader.pools.all.len() {
@@ -320,7 +330,8 @@ impl Leading<'_> {
             true if self.is_last_attempt(topic, cursor) => Isolation::LastAttempt,
             true => Isolation::Isolated,
         };
-        let (patience, age) = (cursor.patience(), Age { since: record.waits_since(), life: record.life });
+        let (patience, age) =
+            (cursor.patience(), Age { since: record.waits_since(cursor), life: record.life });
         if cursor.is_leased() {
             let open_at = cursor.open_at().max(cursor.lapses_at);
             return Some(Candidate {

@@ -78,7 +78,7 @@ impl Candidate {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct Place {
-    /// [`Age::NEWEST`], unless the channel came while the pool was sorting.
+    /// [`Age::NEWEST`], unless the channel came while the pool was sorting, or was put back.
     age: Age,
     /// It counts across all queues.
     number: u64,
@@ -161,7 +161,18 @@ impl Waiting {
         self.insert(Bytes::copy_from_slice(name), candidate, now, room);
     }
 
+    /// Queues a channel by its age, ahead of all that came as news. A sweep may have filled the queue since it left.
+    pub fn put_back(&mut self, name: &[u8], candidate: Candidate, now: Now) {
+        self.remove(name);
+        self.insert_at(candidate.age, Bytes::copy_from_slice(name), candidate, now, 2 * self.limit);
+    }
+
     fn insert(&mut self, name: Bytes, candidate: Candidate, now: Now, room: usize) {
+        let age = if self.is_sorting { candidate.age } else { Age::NEWEST };
+        self.insert_at(age, name, candidate, now, room);
+    }
+
+    fn insert_at(&mut self, age: Age, name: Bytes, candidate: Candidate, now: Now, room: usize) {
         if let Some(due) = candidate.due(now) {
             self.later.insert((due, name.clone()));
             self.all.insert(name, (candidate, Stage::Later { due, room }));
@@ -176,7 +187,6 @@ impl Waiting {
             self.leave_to_sweep(now.time + ISOLATED_SWEEP_MILLIS);
         } else if self.ready[candidate.queue()].len() < room {
             self.places += 1;
-            let age = if self.is_sorting { candidate.age } else { Age::NEWEST };
             let place = Place { age, number: self.places, since: now.instant };
             self.ready[candidate.queue()].insert(place, name.clone());
             self.all.insert(name, (candidate, Stage::Ready(place)));

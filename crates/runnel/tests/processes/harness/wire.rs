@@ -162,6 +162,7 @@ impl Session {
         self.socket.request(request::Kind::Call(Call {
             on_behalf_of: Default::default(),
             lease_condition: None,
+            untaken: false,
             shard: self.shard.0,
             number: self.last_number,
             awaited: self.last_number as u32 - 1,
