@@ -18,7 +18,8 @@ its first run was found old, and lost the group (mutant `empty-seat-begins-no-ru
 **Cost.** A rebuild begins a few beats later. One shard without a majority holds up the node's rebuild of all its shards, which have two copies meanwhile.
 
 **Tests.** `returned-disks-are-discarded` passes. `two_disks_are_still_good_after_their_nodes_have_run_without_them` has the mutant `empty-disk-condemns-its-volume`, and
-`two_disks_are_still_good_after_their_nodes_have_restarted_at_once_without_them` has `empty-disk-trusts-a-stale-leader`.
+`a_leader_counts_only_if_a_majority_has_confirmed_it_since_this_start` has `empty-disk-trusts-a-stale-leader`.
+`two_disks_are_still_good_after_their_nodes_have_restarted_at_once_without_them` leaves the third node running.
 
 Two tests needed an empty disk to begin a run with no leader in reach. `an_empty_disk_that_began_a_run_under_the_founding_description_is_not_set_aside` now vouches for it, and the witness model,
 which has no Raft, takes every shard for led.

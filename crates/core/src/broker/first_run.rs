@@ -55,3 +55,30 @@ impl Broker {
         placed.filter(|shard| *shard != ShardId::CONTROL && !self.first_run.led.contains(shard)).collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use runnel_proto::NodeId;
+    use runnel_proto::wire::Member;
+
+    use super::*;
+    use crate::broker::Start;
+    use crate::config::Config;
+    use crate::peer::Lead;
+    use crate::storage::Recovered;
+
+    #[test]
+    fn a_leader_counts_only_if_a_majority_has_confirmed_it_since_this_start() {
+        let cluster = crate::control::found(1, vec![Member::default(); 3], 1);
+        let (config, node, now) = (Config::default(), NodeId(3), Instant::ZERO);
+        let start = Start { config, cluster, node, disk: 7, seed: 0, now, boot: None };
+        let recovered = Recovered { mark: Mark::default(), spaces: Vec::new(), log: Vec::new() };
+        let mut broker = Broker::start(start, recovered).unwrap();
+        for (majority_age_millis, is_led) in [(None, false), (Some(500), false), (Some(100), true)] {
+            let lead = Some(Lead { majority_age_millis, ..Lead::default() });
+            let report = Report { shard: 1, lead, ..Report::default() };
+            broker.note_leaders(&[report], now + Duration::from_millis(300));
+            assert_eq!(broker.unled_shards().is_empty(), is_led);
+        }
+    }
+}
