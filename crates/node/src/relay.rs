@@ -15,6 +15,7 @@
 //!   reader pushes back on the writer through TCP, as it does without a relay.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::ops::ControlFlow::{Break, Continue};
@@ -394,7 +395,12 @@ async fn copy_both_ways(
     let to_client = async {
         while let Ok(bytes) = receive(&mut target.link, &target.socket, counters).await {
             written.send_replace(Instant::now());
-            if write(&client.socket, bytes).await.is_err() {
+            let result = tokio::select! {
+                biased;
+                result = write(&client.socket, bytes) => result,
+                never = watch_full_socket(client.socket.get_ref(), &unreachable), if is_first_relay => match never {},
+            };
+            if result.is_err() {
                 // The other direction passes on the client's last requests, and then meets its end too.
                 return sleep(LINGER).await;
             }
@@ -415,6 +421,19 @@ async fn watch_acknowledgments(client: &Outlet, mut writes: watch::Receiver<Inst
         while !client.is_acknowledged(written_at.elapsed()) {
             unreachable.notify_waiters();
             sleep(PROBE_TIMEOUT).await;
+        }
+    }
+}
+
+/// Does the same while the client's socket is full, when no probe of the target's gets through to be written. The
+/// system sends probes of its own, ever more seldom. One check may fall between such a probe and its answer, so it takes two.
+async fn watch_full_socket(client: &Outlet, unreachable: &Notify) -> Infallible {
+    let mut was_silent = false;
+    loop {
+        sleep(PROBE_TIMEOUT).await;
+        let is_silent = !client.is_acknowledged(PROBE_TIMEOUT);
+        if std::mem::replace(&mut was_silent, is_silent) && is_silent {
+            unreachable.notify_waiters();
         }
     }
 }
@@ -452,5 +471,50 @@ async fn write(socket: &AsyncFd<Arc<Outlet>>, bytes: Vec<u8>) -> io::Result<()> 
             return Ok(());
         }
         socket.writable().await?.clear_ready();
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::net::Ipv4Addr;
+
+    use socket2::{SockFilter, SockRef};
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    /// The relay's end of a connection, and the other one.
+    async fn connection() -> (End, TcpStream) {
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
+        let far = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let near = listener.accept().await.unwrap().0.into_std().unwrap();
+        let link = Link::new(mio::net::TcpStream::from_std(near), None, false).unwrap();
+        link.limit_system_buffer();
+        (End::new(link).unwrap(), far)
+    }
+
+    #[tokio::test]
+    async fn a_client_whose_socket_is_full_is_reported_only_once_its_machine_has_vanished() {
+        let ((mut client, worker), (mut target, leader)) = (connection().await, connection().await);
+        tokio::spawn(
+            async move { copy_both_ways(&mut client, &mut target, true, &Counters::default()).await },
+        );
+        let (mut reports, mut deliveries) = leader.into_split();
+        tokio::spawn(async move { deliveries.write_all(&vec![0; 64 << 20]).await });
+
+        let expected = framed([Request { kind: Some(request::Kind::Unreachable(Empty {})) }]);
+        let mut report = vec![0; expected.len()];
+        let early = timeout(4 * PROBE_TIMEOUT, reports.read_exact(&mut report)).await;
+        assert!(early.is_err(), "a worker that only blocks was reported");
+
+        // This filter drops every packet before TCP sees it.
+        let drop_all = SockFilter::new((libc::BPF_RET | libc::BPF_K) as u16, 0, 0, 0);
+        SockRef::from(&worker).attach_filter(&[drop_all]).unwrap();
+        for _ in 0..2 {
+            let read = timeout(30 * PROBE_TIMEOUT, reports.read_exact(&mut report)).await;
+            read.expect("the vanished worker was not reported").unwrap();
+            assert_eq!(report, expected);
+        }
     }
 }
