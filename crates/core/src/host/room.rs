@@ -13,7 +13,10 @@
 //! floor counts it as free. So each checkpoint fits, and so does the merge after it, and nothing but deletes can reach
 //! the last floor. A node can therefore always start, apply a delete, and reclaim what was deleted.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
+
+use runnel_proto::ShardId;
 
 use crate::config::{BEAT, Instant};
 use crate::ids::SpaceId;
@@ -30,6 +33,8 @@ const TOPICS_BURST: Duration = Duration::from_secs(1);
 /// They wait until so many times the topics' size is free. A follower needs 16 times, and an entry that it cannot take
 /// would hold up the deletes behind it.
 const TOPICS_MARGIN: u64 = 24;
+/// A leader that waits for its turn asks at least once a heartbeat. One that has not for this long no longer leads.
+const TOPICS_PLACE_LIFETIME: Duration = BEAT.saturating_mul(3);
 
 /// The store's last report of its room, less what has been written since.
 pub struct DiskRoom {
@@ -52,6 +57,8 @@ pub struct DiskRoom {
     pub is_relied_on: bool,
     /// When the topics that the node's leaders have logged would all have been written at [`TOPICS_PACE`].
     topics_paced_until: Instant,
+    /// The leaders that wait to log topics, each with the version in its log and the time at which it last asked.
+    waiting_for_topics: BTreeMap<ShardId, (u64, Instant)>,
 }
 
 impl Default for DiskRoom {
@@ -68,6 +75,7 @@ impl Default for DiskRoom {
             expected_bytes: 0,
             is_relied_on: false,
             topics_paced_until: Instant::ZERO,
+            waiting_for_topics: BTreeMap::new(),
         }
     }
 }
@@ -146,10 +154,23 @@ impl DiskRoom {
         self.room.segment_bytes += bytes;
     }
 
-    /// Whether one more of the node's leaders may log all topics now. Measuring their `bytes` is slow, so after they
-    /// have not fitted, nobody may for a heartbeat.
-    pub fn allows_topics(&mut self, bytes: impl FnOnce() -> u64, now: Instant) -> bool {
-        let is_due = self.topics_paced_until <= now + TOPICS_BURST;
+    /// Whether the leader of a shard whose log has the topics of `version` may log all topics now. Measuring their
+    /// `bytes` is slow, so after they have not fitted, nobody may for a heartbeat.
+    ///
+    /// The shards with the oldest topics go first. Otherwise those that ask first would take every turn while changes
+    /// keep coming, and none would be confirmed.
+    pub fn allows_topics(
+        &mut self,
+        shard: ShardId,
+        version: u64,
+        bytes: impl FnOnce() -> u64,
+        now: Instant,
+    ) -> bool {
+        self.waiting_for_topics.insert(shard, (version, now));
+        let goes_first =
+            |&(other, asked_at): &(u64, Instant)| other < version && now <= asked_at + TOPICS_PLACE_LIFETIME;
+        let is_due = self.topics_paced_until <= now + TOPICS_BURST
+            && !self.waiting_for_topics.values().any(goes_first);
         let fits = is_due && bytes() * TOPICS_MARGIN <= self.room.free_bytes.saturating_sub(self.debt());
         if is_due && !fits {
             self.topics_paced_until = now + TOPICS_BURST + BEAT;
@@ -158,7 +179,8 @@ impl DiskRoom {
     }
 
     /// Counts the topics that a leader logs. However many do, the next waits for at most [`TOPICS_PACE`].
-    pub fn count_topics(&mut self, bytes: u64, now: Instant) {
+    pub fn count_topics(&mut self, shard: ShardId, bytes: u64, now: Instant) {
+        self.waiting_for_topics.remove(&shard);
         let free = self.room.free_bytes.saturating_sub(self.debt()).max(bytes).max(1);
         let until = self.topics_paced_until.max(now) + TOPICS_PACE.mul_f64(bytes as f64 / free as f64);
         self.topics_paced_until = until.min(now + TOPICS_PACE);

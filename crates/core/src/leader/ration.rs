@@ -385,6 +385,16 @@ mod tests {
         Some(Allowance { common, last: u32::MAX })
     }
 
+    #[test]
+    fn a_deletion_of_a_topic_that_does_not_fit_keeps_the_next_one_waiting() {
+        let (mut ration, last, now) = (TopicsRation::default(), 100, Instant::from_millis(10_000));
+        let bytes = 3 * TopicsRation::per_period(last);
+        assert!(!ration.allows(bytes, false, last, now) && ration.allows(bytes, true, last, now));
+        ration.charge(bytes, last, now);
+        assert!(!ration.allows(bytes, true, last, now + 2 * TOPICS_PERIOD));
+        assert!(ration.allows(bytes, true, last, now + 3 * TOPICS_PERIOD));
+    }
+
     fn caller(connection: u64) -> Caller {
         Caller { connection: ConnectionId(connection), subject: SubjectId(1), call: None, makes_room: false }
     }

@@ -70,8 +70,10 @@ impl Leading<'_> {
 
     #[cold]
     fn has_room_for_topics(&mut self) -> bool {
+        let version = self.logged_topics_version();
         let Host { room, cluster, now, .. } = &mut *self.host;
-        room.allows_topics(|| cluster.topics.iter().map(|topic| topic.encoded_len() as u64).sum(), *now)
+        let bytes = || cluster.topics.iter().map(|topic| topic.encoded_len() as u64).sum();
+        room.allows_topics(self.leader.shard, version, bytes, *now)
     }
 
     /// Whether the log may have other settings for a topic than the description. One that has been deleted needs none,
@@ -88,7 +90,7 @@ impl Leading<'_> {
     #[cold]
     fn log_newest_topics(&mut self) {
         let topics = topics_of(&self.host.cluster);
-        self.host.room.count_topics(topics.encoded_len() as u64, self.host.now);
+        self.host.room.count_topics(self.leader.shard, topics.encoded_len() as u64, self.host.now);
         self.log_topics(&topics);
     }
 

@@ -1,6 +1,9 @@
 //! Small calls that make the index grow a lot. However many are made, every node must keep the room for a merge of its
 //! index, and a delete must bring sends back. A simulated index takes no room on its disk, so the scripts compare the two.
 
+use std::collections::BTreeMap;
+use std::time::Duration;
+
 use runnel_client::protocol::{HoldOperation, Operation};
 use runnel_client::{Code, Reply, ShardId, Token, TopicChange};
 use runnel_proto::wire::form::Expiry;
@@ -604,6 +607,59 @@ fn while_shards_take_turns_at_a_deletion_its_topic_is_refused_and_others_are_ser
     assert_eq!(world.inspect(client, &channels(1, 4)[0]).unwrap_err().code(), Code::UnknownTopic);
     world.inspect(client, &other).unwrap();
     world.outcome(deletion).unwrap();
+}
+
+fn create_ten_topics(world: &mut World, client: ClientId) {
+    for number in 0..10 {
+        let topic = TopicChange { name: format!("{number:060}"), ..TopicChange::default() };
+        assert_eq!(world.ask(client, Operation::CreateTopic(topic)), Ok(()));
+        world.run_for(seconds(1));
+    }
+}
+
+/// A shard logs topics out of turn for a call that needs them, so here only the ration keeps the disks from filling.
+#[test]
+fn without_headroom_a_flood_of_changes_of_a_topic_that_every_shard_is_serving_leaves_room_for_a_delete() {
+    let (mut world, client) = start_with_shards(24);
+    create_ten_topics(&mut world, client);
+    let shard_of = |it: &Subject| world.cluster().shard_of(TOPIC.as_bytes(), it.channel.as_bytes()).unwrap();
+    let by_shard = BTreeMap::from_iter(channels(500, 4).into_iter().map(|it| (shard_of(&it), it)));
+    let (channels, reader) = (Vec::from_iter(by_shard.into_values()), world.add_client());
+    assert_eq!(channels.len(), 24);
+    send_to_each(&mut world, reader, &channels);
+    world.run_for(seconds(25));
+    take_all_headroom(&mut world);
+    for history in 1..300 {
+        let change = TopicChange { name: TOPIC.into(), history: Some(history), ..TopicChange::default() };
+        let change = world.administer(client, Operation::SetTopic(change));
+        while !world.has_ended(change) {
+            world.run_for(seconds(1) / 100);
+            let reads =
+                Vec::from_iter(channels.iter().map(|it| world.call(reader, it, None, Operation::Inspect)));
+            reads.into_iter().for_each(|read| _ = world.outcome(read));
+        }
+    }
+    world.run_for(seconds(5));
+    assert_eq!(world.ask(client, Operation::DeleteTopic(TOPIC.into())), Ok(()));
+}
+
+#[test]
+fn changes_of_topics_are_answered_while_more_keep_coming_than_the_shards_have_turns_for() {
+    let (mut world, client) = start_with_shards(96);
+    create_ten_topics(&mut world, client);
+    world.run_for(seconds(25));
+    world.node_ids().into_iter().for_each(|node| world.leave_free(node, 4 * RESERVE));
+    let (mut unanswered, mut longest) = (Vec::new(), Duration::ZERO);
+    for history in 1..75 {
+        let change = TopicChange { name: TOPIC.into(), history: Some(history), ..TopicChange::default() };
+        unanswered.push((world.now(), world.administer(client, Operation::SetTopic(change))));
+        world.run_for(seconds(1) / 5);
+        longest = longest.max(world.now() - unanswered[0].0);
+        for (_, change) in Vec::from_iter(unanswered.extract_if(.., |(_, it)| world.has_ended(*it))) {
+            world.outcome(change).unwrap();
+        }
+    }
+    assert!(longest < seconds(3), "a change has waited for {longest:?}");
 }
 
 /// This bug is open, and is among the README's known issues.
