@@ -19,3 +19,4 @@ and `while_shards_take_turns_at_a_deletion_its_topic_is_refused_and_others_are_s
 **What is left.** The index grows by one copy of the topics for each shard until it is merged. A node keeps that room itself, but another program can take it. With 28 MiB free in the same case,
 no node ran out of space, but the deletion was still waiting after 60 s. `a_topic_is_deleted_although_another_program_has_left_room_for_only_a_few_copies_of_the_others` is expected to fail.
 The cure is to store the topics once for the whole node, which is a new layout of the index and of transfers.
+Since [954](954-every-checkpoint-wrote-all-topics.md) a deletion adds no such copies to the index. It still waits until 24 times the topics' size is free.

@@ -569,6 +569,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [950](950-a-relay-hid-a-vanished-worker.md) A relay hid a vanished worker.
 - [956](956-a-full-socket-hid-a-vanished-worker.md) A full socket hid a vanished worker from its relay.
 - [955](955-the-first-shards-took-every-turn.md) The first shards took every turn at the topics, so that changes were not answered.
+- [954](954-every-checkpoint-wrote-all-topics.md) Every checkpoint wrote all topics for each shard, which stopped a whole cluster.
 - [890](890-the-seventh-check.md) The seventh check of the promises: a stall costs a holder its channel, and write load makes times early.
 - [980](980-a-late-lease-displaced-a-holder.md) A library's lease displaced a holder that it had not seen.
 - [981](981-a-stop-was-spent-on-a-stopped-turn.md) A stop without an `id` was spent on a turn that had been stopped already.

@@ -1,6 +1,6 @@
 //! The part of a shard's state that is not about any one channel or session.
 //!
-//! Each checkpoint stores it whole. It is all that the store needs in order to judge what may be
+//! Each checkpoint hands it over whole. It is all that the store needs in order to judge what may be
 //! dropped, and since nothing that has gone comes back, a judgement by an old summary is still safe.
 
 use prost::Message;
@@ -142,6 +142,22 @@ pub enum Fate {
 }
 
 impl Summary {
+    /// All but the topics, the cluster's description and the verdicts, which can be large and seldom all change.
+    pub fn head(&self) -> Summary {
+        Summary {
+            voters: self.voters.clone(),
+            learners: self.learners.clone(),
+            sessions: self.sessions.clone(),
+            coming: self.coming.clone(),
+            going: self.going.clone(),
+            doubts: self.doubts.clone(),
+            topics: Vec::new(),
+            cluster: None,
+            verdicts: Vec::new(),
+            ..*self
+        }
+    }
+
     pub(crate) fn add_verdict(&mut self, verdict: Verdict) {
         self.verdicts.push(verdict);
         if self.verdicts.len().is_multiple_of(VERDICTS_PER_CHECK)
@@ -186,8 +202,9 @@ impl Summary {
         self.eras(topic).map_or(0, |eras| eras.topic().groups.len())
     }
 
+    /// [`Summary::eras`], to be changed.
     #[inline]
-    pub(crate) fn eras_mut(&mut self, topic: TopicId) -> Option<&mut Eras> {
+    pub fn eras_mut(&mut self, topic: TopicId) -> Option<&mut Eras> {
         self.place_of(topic).map(|at| &mut self.topics[at])
     }
 

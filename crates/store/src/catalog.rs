@@ -20,6 +20,7 @@ use crate::error::Error;
 use crate::index::{Snapshot, Verdict};
 use crate::keys::{self, IndexKey, Writes};
 use crate::segments::SegmentId;
+use crate::summaries;
 
 /// What is true of the node as a whole.
 #[derive(Clone, PartialEq, Message)]
@@ -67,8 +68,7 @@ impl Catalog {
 
         let mut catalog = Catalog { standing, ..Catalog::default() };
         for space in spaces {
-            if let Some(summary) = index.get(&IndexKey::Summary(space).to_vec())? {
-                let summary = Summary::decode(&*summary).map_err(|_| Error::malformed("summary"))?;
+            if let Some(summary) = summaries::load(index, space)? {
                 catalog.summaries.insert(space, Arc::new(summary));
             }
         }
@@ -88,8 +88,9 @@ impl Catalog {
     pub fn write_changes(&self, earlier: &Catalog, writes: &mut Writes) {
         writes.put_with(IndexKey::Standing, |out| out.extend(self.standing.encode_to_vec()));
         for (&space, summary) in &self.summaries {
-            if !earlier.summaries.get(&space).is_some_and(|earlier| Arc::ptr_eq(earlier, summary)) {
-                writes.put_with(IndexKey::Summary(space), |out| out.extend(summary.encode_to_vec()));
+            let stored = earlier.summaries.get(&space);
+            if !stored.is_some_and(|stored| Arc::ptr_eq(stored, summary)) {
+                summaries::write_changes(space, stored.map(Arc::as_ref), summary, writes);
             }
         }
         for (&segment, &length) in &self.segments {

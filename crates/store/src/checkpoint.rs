@@ -63,7 +63,7 @@ fn room_for(all: &[Changes]) -> Writes {
     for Changes { summary, records, unread, sessions, runs, placed, .. } in all {
         let writes = records.len() + unread.len() + sessions.len() + runs.len() + OTHER_WRITES;
         count += writes;
-        bytes += writes * KEY_BYTES + summary.encoded_len() + records.bytes();
+        bytes += writes * KEY_BYTES + summary.head().encoded_len() + records.bytes();
         bytes += records.bytes() * unread.len() / records.len().max(1) / 2;
         bytes += runs.len() * RUN_BYTES + placed.len() * ITEM_BYTES;
         bytes += sessions.iter().map(|(_, outcomes)| KEY_BYTES + outcomes.len()).sum::<usize>();

@@ -1,7 +1,11 @@
 //! Every key of the index. Numbers are big-endian, so that keys sort as their parts do.
 //!
 //! ```text
-//! space | 0                     the summary
+//! space | 0                     the summary's head, which is all of it but the next four
+//! space | 0 | 0                 its description of the cluster
+//! space | 0 | 1                 its verdicts
+//! space | 0 | 2 | topic         a topic's eras
+//! space | 0 | 3 | topic         a topic's census
 //! space | 1 | session           a session's outcomes
 //! space | 2 | topic | name      a channel's record
 //! space | 3 | life | last seq   a run: where up to eight messages were first written
@@ -36,6 +40,11 @@ const SEGMENT: u8 = 6;
 const CONTENTS: u8 = 7;
 const UNREAD: u8 = 8;
 
+const CLUSTER_PART: u8 = 0;
+const VERDICTS_PART: u8 = 1;
+const ERAS_PART: u8 = 2;
+const CENSUS_PART: u8 = 3;
+
 /// The value of an [`IndexKey::Unread`], since one without bytes would remove it.
 pub const LISTED: &[u8] = &[1];
 
@@ -43,6 +52,7 @@ pub const LISTED: &[u8] = &[1];
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum IndexKey<'a> {
     Summary(SpaceId),
+    SummaryPart(SpaceId, SummaryPart),
     Session(SpaceId, SessionId),
     Record(SpaceId, Key<'a>),
     Run(SpaceId, Position),
@@ -51,6 +61,15 @@ pub enum IndexKey<'a> {
     Standing,
     Segment(SegmentId),
     Contents(Address),
+}
+
+/// A part of a summary that has a key of its own. See [`crate::summaries`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SummaryPart {
+    Cluster,
+    Verdicts,
+    Eras(TopicId),
+    Census(TopicId),
 }
 
 impl<'a> IndexKey<'a> {
@@ -64,6 +83,12 @@ impl<'a> IndexKey<'a> {
         };
         match self {
             IndexKey::Summary(space) => put(space, SUMMARY, &[], &[]),
+            IndexKey::SummaryPart(space, part) => match part {
+                SummaryPart::Cluster => put(space, SUMMARY, &[CLUSTER_PART], &[]),
+                SummaryPart::Verdicts => put(space, SUMMARY, &[VERDICTS_PART], &[]),
+                SummaryPart::Eras(topic) => put(space, SUMMARY, &[ERAS_PART], &topic.0.to_be_bytes()),
+                SummaryPart::Census(topic) => put(space, SUMMARY, &[CENSUS_PART], &topic.0.to_be_bytes()),
+            },
             IndexKey::Session(space, session) => put(space, SESSION, &session.0.to_be_bytes(), &[]),
             IndexKey::Record(space, key) => put(space, RECORD, &key.topic.0.to_be_bytes(), key.name),
             IndexKey::Run(space, at) => put(space, RUN, &at.life.to_be_bytes(), &at.seq.to_be_bytes()),
@@ -88,7 +113,17 @@ impl<'a> IndexKey<'a> {
         let wide = |reader: &mut Reader| reader.array().map(u64::from_be_bytes);
         let space = SpaceId(narrow(reader)?);
         let key = match (space == NODE, reader.array()?) {
-            (false, [SUMMARY]) => IndexKey::Summary(space),
+            (false, [SUMMARY]) if reader.is_empty() => IndexKey::Summary(space),
+            (false, [SUMMARY]) => {
+                let part = match reader.array()? {
+                    [CLUSTER_PART] => SummaryPart::Cluster,
+                    [VERDICTS_PART] => SummaryPart::Verdicts,
+                    [ERAS_PART] => SummaryPart::Eras(TopicId(narrow(reader)?)),
+                    [CENSUS_PART] => SummaryPart::Census(TopicId(narrow(reader)?)),
+                    _ => return Err(Malformed),
+                };
+                IndexKey::SummaryPart(space, part)
+            }
             (false, [SESSION]) => IndexKey::Session(space, SessionId(wide(reader)?)),
             (false, [RECORD]) => {
                 let topic = TopicId(narrow(reader)?);
@@ -111,6 +146,7 @@ impl<'a> IndexKey<'a> {
     pub fn space(self) -> Option<SpaceId> {
         match self {
             IndexKey::Summary(space)
+            | IndexKey::SummaryPart(space, _)
             | IndexKey::Session(space, _)
             | IndexKey::Record(space, _)
             | IndexKey::Run(space, _)
@@ -148,9 +184,14 @@ pub fn space(space: SpaceId) -> Range<Vec<u8>> {
     kinds(space, SUMMARY..UNREAD + 1)
 }
 
-/// What all replicas of a shard have alike: the summary, the sessions and the records.
+/// Every [`SummaryPart`] of a space.
+pub fn summary_parts(space: SpaceId) -> Range<Vec<u8>> {
+    IndexKey::SummaryPart(space, SummaryPart::Cluster).to_vec()..kinds(space, SUMMARY..SUMMARY + 1).end
+}
+
+/// What all replicas of a shard have alike beside the summary: the sessions and the records.
 pub fn replicated(space: SpaceId) -> Range<Vec<u8>> {
-    kinds(space, SUMMARY..RECORD + 1)
+    kinds(space, SESSION..RECORD + 1)
 }
 
 /// The keys of the names that start with `prefix` and lie above `after`.
@@ -272,6 +313,10 @@ mod tests {
             let (space, position) = (SpaceId(space), Position::new(life, seq));
             let keys = [
                 IndexKey::Summary(space),
+                IndexKey::SummaryPart(space, SummaryPart::Cluster),
+                IndexKey::SummaryPart(space, SummaryPart::Verdicts),
+                IndexKey::SummaryPart(space, SummaryPart::Eras(TopicId(narrow))),
+                IndexKey::SummaryPart(space, SummaryPart::Census(TopicId(narrow))),
                 IndexKey::Session(space, SessionId(seq)),
                 IndexKey::Record(space, Key { topic: TopicId(narrow), name: &name }),
                 IndexKey::Run(space, position),

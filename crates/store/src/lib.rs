@@ -28,6 +28,7 @@ mod scrub;
 mod segments;
 mod spares;
 mod store;
+mod summaries;
 mod transfer;
 
 pub use disk::{Disk, File};

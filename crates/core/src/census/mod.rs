@@ -210,11 +210,11 @@ impl Census {
         self.parked += u64::from(entry.is_parked);
     }
 
-    /// Lets go of what has died or resumed.
-    pub fn pass(&mut self, now: LogTime) {
-        self.deaths += self.dying.pass(now);
-        self.suspended.pass(now);
-        self.ending.pass(now);
+    /// Lets go of what has died or resumed, and says whether there was any.
+    pub fn pass(&mut self, now: LogTime) -> bool {
+        let deaths = self.dying.pass(now);
+        self.deaths += deaths;
+        deaths + self.suspended.pass(now) + self.ending.pass(now) > 0
     }
 
     /// Begins again under new settings. `new_groups` are the groups that [`Census::lists`] must deny until a recount ends.

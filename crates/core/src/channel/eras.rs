@@ -52,6 +52,18 @@ impl Eras {
         Eras { all: vec![Era { from: now, topic, forgotten: 0 }], ..Eras::default() }
     }
 
+    /// A copy whose census is empty.
+    pub fn without_census(&self) -> Eras {
+        Eras { all: self.all.clone(), census: Census::default(), ..*self }
+    }
+
+    /// Whether two differ in nothing but their censuses.
+    pub fn equals_but_for_census(&self, other: &Eras) -> bool {
+        let Eras { all, census: _, oldest_alive, periods_changed_in, outlived_before } = self;
+        (all, oldest_alive, periods_changed_in, outlived_before)
+            == (&other.all, &other.oldest_alive, &other.periods_changed_in, &other.outlived_before)
+    }
+
     /// The era that is in force.
     pub fn present(&self) -> &Era {
         self.all.last().expect("a topic has an era")

@@ -84,9 +84,13 @@ impl State {
             self.begin_generation(entry.header.term);
         }
         let membership = entry.header.membership.then(|| Membership::decode(&entry.data).expect(CHECKED));
+        let verdicts = self.summary.verdicts.len();
         match &membership {
             Some(change) => self.change_members(change, entry.header),
             None => self.apply_commands(&entry, observer),
+        }
+        if self.summary.verdicts.len() != verdicts {
+            self.unsaved_parts.verdicts_changed(&self.summary.verdicts);
         }
         self.sessions.settle();
         (self.summary.index, self.summary.term) = (entry.header.index, entry.header.term);
@@ -153,7 +157,11 @@ impl State {
     fn apply_commands(&mut self, entry: &Pending, observer: &mut impl Observer) {
         let (time, commands) = command::decode_entry(&entry.data);
         if time / 1_000 > self.summary.time / 1_000 {
-            self.summary.topics.iter_mut().for_each(|eras| eras.census.pass(time));
+            for eras in &mut self.summary.topics {
+                if eras.census.pass(time) {
+                    self.unsaved_parts.census_changed(eras);
+                }
+            }
         }
         self.summary.time = self.summary.time.max(time);
         self.latest = self.summary.time;
@@ -176,7 +184,7 @@ impl State {
                 }
                 Command::Topics(bytes) => {
                     let removed = self.change_topics(Cluster::decode(bytes).expect("a leader encoded it"));
-                    // The next checkpoint writes them again, in the summary.
+                    // The next checkpoint writes those that have changed, which may be all.
                     self.dirty_bytes += bytes.len() as u64;
                     observer.groups_removed(self, &removed);
                 }
@@ -421,6 +429,7 @@ impl State {
         if let Some(eras) = self.summary.eras_mut(topic) {
             let after = record.census_entry(eras.topic());
             eras.census.replace(before, after, now);
+            self.unsaved_parts.census_changed(eras);
         }
         let groups = self.summary.group_count(topic);
         self.dirty_bytes -= self.table.checkpoint_bytes(slot, groups);

@@ -8,6 +8,7 @@ mod appending;
 mod apply;
 mod sessions;
 mod table;
+mod unsaved;
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -18,6 +19,7 @@ use smallvec::SmallVec;
 pub use apply::{Applied, Observer, Subject};
 pub use sessions::{Ledger, OUTCOME_BYTES, Outcome, Recollection, Sessions, Usage};
 pub use table::{Eviction, HoldId, SlotId, Table};
+use unsaved::UnsavedParts;
 
 use crate::channel::{Key, Record, Run};
 use crate::codec::Malformed;
@@ -57,6 +59,7 @@ pub struct State {
     saving_runs: BTreeMap<Position, Run>,
     /// The sum of [`Table::checkpoint_bytes`] over all slots.
     dirty_bytes: u64,
+    unsaved_parts: UnsavedParts,
     /// The entries that the newest checkpoint reflects, and the newest durable one.
     saving_index: u64,
     saved_index: u64,
@@ -81,6 +84,7 @@ impl State {
             runs: BTreeMap::new(),
             saving_runs: BTreeMap::new(),
             dirty_bytes: 0,
+            unsaved_parts: UnsavedParts::default(),
             saving_index: 0,
             saved_index: 0,
             is_placeholder: false,
@@ -209,7 +213,10 @@ impl State {
 
     /// About the most that the changes since [`State::take_changes`] will add to the index.
     pub fn unsaved_bytes(&self) -> u64 {
-        self.dirty_bytes + self.sessions.unsaved_bytes() + self.placed.len() as u64 * INDEX_ENTRY_BYTES
+        self.dirty_bytes
+            + self.unsaved_parts.bytes()
+            + self.sessions.unsaved_bytes()
+            + self.placed.len() as u64 * INDEX_ENTRY_BYTES
     }
 
     /// The most that applying an entry's commands can make a checkpoint write for unread keys.
@@ -222,6 +229,7 @@ impl State {
     pub fn take_changes(&mut self) -> Changes {
         let placed = self.take_placed();
         (self.saving_index, self.dirty_bytes) = (self.summary.index, 0);
+        self.unsaved_parts = UnsavedParts::default();
         self.saving_runs = std::mem::take(&mut self.runs);
         let (records, unread) = self.table.begin_saving();
         Changes {

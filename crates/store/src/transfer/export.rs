@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use prost::Message;
 use runnel_core::channel::{Key, Record};
 use runnel_core::ids::{LogTime, SpaceId, TopicId};
 use runnel_core::message::{Address, Location, Stored};
@@ -139,8 +140,8 @@ struct Source {
     summary: Arc<Summary>,
     index: Arc<dyn Snapshot>,
     entries: Entries,
-    /// What is left to send of the encoded summary, once its entry has been read. Only the history of the topics'
-    /// settings limits its size, so it may need many chunks.
+    /// What is left to send of the encoded summary. Only the history of the topics' settings limits its size, so it may
+    /// need many chunks.
     unsent_summary: Option<Bytes>,
     channel: Option<Channel>,
 }
@@ -158,7 +159,8 @@ impl Source {
     fn new(view: View, space: SpaceId) -> Option<Source> {
         let summary = view.catalog.summaries.get(&space)?.clone();
         let entries = view.index.range(keys::replicated(space));
-        Some(Source { space, summary, index: view.index, entries, unsent_summary: None, channel: None })
+        let unsent_summary = Some(summary.encode_to_vec().into());
+        Some(Source { space, summary, index: view.index, entries, unsent_summary, channel: None })
     }
 
     fn fill(&mut self, parts: &Parts, is_only_copy: bool, chunk: &mut ChunkWriter) -> Result<Filled, Fault> {
@@ -198,7 +200,6 @@ impl Source {
 
     fn send_entry(&mut self, key: &[u8], value: &[u8], chunk: &mut ChunkWriter) -> Result<(), Fault> {
         match IndexKey::decode(key) {
-            Ok(IndexKey::Summary(_)) => self.unsent_summary = Some(Bytes::copy_from_slice(value)),
             Ok(IndexKey::Session(_, session)) => chunk.push(Item::Session(session, value)),
             Ok(IndexKey::Record(space, key)) => {
                 let malformed = |_| Fault::Space(space, "a record is malformed".into());

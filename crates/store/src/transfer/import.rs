@@ -113,8 +113,10 @@ impl Import {
         self.summary_pieces.extend_from_slice(piece);
         if matches!(item, Item::Summary(_)) {
             let summary = Summary::decode(&std::mem::take(&mut self.summary_pieces)[..])?;
-            // Every topic has an era.
-            if summary.topics.iter().any(|eras| eras.count() == 0) {
+            // Every topic has an era, and is stored under its id.
+            if summary.topics.iter().any(|eras| eras.count() == 0)
+                || !summary.topics.is_sorted_by(|a, b| a.topic().id < b.topic().id)
+            {
                 return Err(Malformed);
             }
             self.summary = Some(summary);

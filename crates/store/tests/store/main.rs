@@ -7,4 +7,5 @@ mod log;
 mod reclaim;
 mod rescue;
 mod rig;
+mod summaries;
 mod transfer;
