@@ -171,7 +171,7 @@ impl Search<'_> {
             };
             if self.aim == Aim::Update {
                 let is_later =
-                    |found: &Cluster| self.newest.as_ref().is_some_and(|it| found.version > it.version);
+                    |found: &Cluster| self.newest.as_ref().is_some_and(|it| found.recency() > it.recency());
                 let patience =
                     if self.config.named().next().is_some() { NAMED_FIRST } else { LISTEN_FOR_UPDATE };
                 let later = found.filter(is_later);
@@ -203,7 +203,7 @@ impl Search<'_> {
         // Only the founding of a new cluster can have named this disk.
         let names_this_disk = self.own.disk != 0 && self.own_member(&offer)?.founding_disk == self.own.disk;
         let is_welcome = match &self.newest {
-            Some(newest) => offer.id == newest.id && offer.version >= newest.version,
+            Some(newest) => offer.id == newest.id && offer.recency() >= newest.recency(),
             None => names_this_disk || !names_one || self.started.elapsed() >= NAMED_FIRST,
         };
         is_welcome.then_some(offer)
@@ -298,7 +298,7 @@ impl Search<'_> {
         if self
             .newest
             .as_ref()
-            .is_some_and(|newest| cluster.id != newest.id || cluster.version < newest.version)
+            .is_some_and(|newest| cluster.id != newest.id || cluster.recency() < newest.recency())
         {
             return Ok(None);
         }

@@ -150,13 +150,19 @@ pub fn run(config: Config, stop: Arc<AtomicBool>) -> Result<(), Error> {
     loop {
         let ended = process.serve();
         config.vitals.start();
+        // Such a disk is rebuilt only if it has forgotten the others, and then none of its log may be kept.
+        let is_alone = process.known.as_ref().is_some_and(|known| known.members.len() == 1);
         match ended {
             Err(Error::Store(runnel_store::Error::Damaged(ref why)) | Error::Distrusted(ref why))
                 if !process.prepare_to_rebuild(why.clone())? =>
             {
                 return Ok(());
             }
-            Err(Error::Store(runnel_store::Error::Damaged(_))) if process.keep_recent_log()? => continue,
+            Err(Error::Store(runnel_store::Error::Damaged(_)))
+                if !is_alone && process.keep_recent_log()? =>
+            {
+                continue;
+            }
             Err(Error::Store(runnel_store::Error::Damaged(_)) | Error::Distrusted(_)) => {}
             // The node that let it in had not heard that the last one at this address was removed.
             Err(Error::Removed(node)) if process.is_new && !config.join.is_empty() => {

@@ -28,6 +28,17 @@ impl Cluster {
         node.0 <= self.last_node && self.member(node).is_none()
     }
 
+    /// The version in which the cluster was last salvaged, or 0.
+    pub fn salvaged_version(&self) -> u64 {
+        self.shard(ShardId::CONTROL).map_or(0, |control| control.salvaged_version)
+    }
+
+    /// Orders the descriptions of one cluster. Within one history that is the order of their versions. But a single node
+    /// whose disk has gone back uses versions again, and must not overtake the members that it has forgotten.
+    pub fn recency(&self) -> (u64, u32, u64) {
+        (self.salvaged_version(), self.last_node, self.version)
+    }
+
     /// The shards of which a node has a replica or is to get one, the control group included.
     pub fn shards_on(&self, node: NodeId) -> impl Iterator<Item = &Shard> {
         self.shards.iter().filter(move |shard| shard.is_on(node))

@@ -35,6 +35,15 @@ impl Broker {
             }
             return;
         }
+        // A node without witnesses begins a run at each start, so its mark may have overtaken all that the others know.
+        // That one which it has never admitted knows any mark of it is proof enough.
+        if self.replicas.get(ShardId::CONTROL).is_some_and(|seat| seat.state.has_admitted_nobody(seat.id())) {
+            if matches!(&item.kind, Some(Kind::Beat(beat)) if beat.heard != Mark::default()) {
+                let why = format!("it is from before node {from} joined, when its node was alone");
+                self.host.distrust = Some(why);
+            }
+            return;
+        }
         match item.kind {
             Some(Kind::Mark(mark)) => self.witnessing.hear(from, mark),
             Some(Kind::Beat(beat)) => self.beat_arrived(from, beat),

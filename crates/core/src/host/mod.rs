@@ -179,7 +179,8 @@ impl Host {
 
     /// Takes a description that the control group has committed, if it is newer.
     pub fn adopt(&mut self, cluster: &Cluster) {
-        if cluster.id == self.cluster.id && cluster.version > self.cluster.version {
+        let is_later = cluster.version > self.cluster.version && cluster.recency() > self.cluster.recency();
+        if cluster.id == self.cluster.id && is_later {
             self.cluster.clone_from(cluster);
         }
     }

@@ -13,7 +13,9 @@ mod unsaved;
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
+use prost::Message;
 use runnel_proto::Position;
+use runnel_proto::wire::Cluster;
 use smallvec::SmallVec;
 
 pub use apply::{Applied, Observer, Subject};
@@ -23,8 +25,8 @@ use unsaved::UnsavedParts;
 
 use crate::channel::{Key, Record, Run};
 use crate::codec::Malformed;
-use crate::command::{self, Membership};
-use crate::ids::{LogTime, Map, SpaceId};
+use crate::command::{self, Command, Membership};
+use crate::ids::{LogTime, Map, ReplicaId, SpaceId};
 use crate::message::{Address, Location};
 use crate::notes::LogEnd;
 use crate::storage::{Changes, EntryHeader, INDEX_ENTRY_BYTES, Placed, Records, Saved, unread_key_bytes};
@@ -126,6 +128,29 @@ impl State {
         self.pending.push_back(Pending { header, address, data, slots: SmallVec::new() });
         self.unprepared += 1;
         replaced
+    }
+
+    /// Whether this is the control group of a cluster of one, with `replica` as its only voter, also by the entries that
+    /// have not been applied. Every admission of a node goes through the log of such a replica first.
+    pub fn has_admitted_nobody(&self, replica: ReplicaId) -> bool {
+        if self.summary.voters.len() > 1 {
+            return false;
+        }
+        let mut is_only_voter = self.summary.voters == [replica.0];
+        let mut most_members = self.summary.cluster.as_ref().map(|cluster| cluster.members.len());
+        for Pending { header, data, .. } in &self.pending {
+            if header.membership {
+                is_only_voter =
+                    matches!(Membership::decode(data), Ok(Membership::Salvage(id)) if id == replica);
+                continue;
+            }
+            for command in command::decode_entry(data).1 {
+                if let Ok(Command::Describe(bytes)) = command {
+                    most_members = most_members.max(Cluster::decode(bytes).ok().map(|it| it.members.len()));
+                }
+            }
+        }
+        is_only_voter && most_members == Some(1)
     }
 
     /// Whether this release can decode an entry.

@@ -591,6 +591,61 @@ async fn a_disk_that_has_served_alone_is_never_deleted() {
     assert!(cluster.folder(A).join("set-aside/1/index").exists());
 }
 
+/// Restores the backup that A had when it was alone in a cluster that has grown to `members`. It then starts more often and
+/// changes its description more often than the cluster has done. The ledger has what the cluster had acknowledged.
+async fn overtake_alone(members: usize) -> (Cluster, Ledger) {
+    let (mut cluster, client, mut ledger) = set(1, 2).await;
+    cluster.switch_to_join(A, PATIENCE).unwrap();
+    cluster.kill(A).unwrap();
+    let backup = back_up(&cluster, A);
+    cluster.start_node(A).unwrap();
+    (1..members).for_each(|_| _ = cluster.add_node().unwrap());
+    until("all have joined", async || client.describe().await.is_ok_and(|it| it.members.len() == members))
+        .await;
+    operate(&cluster, "cluster wait --allow-small").await.ok();
+    ledger.write(&client).await;
+    let version = client.describe().await.unwrap().version;
+    drop(client);
+
+    cluster.kill_all();
+    disk::copy(&backup, &cluster.folder(A)).unwrap();
+    for start in 0..3 {
+        cluster.kill_all();
+        cluster.start_node(A).unwrap();
+        let client =
+            cluster.builder().servers([cluster.address(A).to_string()]).deadline(PATIENCE).build().unwrap();
+        for number in 0..version {
+            client.create_topic(topic(&format!("restored-{start}-{number}"))).await.unwrap();
+        }
+    }
+    (cluster, ledger)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lone_disk_that_has_overtaken_its_cluster_gives_way_and_is_kept() {
+    let (mut cluster, ledger) = overtake_alone(3).await;
+    [B, C].into_iter().for_each(|node| cluster.start_node(node).unwrap());
+    let is_kept = async || cluster.folder(A).join("set-aside/1/irreplaceable").exists();
+    until("the lone disk is set aside for good", is_kept).await;
+    until_healthy(&cluster, 3).await;
+    ledger.verify(&cluster.client().await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lone_disk_that_has_overtaken_its_cluster_of_two_never_serves_beside_the_second_node() {
+    let (mut cluster, _) = overtake_alone(2).await;
+    cluster.kill(A).unwrap();
+    cluster.start_node(B).unwrap();
+    // The second start has the later description in its log.
+    for _ in 0..2 {
+        let words = format!("serve --listen {} --join {}", cluster.address(A), cluster.address(B));
+        cluster.until_waiting(B).await;
+        let ended = run(runnel(&words).arg("--data").arg(cluster.folder(A))).await;
+        let ended = ended.failed(1, "it is from before node 2 joined");
+        assert!(!ended.stderr.contains("serving"), "the old disk has served: {}", ended.stderr);
+    }
+}
+
 /// This bug is among the README's known issues. Journal 908 shows that it cannot be fixed.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "the restored disk has been set aside")]
