@@ -248,8 +248,10 @@ impl Process<'_> {
                 "this is a single node, which keeps one copy of the data: if its disk is lost, so is everything"
             );
         }
-        // The log of a node that began alone may name no witness, although the node has heard of some.
-        let cluster = if cluster.members.len() == 1 { latest.clone() } else { cluster };
+        // The log of a node that was founded alone, or that a salvage left alone, may name no witness, although the node
+        // has heard of some.
+        let has_been_alone = cluster.members.len() == 1 || self.folder.is_marked_irreplaceable()?;
+        let cluster = if has_been_alone { latest.clone() } else { cluster };
         let (listener, folder) = (self.listener.try_clone()?, &self.folder);
         let (to_remember, changes) = crossbeam_channel::unbounded();
         let mut membership =

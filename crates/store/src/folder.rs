@@ -203,6 +203,11 @@ impl Folder {
         self.create_mark(IRREPLACEABLE)
     }
 
+    /// Whether [`Folder::mark_irreplaceable`] has been called for the data that the folder has now.
+    pub fn is_marked_irreplaceable(&self) -> Result<bool, Error> {
+        Ok(self.path.join(IRREPLACEABLE).try_exists()?)
+    }
+
     fn create_mark(&self, name: &str) -> Result<(), Error> {
         self.reserve.retry(|| private_file().create(true).truncate(true).open(self.path.join(name)))?;
         Ok(sync_directory(&self.path)?)

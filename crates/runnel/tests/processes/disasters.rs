@@ -571,6 +571,45 @@ async fn a_disk_from_when_its_node_was_alone_never_serves_once_it_has_heard_of_a
     assert!(cluster.until_waiting(A).await.contains("waiting to hear from"));
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_disk_that_a_salvage_left_alone_never_serves_once_it_has_heard_of_a_second_node() {
+    let (mut cluster, client, mut ledger) = set(3, 2).await;
+    cluster.switch_to_join(A, PATIENCE).unwrap();
+    operate(&cluster, "cluster wait").await.ok();
+    let identity = cluster.folder(A).join("identity");
+    let before = std::fs::read(&identity).unwrap();
+    [B, C].into_iter().for_each(|node| cluster.kill(node).unwrap());
+    salvage(&cluster, &[B, C]).await;
+    until("A has noted that it is alone", async || std::fs::read(&identity).unwrap() != before).await;
+    cluster.kill(A).unwrap();
+    let copy = back_up(&cluster, A);
+    cluster.start_node(A).unwrap();
+    let address = free_addresses(1).unwrap()[0];
+    let mut join = runnel(&format!("serve --listen {address} --join {}", cluster.address(A)));
+    let second = Running::start(join.arg("--data").arg(cluster.root().join("second")));
+    until("the second has joined", async || client.describe().await.is_ok_and(|it| it.members.len() == 2))
+        .await;
+    operate(&cluster, "cluster wait --allow-small").await.ok();
+    ledger.write(&client).await;
+
+    // A sound disk may have such an identity too, since that file is saved after the log.
+    cluster.kill(A).unwrap();
+    std::fs::copy(copy.join("identity"), &identity).unwrap();
+    cluster.start_node(A).unwrap();
+    ledger.write(&client).await;
+    ledger.verify(&client).await;
+
+    cluster.kill(A).unwrap();
+    disk::copy(&copy, &cluster.folder(A)).unwrap();
+    let words = format!("serve --listen {} --join {address}", cluster.address(A));
+    let ended = run(runnel(&words).arg("--data").arg(cluster.folder(A))).await.failed(1, "can't be rebuilt");
+    assert!(!ended.stderr.contains("serving"), "the old disk has served: {}", ended.stderr);
+
+    drop(second);
+    cluster.start_node(A).unwrap();
+    assert!(cluster.until_waiting(A).await.contains("waiting to hear from"));
+}
+
 /// Restores a single node's backup and writes to it. Then the two nodes that had joined after the backup return.
 async fn restore_a_single_node() -> (Cluster, Client) {
     let (mut cluster, _, _) = grow_and_roll_back(1).await;
