@@ -284,6 +284,10 @@ impl Folder {
         fs::create_dir_all(place.join(LOG))?;
         // This shows whose the data is, if a crash comes before the note. A link takes no room.
         let _ = fs::hard_link(self.path.join(IDENTITY), place.join(IDENTITY));
+        if self.is_marked_irreplaceable()? {
+            self.reserve
+                .retry(|| private_file().create(true).truncate(true).open(place.join(IRREPLACEABLE)))?;
+        }
         for directory in [&place, &aside, &self.path] {
             sync_directory(directory)?;
         }

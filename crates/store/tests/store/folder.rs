@@ -122,6 +122,23 @@ fn checkpoints_that_were_set_aside_just_before_a_crash_are_known_to_be_the_clust
 }
 
 #[test]
+fn checkpoints_of_an_irreplaceable_disk_are_kept_when_they_are_set_aside() {
+    let directory = tempfile::tempdir().unwrap();
+    let folder = Folder::lock(directory.path()).unwrap();
+    let cluster = Cluster { id: 1, ..Cluster::default() };
+    folder.save_identity(&Identity { cluster: Some(cluster.clone()), ..Identity::default() }).unwrap();
+    let mut rig = Rig::new(folder.open(TINY).unwrap(), IDLE, HISTORY);
+    rig.chatter(20).unwrap();
+    rig.note_replay_start();
+    rig.checkpoint().unwrap();
+    drop(rig);
+    folder.mark_irreplaceable().unwrap();
+    let place = folder.set_checkpoints_aside(TINY).unwrap();
+    assert_eq!(folder.discard_set_aside(&cluster).unwrap(), [place]);
+    assert!(folder.is_marked_irreplaceable().unwrap(), "the recent log is as irreplaceable");
+}
+
+#[test]
 fn a_start_closes_an_identity_that_was_restored_as_public() {
     let (directory, folder) = used_folder();
     drop(folder);
