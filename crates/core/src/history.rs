@@ -10,6 +10,9 @@
 //!
 //! A snapshot of a running node forks within a run, which need not have ended in the other branch. But that restore takes a
 //! salvage, which makes the snapshot's last mark final. A node that has heard a later one is of the other branch.
+//!
+//! Nobody may remember such a mark, if the snapshot's node was down for good or has been removed. So each empty disk that
+//! takes part in a salvage says so. Another disk of its node, with data from before that salvage, is of the other branch.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -49,6 +52,10 @@ pub struct Run {
     /// Another node was starting at the same time, as after any backup and any restore.
     #[prost(bool, tag = "8")]
     pub is_cold_start: bool,
+    /// The version of a salvage in which the disk took part while it was empty. Such a record is of no real run. Its
+    /// number and its name are 0, so it is never a twin.
+    #[prost(uint64, tag = "9")]
+    pub empty_in_salvage: u64,
 }
 
 impl Run {
@@ -58,13 +65,20 @@ impl Run {
         disk ^ emptied_version.rotate_left(32)
     }
 
+    fn salvage_news(&self) -> (Option<Mark>, u64) {
+        (self.salvaged_from, self.empty_in_salvage)
+    }
+
     fn is_numbered_like(&self, other: &Run) -> bool {
         (self.node, self.disk, self.number) == (other.node, other.disk, other.number)
     }
 
     /// How likely the run is to be the first of a branch, and so to be needed as proof of a fork.
     fn rank(&self) -> (bool, bool) {
-        (self.salvaged_from.is_some(), self.is_vouched_for || self.is_cold_start)
+        (
+            self.salvaged_from.is_some(),
+            self.is_vouched_for || self.is_cold_start || self.empty_in_salvage != 0,
+        )
     }
 
     fn age_order(&self) -> (u64, u64) {
@@ -81,6 +95,23 @@ pub struct History {
     /// How far it has heard other nodes' disks get.
     #[prost(message, repeated, tag = "2")]
     pub heard: Vec<Witnessed>,
+    /// Its own disk, unless that is empty.
+    #[prost(message, optional, tag = "3")]
+    pub own_disk: Option<OwnDisk>,
+}
+
+/// The disk of the node that shows a [`History`].
+#[derive(Clone, Copy, PartialEq, Eq, prost::Message)]
+pub struct OwnDisk {
+    /// The node.
+    #[prost(uint32, tag = "1")]
+    pub node: u32,
+    /// The random id that the disk got when it was empty.
+    #[prost(fixed64, tag = "2")]
+    pub disk: u64,
+    /// The version of the last salvage that its description has, or 0.
+    #[prost(uint64, tag = "3")]
+    pub salvaged_version: u64,
 }
 
 impl History {
@@ -139,6 +170,14 @@ impl History {
     fn has_salvage_missed_by(&self, other: &History) -> bool {
         self.salvages_unknown_to(other)
             .any(|run| run.salvaged_from.is_some_and(|end| other.has_heard_beyond(run, end)))
+            || other.own_disk.is_some_and(|disk| self.has_salvaged_without(disk))
+    }
+
+    /// Whether an empty disk stood in for this one in a salvage that this one has not heard of.
+    fn has_salvaged_without(&self, OwnDisk { node, disk, salvaged_version }: OwnDisk) -> bool {
+        self.runs
+            .iter()
+            .any(|run| run.node == node && run.disk != disk && run.empty_in_salvage > salvaged_version)
     }
 
     /// Whether this history, which lacks `run`, has that run's disk going on from `end` in some other way.
@@ -172,7 +211,7 @@ impl Runs {
     pub fn learn(&mut self, run: Run) {
         if let Some(at) = self.known.iter().position(|(_, known)| known.is_numbered_like(&run)) {
             let known = self.known[at].1;
-            if known.name != run.name || known.salvaged_from >= run.salvaged_from {
+            if known.name != run.name || known.salvage_news() >= run.salvage_news() {
                 return;
             }
             self.known.remove(at);
@@ -236,7 +275,8 @@ mod tests {
     }
 
     fn history(runs: &[Run], (run, writes): (u64, u64)) -> History {
-        History { runs: runs.to_vec(), heard: vec![Witnessed { node: 1, mark: Mark { run, writes } }] }
+        let heard = vec![Witnessed { node: 1, mark: Mark { run, writes } }];
+        History { runs: runs.to_vec(), heard, own_disk: None }
     }
 
     #[test]
@@ -260,6 +300,22 @@ mod tests {
         assert!(undoes(&[run(1, 10)], (1, 10)) && undoes(&[run(1, 10)], (3, 0)));
         assert!(!undoes(&[run(1, 10)], (1, 9)) && !undoes(&[run(1, 10)], (2, 0)));
         assert!(!undoes(&[run(1, 10), run(2, 40)], (3, 0)) && !undoes(&[run(3, 50)], (3, 0)));
+    }
+
+    #[test]
+    fn a_salvage_undoes_a_disk_for_which_an_empty_one_stood_in_and_no_other() {
+        let salvage = Run { salvaged_from: Some(Mark { run: 1, writes: 9 }), ..run(2, 40) };
+        let stand_in = Run { node: 2, disk: 8, empty_in_salvage: 500, ..Run::default() };
+        let salvaged = history(&[run(1, 10), salvage, stand_in], (0, 0));
+        let undoes = |own_disk| {
+            let other = History { own_disk, ..history(&[run(1, 10)], (1, 9)) };
+            assert_eq!(other.run_undoing(&salvaged), None);
+            salvaged.run_undoing(&other).is_some()
+        };
+        let disk = |node, disk, salvaged_version| Some(OwnDisk { node, disk, salvaged_version });
+        assert!(undoes(disk(2, 9, 0)) && undoes(disk(2, 9, 400)));
+        // The stand-in itself, its successor, a survivor that has not heard yet, and an empty disk.
+        assert_eq!([disk(2, 8, 0), disk(2, 9, 500), disk(3, 9, 0), None].map(undoes), [false; 4]);
     }
 
     #[test]

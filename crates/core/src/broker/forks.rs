@@ -3,15 +3,21 @@
 use runnel_proto::NodeId;
 
 use super::Broker;
-use crate::history::{History, Run};
+use crate::history::{History, OwnDisk, Run};
 use crate::notes::Witnessed;
+use crate::replica::Replica;
 
 impl Broker {
     /// What another node must be shown before it heeds this one.
     pub fn history(&self) -> History {
         let heard =
             self.witnessing.others.iter().map(|(node, it)| Witnessed { node: node.0, mark: it.heard });
-        History { runs: self.runs.all(), heard: heard.collect() }
+        let own_disk = (!self.replicas.iter().all(Replica::is_empty)).then(|| OwnDisk {
+            node: self.host.node.0,
+            disk: self.disk,
+            salvaged_version: self.host.cluster.salvaged_version(),
+        });
+        History { runs: self.runs.all(), heard: heard.collect(), own_disk }
     }
 
     /// Compares another node's history with this one's. If they have forked, this says how, and the driver must pass on
@@ -44,6 +50,19 @@ impl Broker {
         runs.iter().for_each(|&run| self.runs.learn(run));
     }
 
+    /// Lets all nodes know if this disk is empty as it hears of a salvage. The disk that the node had before may return.
+    pub(super) fn note_if_empty_in_salvage(&mut self) {
+        if self.replicas.iter().all(Replica::is_empty) {
+            self.runs.learn(Run {
+                node: self.host.node.0,
+                disk: self.disk,
+                began_at: self.host.clock.estimate(self.host.now),
+                empty_in_salvage: self.host.cluster.salvaged_version(),
+                ..Run::default()
+            });
+        }
+    }
+
     /// Names the run in which this node serves, if no other start of its disk can have served in it.
     pub(super) fn name_run(&mut self) {
         if !self.witnessing.is_run_unique(self.is_salvage_source) {
@@ -60,6 +79,7 @@ impl Broker {
             salvaged_from: None,
             is_vouched_for: self.witnessing.is_vouched_for(),
             is_cold_start: self.is_cold_start,
+            empty_in_salvage: 0,
         });
         self.runs
             .learn(Run { salvaged_from: self.is_salvage_source.then(|| self.witnessing.at_start()), ..run });

@@ -57,6 +57,10 @@ impl Broker {
     /// Acts on each salvage that the log does not know of. The description has just been appended.
     pub(super) fn follow_salvages(&mut self, log: &mut impl Log) {
         let noted = std::mem::replace(&mut self.noted_version, self.host.cluster.version);
+        // A disk whose first description has the salvage came after it.
+        if noted != 0 && self.host.cluster.salvaged_version() > noted {
+            self.note_if_empty_in_salvage();
+        }
         let salvaged = self.host.cluster.shards.iter().filter(|shard| shard.salvaged_version > noted);
         let salvaged = salvaged.map(|shard| (ShardId(shard.id), shard.salvaged_version, shard.salvaged_disk));
         for (shard, version, disk) in salvaged.collect::<Vec<_>>() {

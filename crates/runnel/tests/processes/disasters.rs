@@ -262,6 +262,33 @@ async fn three_nodes_are_restored_from_a_snapshot_of_one_that_was_running() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_machine_that_missed_the_restore_of_a_node_that_was_down_for_good_is_recognised() {
+    let (mut cluster, client, mut ledger) = set(3, 2).await;
+    // Nobody hears of this disk beyond its end.
+    cluster.kill(A).unwrap();
+    client.send("later", "than the snapshot").await.unwrap();
+    cluster.kill_all();
+    let old_disk = back_up(&cluster, C);
+
+    [B, C].into_iter().for_each(|node| disk::wipe(&cluster.folder(node)).unwrap());
+    [A, B, C].into_iter().for_each(|node| cluster.start_node(node).unwrap());
+    salvage(&cluster, &[]).await;
+    until_healthy(&cluster, 3).await;
+    ledger.write(&client).await;
+
+    cluster.kill(C).unwrap();
+    let words = format!("serve --listen {} --join {}", cluster.address(C), cluster.address(A));
+    let returned = Running::start(runnel(&words).arg("--data").arg(&old_disk));
+    let has_stopped = async || {
+        assert!(!old_disk.join("set-aside").exists(), "the only copy of a message is about to be deleted");
+        old_disk.join("undone").exists()
+    };
+    until("it has stopped for good", has_stopped).await;
+    returned.end().await.failed(REMOVED, "from after a backup");
+    ledger.verify(&client).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_salvage_is_refused_unless_it_is_needed_and_all_is_as_the_operator_says() {
     let (mut cluster, client, mut ledger) = set(3, 4).await;
     let accept = format!("--accept-data-loss {:016x}", client.ready().await.unwrap().id);
