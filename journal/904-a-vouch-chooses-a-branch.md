@@ -12,6 +12,8 @@ To let the latest run of such a disk decide, without a vouch, was rejected. Old 
 **What is left.** Five nodes or more restore a newer backup without a vouch, and then look just like those old machines. One machine that missed that restore stops nobody, and is ignored.
 Two stop the restored nodes, whose data is kept.
 
+**Corrected since,** by [1034](1034-a-newer-backup-without-a-vouch.md). Three nodes can do without a vouch too, and one machine did stop them if the first restore was of a snapshot.
+
 **Cost.** A run has one more field. An operator who vouches for replaced machines, and lets them serve, undoes the restore that replaced them.
 
 **Test.** `history::tests::a_vouch_for_a_newer_backup_undoes_the_restore_before_it_and_one_for_a_missing_machine_does_not`, with the mutant `restore-of-a-newer-backup-is-undone`.

@@ -600,3 +600,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [1031](1031-a-salvaged-lone-disk-served.md) A disk that a salvage had left alone served although it had heard of a second node.
 - [1032](1032-damage-deleted-irreplaceable-data.md) Damage got the older data of an irreplaceable disk deleted.
 - [1033](1033-a-snapshot-that-nobody-remembered.md) Old machines were let in after the restore of a removed node's snapshot.
+- [1034](1034-a-newer-backup-without-a-vouch.md) One machine stopped a newer backup that had needed no vouch. Two still do.

@@ -133,6 +133,15 @@ impl History {
         own.filter(|own| theirs.is_none_or(|theirs| own.age_order() > theirs.age_order()))
     }
 
+    /// Whether `peer` alone may stop a node of this history, by showing it the `restore` that has undone it.
+    ///
+    /// One peer may be a single old disk that was vouched for in error, so only a salvage counts. Even that may have been
+    /// undone since by a newer backup, if its node has gone on to serve in this history. Only that node can then deny it.
+    pub(crate) fn yields_to_one(&self, peer: NodeId, restore: &Run) -> bool {
+        let is_rival = |run: &Run| run.node == restore.node && run.age_order() > restore.age_order();
+        restore.salvaged_from.is_some() && (peer.0 == restore.node || !self.runs.iter().any(is_rival))
+    }
+
     /// The first of this history's runs whose number `other` had already given to another.
     fn first_later_twin(&self, other: &History) -> Option<Run> {
         let numbered: BTreeMap<_, _> =
@@ -347,6 +356,27 @@ mod tests {
             assert_eq!(first.run_undoing(&going_on(no_restore)), Some(salvage));
             assert_eq!(going_on(no_restore).run_undoing(&first), None);
         }
+    }
+
+    /// Whether one machine stops the nodes that were restored from a newer backup, without a vouch, after a salvage on
+    /// node 1. `restored` is one of them that has served since.
+    fn stops_a_newer_backup(machine: u32, restored: u32) -> bool {
+        let salvage = Run { salvaged_from: Some(Mark { run: 1, writes: 9 }), ..run(2, 30) };
+        let first = history(&[run(1, 10), salvage], (2, 5));
+        let newer = history(&[run(1, 10), run(2, 20), Run { node: restored, ..run(3, 40) }], (2, 9));
+        first.run_undoing(&newer).is_some_and(|restore| newer.yields_to_one(NodeId(machine), &restore))
+    }
+
+    #[test]
+    fn one_machine_does_not_stop_a_newer_backup_on_which_the_salvaged_node_has_served_since() {
+        assert!(!stops_a_newer_backup(3, 1));
+    }
+
+    /// This bug is among the README's known issues. Journal 1034 shows that it cannot be fixed.
+    #[test]
+    #[should_panic(expected = "the restored nodes stop")]
+    fn the_machine_of_a_salvage_does_not_stop_a_newer_backup_that_it_has_missed() {
+        assert!(!stops_a_newer_backup(1, 2), "the restored nodes stop");
     }
 
     /// Whether a restore is still recognised once both branches have had more starts than a node remembers.

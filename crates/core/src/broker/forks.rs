@@ -37,9 +37,8 @@ impl Broker {
             "node {node} goes on from an earlier copy of node {}'s disk than this node has known",
             restore.node
         );
-        // One node may be a single old disk that was vouched for in error, which must not stop all the others.
         self.restored_peers.insert(node);
-        if self.restored_peers.len() > 1 || restore.salvaged_from.is_some() {
+        if self.restored_peers.len() > 1 || ours.yields_to_one(node, &restore) {
             (self.host.distrust, self.is_undone) = (Some(why.clone()), true);
         }
         Err(why)

@@ -1,0 +1,55 @@
+"""A wrong snapshot is restored and then the newer backup, which needs no vouch. The machine that missed that stops the restored nodes."""
+import asyncio, os, shutil, signal
+import runnel
+from cluster import addr
+from ledger import Ledger
+from operator_steps import founded_by_init, put_back, restore_from_snapshot, snapshot
+from verdict import judge, require, say
+
+# With CONTROL=1 there is no first restore.
+CONTROL = os.environ.get("CONTROL")
+
+
+async def main():
+    cluster = founded_by_init(3, shards=2)
+    for node in cluster.ids:
+        cluster.allow_exit(node, 5)
+    async with runnel.Client(cluster.servers) as client:
+        ledger = Ledger(client, [f"order{n}" for n in range(20)])
+        require(await ledger.round() == 20, "The cluster did not serve.")
+    await asyncio.sleep(1)
+    older = snapshot(cluster, 1, "older")
+    cluster.kill(*cluster.ids)
+    cluster.found()
+
+    say("Machine 3 is stopped first, and the others 11 s later, for a backup.")
+    cluster.kill(3, sig=signal.SIGTERM)
+    await asyncio.sleep(11)
+    cluster.kill(1, 2, sig=signal.SIGTERM)
+    copies = {node: shutil.copytree(cluster.data(node), f"{cluster.root}/backup{node}") for node in (1, 2)}
+    if CONTROL:
+        cluster.found()
+    else:
+        require(restore_from_snapshot(cluster, 1, older).returncode == 0 and cluster.comes_to_rest(), "The first restore failed.")
+
+    say("Machine 3 is off. The newer backup is put back on the others, and neither waits.")
+    cluster.kill(*cluster.ids)
+    for node, copy in copies.items():
+        put_back(cluster, node, copy)
+        cluster.start(node)
+    servers = ",".join(map(addr, copies))
+    async with runnel.Client(servers) as ledger.client:
+        for _ in range(10):
+            require(await ledger.round() == 20, "The restored cluster did not serve.")
+
+    say("The machine is back.")
+    cluster.start(3)
+    await asyncio.sleep(3)
+    for node in cluster.ids:
+        say(node, cluster.log(node))
+    undone = [node for node in cluster.ids if os.path.exists(f"{cluster.data(node)}/undone")]
+    lost, unreadable = await ledger.missing(runnel.Client(servers, timeout=4))
+    judge(not (lost or unreadable or set(undone) & set(copies)),
+          f"Nodes that stopped as undone: {undone}. Of {ledger.total} acknowledged messages, {lost} are lost and {unreadable} cannot be read.")
+
+asyncio.run(main())
