@@ -8,9 +8,11 @@
 //! A cluster also calls on its members. So a wiped node is found even if all that it names have gone.
 //! [`growth`] sees to it that the founders are not all wiped and able to found while the cluster lives on.
 
+use std::collections::VecDeque;
 use std::io;
 use std::net::{IpAddr, TcpListener, ToSocketAddrs};
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::ScopedJoinHandle;
 use std::time::{Duration, Instant};
 
 use bytes::BytesMut;
@@ -29,6 +31,8 @@ use crate::{Config, Error, growth, versions};
 const PAUSE: Duration = Duration::from_millis(20);
 /// Every founder asks the first, which is thus asked about once in this long however many they are.
 const ASKING: Duration = Duration::from_millis(5);
+/// How many callers a node without a broker answers at once. One that says nothing takes up a place for [`PATIENCE`].
+const MAX_ANSWERING: usize = 64;
 const REMIND: Duration = Duration::from_secs(5);
 /// A node listens for this long before it founds anything. Those that share its shards call much sooner.
 const LISTEN_FIRST: Duration = Duration::from_millis(500);
@@ -127,7 +131,7 @@ fn while_answering<T>(
 ) -> io::Result<T> {
     let (done, offered) = (AtomicBool::new(false), &Mutex::new(None));
     let (admit, nodes) = crossbeam_channel::unbounded();
-    // Callers are answered one at a time, so strangers must not get that far.
+    // Few callers are answered at a time, so strangers must not get that far.
     let admit = move |admitted: Admitted| {
         if admitted.is_node {
             let _ = admit.send(admitted);
@@ -147,11 +151,21 @@ fn while_answering<T>(
             Some(Line { stream: accepted.ok()?.0, session: None })
         }
     };
+    let (done, next_caller) = (&done, &next_caller);
     std::thread::scope(|scope| {
-        scope.spawn(|| {
+        scope.spawn(move || {
+            let mut answering = VecDeque::<ScopedJoinHandle<_>>::new();
             while !done.load(Ordering::Relaxed) {
-                // Clients are turned away, and try again.
-                next_caller().into_iter().for_each(|line| drop(answer(line, own, offered)));
+                let Some(line) = next_caller() else { continue };
+                answering.retain(|thread| !thread.is_finished());
+                if answering.len() == MAX_ANSWERING
+                    && let Some(oldest) = answering.pop_front()
+                {
+                    drop(oldest.join());
+                }
+                // Clients are turned away, and try again. So does a caller for which there is no thread.
+                let thread = std::thread::Builder::new().name("answer".into());
+                answering.extend(thread.spawn_scoped(scope, move || answer(line, own, offered)).ok());
             }
         });
         let result = work(offered);
@@ -370,4 +384,21 @@ fn answer(mut line: Line, own: &Greeting, offered: &Mutex<Option<Greeting>>) -> 
         *offered.lock() = Some(offer);
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpStream;
+
+    use super::*;
+
+    #[test]
+    fn idle_connections_do_not_keep_a_node_from_hearing_its_own_call() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        listener.set_nonblocking(true).unwrap();
+        let address = listener.local_addr().unwrap();
+        let _idle = [(); 3].map(|()| TcpStream::connect(address).unwrap());
+        let config = Config { listen: address.to_string(), ..Config::default() };
+        assert!(address_leads_here(&config, &listener).unwrap());
+    }
 }
