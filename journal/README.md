@@ -602,3 +602,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [1033](1033-a-snapshot-that-nobody-remembered.md) Old machines were let in after the restore of a removed node's snapshot.
 - [1034](1034-a-newer-backup-without-a-vouch.md) One machine stopped a newer backup that had needed no vouch. Two still do.
 - [1035](1035-an-idle-caller-hid-a-node-from-itself.md) An idle connection made a rightful machine stop as replaced.
+- [1036](1036-a-restored-single-node-grew-again.md) A restored single node that had grown again let in the machines of its first growth.

@@ -49,7 +49,7 @@ pub struct Run {
     /// An operator vouched for the disk before it served.
     #[prost(bool, tag = "7")]
     pub is_vouched_for: bool,
-    /// Another node was starting at the same time, as after any backup and any restore.
+    /// Another node was starting or joining at the same time, as after any backup and any restore.
     #[prost(bool, tag = "8")]
     pub is_cold_start: bool,
     /// The version of a salvage in which the disk took part while it was empty. Such a record is of no real run. Its
@@ -63,6 +63,12 @@ impl Run {
     /// ones may not have heard of that, and could let an earlier copy of the disk begin a run whose number has been used.
     pub(crate) fn disk_id(disk: u64, emptied_version: u64) -> u64 {
         disk ^ emptied_version.rotate_left(32)
+    }
+
+    /// The number under which a single node names its growth, once since its founding or since a salvage. No real run gets
+    /// so high. Its own runs cannot show a restore, since a disk without witnesses may well serve twice in one.
+    pub(crate) fn number_of_growth(salvaged_version: u64) -> u64 {
+        u64::MAX - salvaged_version
     }
 
     fn salvage_news(&self) -> (Option<Mark>, u64) {

@@ -62,6 +62,21 @@ impl Broker {
         }
     }
 
+    /// Names the growth of a single node, ahead of the entry that admits the second. If a backup from before it is restored
+    /// and grows again, the two clusters give the same ids to different nodes, and only this tells them apart.
+    pub(super) fn name_growth(&mut self) {
+        self.runs.learn(Run {
+            node: self.host.node.0,
+            disk: self.disk,
+            number: Run::number_of_growth(self.host.cluster.salvaged_version()),
+            // The process's own id is the name of its real run.
+            name: !self.process,
+            began_at: self.host.clock.estimate(self.host.now),
+            is_cold_start: true,
+            ..Run::default()
+        });
+    }
+
     /// Names the run in which this node serves, if no other start of its disk can have served in it.
     pub(super) fn name_run(&mut self) {
         if !self.witnessing.is_run_unique(self.is_salvage_source) {

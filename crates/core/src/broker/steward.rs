@@ -176,6 +176,9 @@ impl Broker {
         let Some(next) = control::review(&self.host.cluster, &heard.1) else {
             return self.steward.reviewed = heard;
         };
+        if self.host.cluster.members.len() == 1 && next.members.len() > 1 {
+            self.name_growth();
+        }
         for member in &next.members {
             match self.host.cluster.member(NodeId(member.id)).map(|before| (before.dead, member.dead)) {
                 None => tracing::info!(node = member.id, address = member.address, "admitting a node"),

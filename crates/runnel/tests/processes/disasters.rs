@@ -712,6 +712,32 @@ async fn a_lone_disk_that_has_overtaken_its_cluster_of_two_never_serves_beside_t
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restored_single_node_that_has_grown_again_refuses_the_machines_of_its_first_growth() {
+    let (mut cluster, _, _) = grow_and_roll_back(1).await;
+    cluster.kill_all();
+    cluster.start_node(A).unwrap();
+    let client =
+        cluster.builder().servers([cluster.address(A).to_string()]).deadline(PATIENCE).build().unwrap();
+    let mut ledger = Ledger::new(&client, "restored").await;
+    let address = free_addresses(1).unwrap()[0];
+    let mut join = runnel(&format!("serve --listen {address} --join {}", cluster.address(A)));
+    let _second = Running::start(join.arg("--data").arg(cluster.root().join("second")));
+    until("the second has joined", async || client.describe().await.is_ok_and(|it| it.members.len() == 2))
+        .await;
+    ledger.write(&client).await;
+
+    [B, C].into_iter().for_each(|node| cluster.start_node(node).unwrap());
+    let has_refused = async || {
+        let log = std::fs::read_to_string(cluster.log(A)).unwrap();
+        assert!(!log.contains("can't be trusted"), "an old machine has been heeded");
+        [B, C].iter().all(|node| log.contains(&format!("node {node} has missed the restore")))
+    };
+    until("both have been refused", has_refused).await;
+    ledger.write(&client).await;
+    ledger.verify(&client).await;
+}
+
 /// This bug is among the README's known issues. Journal 908 shows that it cannot be fixed.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "the restored disk has been set aside")]
