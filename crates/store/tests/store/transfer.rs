@@ -258,8 +258,8 @@ fn an_only_copy_sends_a_tombstone_for_a_damaged_message_and_so_do_its_copies() {
     }
 }
 
-#[test]
-fn an_only_copy_gives_up_no_message_that_it_merely_cannot_read() {
+/// Exports an only copy, one of whose messages is in a bad sector.
+fn export_over_a_bad_sector() -> Vec<Done> {
     let drive = Drive::new(0);
     let mut rig = Rig::on(&drive);
     rig.chatter(1).unwrap();
@@ -268,7 +268,22 @@ fn an_only_copy_gives_up_no_message_that_it_merely_cannot_read() {
     let mut done = Vec::new();
     let export = Export { space: SPACE, transfer: 1, chunk: 0, is_only_copy: true };
     rig.store.run(Job::Export(JobId(0), export), &mut done).unwrap();
-    assert!(matches!(done[..], [Done::Damaged(SPACE, _), Done::Exported(_, None)]));
+    done
+}
+
+#[test]
+fn an_only_copy_gives_up_no_message_that_it_merely_cannot_read() {
+    assert!(matches!(export_over_a_bad_sector()[..], [Done::Damaged(SPACE, _), Done::Exported(_, None)]));
+}
+
+/// A known issue. Its fix must tell a bad sector from a disk that fails for a while, and so keep the test above true for those.
+#[test]
+#[should_panic(expected = "nothing was copied")]
+fn the_rest_of_an_only_copy_is_copied_although_a_message_is_in_a_bad_sector() {
+    assert!(
+        matches!(export_over_a_bad_sector().last(), Some(Done::Exported(_, Some(_)))),
+        "nothing was copied"
+    );
 }
 
 /// The checksum is put right, as a hostile sender would.
