@@ -224,8 +224,14 @@ impl Replica {
                 && self.consensus.leads()
                 && self.consensus.followers().any(|follower| follower.id == replica) =>
             {
+                let is_handing_over = self.followers.is_handing_over(term);
                 self.consensus.step_down(report.term);
-                self.lose_leader(host);
+                if is_handing_over {
+                    // This is the successor's election. Its beat has overtaken its request, which waits for a sync.
+                    self.vigil.await_election(false, self.election_delay(host), host);
+                } else {
+                    self.lose_leader(host);
+                }
             }
             // One from an earlier term may have been overtaken by the appends of its sender's new term.
             None if report.term >= term || self.consensus.leader() != Some(replica) => {

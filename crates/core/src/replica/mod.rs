@@ -19,6 +19,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
+use raft::StateRole;
 use raft::eraftpb::MessageType;
 use runnel_proto::wire::{Lag, ReplicaStatus, Route, replica_status::Role, replica_status::Service};
 use runnel_proto::{NodeId, ShardId};
@@ -258,6 +259,10 @@ impl Replica {
                 }
             }
             MsgTimeoutNow | MsgRequestVote if vote != self.consensus.vote() => {
+                // Late answers to its own pre-vote would have it depose the candidate that it has just voted for.
+                if self.consensus.role() == StateRole::PreCandidate {
+                    self.consensus.step_down(0);
+                }
                 self.vigil.await_election(kind == MsgTimeoutNow, self.election_delay(host), host)
             }
             _ => {}

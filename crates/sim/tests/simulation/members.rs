@@ -333,3 +333,25 @@ fn a_planned_move_is_throttled_and_the_rebuilding_of_a_dead_node_is_not() {
         });
     }
 }
+
+#[test]
+fn a_shard_serves_while_its_nodes_begin_to_stop_one_just_after_another() {
+    for gap in (0..60).step_by(12).map(Duration::from_millis) {
+        play(3, |world, client| {
+            world.sent(client);
+            world.run_for(seconds(4));
+            world.begin_to_stop(A);
+            world.run_for(gap);
+            [B, C].into_iter().for_each(|node| world.begin_to_stop(node));
+            world.run_for(Duration::from_millis(1_500));
+
+            let began = world.now();
+            world.sent(client);
+            assert!(world.now() < began + seconds(1), "{gap:?} apart, a send took {:?}", world.now() - began);
+            for node in [A, B, C] {
+                world.kill(node);
+                world.start(node);
+            }
+        });
+    }
+}
