@@ -60,7 +60,9 @@ pub fn review(before: &Cluster, news: &News) -> Option<Cluster> {
     {
         (shard.joining, shard.leaving) = (Vec::new(), Vec::new());
     }
-    start_moves(&mut cluster, news);
+    if !awaits_second_witness(&cluster, news) {
+        start_moves(&mut cluster, news);
+    }
     change_witnesses(&mut cluster, before.last_node, news);
     cluster.version -= 1;
     (cluster != *before).then(|| Cluster { version: before.version + 1, ..cluster })
@@ -73,6 +75,21 @@ fn holds_up_a_removal(cluster: &Cluster, member: &Member) -> bool {
     member.draining
         && cluster.shards_on(NodeId(member.id)).next().is_none()
         && member.witness_ids().any(is_draining)
+}
+
+/// Whether a node is about to get a second witness. Moves wait for that, because a shard with three voters would
+/// still stop with the node that is the only witness of the other two.
+fn awaits_second_witness(cluster: &Cluster, news: &News) -> bool {
+    let is_serving = |member: &Member| news.of(member).is_serving;
+    // Without its present witness the change cannot end, and must hold nothing up.
+    let can_change = |member: &Member| {
+        member.witnesses.len() == 1
+            && is_serving(member)
+            && cluster.member(NodeId(member.witnesses[0])).is_some_and(is_serving)
+    };
+    cluster.members.iter().any(can_change)
+        && (cluster.members.iter().zip(witnesses::choose(cluster, is_serving)))
+            .any(|(member, chosen)| can_change(member) && chosen.len() > 1)
 }
 
 fn start_moves(cluster: &mut Cluster, news: &News) {
@@ -174,6 +191,7 @@ fn change_witnesses(cluster: &mut Cluster, last_node: u32, news: &News) {
         let (sighting, node) = (news.of(member), NodeId(member.id));
         let (mut witnesses, mut next) = (member.witnesses.clone(), member.next_witnesses.clone());
         let needs_relief = member.witness_ids().any(|witness| going.contains(&witness.0));
+        let gains_second = witnesses.len() == 1 && chosen.len() > 1;
         let is_emptied = member.dead && !placed.contains(&node);
         if member.id > last_node || is_emptied {
             // It has nothing that a rollback could harm.
@@ -186,7 +204,7 @@ fn change_witnesses(cluster: &mut Cluster, last_node: u32, news: &News) {
         } else if chosen.is_empty() {
             // It is alone again, and no record has to be handed on.
             (witnesses, next) = (Vec::new(), Vec::new());
-        } else if needs_relief || news.is_calm && !moving.contains(&node) {
+        } else if needs_relief || gains_second || news.is_calm && !moving.contains(&node) {
             next = if chosen == witnesses { Vec::new() } else { chosen };
         }
         if (&witnesses, &next) != (&member.witnesses, &member.next_witnesses) {

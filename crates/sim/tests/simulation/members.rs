@@ -355,3 +355,21 @@ fn a_shard_serves_while_its_nodes_begin_to_stop_one_just_after_another() {
         });
     }
 }
+
+#[test]
+fn a_single_node_can_be_lost_as_soon_as_its_shard_has_three_voters() {
+    play(1, |world, client| {
+        world.sent(client);
+        (0..2).for_each(|_| _ = world.joined(""));
+        world.run_until("there are three voters", seconds(20), |world| {
+            [B, C].into_iter().all(|node| world.status(node).is_some() && world.voters(node).len() == 3)
+        });
+        world.kill(A);
+        world.run_for(seconds(2));
+
+        let began = world.now();
+        world.sent(client);
+        assert!(world.now() < began + seconds(8));
+        world.start(A);
+    });
+}
