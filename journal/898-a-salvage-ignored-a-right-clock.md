@@ -5,8 +5,11 @@ A channel's life went back by an hour, in `salvage-ignores-a-right-clock`.
 
 **Cause.** That fix kept a salvage's time within the cluster's bounds, which the two wrong clocks had set. And since [902](902-the-seat-went-to-a-waiting-node.md), the order can go to an emptied node, so undoing that fix was not enough.
 
-**Fix.** A salvage takes the latest of its node's wall clock, its earliest bound, and the wall clocks of the nodes whose copies it keeps. Refusing it while they disagree was the other option, but a lone survivor may have nobody to settle that with.
+**A fix that failed.** The salvage took the latest of its node's wall clock and those of the nodes whose copies it keeps. The next tester set one clock an hour ahead, and lives went back at the following restore,
+in `salvage-follows-one-wrong-clock`. A right clock beside two that are behind looks just like a fast clock beside two that are right, so no choice is safe.
 
-**Cost.** As before, a salvage under a clock that is ahead gives lives that a later restore can fall below. The guide says to check the clocks first.
+**Fix.** A salvage is refused while the wall clock of any node that it hears is over 10 s from its own node's. The refusal names the two nodes. Otherwise it takes that wall clock, or the earliest bound if that is later.
 
-**Test.** The case failed in four of four runs, and now passes. The simulator has no salvage, so `scripts/test` runs the case.
+**Cost.** The operator must set a wrong clock before a salvage. That takes effect with the next beat. A lone survivor still has only its own clock.
+
+**Tests.** Both cases failed in every run, and now pass. The simulator has no salvage, so `scripts/test` runs them.

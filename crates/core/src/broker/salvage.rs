@@ -10,11 +10,14 @@ use runnel_proto::{Code, Error, NodeId, ShardId};
 
 use super::Broker;
 use crate::control::salvage;
+use crate::ids::LogTime;
 use crate::replica::Replica;
 use crate::storage::{Log, Mark};
 
 /// A node that has been heard from as lately as this is not lost.
 const SILENT_FOR: Duration = Duration::from_secs(3);
+/// Well above the age of a peer's last beat, and below the time between two restores.
+const CLOCKS_AGREE_WITHIN: Duration = Duration::from_secs(10);
 
 impl Broker {
     pub(super) fn salvage(&mut self, order: &Salvage) -> Result<(), Error> {
@@ -26,11 +29,7 @@ impl Broker {
             let message = format!("nothing has been salvaged: node {node} was running a moment ago");
             return Err(Error::new(Code::Unsafe, message));
         }
-        // The operator has checked the restored node's wall clock, but this node and the bounds may be emptied machines'.
-        // New lives must be above those of an earlier restore, so a time that is too late is the lesser harm.
-        let sources = order.sources.iter().filter_map(|source| self.host.peers.all.get(&NodeId(source.node)));
-        let own = self.host.clock.wall().max(self.host.clock.earliest(self.host.now));
-        let now = sources.map(|peer| peer.claimed_time).fold(own, u64::max);
+        let now = self.time_of_salvage()?;
         let cluster = salvage::describe(&self.host.cluster, order, now)?;
         tracing::error!(lost = ?order.lost, "an operator has ordered a salvage: acknowledged data may be lost");
         let awaits_only_leaders = !self.unled_shards().is_empty() && self.witnessing.awaited().is_empty();
@@ -40,6 +39,25 @@ impl Broker {
             self.trust_disk();
         }
         Ok(())
+    }
+
+    /// Only its time puts a salvage's lives above those of an earlier restore, and below those of a later one. A majority
+    /// of clocks can't settle it, since they may be those of emptied machines. So the survivors' wall clocks must agree.
+    fn time_of_salvage(&self) -> Result<LogTime, Error> {
+        let (now, wall) = (self.host.now, self.host.clock.wall());
+        for (node, peer) in self.host.peers.all.iter().filter(|(_, peer)| peer.heard_within(now, SILENT_FOR))
+        {
+            let gap = Duration::from_millis(peer.claimed_time.abs_diff(wall));
+            if peer.claimed_time != 0 && gap > CLOCKS_AGREE_WITHIN {
+                let (own, gap) = (self.host.node, gap.as_secs());
+                let message = format!(
+                    "nothing has been salvaged: the clocks of nodes {own} and {node} differ by {gap} s. Set them right, and try again"
+                );
+                return Err(Error::new(Code::Unsafe, message));
+            }
+        }
+        // After a correction of all clocks, the bounds keep to the old time for a while.
+        Ok(wall.max(self.host.clock.earliest(now)))
     }
 
     /// Ends the terms from before a salvage in the shards that it has doubted. A node does so before it serves, so no
