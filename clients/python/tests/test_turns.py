@@ -1256,6 +1256,22 @@ async def test_a_read_that_a_deletion_overtakes_gives_the_new_conversation(
     assert [(turn["id"], turn["status"]) for turn in await turns.read("c")] == [("new", "queued")]
 
 
+@pytest.mark.parametrize("has_started", [False, True])
+async def test_watchers_see_that_a_turn_is_stopping(
+    has_started: bool, client: runnel.Client, topic: str, turns: Turns, spawn: Spawn, device: Device
+) -> None:
+    await turns.send("c", "?", id="a")
+    if has_started:
+        await client.append(
+            "c", json.dumps({"type": "start", "id": "a", "epoch": 0, "text": ""}), topic=topic
+        )
+    await client.append("c", json.dumps({"type": "stop", "id": "a", "tentative": True}), topic=topic)
+    shown = await device.sees("a", status="running" if has_started else "queued", stopping=True)
+    assert await turns.read("c") == [shown]
+    spawn(turns.serve(echo))
+    await device.sees("a", status="stopped", stopping=False)
+
+
 async def test_a_parked_turn_whose_stop_is_unsettled_does_not_pass_for_skipped(
     client: runnel.Client, topic: str, turns: Turns, monkeypatch: pytest.MonkeyPatch
 ) -> None:

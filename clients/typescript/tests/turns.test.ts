@@ -502,6 +502,21 @@ test("a page that is behind stops the oldest unfinished turn, and a late copy st
   deepEqual(await statuses(), ["stopped", "stopped", "queued"]);
 });
 
+test("a page's stop passes over an interrupted turn whose server has died", async (t) => {
+  const { topic, turns, device, sees } = await setUp(t);
+  await turns.send("c", "?", { id: "a" });
+  await client.append("c", JSON.stringify({ type: "start", id: "a", epoch: 0, text: "" }), { topic });
+  await turns.send("c", "?", { id: "b", whenBusy: "interrupt" });
+  await turns.send("c", "?", { id: "c" });
+  await sees("c", { status: "queued" });
+  deepEqual(await turns.read("c"), device.turns);
+  const page = openPage(t, fetchHandler(turns), device.turns);
+  await until(() => page.current);
+  for (const _ of ["click", "click before the page has changed"]) await page.stop();
+  const statuses = (await turns.read("c")).map(({ status }) => status);
+  deepEqual(statuses, ["running", "stopped", "queued"]);
+});
+
 test("a page does not take a receipt that was cut short for a refusal", async (t) => {
   const bodies = ['{"id": "', '{"id": "a"}'];
   const page = openPage(t, async () => new Response(bodies.shift(), { status: 202 }));

@@ -21,6 +21,8 @@ export interface TurnState<Content = unknown> {
   resumed: "continued" | "restarted" | null;
   /** When a postponed turn is due, in milliseconds since the Unix epoch. */
   until: number | null;
+  /** Whether the turn has been stopped or interrupted, and has yet to end. */
+  stopping: boolean;
 }
 
 export type TurnEvent<Content = unknown> =
@@ -147,12 +149,14 @@ export class Conversation<Content = unknown> {
   }
 
   /**
-   * Stops a turn, by default the current one. If this reader sees none, or has not seen its own last message yet,
-   * it may be behind, so the server chooses the oldest unfinished turn. A copy that arrives late stops no other.
+   * Stops a turn, by default the oldest unfinished one that is not stopping already. If this reader sees no
+   * unfinished turn, or has not seen its own last message yet, it may be behind, so the server chooses. A copy that
+   * arrives late stops no other.
    */
   async stop(id?: string): Promise<void> {
     const isBehind = this.#lastSent !== undefined && !this.turns.some((turn) => turn.id === this.#lastSent);
-    id ??= isBehind ? undefined : this.current?.id;
+    const unstopped = this.turns.find(({ status, stopping }) => UNFINISHED.includes(status) && !stopping);
+    id ??= isBehind ? undefined : (unstopped ?? this.current)?.id;
     const key = id ?? randomId();
     await this.#post("stop", key, id === undefined ? { key } : { id }, (status) => status === 204);
   }

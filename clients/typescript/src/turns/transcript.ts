@@ -375,8 +375,8 @@ export class Transcript<Content> {
     const known = this.shared?.findMessage(message);
     const record = known?.record ?? decode<ConversationRecord>(message);
     const changed = record ? this.#applyRecord(record, known?.message ?? message, known?.size) : [];
-    if (changed.some((state) => state === this.#parked)) this.#parked = undefined;
-    return changed.map((state) => ({ type: "turn", turn: { ...state } }));
+    if (changed.some((state) => state === this.#parked && !state.stopping)) this.#parked = undefined;
+    return changed.map((state) => ({ type: "turn", turn: this.#shown(state) }));
   }
 
   /** Refuses a conversation that has lost records, because its topic's history was shortened. */
@@ -444,7 +444,8 @@ export class Transcript<Content> {
   }
 
   #shown(state: TurnState<Content>): TurnState<Content> {
-    if (this.#skipped.has(state.id) && state.status === "queued") return { ...state, status: "failed" };
+    if (this.#skipped.has(state.id) && state.status === "queued")
+      return { ...state, status: "failed", stopping: false };
     return { ...state, status: state === this.#parked ? "parked" : state.status };
   }
 
@@ -472,6 +473,7 @@ export class Transcript<Content> {
         attempt: 0,
         resumed: null,
         until: null,
+        stopping: false,
       };
       this.turns.set(id, state);
       this.#unfinished.set(id, { state, message });
@@ -536,11 +538,14 @@ export class Transcript<Content> {
     if (turn.state.status === "postponed" && !turn.stopStatus)
       this.stoppedWhilePostponed = turn.message.position;
     turn.stopStatus ??= status;
-    if (turn.state.status === "running") return [];
-    if (isTentative) {
-      this.#unfinished.delete(turn.state.id);
-      this.#unsettled.set(turn.state.id, turn);
-      return [];
+    if (turn.state.status === "running" || isTentative) {
+      if (turn.state.status !== "running") {
+        this.#unfinished.delete(turn.state.id);
+        this.#unsettled.set(turn.state.id, turn);
+      }
+      if (turn.state.stopping) return [];
+      turn.state.stopping = true;
+      return [turn.state];
     }
     Object.assign(turn.state, { status: turn.stopStatus, until: null });
     this.#finish(turn.state);
@@ -554,6 +559,7 @@ export class Transcript<Content> {
   }
 
   #finish(state: TurnState<Content>): void {
+    state.stopping = false;
     this.#unsettled.delete(state.id);
     this.#unfinished.delete(state.id);
     if (this.shared) this.turns.set(state.id, this.shared.shareFinished(state));

@@ -67,6 +67,8 @@ class TurnState(TypedDict):
     resumed: Resumed | None
     # When a postponed turn is due, in milliseconds since the Unix epoch.
     until: int | None
+    # Whether the turn has been stopped or interrupted, and has yet to end.
+    stopping: bool
 
 
 @dataclass(slots=True)
@@ -404,6 +406,7 @@ class Transcript:
                 attempt=0,
                 resumed=None,
                 until=None,
+                stopping=False,
             )
             self._unfinished[id] = Unfinished(state, message)
             changed.append(state)
@@ -427,9 +430,9 @@ class Transcript:
             for each in list(self._unsettled.values()):
                 if each.stop_status and each.message.position.seq >= seq:
                     changed.append(self._settle(each, each.stop_status))
-        if any(state is self._parked for state in changed):
+        if any(state is self._parked and not state["stopping"] for state in changed):
             self._parked = None
-        return [{"type": "turn", "turn": state.copy()} for state in changed]
+        return [{"type": "turn", "turn": self._shown(state)} for state in changed]
 
     def _check_start(self, page: Followed) -> None:
         """Refuses a conversation that has lost records, because its topic's history was shortened."""
@@ -484,7 +487,7 @@ class Transcript:
 
     def _shown(self, state: TurnState) -> TurnState:
         if state["id"] in self._skipped and state["status"] == "queued":
-            return {**state, "status": "failed"}
+            return {**state, "status": "failed", "stopping": False}
         return {**state, "status": "parked"} if state is self._parked else state.copy()
 
     def _start(self, state: TurnState, record: Record) -> None:
@@ -507,11 +510,11 @@ class Transcript:
         if turn.state["status"] == "postponed" and not turn.stop_status:
             self.stopped_while_postponed = turn.message.position
         turn.stop_status = turn.stop_status or status
-        if turn.state["status"] == "running":
-            return []
-        if is_tentative:
-            self._unsettled[turn.state["id"]] = self._unfinished.pop(turn.state["id"])
-            return []
+        if turn.state["status"] == "running" or is_tentative:
+            if turn.state["status"] != "running":
+                self._unsettled[turn.state["id"]] = self._unfinished.pop(turn.state["id"])
+            was_stopping, turn.state["stopping"] = turn.state["stopping"], True
+            return [] if was_stopping else [turn.state]
         turn.state.update({"status": turn.stop_status, "until": None})
         self._finish(turn.state)
         return [turn.state]
@@ -522,6 +525,7 @@ class Transcript:
         return turn.state
 
     def _finish(self, state: TurnState) -> None:
+        state["stopping"] = False
         self._unfinished.pop(state["id"], None)
         self._unsettled.pop(state["id"], None)
         if self._shared:
