@@ -384,3 +384,21 @@ async def test_what_a_refused_session_leaves_does_not_pass_for_a_session(client:
     await other.append(KEY, [message("new")])
     assert await store.load(KEY) == [note, message("new")]
     assert len(await store.list_session_summaries("project")) == 1
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+async def test_no_note_of_a_refused_run_passes_for_a_session(is_killed: bool, client: runnel.Client) -> None:
+    prefix = uuid.uuid4().hex
+    store, other = (RunnelSessionStore(client, prefix=prefix) for _ in range(2))
+    note = {"type": "queue-operation" if is_killed else "cost-state"}
+    assert await store.load(KEY) is None
+    if is_killed:
+        await store.append(KEY, [note])
+    with pytest.raises(runnel.Refused, match="has expired or been deleted"):
+        await store.append(KEY, [message("2", "1"), {"type": "last-prompt", "lastPrompt": "And then?"}])
+    if not is_killed:
+        await store.append(KEY, [note])
+    assert await other.load(KEY) is None
+    assert await other.list_session_summaries("project") == []
+    await store.append(KEY, [message("1"), message("2", "1")])
+    assert await other.load(KEY) == [note, message("1"), message("2", "1")]

@@ -3,6 +3,7 @@
 Each transcript is one channel, and each batch of entries is one record. A main transcript's records also hold
 the session's summary so far, which a listing finds by reading only the last of them. Each record also says
 whether the transcript has a message so far, since the first message of a whole session has no parent.
+Until it has one, each also says whether one has been refused, so that a refused run's notes do not load.
 """
 
 from __future__ import annotations
@@ -12,6 +13,7 @@ import json
 import weakref
 from collections import OrderedDict
 from collections.abc import Iterable, Iterator
+from typing import Any
 from urllib.parse import quote, unquote
 
 from claude_agent_sdk import (
@@ -27,7 +29,7 @@ from claude_agent_sdk import (
 from .._client import Client
 from .._errors import ConditionFailed, Refused
 from .._limits import Duration
-from .._values import ChannelInfo
+from .._values import ChannelInfo, Position
 from ..wire.codes import Code
 from ._records import Record, RecordLog, digest, list_channels, pause_after_race, read_each
 
@@ -90,26 +92,18 @@ class RunnelSessionStore(SessionStore):
                     or (not has_message and self._needs_earlier_message(key, first))
                     or await self._is_from_lost_session(log, parent)
                 ):
+                    if life in (None, end.life) and not await _mark_refused(log, key, last, end):
+                        continue
                     why = "has expired or been deleted, or never had its start"
                     why += ", and its rest would pass for the whole"
                     advice = "after a `load` or a `delete`, a new session can begin under its key"
                     raise Refused(Code.NO_SUCH_CHANNEL, f"the transcript {log.channel!r} {why}; {advice}")
                 self._note_successor(log.channel, parent, entries)
-                summary = None
-                if key.get("subpath") is None:
-                    previous = _summary(key["session_id"], last, 0) if last else None
-                    summary = fold_session_summary(previous, key, entries)["data"]
-                record = {"entries": entries, "summary": summary, "has_message": has_message or bool(first)}
-                try:
-                    end = await log.append(json.dumps(record).encode(), end)
+                if written := await _try_append(log, _record_after(last, key, entries), end):
                     # A load may have ended during the write, and what it has found must stand.
                     if self._lives.get(log.channel) == remembered:
-                        self._remember(log.channel, end.life if first or life is not None else None)
+                        self._remember(log.channel, written.life if first or life is not None else None)
                     return
-                except ConditionFailed as error:
-                    if error.code != Code.WRONG_POSITION:
-                        raise
-                await pause_after_race()
 
     async def load(self, key: SessionKey) -> list[SessionStoreEntry] | None:
         """Gives each `uuid` once, because the SDK repeats a batch whose append has raised an error."""
@@ -234,6 +228,36 @@ class RunnelSessionStore(SessionStore):
         return await list_channels(self._client, self._topic, prefix)
 
 
+def _record_after(last: Record | None, key: SessionKey, entries: list[SessionStoreEntry]) -> dict[str, Any]:
+    summary = None
+    if key.get("subpath") is None:
+        previous = _summary(key["session_id"], last, 0) if last else None
+        summary = fold_session_summary(previous, key, entries)["data"]
+    has_message = _has_message(last) or any(map(_is_message, entries))
+    record = {"entries": entries, "summary": summary, "has_message": has_message}
+    if not has_message and last is not None and _is_remnant(last):
+        record["refused"] = True
+    return record
+
+
+async def _try_append(log: RecordLog, record: dict[str, Any], end: Position) -> Position | None:
+    """Gives None, after a pause, if another record has come first."""
+    try:
+        return await log.append(json.dumps(record).encode(), end)
+    except ConditionFailed as error:
+        if error.code != Code.WRONG_POSITION:
+            raise
+    await pause_after_race()
+    return None
+
+
+async def _mark_refused(log: RecordLog, key: SessionKey, last: Record | None, end: Position) -> bool:
+    """Hides a refused run's earlier and later notes. Gives False if another record has come first."""
+    if key.get("subpath") is not None or (last is not None and (_has_message(last) or _is_remnant(last))):
+        return True
+    return await _try_append(log, _record_after(last, key, []) | {"refused": True}, end) is not None
+
+
 def _entries_in(records: list[Record]) -> Iterator[SessionStoreEntry]:
     for record in records:
         yield from json.loads(record.data)["entries"]
@@ -254,8 +278,11 @@ def _has_message(last: Record | None) -> bool:
 
 
 def _is_remnant(last: Record) -> bool:
-    """Whether a transcript notes its last prompt but has no message, as that of a refused session does."""
-    return not _has_message(last) and "last_prompt" in (json.loads(last.data)["summary"] or {})
+    """Whether a transcript has no message, although one has been refused or it notes its last prompt."""
+    record = json.loads(last.data)
+    return not record.get("has_message", True) and (
+        "refused" in record or "last_prompt" in (record["summary"] or {})
+    )
 
 
 def _is_compaction(entry: SessionStoreEntry) -> bool:
