@@ -402,3 +402,12 @@ async def test_no_note_of_a_refused_run_passes_for_a_session(is_killed: bool, cl
     assert await other.list_session_summaries("project") == []
     await store.append(KEY, [message("1"), message("2", "1")])
     assert await other.load(KEY) == [note, message("1"), message("2", "1")]
+
+
+async def test_a_refused_session_is_not_listed(client: runnel.Client) -> None:
+    store = empty_store(client)
+    await store.append(KEY | {"session_id": "whole"}, [message("1")])
+    with pytest.raises(runnel.Refused, match="has expired or been deleted"):
+        await store.append(KEY, [message("2", "1")])
+    await store.append(KEY, [{"type": "cost-state"}])
+    assert [each["session_id"] for each in await store.list_sessions("project")] == ["whole"]

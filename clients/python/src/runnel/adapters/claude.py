@@ -138,8 +138,20 @@ class RunnelSessionStore(SessionStore):
         return None if is_remnant else entries or None
 
     async def list_sessions(self, project_key: str) -> list[SessionStoreListEntry]:
+        async def is_remnant(channel: ChannelInfo) -> bool:
+            try:
+                last, _ = await self._log(channel.name).last()
+            except Refused:
+                # One unreadable transcript must not keep the others from being continued.
+                return False
+            return last is not None and _is_remnant(last)
+
         channels = await self._list(self._sessions_prefix(project_key))
-        return [{"session_id": _last_segment(each), "mtime": each.active_at_ms} for each in channels]
+        return [
+            {"session_id": _last_segment(each), "mtime": each.active_at_ms}
+            for each, is_hidden in zip(channels, await read_each(is_remnant, channels), strict=True)
+            if not is_hidden
+        ]
 
     async def list_session_summaries(self, project_key: str) -> list[SessionSummaryEntry]:
         async def read(channel: ChannelInfo) -> SessionSummaryEntry | None:
