@@ -411,3 +411,32 @@ async def test_a_refused_session_is_not_listed(client: runnel.Client) -> None:
         await store.append(KEY, [message("2", "1")])
     await store.append(KEY, [{"type": "cost-state"}])
     assert [each["session_id"] for each in await store.list_sessions("project")] == ["whole"]
+
+
+@pytest.mark.parametrize("way", ["forked from a file", "imported after a resume"])
+async def test_a_compacted_fork_whose_original_is_not_stored_is_accepted(
+    way: str, client: runnel.Client
+) -> None:
+    store = empty_store(client)
+    fork = [message("2") | {"logicalParentUuid": "1"}, message("summary", "2")]
+    assert await store.load(KEY) is None
+    if way == "forked from a file":
+        # The compaction has kept its logical parent.
+        fork.append(message("1", "summary"))
+    else:
+        for rest in ([message("3", "summary")], [message("4") | {"logicalParentUuid": "3"}]):
+            with pytest.raises(runnel.Refused, match="has expired or been deleted"):
+                await store.append(KEY, rest)
+            fork += rest
+    await store.append(KEY, fork)
+    await store.append(KEY, [last := message("5", fork[-1]["uuid"])])
+    assert await store.load(KEY) == [*fork, last]
+
+
+@pytest.mark.xfail(strict=True, raises=runnel.Refused, reason="see the README's known issues")
+async def test_a_fork_whose_compaction_has_kept_nothing_can_begin_under_a_gone_key(
+    client: runnel.Client,
+) -> None:
+    store = empty_store(client)
+    assert await store.load(KEY) is None
+    await store.append(KEY, [message("2") | {"logicalParentUuid": "1"}, message("summary", "2")])

@@ -68,6 +68,8 @@ class RunnelSessionStore(SessionStore):
         self._successors: dict[str, set[str]] = {}
         # For each of those channels, the `uuid`s of the compactions that its latest load found.
         self._compactions: dict[str, set[str]] = {}
+        # For each of those channels, the parent of the first message that was refused since its loss.
+        self._missing: dict[str, str] = {}
 
     async def append(self, key: SessionKey, entries: list[SessionStoreEntry]) -> None:
         """Stores a batch whole or not at all, and returns once it is synced on 2 of 3 replicas."""
@@ -75,7 +77,7 @@ class RunnelSessionStore(SessionStore):
             return
         log = self._log(self._channel(key))
         first = next(filter(_is_message, entries), None)
-        parent = None if self._begins_fork(log.channel, first) else _parent_of(first)
+        parent = None if self._begins_fork(log.channel, first, entries) else _parent_of(first)
         # The SDK gives up a batch that keeps failing, and the next one must still be recognised.
         self._note_successor(log.channel, parent, entries)
         async with self._locks.setdefault(log.channel, asyncio.Lock()):
@@ -92,11 +94,14 @@ class RunnelSessionStore(SessionStore):
                     or (not has_message and self._needs_earlier_message(key, first))
                     or await self._is_from_lost_session(log, parent)
                 ):
+                    if parent is not None and log.channel in self._lives:
+                        self._missing.setdefault(log.channel, parent)
                     if life in (None, end.life) and not await _mark_refused(log, key, last, end):
                         continue
                     why = "has expired or been deleted, or never had its start"
                     why += ", and its rest would pass for the whole"
                     advice = "after a `load` or a `delete`, a new session can begin under its key"
+                    advice += ", and a new store can import this one"
                     raise Refused(Code.NO_SUCH_CHANNEL, f"the transcript {log.channel!r} {why}; {advice}")
                 self._note_successor(log.channel, parent, entries)
                 if written := await _try_append(log, _record_after(last, key, entries), end):
@@ -192,10 +197,18 @@ class RunnelSessionStore(SessionStore):
         main = self._channel({"project_key": key["project_key"], "session_id": key["session_id"]})
         return key.get("subpath") is None or (main in self._lives and self._lives[main] is None)
 
-    def _begins_fork(self, channel: str, first: SessionStoreEntry | None) -> bool:
-        """To fork a compacted session, the SDK loads it and copies it from its last compaction on."""
+    def _begins_fork(
+        self, channel: str, first: SessionStoreEntry | None, entries: list[SessionStoreEntry]
+    ) -> bool:
+        """To fork a compacted session, the SDK loads it and copies it from its last compaction on.
+
+        The copy also has the messages that the compaction has kept, and an import has those that a resumed
+        run has built on. A lost session's rest has neither, since the SDK has mirrored them before.
+        """
         if first is None or not _is_compaction(first):
             return False
+        if {_parent_of(first), self._missing.get(channel)} & _uuids_of(entries):
+            return True
         return any(first["uuid"] in uuids and each != channel for each, uuids in self._compactions.items())
 
     async def _is_from_lost_session(self, log: RecordLog, parent: str | None) -> bool:
@@ -214,12 +227,14 @@ class RunnelSessionStore(SessionStore):
     def _remember(self, channel: str, life: int | None) -> None:
         if self._lives.get(channel) not in (None, life):
             self._successors[channel] = set()
+            self._missing.pop(channel, None)
         self._lives[channel] = life
         self._lives.move_to_end(channel)
         if len(self._lives) > MAX_REMEMBERED_TRANSCRIPTS:
             oldest, _ = self._lives.popitem(last=False)
             self._successors.pop(oldest, None)
             self._compactions.pop(oldest, None)
+            self._missing.pop(oldest, None)
 
     def _channel(self, key: SessionKey) -> str:
         if (subpath := key.get("subpath")) is None:

@@ -1,0 +1,16 @@
+# 1053. The import of a compacted Claude session's fork was refused
+
+**How it showed.** A tester of the clients resumed a fork that was only in the SDK's own file, and imported it after the `mirror_error`, as the guide says. The same store refused that too (`an-import-of-a-fork-is-refused`).
+[Entry 983](983-a-fork-passed-for-a-lost-session-s-rest.md) had left the same refusal for a fork under a reused id whose original is only on local disk.
+
+**Cause.** Such a file begins with a compaction whose logical parent is not stored, and so may the rest of a gone session. A store knew a fork only by having loaded its original.
+
+**Fix.** A batch that begins with a compaction also begins a fork if it holds a message that a rest would lack, because the SDK has mirrored it before.
+That is the compaction's logical parent, which a fork copies if the compaction has kept it, or the parent of the first message that this store has refused, which an import has.
+
+**Tests.** `test_a_compacted_fork_whose_original_is_not_stored_is_accepted`, for both. The case now passes, and so does its run with version 0.2.205 of the SDK.
+
+**Cost.** One `uuid` for each refused session that a store remembers.
+
+**Still open.** A first batch that has neither is the same, entry for entry, as a rest that begins with a compaction. To accept it would let such a rest load as the whole, so it stays refused, and the error now names the remedy.
+`test_a_fork_whose_compaction_has_kept_nothing_can_begin_under_a_gone_key` is expected to fail.
