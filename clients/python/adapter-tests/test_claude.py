@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import itertools
 import math
 import uuid
@@ -440,3 +441,20 @@ async def test_a_fork_whose_compaction_has_kept_nothing_can_begin_under_a_gone_k
     store = empty_store(client)
     assert await store.load(KEY) is None
     await store.append(KEY, [message("2") | {"logicalParentUuid": "1"}, message("summary", "2")])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see the README's known issues")
+@pytest.mark.parametrize("part", ["a subagent's", "from a compaction on"])
+async def test_a_store_that_has_not_loaded_a_gone_session_refuses_every_rest(
+    part: str, client: runnel.Client
+) -> None:
+    prefix = uuid.uuid4().hex
+    store, other = (RunnelSessionStore(client, prefix=prefix) for _ in range(2))
+    key, rest = KEY, message("2") | {"logicalParentUuid": "1"}
+    if part == "a subagent's":
+        key, rest = KEY | {"subpath": "subagents/agent-1"}, message("2", "1")
+    await other.append(key, [message("1")])
+    await other.delete(KEY)
+    with contextlib.suppress(runnel.Refused):
+        await store.append(key, [rest])
+    assert await other.load(key) is None
