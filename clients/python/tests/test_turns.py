@@ -1295,6 +1295,23 @@ async def test_a_parked_turn_whose_stop_is_unsettled_does_not_pass_for_skipped(
     assert [turn["status"] for turn in await turns.read("c")] == ["stopped", "queued", "stopped"]
 
 
+@pytest.mark.xfail(strict=True, raises=runnel.Unknown, reason="see the README's known issues")
+async def test_a_stop_that_reaches_the_limit_on_unread_messages_ends_the_parking(
+    client: runnel.Client, topic: str, turns: Turns
+) -> None:
+    await client.admin.set_topic(topic, max_attempts=1, max_unread_messages=3)
+    await turns.send("c", "?", id="a")
+    async with client.attach("c", topic=topic) as hold:
+        await hold.next()
+        while not (await hold.fail()).parked:
+            pass
+    # A token that may only send leaves its stop unsettled, and cannot end the parking.
+    await client.append("c", json.dumps({"type": "stop", "id": "a", "tentative": True}), topic=topic)
+    await turns.stop("c", "a")
+    assert not (await client.inspect("c", topic=topic)).groups["default"].paused.parked
+    assert [turn["status"] for turn in await turns.read("c")] == ["stopped"]
+
+
 async def test_a_conversation_that_has_lost_its_start_does_not_pass_for_whole(
     client: runnel.Client, topic: str, turns: Turns, spawn: Spawn
 ) -> None:
