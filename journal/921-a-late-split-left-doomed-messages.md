@@ -11,4 +11,4 @@ Keeping those messages would need all eras to be remembered, [and those piled up
 
 **Cost.** A topic's eras have one more field in each checkpoint.
 
-**Test.** `a_change_of_groups_takes_no_message_that_a_late_split_has_left`, with the mutant `history-late-split-leaves-outlived-messages`. The seed passes.
+**Test.** `a_change_of_groups_takes_no_message_that_a_late_split_has_left`, with the mutant `history-late-split-leaves-outlived-messages`. The seed passes, but other changes have since given it another story.

@@ -611,3 +611,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [1053](1053-a-fork-s-import-was-refused.md) The import of a compacted Claude session's fork was refused.
 - [1054](1054-rests-that-look-like-beginnings.md) Two rests of a Claude session look like beginnings.
 - [1055](1055-no-room-to-settle-a-parked-turn.md) A limit on unread messages leaves no room to settle a parked turn.
+- [993](993-an-empty-disk-ignored-late-beats.md) An empty disk ignored its leaders over slow links.

@@ -185,6 +185,8 @@ impl Broker {
         // Only an echo shows that a reading of the time is not an old one.
         if let Some(since) = moment.filter(|_| has_newest_time) {
             self.hear_time(from, &beat, since);
+        }
+        if let Some(since) = moment {
             self.note_leaders(&beat.replicas, since);
         }
         self.check_time();

@@ -14,7 +14,7 @@ use serde_json::json;
 use super::connection::{Connection, Named};
 use super::json;
 use crate::output::{self, note, printable, say};
-use crate::{exit, units};
+use crate::units;
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
@@ -132,9 +132,12 @@ async fn delete(
     if !(was_absent || deleted.is_ok() && end_leases) {
         return Ok(deleted?);
     }
-    let explain = |failure: Failure, has_had_effect| match has_had_effect {
-        true => exit::after_effect(failure.into(), format!("{} is partly deleted", named.channel)),
-        false => failure.into(),
+    // Neither the exit status nor the JSON may call the command refused once it has had an effect.
+    let explain = |failure: Failure, has_had_effect| match failure {
+        Failure::Refused(cause) if has_had_effect => {
+            anyhow::anyhow!("{} is partly deleted, and the rest was refused: {cause}", named.channel)
+        }
+        failure => failure.into(),
     };
     let mut leased = client.inspect(named.channel()).await.map_err(|it| explain(it, !was_absent))?.groups;
     leased.retain(|group| group.holder.as_deref() == Some(LEASE_HOLDER));

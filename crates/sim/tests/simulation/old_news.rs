@@ -56,6 +56,22 @@ fn a_dead_node_returns_empty_and_reaches_none_of_the_nodes_that_it_knew() {
 }
 
 #[test]
+fn an_empty_disk_hears_of_its_leaders_from_beats_that_the_time_has_overtaken() {
+    play(3, |world, client| {
+        world.sent(client);
+        assert!(world.wipe(C));
+        for leader in [A, B] {
+            world.queue_link(leader, C, seconds(1) / 2);
+        }
+        world.run_for(seconds(2));
+        world.start(C);
+        world.run_until("C is being rebuilt", seconds(10), |world| {
+            world.status(C).is_some_and(|status| !status.replicas.is_empty())
+        });
+    });
+}
+
+#[test]
 fn an_empty_disk_that_began_a_run_under_the_founding_description_is_not_set_aside() {
     play(2, |world, client| {
         let founding = world.back_up(A);

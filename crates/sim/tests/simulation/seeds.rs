@@ -32,7 +32,11 @@ fn drawn_seeds_keep_every_promise_and_reach_every_rare_branch() {
         LASTING..LASTING + 60,
     ]);
     let (seed, message) = EXPECTED_FAILURE;
-    campaign.failures.retain(|failure| failure.seed != seed || !failure.message.starts_with(message));
+    let is_only_that = |report: &str| {
+        let is_single = report.matches("VIOLATED").count() == 1 && report.contains("VIOLATED (1)");
+        report.starts_with(message) && is_single && !report.contains("is flawed")
+    };
+    campaign.failures.retain(|failure| failure.seed != seed || !is_only_that(&failure.message));
     assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
     assert_eq!(campaign.coverage.missed(), [""; 0], "\n{}", campaign.coverage);
 }
