@@ -13,7 +13,7 @@ use runnel_proto::{Position, Token};
 
 use crate::append::Append;
 use crate::census::Full;
-use crate::channel::{Evidence, Key};
+use crate::channel::{Evidence, Extent, Key};
 use crate::codec::{Malformed, Put, Reader};
 use crate::fingerprint::Fingerprint;
 use crate::ids::{GroupId, LogTime, ReplicaId, SessionId, SubjectId, TopicId};
@@ -53,8 +53,8 @@ pub enum Command<'a> {
     Swept(TopicId, u64),
     /// Every channel of a topic that has not expired has been written in the era with this number, or in a later one.
     ForgetEras(TopicId, u32),
-    /// The messages of a channel's life up to this one were sent by this time.
-    Restamp(Key<'a>, Position, LogTime),
+    /// The messages of a channel's life up to this one were sent by this time, and the last of them have this size.
+    Restamp(Key<'a>, Position, LogTime, Extent),
     /// A topic's stamps have been split for the `history` that began with the era of this number.
     Restamped(TopicId, u32),
     /// The limits that a topic has reached in the whole cluster.
@@ -232,11 +232,13 @@ impl<'a> Command<'a> {
                 out.number(topic.0);
                 out.number(before);
             }
-            Command::Restamp(key, message, time) => {
+            Command::Restamp(key, message, time, Extent { messages, bytes }) => {
                 out.push(tag::RESTAMP);
                 out.number(key.topic.0);
                 out.string(key.name);
-                [message.life, message.seq, time].into_iter().for_each(|number| out.number(number));
+                [message.life, message.seq, time, messages, bytes]
+                    .into_iter()
+                    .for_each(|number| out.number(number));
             }
             Command::Restamped(topic, era) => {
                 out.push(tag::RESTAMPED);
@@ -327,7 +329,9 @@ impl<'a> Command<'a> {
             tag::RESTAMP => {
                 let key = Key { topic: TopicId(reader.number()?), name: reader.string()? };
                 let message = Position::new(reader.number()?, reader.number()?);
-                return Ok(Command::Restamp(key, message, reader.number()?));
+                let time = reader.number()?;
+                let measured = Extent { messages: reader.number()?, bytes: reader.number()? };
+                return Ok(Command::Restamp(key, message, time, measured));
             }
             tag::RESTAMPED => return Ok(Command::Restamped(TopicId(reader.number()?), reader.number()?)),
             tag::SWEPT => return Ok(Command::Swept(TopicId(reader.number()?), reader.number()?)),
@@ -573,7 +577,7 @@ mod tests {
                 Command::Call(origin, Action::Change(key, GroupId(small), Token(0), Change::Lease { span: small, condition })),
                 Command::Swept(TopicId(small), b),
                 Command::ForgetEras(TopicId(small), small),
-                Command::Restamp(key, Position::new(a, b), c),
+                Command::Restamp(key, Position::new(a, b), c, Extent { messages: b, bytes: a }),
                 Command::Restamped(TopicId(small), small),
                 Command::DiskFull(a % 2 == 0),
                 Command::Doubt(a),

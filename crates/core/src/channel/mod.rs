@@ -153,6 +153,15 @@ struct Stamp {
     bytes: u64,
 }
 
+/// The stored size of so many consecutive messages.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Extent {
+    /// How many they are.
+    pub messages: u64,
+    /// What they take together.
+    pub bytes: u64,
+}
+
 impl Record {
     /// Whether the channel exists.
     pub fn exists(&self) -> bool {

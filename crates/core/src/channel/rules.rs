@@ -9,7 +9,7 @@
 use runnel_proto::wire::Topic;
 use runnel_proto::{Code, NEVER, Position, Token};
 
-use super::{Cursor, Era, Eras, NO_SESSION, RUN_LENGTH, Record, Requester, Run, Stamp};
+use super::{Cursor, Era, Eras, Extent, NO_SESSION, RUN_LENGTH, Record, Requester, Run, Stamp};
 use crate::ids::{GroupId, LogTime, SessionId};
 use crate::message::Location;
 
@@ -284,15 +284,24 @@ impl Record {
         (message.life == self.life && is_inside && time < self.stamps[at].time).then_some(at)
     }
 
-    /// Takes that news, and says whether it has changed the record. The bytes stay with the later part.
+    /// The first message of the stamp at that place.
+    pub fn first_in_stamp(&self, at: usize) -> u64 {
+        self.stamps[..at].last().unwrap_or(&self.aged).seq + 1
+    }
+
+    /// Takes that news, and says whether it has changed the record. The earlier part gets the bytes of the `measured`
+    /// messages, which end with `message`. All others stay with the later part, so none stops counting too soon.
     ///
     /// A part that had outlived an earlier `history` goes at once. Otherwise it would go whenever that era is forgotten.
-    pub fn split_stamp(&mut self, eras: &Eras, message: Position, time: LogTime) -> bool {
+    pub fn split_stamp(&mut self, eras: &Eras, message: Position, time: LogTime, measured: Extent) -> bool {
         let Some(at) = self.stamp_to_split(message, time) else { return false };
         let (width, before) =
             (stamp_width(eras.topic().history), self.stamps[..at].last().unwrap_or(&self.aged));
         let (mut stamps, time) = (self.stamps.clone(), time.max(before.time));
-        stamps.insert(at, Stamp { seq: message.seq, time, bytes: 0 });
+        let is_inside = measured.messages <= message.seq - before.seq;
+        let bytes = if is_inside { measured.bytes.min(stamps[at].bytes) } else { 0 };
+        stamps[at].bytes -= bytes;
+        stamps.insert(at, Stamp { seq: message.seq, time, bytes });
         stamps.dedup_by(|later, earlier| {
             let is_same = later.time / width == earlier.time / width;
             if is_same {

@@ -8,7 +8,7 @@ use runnel_proto::wire::form::Expiry;
 use runnel_proto::wire::{Form, Group, Topic};
 use runnel_proto::{Code, NEVER, Token};
 
-use super::{Era, Eras, NO_SESSION, Record, Requester, Terms};
+use super::{Era, Eras, Extent, NO_SESSION, Record, Requester, Terms};
 use crate::ids::{GroupId, SessionId};
 use crate::message::{Address, Location};
 
@@ -238,8 +238,8 @@ fn a_split_stamp_takes_neither_an_unread_message_nor_one_of_another_life() {
     }
     let mut record = shard.record();
     assert_eq!(record.next_split(&shard.eras, shard.now, 0, shard.now), Some((1, 960)));
-    assert!(!record.split_stamp(&shard.eras, runnel_proto::Position::new(2, 3), 959));
-    assert!(record.split_stamp(&shard.eras, record.position(3), 959));
+    assert!(!record.split_stamp(&shard.eras, runnel_proto::Position::new(2, 3), 959, Extent::default()));
+    assert!(record.split_stamp(&shard.eras, record.position(3), 959, Extent::default()));
     shard.store(&record);
     assert_eq!(shard.record().first(), 2);
     shard.act("commit", [1, 1, 4]).unwrap();
@@ -259,7 +259,7 @@ fn a_change_of_groups_takes_no_message_that_a_late_split_has_left() {
         shard.act("settings", [NEVER, history, 0]).unwrap();
     }
     let mut record = shard.record();
-    assert!(record.split_stamp(&shard.eras, record.position(3), 30));
+    assert!(record.split_stamp(&shard.eras, record.position(3), 30, Extent::default()));
     shard.store(&record);
     let first = shard.record().first();
     shard.act("settings", [NEVER, 2_000, 1]).unwrap();

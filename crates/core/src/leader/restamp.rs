@@ -13,18 +13,21 @@ use runnel_proto::{Position, wire};
 
 use super::Leading;
 use super::sweep::Sweep;
-use crate::channel::{Key, Record};
+use crate::channel::{Extent, Key, Record};
 use crate::command::Command;
 use crate::host::{Load, Purpose};
 use crate::ids::{LogTime, TopicId};
+use crate::message::Stored;
 use crate::state::SlotId;
-use crate::storage::{JobId, Missing, Records};
+use crate::storage::{JobId, Missing, Read, Records};
 use crate::summary::Summary;
 
 /// A node looks at 20,000 records a second at most.
 const PER_TICK: usize = 500;
 /// So many records are loaded ahead of their turns.
 const MAX_PINNED: usize = 32;
+/// One read measures at most so many messages.
+const MEASURED_AT_ONCE: u64 = 256;
 
 pub struct Restamp {
     topic: TopicId,
@@ -36,12 +39,14 @@ pub struct Restamp {
     /// The next of those. The first is being worked on, and is done up to the time `from`.
     pinned: VecDeque<SlotId>,
     from: LogTime,
+    /// The message of the latest split, which the record may not show yet.
+    split_at: Option<Position>,
     /// The search that is with the disk.
     search: Option<(JobId, Search)>,
     has_ended: bool,
 }
 
-/// The two reads that one split takes.
+/// The reads that one split takes.
 enum Search {
     /// For the first message, from `first` on, that may have been sent at or after `boundary`. Its own time is at least
     /// `since`, which is earlier by the doubt that there was about the time.
@@ -49,6 +54,18 @@ enum Search {
     /// For the time of the message ahead of that one, which is known to be before `before`. The new stamp needs the
     /// exact time, because once it has aged, it decides whether a read since a time would miss anything.
     Time { message: Position, before: LogTime },
+    /// For the size of the part that is split off.
+    Size(Split),
+}
+
+/// A split that has yet to be logged.
+struct Split {
+    /// The last message of the earlier part, and the time by which it was sent.
+    message: Position,
+    sent_by: LogTime,
+    /// The next message to measure, and the size of those before it.
+    next: u64,
+    measured: Extent,
 }
 
 impl Leading<'_> {
@@ -90,8 +107,17 @@ impl Leading<'_> {
         let Some((topic, era)) = next else { return };
         let (sweep, unsaved) = Sweep::begin(topic, Bytes::new(), None, self.state);
         let (names, pinned) = (self.names_to_restamp(&unsaved), VecDeque::new());
-        self.leader.restamp =
-            Some(Restamp { topic, era, sweep, names, pinned, from: 0, search: None, has_ended: false });
+        self.leader.restamp = Some(Restamp {
+            topic,
+            era,
+            sweep,
+            names,
+            pinned,
+            from: 0,
+            split_at: None,
+            search: None,
+            has_ended: false,
+        });
     }
 
     pub(super) fn drop_restamp(&mut self) {
@@ -179,14 +205,50 @@ impl Leading<'_> {
             (Search::Time { message, before }, found) => {
                 let sent_at = found.ok().flatten().map_or(before.saturating_sub(1), |(_, sent_at)| sent_at);
                 let sent_by = summary.latest_for(sent_at);
-                if record.stamp_to_split(message, sent_by).is_some() {
-                    self.charge_upkeep(self.upkeep_bytes(self.state.table.get(slot).0));
-                    let command = Command::Restamp(self.state.table.get(slot).0, message, sent_by);
-                    self.leader.batches.push(command, self.host.now);
+                if let Some(at) = record.stamp_to_split(message, sent_by) {
+                    let earlier = restamp.split_at.replace(message).filter(|it| it.life == message.life);
+                    let first = record.first_in_stamp(at).max(earlier.map_or(0, |it| it.seq + 1));
+                    // Only then do a stamp's bytes count, and the limit also bounds how much there is to read.
+                    let is_limited = record.cursors.is_empty()
+                        && summary.eras(restamp.topic).is_some_and(|it| it.topic().max_unread_bytes != 0);
+                    let next = if is_limited { first } else { message.seq + 1 };
+                    self.measure_or_log(slot, Split { message, sent_by, next, measured: Extent::default() });
                 }
+            }
+            (Search::Size(mut split), Ok(Some(_))) => {
+                let key = self.state.table.get(slot).0;
+                for message in result.into_iter().flatten() {
+                    split.next += 1;
+                    split.measured.messages += 1;
+                    split.measured.bytes += Stored::length_of(key.topic, key.name, message);
+                }
+                self.measure_or_log(slot, split);
+            }
+            // A message can't be read, so the bytes stay with the later part.
+            (Search::Size(split), _) => {
+                let next = split.message.seq + 1;
+                self.measure_or_log(slot, Split { next, measured: Extent::default(), ..split });
             }
         }
         self.continue_restamp();
+    }
+
+    /// Reads the next messages of a split's earlier part, or logs the split if none is left.
+    fn measure_or_log(&mut self, slot: SlotId, split: Split) {
+        let (record, Split { message, sent_by, next, measured }) = (self.state.record(slot), &split);
+        if record.stamp_to_split(*message, *sent_by).is_none() {
+            return;
+        }
+        if *next > message.seq {
+            self.charge_upkeep(self.upkeep_bytes(self.state.table.get(slot).0));
+            let command = Command::Restamp(self.state.table.get(slot).0, *message, *sent_by, *measured);
+            self.leader.batches.push(command, self.host.now);
+            return;
+        }
+        let job = self.host.jobs.expect(self.leader.shard, Purpose::Sweep);
+        let limit = (message.seq + 1 - next).min(MEASURED_AT_ONCE) as u32;
+        self.push_read(job, Read { may_end_early: true, ..self.plan_read(slot, &record, *next, limit, 0) });
+        self.leader.restamp.as_mut().expect("the split is its own").search = Some((job, Search::Size(split)));
     }
 }
 

@@ -247,12 +247,12 @@ impl State {
                 Command::ForgetEras(topic, before) => {
                     self.summary.eras_mut(topic).into_iter().for_each(|eras| eras.forget_before(before))
                 }
-                Command::Restamp(key, message, sent_by) => {
+                Command::Restamp(key, message, sent_by, measured) => {
                     let (_, slot) = slots.next().expect(CHECKED);
                     let mut record = self.record(slot);
                     let before = self.counted(key.topic, &record);
                     let eras = self.summary.eras(key.topic);
-                    if eras.is_some_and(|eras| record.split_stamp(eras, message, sent_by)) {
+                    if eras.is_some_and(|eras| record.split_stamp(eras, message, sent_by, measured)) {
                         self.put(slot, &mut record, before);
                     }
                     // A recount passes over a record that has been written, so this must tell what that would have.

@@ -180,7 +180,7 @@ impl Replay {
                     channel.cursors.entry(group.0).and_modify(|cursor| cursor.renew(token.0, now, until));
                 })
             }
-            Command::Restamp(key, message, time) => {
+            Command::Restamp(key, message, time, _) => {
                 let sent_by = self.messages[&message].sent_by;
                 assert!(
                     sent_by <= time,

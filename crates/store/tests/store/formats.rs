@@ -4,7 +4,7 @@ use std::fs;
 
 use runnel_core::append::Append;
 use runnel_core::census::Full;
-use runnel_core::channel::{Eras, Key, Record};
+use runnel_core::channel::{Eras, Extent, Key, Record};
 use runnel_core::command::{Action, Change, Command, Membership, Origin};
 use runnel_core::fingerprint::Fingerprint;
 use runnel_core::ids::{GroupId, ReplicaId, SessionId, SpaceId, SubjectId, TopicId};
@@ -113,7 +113,7 @@ fn the_commands_of_an_entry() {
         Command::Renew(key, GroupId(2), Token(4), 5),
         Command::Swept(TopicId(1), 2),
         Command::ForgetEras(TopicId(1), 2),
-        Command::Restamp(key, Position::new(3, 4), 5),
+        Command::Restamp(key, Position::new(3, 4), 5, Extent { messages: 2, bytes: 6 }),
         Command::Restamped(TopicId(1), 2),
         Command::Full(TopicId(1), Full { of_channels: 5, of_bytes: 0, of_loan_headroom: 0 }),
         change(Change::Fail { reason: "r", round: None }),
@@ -153,7 +153,7 @@ fn the_commands_of_an_entry() {
         "0f010463686174020405",
         "0b0102",
         "4d0102",
-        "4e010463686174030405",
+        "4e0104636861740304050206",
         "4f0102",
         "0c01050000",
         "05020301f1f2f3f401046368617402040701000172",
