@@ -14,3 +14,6 @@ Not counting a stopping node as a slow voter would have shortened the wait. But 
 **Cost.** If the successor fails in mid-election, the old leader campaigns only when the election's time is over. It already did so once it had voted.
 
 **Test.** `members::a_shard_serves_while_its_nodes_begin_to_stop_one_just_after_another`, with the mutant `election-leader-deposes-its-successor`. A sweep of 1,700 such stops, with syncs of up to 100 ms, found no late send.
+
+**A wrong test.** With this fix, `changes_of_topics_are_answered_while_more_keep_coming_than_the_shards_have_turns_for` failed. Its changes could make the disks nearly full, and the [ration](672-changes-of-topics-took-the-last-room.md) then refused the next, as it should.
+Of twelve seeds, five did so with the fix and six without. The test now keeps the disks as short as they are at its start, and asserts the same.

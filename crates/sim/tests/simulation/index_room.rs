@@ -648,9 +648,10 @@ fn changes_of_topics_are_answered_while_more_keep_coming_than_the_shards_have_tu
     let (mut world, client) = start_with_shards(96);
     create_ten_topics(&mut world, client);
     world.run_for(seconds(25));
-    world.node_ids().into_iter().for_each(|node| world.leave_free(node, 4 * RESERVE));
     let (mut unanswered, mut longest) = (Vec::new(), Duration::ZERO);
     for history in 1..75 {
+        // The disks stay this short. Once the changes had made them nearly full, the next would rightly be refused.
+        world.node_ids().into_iter().for_each(|node| world.leave_free(node, 4 * RESERVE));
         let change = TopicChange { name: TOPIC.into(), history: Some(history), ..TopicChange::default() };
         unanswered.push((world.now(), world.administer(client, Operation::SetTopic(change))));
         world.run_for(seconds(1) / 5);
