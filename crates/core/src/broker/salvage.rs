@@ -56,8 +56,17 @@ impl Broker {
                 return Err(Error::new(Code::Unsafe, message));
             }
         }
-        // After a correction of all clocks, the bounds keep to the old time for a while.
-        Ok(wall.max(self.host.clock.earliest(now)))
+        // Clocks that have all jumped back may have been corrected, or may all be wrong now.
+        let earliest = self.host.clock.earliest(now);
+        if Duration::from_millis(earliest.saturating_sub(wall)) > CLOCKS_AGREE_WITHIN {
+            let message = format!(
+                "nothing has been salvaged: the clocks are {} s behind the time that the nodes have kept. If they are wrong, set \
+                 them. If they are right, stop all nodes, reboot their machines, and try again",
+                (earliest - wall) / 1_000
+            );
+            return Err(Error::new(Code::Unsafe, message));
+        }
+        Ok(wall.max(earliest))
     }
 
     /// Ends the terms from before a salvage in the shards that it has doubted. A node does so before it serves, so no
