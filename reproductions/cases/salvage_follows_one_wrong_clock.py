@@ -3,16 +3,19 @@
 import asyncio, os, time
 import runnel
 from cluster import Knob, shim
-from operator_steps import founded_by_init, restore_from_snapshot, snapshot
+from operator_steps import founded_by_init, restore_from_snapshot, salvage, snapshot
 from verdict import judge, require, say
 
 AHEAD, RESTORED = int(os.environ.get("AHEAD", 2)), int(os.environ.get("RESTORED", 3))
 
 
-async def restore(cluster, copy):
+async def restore(cluster, copy, clock):
     result = restore_from_snapshot(cluster, RESTORED, copy)
     if result.returncode == 3 and "clock" in result.stderr and AHEAD:
-        judge(True, "The salvage was refused because of the clocks.")
+        say("The salvage was refused because of the clock, which is now set right.")
+        clock.set(0)
+        await asyncio.sleep(3)
+        result = salvage(cluster)
     require(result.returncode == 0 and cluster.comes_to_rest(), f"A restore failed: {result.stderr}")
     async with runnel.Client(cluster.servers) as client:
         position = await client.send("born-later", "after the snapshot")
@@ -26,9 +29,9 @@ async def main():
     await asyncio.sleep(1)
     copy = snapshot(cluster, RESTORED, "snapshot")
     clocks[AHEAD].set(3600)
-    first = await restore(cluster, copy)
+    first = await restore(cluster, copy, clocks[AHEAD])
     clocks[AHEAD].set(0)
-    second = await restore(cluster, copy)
+    second = await restore(cluster, copy, clocks[AHEAD])
     judge(second.life > first.life, f"The channel was born at {first} after the first restore, and at {second} after the second.")
 
 asyncio.run(main())

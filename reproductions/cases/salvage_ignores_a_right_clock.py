@@ -46,7 +46,11 @@ async def main():
     await asyncio.sleep(3)
     result = salvage(cluster)
     if result.returncode == 3 and "clock" in result.stderr:
-        judge(True, "The salvage was refused because of the clocks.")
+        say("The salvage was refused because of the clocks, which are now set right.")
+        for clock in clocks.values():
+            clock.set(0)
+        await asyncio.sleep(3)
+        result = salvage(cluster)
     require(result.returncode == 0, f"The salvage failed: {result.stderr}")
     second = await first_position(cluster)
     judge(second.life > first.life, f"The channel was born at {first} after the first restore, and at {second} after the second.")
