@@ -271,6 +271,30 @@ async def test_only_a_loan_that_the_application_never_got_is_detached_as_untaken
     assert detaches == {1: False, 2: True, 3: True}
 
 
+async def test_a_borrow_that_is_answered_while_the_client_closes_is_untaken(stage: Stage) -> None:
+    client, _ = await joined(stage)
+    offer(stage.a, b"job")
+    borrow = await stage.a.call("attach")
+    closing = asyncio.ensure_future(client.close())
+    assert (await passed(stage.a)).leave
+    stage.a.grant(borrow)
+    detach = await stage.a.call("detach")
+    stage.a.answer(detach)
+    await closing
+    assert detach.untaken
+
+
+async def test_a_borrow_that_is_answered_after_its_timeout_is_untaken(stage: Stage) -> None:
+    client = await stage.opened(timeout=1)
+    client.join()
+    stage.a.answer(await stage.a.call("join"))
+    offer(stage.a, b"job")
+    borrow = await stage.a.call("attach")
+    await asyncio.sleep(1.1)
+    stage.a.grant(borrow)
+    assert (await stage.a.call("detach")).untaken
+
+
 async def test_each_new_member_joins_one_random_shard_before_the_others(stage: Stage) -> None:
     client, _ = await joined(stage, shards=3)
 

@@ -30,6 +30,8 @@ export class Holding implements SessionHold {
   isLetGo = false;
   /** For a loan, whether the application has released it, although that may not have taken effect yet. */
   isLeaving = false;
+  /** Whether this is a loan that the application has not got. Its detach says so, whatever causes that. */
+  isUntaken: boolean;
   /** For a loan, its latest deadline. */
   deadline: number;
   /** For a loan, what frees its room. */
@@ -68,6 +70,7 @@ export class Holding implements SessionHold {
     this.#committed = this.held.committed;
     this.isIsolated = held.isolated;
     this.isLastAttempt = held.lastAttempt;
+    this.isUntaken = !!attach.kind.value.loan;
     this.deadline = attach.kind.value.loan?.deadline ?? 0;
     if (this.deadline) this.#renewed = performance.now();
     this.#engine = engine;
@@ -122,19 +125,19 @@ export class Holding implements SessionHold {
     return answer;
   }
 
-  /** Like `detach`, but with nothing to report. An `untaken` loan never reached the application. */
-  release({ untaken = false } = {}): void {
+  /** Like `detach`, but with nothing to report. */
+  release(): void {
     if (this.isLetGo) return;
     this.isLetGo = true;
-    if (!this.lost) this.giveUp(new HoldLost("HOLD_LOST"), { untaken });
+    if (!this.lost) this.giveUp(new HoldLost("HOLD_LOST"));
     this.onLetGo?.();
   }
 
   /** Ends a hold that the shard may still have. */
-  giveUp(reason: HoldLost, { untaken = false } = {}): void {
+  giveUp(reason: HoldLost): void {
     if (this.lost) return;
     this.tape?.end(this.isLetGo ? undefined : reason.code);
-    new Detach(this.subject, untaken).enqueue(this.#session);
+    new Detach(this.subject, this.isUntaken).enqueue(this.#session);
     this.#end(reason);
   }
 

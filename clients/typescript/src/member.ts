@@ -122,6 +122,7 @@ export class Member implements SessionMember {
     for (const [loan, since] of this.#loans) {
       this.#loans.delete(loan);
       if (!loan.lost) {
+        loan.isUntaken = false;
         loan.tape = this.#engine.settings.recorder?.loan(loan.subject, loan.held, this.#terms.member, since);
         return loan;
       }
@@ -150,7 +151,7 @@ export class Member implements SessionMember {
       };
       session.tell({ $case: "pass", value: pass });
     }
-    for (const loan of this.#loans.keys()) loan.release({ untaken: true });
+    for (const loan of this.#loans.keys()) loan.release();
     this.#loans.clear();
     this.changed.wake();
   }
@@ -186,7 +187,7 @@ export class Member implements SessionMember {
     // The answer may be late, or the channel may have become isolated since the offer.
     const hasRival = loan.isIsolated && isolation.hasRival(call);
     if (this.hasLeft || hasRival || !(hasRoom ||= this.#takeRoom())) {
-      loan.release({ untaken: true });
+      loan.release();
       return giveUpRoom();
     }
     isolation.add(call, loan.isIsolated, loan.isLastAttempt);

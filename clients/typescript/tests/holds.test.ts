@@ -185,6 +185,32 @@ test("only a loan that the application never got is detached as untaken", async 
   deepEqual(calls.map((it) => `${it.token} ${it.untaken}`).sort(), ["1 false", "2 true", "3 true"]);
 });
 
+test("a borrow that is answered while the client closes is untaken", async () => {
+  using s = await stage();
+  s.client.join();
+  await s.one.open();
+  s.one.send(offer("job"), answer(await s.one.call("join")));
+  const borrow = await s.one.call("attach");
+  const closing = s.client.close();
+  ok((await s.one.expect("pass")).leave);
+  s.one.send(held(borrow));
+  const detach = await s.one.call("detach");
+  s.one.send(answer(detach));
+  await closing;
+  ok(detach.untaken);
+});
+
+test("a borrow that is answered after its timeout is untaken", async () => {
+  using s = await stage({ timeout: 1000 });
+  s.client.join();
+  await s.one.open();
+  s.one.send(offer("job"), answer(await s.one.call("join")));
+  const borrow = await s.one.call("attach");
+  await sleep(1100);
+  s.one.send(held(borrow));
+  ok((await s.one.call("detach")).untaken);
+});
+
 test("each new member joins one random shard before the others", async () => {
   using s = await stage({}, [0, 1, 2]);
   const nextJoin = async (): Promise<wire.Call> => {

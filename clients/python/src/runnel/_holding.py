@@ -34,7 +34,7 @@ class Holding:
     __slots__ = (
         *("engine", "session", "topic", "channel", "group", "held", "tape", "lost", "is_let_go", "deadline"),
         *("on_let_go", "_renewed", "_renewals", "finished", "_coming_end", "is_isolated", "_given_back"),
-        *("known_round", "is_last_attempt", "_committed", "is_leaving"),
+        *("known_round", "is_last_attempt", "_committed", "is_leaving", "is_untaken"),
         *("_round", "_taken", "_uncredited", "_messages", "_handed_back", "_reattach", "_waiters"),
     )
 
@@ -45,6 +45,8 @@ class Holding:
         self.is_let_go = False
         # For a loan: whether the application has released it, although that may not have taken effect yet.
         self.is_leaving = False
+        # Whether this is a loan that the application has not got. Its detach says so, whatever causes that.
+        self.is_untaken = attach.attach.HasField("loan")
         # For a loan: its latest deadline, and what frees its room.
         self.deadline = attach.attach.loan.deadline
         self.on_let_go: Callable[[], None] | None = None
@@ -120,21 +122,21 @@ class Holding:
             self._end(Error(Code.HOLD_LOST))
         return future
 
-    def release(self, *, untaken: bool = False) -> None:
-        """Like `detach`, but with nothing to report. An `untaken` loan never reached the application."""
+    def release(self) -> None:
+        """Like `detach`, but with nothing to report."""
         self.is_let_go = True
-        self.give_up(Error(Code.HOLD_LOST), untaken=untaken)
+        self.give_up(Error(Code.HOLD_LOST))
         on_let_go, self.on_let_go = self.on_let_go, None
         if on_let_go is not None:
             on_let_go()
 
-    def give_up(self, reason: Error, *, untaken: bool = False) -> None:
+    def give_up(self, reason: Error) -> None:
         """Ends a hold that the shard may still have."""
         if self.lost is None:
             if self.tape is not None:
                 self.tape.end(None if self.is_let_go else reason.code)
             wire = self.wire()
-            wire.untaken = untaken
+            wire.untaken = self.is_untaken
             Detach(wire).enqueue(self.session)
             self._end(reason)
 

@@ -151,7 +151,7 @@ class Member:
             self._forget_join(session)
             session.tell(decline(session.shard, self._number, None, leave=True))
         while self.loans:
-            self.loans.popleft()[0].release(untaken=True)
+            self.loans.popleft()[0].release()
         self.changed.set()
 
     def _learn(self, description: Description) -> None:
@@ -208,7 +208,7 @@ class _Borrow:
         # The answer may be late, or the channel may have become isolated since the offer.
         has_rival = loan.is_isolated and member.engine.isolation.has_rival(self)
         if member.has_left or has_rival or not (self._has_room or member.take_room()):
-            loan.release(untaken=True)
+            loan.release()
             return self._give_up_room()
         member.engine.isolation.add(self, loan.is_isolated, loan.is_last_attempt)
         if member.keeps_alive and loan.lost is None:

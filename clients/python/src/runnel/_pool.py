@@ -148,6 +148,7 @@ class Pool:
             while member.loans:
                 holding, since = member.loans.popleft()
                 if holding.lost is None:
+                    holding.is_untaken = False
                     holding.tape = member.tape_for(holding, since)
                     return Loan(holding)
                 holding.release()
