@@ -567,6 +567,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [967](967-untaken-loans-lost-their-turn.md) Loans that a library had borrowed ahead lost their turn when the worker left.
 - [968](968-many-pools-starved-a-channel.md) With over 64 pools in rotation, the same channel of each got every loan. Open: pools whose queues overflow.
 - [1010](1010-a-closing-client-cost-a-turn.md) A borrow that was answered while its client closed lost its place.
+- [1011](1011-short-lived-workers-starved-a-far-node.md) Short-lived workers with room for several loans served only near nodes.
 - [950](950-a-relay-hid-a-vanished-worker.md) A relay hid a vanished worker.
 - [956](956-a-full-socket-hid-a-vanished-worker.md) A full socket hid a vanished worker from its relay.
 - [955](955-the-first-shards-took-every-turn.md) The first shards took every turn at the topics, so that changes were not answered.

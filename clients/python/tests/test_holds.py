@@ -286,7 +286,7 @@ async def test_a_borrow_that_is_answered_while_the_client_closes_is_untaken(stag
 
 async def test_a_borrow_that_is_answered_after_its_timeout_is_untaken(stage: Stage) -> None:
     client = await stage.opened(timeout=1)
-    client.join()
+    _pool = client.join()
     stage.a.answer(await stage.a.call("join"))
     offer(stage.a, b"job")
     borrow = await stage.a.call("attach")
@@ -318,6 +318,33 @@ async def test_each_new_member_joins_one_random_shard_before_the_others(stage: S
         await next_join()
         await next_join()
         assert time.monotonic() - began > 0.4
+
+
+@pytest.mark.parametrize("ending", ["granted", "refused", "silent"])
+async def test_the_other_shards_wait_for_the_first_borrow(
+    stage: Stage, monkeypatch: pytest.MonkeyPatch, ending: str
+) -> None:
+    client, _ = await joined(stage, shards=3)
+    # Only the silent shard may be given up on, however slow the machine is.
+    monkeypatch.setattr("runnel._member.PATIENCE", 0.5 if ending == "silent" else 3600)
+    began = time.monotonic()
+    _pool = client.join(concurrency=16)
+    first = await stage.a.call("join")
+    stage.a.push(offer=pb.Offer(shard=first.shard, member=2, channel=b"far"))
+    stage.a.answer(first)
+    if ending == "silent":
+        requests = [await stage.a.requests.get() for _ in range(3)]
+        assert sum(it.call.HasField("join") for it in requests) == 2
+        assert time.monotonic() - began > 0.4
+        return
+    borrow = await stage.a.call("attach")
+    await asyncio.sleep(0.1)
+    assert stage.a.requests.empty()
+    if ending == "granted":
+        stage.a.grant(borrow)
+    else:
+        stage.a.answer(borrow, refused=error(Code.NOT_AVAILABLE))
+    assert {first.shard, *[(await stage.a.call("join")).shard for _ in range(2)]} == {1, 2, 3}
 
 
 async def test_a_member_and_its_loan_come_through_a_failover(stage: Stage) -> None:

@@ -4,8 +4,8 @@
  * It never has more loans than room, counting those on their way and those that the application has not
  * taken. A shard that was turned down for want of room waits in a queue, so each has its turn.
  *
- * A new member joins one random shard before the others. Otherwise the same shards would always answer first,
- * and workers that live for a few loans would serve no other.
+ * A new member asks one random shard for its first loan before it joins the others. Otherwise the nearest
+ * shards would always answer first, and workers that live for a few loans would serve no other.
  */
 
 import { setTimeout as sleep } from "node:timers/promises";
@@ -49,7 +49,7 @@ export class Member implements SessionMember {
   /** The joins among them that still count against the room. */
   readonly #asking = new Map<Session, NodeJS.Timeout>();
   readonly #passed = new Set<Session>();
-  /** No other shard is joined until this one has answered, or is late. */
+  /** No other shard is joined until this one has answered a borrow, has nothing to offer, or is late. */
   #first: Session | undefined;
 
   constructor(engine: Engine, terms: Terms) {
@@ -183,6 +183,7 @@ export class Member implements SessionMember {
       return giveUpRoom();
     } finally {
       clearTimeout(timer);
+      this.#endHeadStart();
     }
     // The answer may be late, or the channel may have become isolated since the offer.
     const hasRival = loan.isIsolated && isolation.hasRival(call);
@@ -203,7 +204,8 @@ export class Member implements SessionMember {
       if (!this.#mayPass(ending.code)) return this.leave(new Refused(ending.code, ending.message));
       afterOverload(() => this.join(session));
     }
-    this.#endHeadStart();
+    // Offers come ahead of the answer, so any that were taken have taken room by now.
+    if (this.#free === this.#terms.room) this.#endHeadStart();
     this.askForMore();
   }
 

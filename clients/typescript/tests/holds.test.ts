@@ -129,11 +129,11 @@ test("a handler that never waits lets the event loop turn during a backlog", asy
   ok(hasTurned);
 });
 
-function offer(name: string): EventKind {
+function offer(name: string, shard = 1): EventKind {
   return {
     $case: "offer",
     value: {
-      shard: 1,
+      shard,
       member: 1n,
       channel: Buffer.from(name),
       token: 3n,
@@ -239,6 +239,28 @@ test("each new member joins one random shard before the others", async () => {
   await nextJoin();
   ok(performance.now() - began > 400);
 });
+
+for (const ending of ["granted", "refused", "silent"]) {
+  test(`the other shards wait for the first borrow: ${ending}`, async (t) => {
+    using s = await stage({}, [0, 1, 2]);
+    // The test ends the head start's patience itself, however slow the machine is.
+    const timers = t.mock.method(globalThis, "setTimeout");
+    s.client.join({ concurrency: 16 });
+    timers.mock.restore();
+    const patience = timers.mock.calls.find((it) => it.arguments[1] === 500)!;
+    clearTimeout(patience.result);
+    for (let shards = 0; shards < 3; shards++) await s.one.open();
+    const first = await s.one.call("join");
+    s.one.send(offer("far", first.shard), answer(first));
+    const borrow = await s.one.call("attach");
+    await sleep(100);
+    equal(s.one.requests.length, 0);
+    if (ending === "silent") patience.arguments[0]!();
+    else s.one.send(ending === "granted" ? held(borrow) : refused(borrow, "NOT_AVAILABLE"));
+    const others = [await s.one.call("join"), await s.one.call("join")];
+    deepEqual([first, ...others].map((it) => it.shard).sort(), [1, 2, 3]);
+  });
+}
 
 test("a node that does not know the group ends a member only if the client does not either", async () => {
   using s = await stage();

@@ -3,8 +3,8 @@
 It never has more loans than room, counting those on their way and those that the application has not taken.
 A shard that was turned down for want of room waits in a queue, so each has its turn.
 
-A new member joins one random shard before the others. Otherwise the same shards would always answer first,
-and workers that live for a few loans would serve no other.
+A new member asks one random shard for its first loan before it joins the others. Otherwise the nearest shards
+would always answer first, and workers that live for a few loans would serve no other.
 """
 
 from __future__ import annotations
@@ -44,14 +44,15 @@ class Member:
         self.loans: deque[tuple[Holding, int]] = deque()
         self.changed = asyncio.Event()
         self._number = join.join.member = loan.member = engine.last_member
-        self._join, self._loan, self._free = join, loan, room
+        self._join, self._loan = join, loan
+        self._room = self._free = room
         self._sessions: dict[int, Session] = {}
         # The number of each session's unanswered join.
         self._joins: dict[Session, int] = {}
         # The joins among them that still count against the room.
         self._asking: dict[Session, asyncio.TimerHandle] = {}
         self._passed: dict[Session, None] = {}
-        # No other shard is joined until this one has answered, or is late.
+        # No other shard is joined until this one has answered a borrow, has nothing to offer, or is late.
         self._first: Session | None = None
         if not engine.is_running:
             self.leave(Error(engine.closed_by))
@@ -84,7 +85,9 @@ class Member:
             if not self._may_pass(error):
                 return self.leave(error)
             self.engine.loop.call_later(OVERLOAD_PAUSE, self.join, session)
-        self._end_head_start()
+        # Offers come ahead of the answer, so any that were taken have taken room by now.
+        if self._free == self._room:
+            self.end_head_start()
         self.ask_for_more()
 
     def _may_pass(self, refused: Error) -> bool:
@@ -159,14 +162,14 @@ class Member:
         _random.shuffle(shards)
         if len(shards) > 1 and not self._sessions:
             self._first = self.engine.session(shards[0])
-            self.engine.loop.call_later(PATIENCE, self._end_head_start)
+            self.engine.loop.call_later(PATIENCE, self.end_head_start)
         for shard in shards:
             session = self._sessions[shard] = self.engine.session(shard)
             session.members[self._number] = self
             self.join(session)
             session.seek_if_idle()
 
-    def _end_head_start(self) -> None:
+    def end_head_start(self) -> None:
         first, self._first = self._first, None
         if first is not None:
             for session in self._sessions.values():
@@ -202,6 +205,7 @@ class _Borrow:
 
     def handle_ending(self, future: asyncio.Future[Holding]) -> None:
         self._timer.cancel()
+        self._member.end_head_start()
         if future.exception() is not None:
             return self._give_up_room()
         member, loan = self._member, future.result()

@@ -41,13 +41,13 @@ pub(super) struct Member {
     isolated_borrow: Option<((ShardId, CallNumber), Isolation)>,
 }
 
-/// A new member joins one random shard before the others. Otherwise the same shards would always answer first,
-/// and workers that live for a few loans would serve no other.
+/// A new member asks one random shard for its first loan before it joins the others. Otherwise the nearest
+/// shards would always answer first, and workers that live for a few loans would serve no other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum HeadStart {
     /// The shards are not known yet.
     Undrawn,
-    /// No other shard is joined until this one has answered, or is late.
+    /// No other shard is joined until this one has answered a borrow, has nothing to offer, or is late.
     Given {
         shard: ShardId,
         until: Instant,
@@ -156,6 +156,10 @@ impl Member {
     /// How many more offers it can take.
     pub fn free(&self) -> u32 {
         self.pool.room.saturating_sub(self.loans + self.borrows.len() as u32)
+    }
+
+    pub fn is_borrowing(&self) -> bool {
+        !self.borrows.is_empty()
     }
 
     pub fn joining(&mut self, now: Instant, shard: ShardId, number: CallNumber) {

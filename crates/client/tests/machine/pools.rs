@@ -194,6 +194,46 @@ fn only_a_loan_that_the_application_never_got_is_detached_as_untaken() {
     assert_eq!(detaches(&mut stage), [false]);
 }
 
+/// A member of three shards whose first shard has answered its join, and the borrow that it has yet to answer.
+fn borrowing_from_the_first_shard() -> (Stage, wire::Call) {
+    let mut stage = Stage::new(config());
+    stage.cluster.shards.extend([2, 3].map(|id| wire::Shard { id, nodes: vec![1], ..Default::default() }));
+    stage.machine.join(stage.now, Pool::new().room(16)).unwrap();
+    stage.settle();
+    stage.open_all(1);
+    let [join] = &stage.calls()[..] else { panic!("it has not joined one shard") };
+    let offer = wire::Offer { shard: join.shard, member: 1, channel: "far".into(), ..Default::default() };
+    stage.tell(1, event::Kind::Offer(offer));
+    reply(&mut stage, join, done());
+    let [borrow] = &stage.calls()[..] else { panic!("it has joined the others already") };
+    (stage, borrow.clone())
+}
+
+fn reply(stage: &mut Stage, call: &wire::Call, kind: wire::answer::Kind) {
+    let answer = wire::Answer { shard: call.shard, number: call.number, kind: Some(kind) };
+    stage.tell(1, event::Kind::Answer(answer));
+}
+
+#[test]
+fn the_other_shards_wait_for_the_first_borrow_but_not_for_long() {
+    for answer in [Some(held(5, 0)), Some(refused(Code::NotAvailable)), None] {
+        let (mut stage, borrow) = borrowing_from_the_first_shard();
+        match answer {
+            Some(answer) => reply(&mut stage, &borrow, answer),
+            None => stage.wait(750),
+        }
+        stage.open_all(1);
+        let calls = stage.calls();
+        assert!(
+            matches!(
+                calls.iter().map(|call| &call.kind).collect::<Vec<_>>()[..],
+                [Some(call::Kind::Join(_)), Some(call::Kind::Join(_))]
+            ),
+            "{calls:?}"
+        );
+    }
+}
+
 #[test]
 fn a_member_that_has_left_keeps_its_loan_and_takes_no_other() {
     let (mut stage, member, hold) = lent();

@@ -237,6 +237,19 @@ impl Stage {
         );
     }
 
+    /// A node says that it leads every data shard, and answers each `Open` that has been sent.
+    pub fn open_all(&mut self, node: u32) {
+        for shard in 1..self.cluster.shards.len() as u32 {
+            self.tell(node, event::Kind::Route(wire::Route { shard, term: 1, leader: node }));
+        }
+        let is_open = |(_, request): &mut (u32, request::Kind)| matches!(request, request::Kind::Open(_));
+        for (_, request) in self.requests.extract_if(.., is_open).collect::<Vec<_>>() {
+            let request::Kind::Open(wire::Open { shard, attempt, .. }) = request else { unreachable!() };
+            let opened = wire::Opened { shard, term: 1, session: SESSION, attempt, ..Default::default() };
+            self.tell(node, event::Kind::Opened(opened));
+        }
+    }
+
     /// A node wins an election, says so, and opens the session.
     pub fn elect(&mut self, node: u32, term: u64) {
         self.route = route(term, node);

@@ -186,7 +186,10 @@ impl Machine {
             Err(Failure::Refused(error)) if may_pass(error.code()) => member.postponed.push(shard),
             Err(failure) => return self.dismiss(now, id, failure.error().clone()),
         }
-        self.end_head_start(now, id, |first, _| first == shard);
+        // Offers come ahead of the answer, so the borrows for them have been made by now.
+        if !member.is_borrowing() {
+            self.end_head_start(now, id, |first, _| first == shard);
+        }
         self.tell_of_room(now, id);
     }
 
@@ -198,6 +201,9 @@ impl Machine {
         answer: Option<answer::Kind>,
     ) {
         let call = (ShardId(borrow.wire.shard), CallNumber(borrow.wire.number));
+        if self.live_member(id).is_some() {
+            self.end_head_start(now, id, |first, _| first == call.0);
+        }
         let asked = self.live_member(id).and_then(|member| member.borrowed(call));
         if let Some(answer::Kind::Held(held)) = answer {
             // The answer may be late, or the channel may have become isolated since the offer.
