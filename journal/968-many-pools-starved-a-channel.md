@@ -9,6 +9,7 @@
 Dropping a random idle pool would only move the limit: with 256 pools in rotation, about one in fifty would last for a round.
 
 **Cost.** While a channel has unread messages, each cursor that has been served takes two to seven bytes more, and a loan twice that. A record that is read to its end takes nothing more.
+With [967](967-untaken-loans-lost-their-turn.md), this changed disk format 5 and node protocol 5 without a new number, since no build with them has been released. Client protocol 2 only gained a field that may be ignored.
 
 **Tests.** `many-pools-starve-a-channel` passes, and so does `a_channel_that_gets_a_message_after_its_turn_stays_at_the_back_through_a_failover`.
 `a_worker_that_goes_round_more_pools_than_are_kept_starves_no_channel` has the mutant `pool-forgets-whose-turn-it-was`.

@@ -247,6 +247,18 @@ fn a_lease_in_a_record() {
 }
 
 #[test]
+fn the_times_at_which_a_cursor_was_served() {
+    let before = [0x00, 0x04, 0x01, 0xe8, 0x07, 0x01, 0x00, 0x01, 0x00, 0x00, 0x09, 0x01];
+    let cursor = [0x02, 0x01, 0x04, 0x03, 0x0a, 0x05, 0x0b, 0xac, 0x02, 0x00];
+    let stored = [&before[..], &cursor, &[0x07, 0x09]].concat();
+    let (record, mut bytes) = (Record::decode(&stored).unwrap(), Vec::new());
+    let cursor = record.cursor(GroupId(2)).unwrap();
+    assert_eq!((cursor.served_at, cursor.served_before_loan), (995, 700));
+    record.encode(&mut bytes);
+    assert_eq!(bytes, stored);
+}
+
+#[test]
 fn the_fingerprint_of_a_call() {
     let headers = vec![wire::Header { name: "h".into(), value: "v".into() }];
     let kinds = [
