@@ -10,8 +10,9 @@
 
 use std::collections::VecDeque;
 use std::io;
-use std::net::{IpAddr, TcpListener, ToSocketAddrs};
+use std::net::{IpAddr, Shutdown, TcpListener, TcpStream, ToSocketAddrs};
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
 use std::thread::ScopedJoinHandle;
 use std::time::{Duration, Instant};
 
@@ -31,7 +32,7 @@ use crate::{Config, Error, growth, versions};
 const PAUSE: Duration = Duration::from_millis(20);
 /// Every founder asks the first, which is thus asked about once in this long however many they are.
 const ASKING: Duration = Duration::from_millis(5);
-/// How many callers a node without a broker answers at once. One that says nothing takes up a place for [`PATIENCE`].
+/// How many callers a node without a broker answers at once. The oldest makes way for a new one.
 const MAX_ANSWERING: usize = 64;
 const REMIND: Duration = Duration::from_secs(5);
 /// A node listens for this long before it founds anything. Those that share its shards call much sooner.
@@ -154,18 +155,28 @@ fn while_answering<T>(
     let (done, next_caller) = (&done, &next_caller);
     std::thread::scope(|scope| {
         scope.spawn(move || {
-            let mut answering = VecDeque::<ScopedJoinHandle<_>>::new();
+            let mut answering = VecDeque::<(ScopedJoinHandle<_>, Weak<TcpStream>)>::new();
             while !done.load(Ordering::Relaxed) {
                 let Some(line) = next_caller() else { continue };
-                answering.retain(|thread| !thread.is_finished());
+                answering.retain(|(thread, _)| !thread.is_finished());
                 if answering.len() == MAX_ANSWERING
-                    && let Some(oldest) = answering.pop_front()
+                    && let Some((oldest, stream)) = answering.pop_front()
                 {
+                    // To wait for it would let callers that say nothing hold up the others until those give up.
+                    if let Some(stream) = stream.upgrade() {
+                        let _ = stream.shutdown(Shutdown::Both);
+                    }
                     drop(oldest.join());
                 }
                 // Clients are turned away, and try again. So does a caller for which there is no thread.
                 let thread = std::thread::Builder::new().name("answer".into());
-                answering.extend(thread.spawn_scoped(scope, move || answer(line, own, offered)).ok());
+                let Ok(stream) = line.stream.try_clone().map(Arc::new) else { continue };
+                let while_open = Arc::downgrade(&stream);
+                let thread = thread.spawn_scoped(scope, move || {
+                    let _closed_with_the_line = stream;
+                    answer(line, own, offered)
+                });
+                answering.extend(thread.ok().map(|thread| (thread, while_open)));
             }
         });
         let result = work(offered);
@@ -388,8 +399,6 @@ fn answer(mut line: Line, own: &Greeting, offered: &Mutex<Option<Greeting>>) -> 
 
 #[cfg(test)]
 mod tests {
-    use std::net::TcpStream;
-
     use super::*;
 
     #[test]
@@ -400,5 +409,18 @@ mod tests {
         let _idle = [(); 3].map(|()| TcpStream::connect(address).unwrap());
         let config = Config { listen: address.to_string(), ..Config::default() };
         assert!(address_leads_here(&config, &listener).unwrap());
+    }
+
+    #[test]
+    fn more_idle_connections_than_a_node_answers_at_once_do_not_hold_up_a_call() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        listener.set_nonblocking(true).unwrap();
+        let address = listener.local_addr().unwrap();
+        let config = Config { listen: address.to_string(), ..Config::default() };
+        let call = |_: &_| {
+            let _idle = [(); 3 * MAX_ANSWERING].map(|()| TcpStream::connect(address).unwrap());
+            Greeting::default().ask(address.ip(), config.address(), None)
+        };
+        while_answering(&config, &Greeting::default(), &listener, call).unwrap().unwrap();
     }
 }
