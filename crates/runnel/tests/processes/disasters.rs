@@ -738,6 +738,41 @@ async fn a_restored_single_node_that_has_grown_again_refuses_the_machines_of_its
     ledger.verify(&client).await;
 }
 
+/// This bug is among the README's known issues. Journal 1037 says why one peer is not enough to stop them.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "an old machine leads a shard")]
+async fn machines_of_a_first_growth_stop_although_they_reach_only_the_restored_node() {
+    let (mut cluster, _, _) = grow_and_roll_back(1).await;
+    [B, C].into_iter().for_each(|node| cluster.pause(node).unwrap());
+    cluster.start_node(A).unwrap();
+    let client =
+        cluster.builder().servers([cluster.address(A).to_string()]).deadline(PATIENCE).build().unwrap();
+    let address = free_addresses(1).unwrap()[0];
+    let mut join = runnel(&format!("serve --listen {address} --join {}", cluster.address(A)));
+    let _second = Running::start(join.arg("--data").arg(cluster.root().join("second")));
+    until("the second has joined", async || client.describe().await.is_ok_and(|it| it.members.len() == 2))
+        .await;
+
+    [B, C].into_iter().for_each(|node| cluster.resume(node).unwrap());
+    let has_refused = async || {
+        let log = std::fs::read_to_string(cluster.log(A)).unwrap();
+        [B, C].iter().all(|node| log.contains(&format!("node {node} has missed the restore")))
+    };
+    until("both have been refused", has_refused).await;
+    tokio::time::sleep(QUIET).await;
+    let have_stopped = async || {
+        let running = [B, C].into_iter().filter(|&node| !cluster.folder(node).join("undone").exists());
+        for node in running.clone() {
+            let replicas = cluster.status(node).await.replicas;
+            let leads =
+                replicas.iter().any(|it| it.role() == runnel_proto::wire::replica_status::Role::Leader);
+            assert!(!leads, "an old machine leads a shard");
+        }
+        running.count() == 0
+    };
+    until("both have stopped", have_stopped).await;
+}
+
 /// This bug is among the README's known issues. Journal 908 shows that it cannot be fixed.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "the restored disk has been set aside")]
