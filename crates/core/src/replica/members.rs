@@ -93,7 +93,9 @@ impl Replica {
     /// A move never makes an even number of voters out of three or five, since half of them may be in one zone.
     fn next_voter_change(&self, placed: &Shard, host: &Host) -> Option<Membership> {
         let (has, wants) = (self.state.summary.voters.len(), placed.nodes.len());
-        let goes_by_two = has >= REPLICAS && has % 2 == 1 && has.abs_diff(wants) >= 2;
+        // Of two voters, the damaged one would stop the shard until it was repaired, for which it may have no room.
+        let goes_by_two =
+            has >= REPLICAS && has % 2 == 1 && has.abs_diff(wants) >= 2 || self.is_damaged_only_copy();
         let mut ready = self.learners().filter(|&id| self.followers.keeps_up(id, host.now));
         let fewer = match goes_by_two {
             _ if has <= wants => None,
@@ -134,11 +136,19 @@ impl Replica {
                 if id == self.id() { self.members_known_at } else { self.followers.members_known_at(id) };
             known >= summary.members_changed_at
         };
-        let is_over = summary.moved_version == placed.moved_version
-            && summary.learners.is_empty()
-            && !summary.is_exchanging()
+        let has_just_its_voters = summary.learners.is_empty()
             && summary.voters.len() == placed.nodes.len()
-            && self.has_all_voters(placed)
+            && self.has_all_voters(placed);
+        // A damaged only copy's first learner gets its vote with the second, which only the next move brings.
+        let has_copy =
+            |node| node == host.node || self.learners().any(|id| id.node() == node && self.is_well(id, host));
+        let awaits_third_node = self.is_damaged_only_copy()
+            && placed.nodes.len() < REPLICAS
+            && placed.nodes.contains(&host.node.0)
+            && placed.node_ids().all(has_copy);
+        let is_over = summary.moved_version == placed.moved_version
+            && !summary.is_exchanging()
+            && (has_just_its_voters || awaits_third_node)
             && self.voters().all(knows);
         is_over.then_some(Moved { shard: self.shard.0, version: summary.moved_version })
     }

@@ -158,7 +158,7 @@ impl Replica {
             discarded: identity.discarded,
             ..Replica::new(shard, consensus, state, host)
         };
-        if identity.is_repairing || lost.is_some() {
+        if identity.is_repairing || identity.is_passing_on_damaged_copy || lost.is_some() {
             replica.mark_damaged(host);
         }
         Ok(replica)
@@ -174,6 +174,7 @@ impl Replica {
             term,
             vote,
             is_repairing: self.is_repairing(),
+            is_passing_on_damaged_copy: self.is_passing_on_damaged_copy(),
             is_saved: self.state.saved_index() != 0 || self.has_lost_checkpoint(),
             members_changed_at: self.members_changed_at,
             discarded: self.discarded,

@@ -78,11 +78,22 @@ impl Replica {
     /// carries on instead, and refuses the calls that need what is damaged.
     pub fn is_repairing(&self) -> bool {
         let may_be_good = |node| node != self.id().node() && !self.repair.damaged_peers.contains_key(&node);
-        self.repair.is_damaged && (!self.is_voter() || self.voters().any(|voter| may_be_good(voter.node())))
+        self.repair.is_damaged
+            && (!self.is_voter() || self.voters().any(|voter| may_be_good(voter.node())))
+            && !self.is_passing_on_damaged_copy()
+    }
+
+    /// Whether the replica is damaged, has other members, and no leader can be elected without it yet. That is so until
+    /// the exchange that takes an only voter to three is complete.
+    pub(super) fn is_passing_on_damaged_copy(&self) -> bool {
+        let coming = &self.state.summary.coming;
+        self.repair.is_damaged
+            && self.voters().filter(|voter| !coming.contains(&voter.0)).eq([self.id()])
+            && self.member_nodes().any(|node| node != self.id().node())
     }
 
     /// Whether the replica is damaged and its shard's only voter, as after a salvage. No repair can bring back what is
-    /// damaged then, so other nodes copy the rest. Once one of them votes, this replica is repaired from that copy.
+    /// damaged then, so other nodes copy the rest. Once two of them vote, this replica is repaired from their copies.
     pub fn is_damaged_only_copy(&self) -> bool {
         // A replica that does not lead yet may have other voters in the entries that it has not applied.
         self.repair.is_damaged && !self.has_lost_checkpoint() && self.leads() && self.voters().eq([self.id()])
@@ -146,7 +157,8 @@ impl Replica {
             false => _ = self.repair.good_peers.remove(&from),
         }
         self.withdraw_if_repairing(host);
-        if let Some(bytes) = report.offered_bytes.filter(|_| self.repair.is_damaged && !self.leads()) {
+        let wants_copy = self.repair.is_damaged && !self.leads() && !self.is_passing_on_damaged_copy();
+        if let Some(bytes) = report.offered_bytes.filter(|_| wants_copy) {
             self.demand.catch_up.shard_bytes = bytes;
             self.transfer.offered(from, report.lead.is_some(), host.now);
         }

@@ -201,3 +201,42 @@ async fn an_only_copy_with_a_damaged_message_gets_three_copies_which_all_refuse_
         assert_eq!(cluster.status(node).await.counters["damaged_replicas"], 0);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_damaged_only_copy_is_not_repaired_before_two_others_can_elect_a_leader() {
+    let mut cluster = Cluster::start(1);
+    let (client, first, body) = (cluster.client().await, NodeId(1), random_body(100));
+    client.send("chat", body.clone()).await.unwrap();
+    cluster.prepare_to_grow(first);
+    let is_saved = async || {
+        client.send("other", "a change").await.unwrap();
+        (cluster.status(first).await.counters["checkpoints"] >= 2).then_some(())
+    };
+    until_some("the message is behind a checkpoint", is_saved).await;
+    let (segment, offset) = cluster.find_in_log(first, &body).unwrap();
+    let segment = std::fs::File::options().write(true).open(segment).unwrap();
+    segment.write_all_at(&[body[0] ^ 1], offset).unwrap();
+
+    cluster.join().await;
+    let has_grown = async || {
+        let shards = cluster.description().await.shards;
+        shards[1..].iter().all(|shard| shard.nodes.len() == 2 && !shard.is_moving())
+    };
+    until("every shard has been copied", has_grown).await;
+    for restarts in [false, true] {
+        if restarts {
+            cluster.kill(first).unwrap();
+            cluster.start_node(first).unwrap();
+        }
+        client.send("chat", "more").await.unwrap();
+        tokio::time::sleep(QUIET).await;
+        let replicas = cluster.status(first).await.replicas;
+        assert_eq!(replicas.iter().filter(|it| it.shard != 0 && it.voters.len() == 1).count(), 1);
+    }
+
+    cluster.join().await;
+    cluster.until_even(3).await;
+    cluster.until_whole();
+    cluster.kill(first).unwrap();
+    client.send("chat", "more").await.unwrap();
+}
