@@ -591,6 +591,10 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [971](971-a-damaged-only-copy-was-never-copied.md) One damaged message kept a shard's only copy from being copied.
 - [972](972-one-vouch-was-not-enough.md) One vouch did not release a node that had excused a witness.
 - [973](973-an-old-copy-passed-for-a-restore.md) A copy from before its node was given up passed for a restore.
+- [974](974-an-empty-witness-blocked-restarts.md) Beside an emptied node that waited for a leader, no other node could restart.
+- [975](975-status-offered-a-vouch-for-an-empty-disk.md) Status offered a vouch for a node that had booted without its volume.
+- [976](976-a-damaged-voter-of-two.md) Copying a damaged only copy stopped its shard.
+- [977](977-records-on-a-temporary-folder.md) Records on a temporary empty folder hid a rollback.
 - [1000](1000-the-eighth-check.md) The eighth check of the promises: a death just after growth stops every shard, and three tests were wrong.
 - [951](951-a-file-in-set-aside-stopped-a-node.md) A plain file in `set-aside/` stopped its node.
 - [952](952-a-relay-gave-up-before-the-leader.md) A relay closed a vanished worker's connection before the leader could count an attempt.
@@ -605,6 +609,8 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [1034](1034-a-newer-backup-without-a-vouch.md) One machine stopped a newer backup that had needed no vouch. Two still do.
 - [1035](1035-an-idle-caller-hid-a-node-from-itself.md) An idle connection made a rightful machine stop as replaced.
 - [1036](1036-a-restored-single-node-grew-again.md) A restored single node that had grown again let in the machines of its first growth.
+- [1037](1037-old-machines-that-reach-one-node.md) Old machines that reach only a restored first node go on serving.
+- [1038](1038-idle-callers-filled-every-place.md) Many idle connections still made a rightful machine stop as replaced.
 - [1040](1040-a-leader-deposed-its-successor.md) A leader deposed its own successor, which cut HTTP requests when all nodes stopped.
 - [1041](1041-the-only-witness-of-two-joiners.md) The first node was the only witness of both joiners, so its death stopped every shard.
 - [1050](1050-a-page-stopped-a-stopped-turn.md) A page's stop named a turn that had been stopped already.

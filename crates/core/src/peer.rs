@@ -160,6 +160,9 @@ pub struct Beat {
     /// Where the sender's disk ended when it started. Nobody records this.
     #[prost(message, required, tag = "24")]
     pub at_start: Mark,
+    /// The sender runs on an empty folder. Its former disk may yet return, without what it records meanwhile.
+    #[prost(bool, tag = "977")]
+    pub is_provisional: bool,
     /// The nodes for which both are witnesses, and of which the sender has no record.
     #[prost(uint32, repeated, tag = "25")]
     pub asks_about: Vec<u32>,

@@ -375,6 +375,15 @@ impl Witnessing {
         Ok(())
     }
 
+    /// How much counts of a record that goes if the witness's former disk returns. It counts for the start of a run, and for
+    /// the recall of an excuse: that witness may be waiting for a leader which needs both. It confirms no other write.
+    pub fn worth_of_provisional(&self, recorded: Mark) -> Mark {
+        match self.excuse.stage {
+            Stage::Recalled(_) => recorded,
+            _ => Mark { writes: 0, ..recorded },
+        }
+    }
+
     /// Holds a run's witnesses to what they have recorded, as far as they could learn it again from each other.
     /// Says whether that is of another run than before for any of them.
     pub fn entrust(&mut self) -> bool {

@@ -131,7 +131,11 @@ impl Broker {
         // One that has a newer description may no longer be a witness.
         let is_answer = moment.is_some() && beat.cluster_version <= self.followed.version;
         let answer = (is_answer && !self.host.health.serving).then(|| self.weigh(from, &beat));
-        if let Err(why) = self.witnessing.testimony(from, beat.heard, beat.recorded, answer) {
+        let recorded = match beat.is_provisional {
+            true => self.witnessing.worth_of_provisional(beat.recorded),
+            false => beat.recorded,
+        };
+        if let Err(why) = self.witnessing.testimony(from, beat.heard, recorded, answer) {
             return self.host.distrust = Some(why);
         }
         self.must_note_start |= self.witnessing.entrust();
@@ -214,7 +218,9 @@ impl Broker {
     }
 
     fn weigh(&self, from: NodeId, beat: &Beat) -> Answer {
-        let unproven = (beat.mark == Mark::default()).then_some(beat.at_start);
+        // An empty disk may wait long for its first run, which would add nothing to what it has learnt of this node.
+        let has_relearnt = beat.at_start == Mark::default() && beat.heard != Mark::default();
+        let unproven = (beat.mark == Mark::default() && !has_relearnt).then_some(beat.at_start);
         // A node without replicas has nothing to be wrong about.
         let has_replicas = self.replicas.iter().next().is_some();
         match has_replicas && self.witnessing.has_forgotten(from, beat.heard, unproven) {
@@ -380,6 +386,7 @@ impl Broker {
             timeout_floor_remaining_seconds: host.timeout_floor.remaining_seconds(host.now),
             mark: host.peers.mark,
             at_start: self.witnessing.at_start(),
+            is_provisional: self.is_provisional(),
             asks_about: self.questions_for(node),
             hearsay: self.hearsay_for(node),
             heard: testimony.heard,

@@ -2,7 +2,8 @@
 //!
 //! That run condemns every former disk of the node. But the folder may be empty only because its volume was not mounted,
 //! and a shard that has no majority may need the former disk. So the node waits until each of its shards has a leader
-//! that can rebuild it. It is a witness meanwhile, and its empty replicas would have had no votes anyway.
+//! that can rebuild it. Its empty replicas would have had no votes anyway. It is a witness meanwhile, but its records
+//! confirm no writes, since the former disk would return without them.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -11,6 +12,7 @@ use runnel_proto::ShardId;
 
 use super::Broker;
 use crate::config::Instant;
+use crate::history::Run;
 use crate::peer::Report;
 use crate::storage::Mark;
 
@@ -44,6 +46,12 @@ impl Broker {
             age.is_some_and(|age| since > started_at + Duration::from_millis(age.into()))
         };
         self.first_run.led.extend(reports.iter().filter(is_led).map(|report| ShardId(report.shard)));
+    }
+
+    /// Whether the node's former disk may yet take this one's place. One that has missed a salvage would be refused.
+    pub(super) fn is_provisional(&self) -> bool {
+        let is_own_salvage = |run: &Run| run.disk == self.disk && run.empty_in_salvage != 0;
+        !self.unled_shards().is_empty() && !self.runs.all().iter().any(is_own_salvage)
     }
 
     /// The shards for whose sake an empty disk does not begin a run. The control group holds no messages, so it is not one.

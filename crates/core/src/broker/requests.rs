@@ -321,10 +321,10 @@ impl Broker {
         let unrepairable: Vec<ShardId> = self.replicas.iter().filter(is_waiting).map(|it| it.shard).collect();
         let damaged = self.replicas.iter().find(|replica| replica.is_damaged_only_copy());
         let refuses_subjects = self.host.writers.is_refusing(self.host.now);
-        let unled = self.unled_shards().first().copied().filter(|_| self.witnessing.awaited().is_empty());
+        let unled = self.unled_shards().first().copied();
         let (state, detail) = match behind {
             // Operators are told to vouch for nodes that are `waiting`, which would condemn this one's former disk.
-            _ if let Some(shard) = unled => (node_status::State::CatchingUp, why_unbuilt(shard)),
+            _ if let Some(shard) = unled => (node_status::State::CatchingUp, self.why_unbuilt(shard)),
             _ if !self.host.health.serving => (node_status::State::Waiting, self.why_waiting()),
             _ if !unrepairable.is_empty() => (node_status::State::CatchingUp, why_unrepaired(&unrepairable)),
             0 if unknown != 0 => (
@@ -362,7 +362,7 @@ impl Broker {
         };
         let detail = match state {
             node_status::State::Waiting if !self.witnessing.is_stranded(self.host.now) => detail,
-            _ if lacking.is_empty() => detail,
+            _ if lacking.is_empty() || unled.is_some() => detail,
             _ => self.why_unwitnessed(&lacking),
         };
         let sum = |size: fn(&Replica) -> usize| self.replicas.iter().map(size).sum::<usize>() as u64;
@@ -459,13 +459,17 @@ impl Broker {
             address(self.host.node),
         )
     }
-}
 
-fn why_unbuilt(shard: ShardId) -> String {
-    format!(
-        "its data folder is empty, and shard {shard} has no leader to rebuild it from. If the node's former disk can be \
-         had back, start it on that. Otherwise bring back that shard's other nodes, or see `runnel cluster salvage`"
-    )
+    fn why_unbuilt(&self, shard: ShardId) -> String {
+        let lead = match self.witnessing.awaited().is_empty() {
+            true => "its data folder is empty",
+            false => crate::control::salvage::EMPTY_AND_UNANSWERED,
+        };
+        format!(
+            "{lead}, and shard {shard} has no leader to rebuild it from. If the node's former disk can be had back, \
+             start it on that. Otherwise bring back that shard's other nodes, or see `runnel cluster salvage`"
+        )
+    }
 }
 
 /// The detail of a node whose damaged replicas of these shards have been offered no good copy.

@@ -47,6 +47,8 @@ fn first_version(before: &Cluster, now: LogTime) -> u64 {
 
 /// How a waiting node's detail begins if all of its witnesses have answered, and too many have lost their own disks.
 pub const FORGOTTEN: &str = "waiting, since nobody can tell whether this disk is the node's latest";
+/// How the detail of a node with an empty disk begins while it waits both for leaders and for its witnesses.
+pub const EMPTY_AND_UNANSWERED: &str = "its data folder is empty, too few of its witnesses have answered";
 
 /// What is wrong with a cluster, judging by what all of its surviving nodes say.
 #[derive(Debug, Default, PartialEq)]
@@ -88,6 +90,8 @@ pub fn seat(survivors: &[NodeStatus]) -> Option<&NodeStatus> {
         let leads = status.replicas.iter().any(|of| of.shard == 0 && of.role() == Role::Leader);
         // A waiting node's disk may yet be proved old, and the control group's only copy would go with it.
         let is_proven = status.state() != NodeState::Waiting;
+        // An empty disk that got the group before it could begin a run would be taken for an old one too.
+        let is_proven = is_proven && !status.detail.starts_with(EMPTY_AND_UNANSWERED);
         (status.cluster_version, is_proven, leads, status.replicas.len())
     })
 }

@@ -117,7 +117,10 @@ impl Script for World {
     }
 
     fn is_waiting(&self, node: NodeId) -> bool {
-        self.status(node).unwrap().state() == NodeState::Waiting
+        let status = self.status(node).unwrap();
+        // An empty disk that waits for its witnesses is shown as catching up, lest an operator vouch for it.
+        status.state() == NodeState::Waiting
+            || status.detail.starts_with(runnel_core::control::salvage::EMPTY_AND_UNANSWERED)
     }
 
     fn ask(&mut self, client: ClientId, operation: Operation) -> Result<(), Code> {

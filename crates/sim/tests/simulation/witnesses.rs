@@ -107,3 +107,79 @@ fn an_emptied_next_witness_is_catching_up_until_it_has_learnt_how_far_a_node_tha
         });
     }
 }
+
+/// Five nodes, of which the fifth is down and the fourth has an empty disk. A shard that is on both has no leader.
+fn beside_an_empty_disk_that_waits_for_a_leader(seed: u64) -> World {
+    let mut setup = Setup { shards: 20, ..Setup::plain(5, seed) };
+    setup.config.calm = seconds(60);
+    let (mut world, [emptied, down]) = (World::ready(setup), [4, 5].map(NodeId));
+    world.run_for(seconds(2));
+    world.kill(down);
+    assert!(world.wipe(emptied));
+    world.start(emptied);
+    world.run_for(seconds(12));
+    assert!(world.status(emptied).unwrap().detail.contains("folder is empty"));
+    world
+}
+
+#[test]
+fn nodes_restart_beside_an_empty_disk_that_waits_for_a_leader() {
+    for seed in 0..3 {
+        let mut world = beside_an_empty_disk_that_waits_for_a_leader(seed);
+        for node in [A, B, C] {
+            world.kill(node);
+            world.start(node);
+            world.run_until("it serves again", seconds(5), |world| !world.is_waiting(node));
+            world.run_for(seconds(2));
+        }
+    }
+}
+
+#[test]
+fn status_offers_no_vouch_for_an_empty_disk_whose_witness_is_down() {
+    let mut world = World::ready(Setup::plain(3, 0));
+    [A, B, C].into_iter().for_each(|node| world.kill(node));
+    assert!(world.wipe(B));
+    [A, B].into_iter().for_each(|node| world.start(node));
+    world.run_for(seconds(6));
+
+    let statuses = [A, B].map(|node| world.status(node).unwrap());
+    let [intact, empty] = &statuses;
+    assert_eq!((intact.state(), empty.state()), (NodeState::Waiting, NodeState::CatchingUp));
+    assert!(empty.detail.contains("folder is empty") && !empty.detail.contains("vouch"), "{}", empty.detail);
+    assert_eq!(runnel_core::control::salvage::seat(&statuses).unwrap().node, A.0);
+}
+
+#[test]
+fn empty_disks_whose_former_ones_may_return_let_no_write_be_confirmed() {
+    let mut setup = Setup { shards: 20, ..Setup::plain(5, 0) };
+    setup.config.calm = seconds(60);
+    let (mut world, emptied) = (World::ready(setup), [4, 5].map(NodeId));
+    let client = world.add_client();
+    world.harms_any_disk = true;
+    [C, emptied[0], emptied[1]].into_iter().for_each(|node| world.kill(node));
+    for node in emptied {
+        assert!(world.wipe(node));
+        world.start(node);
+    }
+    for number in 0..20 {
+        world.send(client, &Subject::new("default", &format!("chat-{number}")), 100);
+    }
+    world.run_for(seconds(8));
+    assert!([A, B].iter().all(|&node| world.status(node).unwrap().counters["lacking_witnesses"] > 0));
+}
+
+#[test]
+fn an_empty_disk_that_waits_for_a_leader_helps_to_recall_an_excuse() {
+    let mut world = World::ready(Setup::plain(3, 0));
+    let client = world.add_client();
+    world.kill(C);
+    world.run_for(seconds(12));
+    assert_eq!(world.status(A).unwrap().counters["excused_witnesses"], 1);
+    assert!(world.wipe(B));
+    world.start(B);
+    world.run_for(seconds(2));
+    world.start(C);
+    world.await_whole();
+    world.sent(client);
+}

@@ -68,6 +68,12 @@ pub struct Machine {
 
 impl Machine {
     pub fn start(node: NodeId, disk: Disk, seed: u64) -> Machine {
+        let mut machine = Machine::start_without_leaders(node, disk, seed);
+        machine.hear_of_leaders();
+        machine
+    }
+
+    pub fn start_without_leaders(node: NodeId, disk: Disk, seed: u64) -> Machine {
         let (config, cluster) = (Config::default(), disk.given.clone());
         let start = Start { config, cluster, node, disk: disk.id, seed, now: Instant::ZERO, boot: None };
         let log = disk.notes.iter().cloned().map(Logged::Note).collect();
@@ -75,10 +81,13 @@ impl Machine {
         let mut machine = Machine { notes: Notes(disk.notes.clone()), disk, broker, unsynced: Vec::new() };
         machine.broker.set_time(Instant::ZERO, WALL);
         machine.broker.host.clock.start_from(WALL, WALL, Instant::ZERO);
-        // No leader is ever heard of here, and an empty disk that waited for one would put no witness to the test.
-        machine.broker.first_run.led.extend(machine.disk.given.shards.iter().map(|shard| ShardId(shard.id)));
         machine.flush();
         machine
+    }
+
+    /// Stands for leaders of all shards, for which an empty disk waits.
+    pub fn hear_of_leaders(&mut self) {
+        self.broker.first_run.led.extend(self.disk.given.shards.iter().map(|shard| ShardId(shard.id)));
     }
 
     fn flush(&mut self) {

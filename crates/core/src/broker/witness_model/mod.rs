@@ -9,7 +9,7 @@ mod machine;
 mod steps;
 mod world;
 
-use steps::{EXCUSING, LEAP, PHRASES, RETURN_FROM_THE_DEAD, Step};
+use steps::{EXCUSING, LEADERLESS, LEAP, PHRASES, RETURN_FROM_THE_DEAD, Step};
 use world::World;
 
 /// The same numbers for the same seed.
@@ -77,6 +77,14 @@ fn no_disk_that_lacks_a_witnessed_write_begins_a_run() {
 fn no_disk_that_lacks_a_witnessed_write_begins_a_run_by_excusing_witnesses() {
     let (seeds, [witnessed, _, found_out, excused_starts]) = play_many(&[3, 3, 5, 8], &EXCUSING);
     assert!(witnessed.min(found_out).min(excused_starts) > seeds / 4);
+}
+
+#[test]
+fn no_disk_that_lacks_a_witnessed_write_begins_a_run_while_empty_disks_wait_for_leaders() {
+    for (sizes, phrases) in [(SIZES, &PHRASES[..]), (&[3, 3, 5, 8], &EXCUSING)] {
+        let (seeds, [witnessed, _, found_out, _]) = play_many(sizes, &[phrases, &LEADERLESS].concat());
+        assert!(witnessed.min(found_out) > seeds / 4);
+    }
 }
 
 /// The node misses the descriptions in which it was given up, and must not use the replicas that it made before.

@@ -57,6 +57,12 @@ pub enum Step {
     Exploit,
     /// It gets back the disk that it had before that.
     Return,
+    /// From now on an empty disk hears of no leader when it starts.
+    LoseLeaders,
+    /// The node hears of leaders, and so does each disk that starts from now on.
+    FindLeaders,
+    /// A witness gets an empty disk, which begins no run, and hears from the node if that serves.
+    EmptyWitness,
 }
 
 /// Single steps at random would seldom get far. Any step of a phrase may be left out, or follow a stray one.
@@ -101,6 +107,14 @@ pub const EXCUSING: [&[Step]; 14] = [
     PHRASES[3],
     PHRASES[5],
     PHRASES[6],
+];
+
+/// Phrases to add to the others, in which empty disks wait for leaders.
+pub const LEADERLESS: [&[Step]; 4] = [
+    &[LoseLeaders, Wipe, Mend, Talk, Talk, RollBack, Evade, Talk, Talk],
+    &[LoseLeaders, Wipe, Evade, Talk, Delay, Talk, FindLeaders, Talk, Talk, Write, Talk, Talk],
+    &[Mend, Talk, Talk, Write, Talk, Talk, EmptyWitness, Betray, Evade, Talk, Talk, Return],
+    &[FindLeaders, Mend, Talk, Talk, Talk, EmptyWitness],
 ];
 
 const WORK: &[Step] = &[Evade, Talk, Talk, Talk, Talk, Write, Talk, Talk];

@@ -45,6 +45,7 @@ pub struct World {
     /// Counts the node's starts.
     starts: u64,
     has_begun: bool,
+    has_leaders: bool,
     found_out: usize,
     /// Counts the runs that began without the answer of any excused witness.
     excused_starts: usize,
@@ -81,6 +82,7 @@ impl World {
             names: BTreeMap::new(),
             starts: 0,
             has_begun: false,
+            has_leaders: true,
             found_out: 0,
             excused_starts: 0,
             story: Vec::new(),
@@ -199,6 +201,12 @@ impl World {
                 }
             }
             Step::Return => self.put_by.take().into_iter().for_each(|disk| self.start(0, disk)),
+            Step::LoseLeaders => self.has_leaders = false,
+            Step::FindLeaders => {
+                self.has_leaders = true;
+                self.machines[0].hear_of_leaders();
+            }
+            Step::EmptyWitness => self.empty_witness(),
         }
         self.tell_story(step);
     }
@@ -322,8 +330,24 @@ impl World {
         self.start(0, disk);
     }
 
+    /// Two bad disks at once can hide a rollback, so the witness learns again at once all that it had heard.
+    fn empty_witness(&mut self) {
+        let witnesses = self.witnesses();
+        let at = witnesses[self.chance.below(witnesses.len())];
+        let (node, witness) = (&self.machines[0].broker, &self.machines[at].broker);
+        let heard = witness.witnessing.others.get(&NODE).map(|it| it.heard).unwrap_or_default();
+        if node.host.health.serving && heard <= node.host.peers.mark {
+            let (disk, seed) = (Disk::empty(witness.cluster(), 1), self.chance.below(usize::MAX) as u64);
+            self.machines[at] = Machine::start_without_leaders(node_at(at), disk, seed);
+            let beat = self.machines[0].beat_for(node_at(at));
+            self.deliver(0, at, beat);
+            self.machines[at].sync();
+        }
+    }
+
     fn start(&mut self, at: usize, disk: Disk) {
-        self.machines[at] = Machine::start(node_at(at), disk, self.chance.below(usize::MAX) as u64);
+        let start = if self.has_leaders { Machine::start } else { Machine::start_without_leaders };
+        self.machines[at] = start(node_at(at), disk, self.chance.below(usize::MAX) as u64);
         if at == 0 {
             (self.starts, self.has_begun) = (self.starts + 1, false);
             self.check();

@@ -1,0 +1,17 @@
+# Records on a temporary empty folder hid a rollback
+
+**How it showed.** A tester of [970](970-a-boot-without-volumes-condemned-them.md) found it. Of five nodes one was down, and two booted without their volumes. The other two acknowledged sends. Then the volumes returned, and one of those two was rolled back.
+It served, and 40 acknowledged messages were lost. With no rollback, three nodes waited for a vouch after a restart of all, since two witnesses seemed to have forgotten.
+
+**Cause.** The records of an empty disk counted in full, although its former disk could return without them.
+
+**Fix.** A node that waits for leaders on an empty disk says so, in `Beat::is_provisional`. Its records then count only as the first mark of their run, so they confirm no write, and it is entrusted with nothing later.
+There are two exceptions, without which it and the leader that it awaits would wait for each other. A disk that has taken part in a salvage is not provisional, and its former one is refused anyway. And a provisional record counts for the recall of an excuse.
+
+**What is left.** By reading, a copy of a disk that has an excuse can start on the word of a former disk, if the recall was recorded only on the temporary one. A node that restarts while a witness is on a temporary folder
+finds that witness forgetful once its volume is back.
+
+**Cost.** A node confirms no writes while fewer than half of its witnesses are up on disks that count. That takes three of four that are down or empty. A vouch for an empty disk makes it count.
+
+**Tests.** `returned-volumes-hide-a-rollback` and `returned-volumes-leave-nodes-waiting` pass. `empty_disks_whose_former_ones_may_return_let_no_write_be_confirmed` has the mutant `empty-witness-confirms-writes`,
+and `an_empty_disk_that_waits_for_a_leader_helps_to_recall_an_excuse` has `empty-witness-recalls-no-excuse`.
