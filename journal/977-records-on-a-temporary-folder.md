@@ -12,6 +12,8 @@ There are two exceptions, without which it and the leader that it awaits would w
 finds that witness forgetful once its volume is back.
 
 **Cost.** A node confirms no writes while fewer than half of its witnesses are up on disks that count. That takes three of four that are down or empty. A vouch for an empty disk makes it count.
+Seed 12000014 met that cost: of five nodes one was down, one hung and one was empty. No rule can both serve then and survive the return of the former disk, so the judge of availability now
+counts no records of a witness that has a bad disk and a shard without a majority.
 
 **Tests.** `returned-volumes-hide-a-rollback` and `returned-volumes-leave-nodes-waiting` pass. `empty_disks_whose_former_ones_may_return_let_no_write_be_confirmed` has the mutant `empty-witness-confirms-writes`,
 and `an_empty_disk_that_waits_for_a_leader_helps_to_recall_an_excuse` has `empty-witness-recalls-no-excuse`.

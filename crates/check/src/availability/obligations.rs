@@ -58,8 +58,11 @@ impl Obligations {
     /// Call several times a second.
     pub fn observe(&mut self, conditions: Conditions, cluster: &Cluster, now: Moment) {
         self.conditions = conditions;
+        let nodes = cluster.members.iter().map(|member| NodeId(member.id));
+        let provisional = nodes.filter(|&node| may_await_leader(&self.conditions, cluster, node)).collect();
         for member in &cluster.members {
-            self.standings.entry(NodeId(member.id)).or_default().observe(member, &self.conditions, now);
+            let standing = self.standings.entry(NodeId(member.id)).or_default();
+            standing.observe(member, &self.conditions, &provisional, now);
         }
     }
 
@@ -100,6 +103,17 @@ impl Obligations {
     }
 }
 
+/// Whether a node may be waiting on an empty disk, because one of its shards has no majority without it.
+fn may_await_leader(conditions: &Conditions, cluster: &Cluster, node: NodeId) -> bool {
+    let lacks_majority = |shard: &Shard| {
+        let others: Vec<NodeId> =
+            shard.node_ids().filter(|&other| other != node && conditions.machine(other).writes()).collect();
+        !pairs(&others).any(|[one, other]| reach(conditions, one, other))
+    };
+    conditions.machine(node).is_disk_bad
+        && cluster.shards_on(node).filter(|it| it.id != 0).any(lacks_majority)
+}
+
 fn pairs(nodes: &[NodeId]) -> impl Iterator<Item = [NodeId; 2]> {
     nodes.iter().enumerate().flat_map(|(at, &one)| nodes[at + 1..].iter().map(move |&other| [one, other]))
 }
@@ -115,7 +129,13 @@ fn track(since: &mut Option<Moment>, is_so: bool, now: Moment) -> Option<Duratio
 }
 
 impl Standing {
-    fn observe(&mut self, member: &Member, conditions: &Conditions, now: Moment) {
+    fn observe(
+        &mut self,
+        member: &Member,
+        conditions: &Conditions,
+        provisional: &BTreeSet<NodeId>,
+        now: Moment,
+    ) {
         let (node, machine) = (NodeId(member.id), conditions.machine(NodeId(member.id)));
         if std::mem::replace(&mut self.starts, machine.starts) != machine.starts || member.dead {
             (self.has_started, self.could_start_since, self.witnessed_since) = (false, None, None);
@@ -137,6 +157,8 @@ impl Standing {
         let records =
             |witness: NodeId| reach(conditions, node, witness) && conditions.machine(witness).writes();
         let has_records = witness_lists(member).all(|list| {
+            // The records of an empty disk that waits for a leader confirm no writes.
+            let records = |witness| records(witness) && !provisional.contains(&witness);
             let recording = |witness| records(witness) && !self.maybe_excused.contains(&witness);
             2 * count(list, records) > list.len() || 2 * count(list, recording) >= list.len()
         });
