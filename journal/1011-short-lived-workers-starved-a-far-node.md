@@ -12,6 +12,6 @@
 | Hand loans over in the order of their offers | One slow shard would delay loans throughout a member's life. |
 
 **Cost.** If the first shard has work, the others are joined one commit later. The longest wait is unchanged.
-A far node gets only the first loans of its share of the workers, which is less than an equal share. A shard that always needs over 500 ms for a first loan is treated like one that is down, and gets no lead.
+A far node gets only the first loans of its share of the workers, which is less than an equal share. A shard that always needs over 500 ms for a first loan is treated like one that is down, and gets no lead. `short-lived-workers-starve-a-very-far-shard` is expected to fail.
 
 **Tests.** `short-lived-workers-starve-a-far-shard` passes. Each library tests that the other shards wait for a first borrow that is granted, refused or never answered. The mutants are `pool-head-start-ends-before-the-first-loan`, `pool-head-start-never-times-out` and `pool-members-only-shuffle-shards`.

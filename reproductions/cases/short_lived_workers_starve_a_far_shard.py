@@ -24,7 +24,7 @@ async def main():
         await client.append(name, [b"job"] * 5000)
     far_id = next(it.id for it in (await client.admin.describe()).members if it.address == addr(FAR))
     far = [name for name in channels.values() if leader_of(cluster, name) == far_id]
-    links.harm(both_ways([host(FAR)], [CLIENT_HOST, host(1), host(2)]), ROUND_TRIP_MS // 2)
+    links.harm(both_ways([host(FAR)], [CLIENT_HOST] + ([] if os.environ.get("ONLY_THE_CLIENT") else [host(1), host(2)])), ROUND_TRIP_MS // 2)
     lent, workers, end = collections.Counter(dict.fromkeys(channels.values(), 0)), 0, time.monotonic() + SECONDS
     while time.monotonic() < end:
         workers += 1

@@ -1,0 +1,5 @@
+"""Short-lived workers are so far from one node that its first loan takes longer than their head start."""
+import os, pathlib, runpy
+
+os.environ.update(ROUND_TRIP_MS="560", ONLY_THE_CLIENT="1")
+runpy.run_path(str(pathlib.Path(__file__).with_name("short_lived_workers_starve_a_far_shard.py")), run_name="__main__")
