@@ -250,7 +250,8 @@ impl Process<'_> {
         }
         // The log of a node that was founded alone, or that a salvage left alone, may name no witness, although the node
         // has heard of some.
-        let has_been_alone = cluster.members.len() == 1 || self.folder.is_marked_irreplaceable()?;
+        let is_marked = self.folder.is_marked_irreplaceable()?;
+        let has_been_alone = cluster.members.len() == 1 || is_marked;
         let cluster = if has_been_alone { latest.clone() } else { cluster };
         let (listener, folder) = (self.listener.try_clone()?, &self.folder);
         let (to_remember, changes) = crossbeam_channel::unbounded();
@@ -268,8 +269,19 @@ impl Process<'_> {
                 }
             }
         };
+        // A sound disk gets the mark if it crashes as it grows. If that stayed, no repair could ever free its room.
+        let (to_unmark, is_sound) = crossbeam_channel::bounded(1);
+        membership.to_unmark = is_marked.then_some(to_unmark);
+        let unmark = || {
+            if let Ok(Err(error)) = is_sound.recv().map(|()| folder.unmark_irreplaceable()) {
+                tracing::warn!(%error, "can't delete the file `irreplaceable` in the data folder");
+            }
+        };
         std::thread::scope(|scope| {
             std::thread::Builder::new().name("identity".into()).spawn_scoped(scope, remember)?;
+            if is_marked {
+                std::thread::Builder::new().name("unmark".into()).spawn_scoped(scope, unmark)?;
+            }
             let ended = engine::run(
                 self.config,
                 cluster,

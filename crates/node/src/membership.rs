@@ -31,6 +31,8 @@ pub struct Membership<'a> {
     /// To the thread that writes the identity.
     to_remember: Sender<(Cluster, Vec<Run>)>,
     pub has_served: bool,
+    /// To the thread that takes back the folder's mark `irreplaceable`, while it has that mark.
+    pub to_unmark: Option<Sender<()>>,
     /// The [`Broker::proven_mark`] of the broker that ended last, for the one that starts next.
     pub proven_mark: Option<Proof>,
     /// Likewise its runs, or those that came with the description.
@@ -59,6 +61,7 @@ impl<'a> Membership<'a> {
             latest,
             to_remember,
             has_served,
+            to_unmark: None,
             proven_mark: None,
             runs: Vec::new(),
             in_touch_at,
@@ -76,6 +79,9 @@ impl<'a> Membership<'a> {
         }
         self.ask_around(broker, now);
         self.remember(broker);
+        if let Some(to_unmark) = self.to_unmark.take_if(|_| broker.serves_with_others()) {
+            to_unmark.send(()).expect("the thread outlasts this");
+        }
         if broker.is_removed() {
             return Err(Error::Removed(self.node));
         }
@@ -89,7 +95,7 @@ impl<'a> Membership<'a> {
         Ok(())
     }
 
-    /// Lets the thread that writes the identity end, and gives the newest description.
+    /// Lets the threads that write to the folder end, and gives the newest description.
     pub fn end(self) -> Cluster {
         self.latest
     }

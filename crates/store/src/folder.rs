@@ -208,6 +208,12 @@ impl Folder {
         Ok(self.path.join(IRREPLACEABLE).try_exists()?)
     }
 
+    /// Takes back [`Folder::mark_irreplaceable`] for the data that the folder has now.
+    pub fn unmark_irreplaceable(&self) -> Result<(), Error> {
+        if_present(fs::remove_file(self.path.join(IRREPLACEABLE)))?;
+        Ok(sync_directory(&self.path)?)
+    }
+
     fn create_mark(&self, name: &str) -> Result<(), Error> {
         self.reserve.retry(|| private_file().create(true).truncate(true).open(self.path.join(name)))?;
         Ok(sync_directory(&self.path)?)

@@ -25,8 +25,7 @@ impl Broker {
     /// Takes one thing that another node has said.
     pub fn handle_peer(&mut self, from: NodeId, item: Item) {
         let cluster = &self.host.cluster;
-        // A node that is not known yet may have joined while this one was away, and bring that news.
-        if from == self.host.node || from.0 == 0 || from.0 > cluster.last_node + MAX_MEMBERS as u32 {
+        if from == self.host.node || from.0 == 0 {
             return;
         }
         if cluster.has_removed(from) {
@@ -35,13 +34,12 @@ impl Broker {
             }
             return;
         }
-        // A node without witnesses begins a run at each start, so its mark may have overtaken all that the others know.
-        // That one which it has never admitted knows any mark of it is proof enough.
-        if self.replicas.get(ShardId::CONTROL).is_some_and(|seat| seat.state.has_admitted_nobody(seat.id())) {
-            if matches!(&item.kind, Some(Kind::Beat(beat)) if beat.heard != Mark::default()) {
-                let why = format!("it is from before node {from} joined, when its node was alone");
-                self.host.distrust = Some(why);
-            }
+        if self.has_admitted_nobody() && !self.is_emptied_second_node(from, &item) {
+            return self.stranger_spoke(from, item);
+        }
+        // A node that is not known yet may have joined while this one was away, and bring that news. Salvages make ids
+        // leap, so a description, which leaves no state for its sender, is taken from any id.
+        if from.0 > cluster.last_node + MAX_MEMBERS as u32 && !matches!(item.kind, Some(Kind::Cluster(_))) {
             return;
         }
         match item.kind {
@@ -74,6 +72,40 @@ impl Broker {
             }
             None => {}
         }
+    }
+
+    /// Takes what a node says to a disk that has admitted nobody, and so must be from before that node joined.
+    fn stranger_spoke(&mut self, from: NodeId, item: Item) {
+        match item.kind {
+            // A node without witnesses begins a run at each start, so its mark may have overtaken all that the others
+            // know. That one which it has never admitted knows any mark of it is proof enough.
+            Some(Kind::Beat(beat)) if beat.heard != Mark::default() => {
+                let why = format!("it is from before node {from} joined, when its node was alone");
+                self.host.distrust = Some(why);
+            }
+            // Nobody sends beats to a removed node, so nothing else would stop it.
+            Some(Kind::Cluster(cluster)) if cluster.has_removed(self.host.node) => {
+                self.description_arrived(&cluster);
+            }
+            _ => {}
+        }
+    }
+
+    /// Whether `from` is the only other member, and knew nothing of this node when this start first heard it. No other
+    /// disk then has anything newer than this one, which is how a cluster of two is restored from a single node's backup.
+    fn is_emptied_second_node(&self, from: NodeId, item: &Item) -> bool {
+        let cluster = &self.host.cluster;
+        let knows_nothing = |beat: &Beat| {
+            // After a vouch, this node's first mark may have reached the other ahead of its first beat.
+            let is_echo = beat.at_start == Mark::default()
+                && self.witnessing.has_begun()
+                && beat.heard == self.witnessing.mark;
+            (beat.heard == Mark::default() || is_echo) && beat.cluster_version <= cluster.version
+        };
+        cluster.members.len() == 2
+            && cluster.member(from).is_some()
+            && (self.witnessing.has_testified(from)
+                || matches!(&item.kind, Some(Kind::Beat(beat)) if knows_nothing(beat)))
     }
 
     /// A connection to a node has been made, and what was polled for it before may have been lost.

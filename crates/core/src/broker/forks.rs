@@ -1,6 +1,6 @@
 //! A node's part in keeping the branches of a forked [history](crate::history) apart.
 
-use runnel_proto::NodeId;
+use runnel_proto::{NodeId, ShardId};
 
 use super::Broker;
 use crate::history::{History, OwnDisk, Run};
@@ -27,7 +27,10 @@ impl Broker {
         let restore = match (ours.run_undoing(theirs), theirs.run_undoing(&ours)) {
             (None, None) => {
                 self.restored_peers.remove(&node);
-                self.inherit(&theirs.runs);
+                // The name of a growth that this disk has forgotten would pass for that of its next one.
+                if !self.has_admitted_nobody() {
+                    self.inherit(&theirs.runs);
+                }
                 return Ok(());
             }
             (_, Some(restore)) => restore,
@@ -47,6 +50,18 @@ impl Broker {
     /// Takes on the runs of the node from which it has its description, and so that node's side of any fork.
     pub fn inherit(&mut self, runs: &[Run]) {
         runs.iter().for_each(|&run| self.runs.learn(run));
+    }
+
+    /// Whether this disk is that of a single node, by its own control log, whatever description it has heard of.
+    pub(super) fn has_admitted_nobody(&self) -> bool {
+        self.replicas.get(ShardId::CONTROL).is_some_and(|seat| seat.state.has_admitted_nobody(seat.id()))
+    }
+
+    /// Whether witnesses have accepted this disk, and its own control log has other voters. It is then no disk from when
+    /// its node was alone.
+    pub fn serves_with_others(&self) -> bool {
+        let seat = self.replicas.get(ShardId::CONTROL);
+        self.serves() && seat.is_some_and(|seat| seat.state.summary.voters.len() > 1)
     }
 
     /// Lets all nodes know if this disk is empty as it hears of a salvage. The disk that the node had before may return.
@@ -97,5 +112,70 @@ impl Broker {
         });
         self.runs
             .learn(Run { salvaged_from: self.is_salvage_source.then(|| self.witnessing.at_start()), ..run });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use runnel_proto::wire::{Cluster, Member};
+
+    use super::*;
+    use crate::broker::Start;
+    use crate::config::{Config, Instant};
+    use crate::peer::{Beat, Item, Kind};
+    use crate::storage::{Mark, Recovered};
+
+    /// Node 1 of a cluster whose control group has committed its first description.
+    fn founder(members: usize) -> Broker {
+        let members = vec![Member { founding_disk: 7, ..Member::default() }; members];
+        let (config, cluster) = (Config::default(), crate::control::found(1, members, 1));
+        let start =
+            Start { config, cluster, node: NodeId(1), disk: 7, seed: 0, now: Instant::ZERO, boot: None };
+        let recovered = Recovered { mark: Mark::default(), spaces: Vec::new(), log: Vec::new() };
+        let mut broker = Broker::start(start, recovered).unwrap();
+        broker.replicas.touch(ShardId::CONTROL).unwrap().state.summary.cluster =
+            Some(broker.cluster().clone());
+        broker
+    }
+
+    /// Node 2001 shows a description in which it is the only member.
+    fn tell_of_removal(broker: &mut Broker) {
+        let members = vec![Member { id: 2_001, ..Member::default() }];
+        let cluster = Cluster { version: 100, last_node: 2_001, members, ..broker.cluster().clone() };
+        broker.handle_peer(NodeId(2_001), Item { kind: Some(Kind::Cluster(cluster)) });
+    }
+
+    #[test]
+    fn a_member_with_any_id_proves_a_lone_disk_old() {
+        let mut broker = founder(1);
+        let beat = Beat { heard: Mark { run: 1, writes: 1 }, ..Beat::default() };
+        broker.handle_peer(NodeId(2_001), Item { kind: Some(Kind::Beat(beat)) });
+        assert!(broker.host.distrust.is_some());
+    }
+
+    #[test]
+    fn an_old_disk_takes_a_description_from_a_member_with_any_id() {
+        let mut broker = founder(3);
+        tell_of_removal(&mut broker);
+        assert!(broker.is_removed());
+    }
+
+    #[test]
+    fn a_lone_disk_learns_that_it_has_been_removed() {
+        let mut broker = founder(1);
+        assert!(broker.has_admitted_nobody());
+        tell_of_removal(&mut broker);
+        assert!(broker.is_removed());
+    }
+
+    #[test]
+    fn a_lone_disk_that_has_met_its_former_growth_gives_the_next_another_name() {
+        let mut first = founder(1);
+        first.process = 1;
+        first.name_growth();
+        let mut restored = founder(1);
+        restored.meet(NodeId(2), &first.history()).unwrap();
+        restored.name_growth();
+        assert_ne!(restored.history().runs, first.history().runs);
     }
 }

@@ -637,6 +637,45 @@ async fn a_disk_that_a_salvage_left_alone_never_serves_once_it_has_heard_of_a_se
     assert!(cluster.until_waiting(A).await.contains("waiting to hear from"));
 }
 
+/// Grows a single node to two, and kills the first. Gives its backup from before that, and what the backup has.
+async fn grow_to_two() -> (Cluster, std::path::PathBuf, Ledger) {
+    let (mut cluster, client, ledger) = set(1, 2).await;
+    cluster.switch_to_join(A, PATIENCE).unwrap();
+    cluster.kill(A).unwrap();
+    let backup = back_up(&cluster, A);
+    cluster.start_node(A).unwrap();
+    cluster.add_node().unwrap();
+    until("the second has joined", async || client.describe().await.is_ok_and(|it| it.members.len() == 2))
+        .await;
+    operate(&cluster, "cluster wait --allow-small").await.ok();
+    cluster.kill(A).unwrap();
+    (cluster, backup, ledger)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_sound_disk_that_crashed_as_it_grew_does_not_stay_irreplaceable() {
+    let (mut cluster, backup, ledger) = grow_to_two().await;
+    std::fs::copy(backup.join("identity"), cluster.folder(A).join("identity")).unwrap();
+    cluster.start_node(A).unwrap();
+    ledger.verify(&cluster.client().await).await;
+    until("the mark has gone", async || !cluster.folder(A).join("irreplaceable").exists()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_single_nodes_backup_that_has_heard_of_a_second_node_serves_once_that_is_emptied() {
+    let (mut cluster, backup, mut ledger) = grow_to_two().await;
+    disk::copy(&backup, &cluster.folder(A)).unwrap();
+    let words = format!("serve --listen {} --join {}", cluster.address(A), cluster.address(B));
+    run(runnel(&words).arg("--data").arg(cluster.folder(A))).await.failed(1, "can't be rebuilt");
+
+    cluster.kill(B).unwrap();
+    std::fs::remove_dir_all(cluster.folder(B)).unwrap();
+    [B, A].into_iter().for_each(|node| cluster.start_node(node).unwrap());
+    let client = cluster.client().await;
+    ledger.write(&client).await;
+    ledger.verify(&client).await;
+}
+
 /// Restores a single node's backup and writes to it. Then the two nodes that had joined after the backup return.
 async fn restore_a_single_node() -> (Cluster, Client) {
     let (mut cluster, _, _) = grow_and_roll_back(1).await;
