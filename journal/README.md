@@ -625,3 +625,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [1072](1072-a-second-growth-took-the-first-name.md) A restored single node gave its second growth the first one's name.
 - [1074](1074-a-lone-backup-waited-for-an-emptied-node.md) A single node's backup and an emptied second node waited for each other.
 - [1073](1073-a-sound-disk-stayed-irreplaceable.md) A sound disk that had crashed as it grew could never be repaired on a tight disk.
+- [1071](1071-a-crash-hid-a-salvage.md) A crash of the restored node during a salvage hid the restore.

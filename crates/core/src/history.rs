@@ -131,7 +131,10 @@ impl History {
         // Only the first twin of all is a restore. The undone branch may go on to make later ones.
         let last_choice = |ours: &History, theirs: &History, twin: Option<Run>, rival: Option<Run>| {
             let restore = twin.filter(|twin| rival.is_none_or(|rival| twin.age_order() < rival.age_order()));
-            let choices = ours.salvages_unknown_to(theirs).chain(ours.vouches_against(theirs));
+            // A source that crashes before it serves names no run for its salvage, and only the empty disks tell of it.
+            let stand_in = ours.stand_in_for(theirs).filter(|run| !theirs.knows(run));
+            let salvage = ours.salvages_unknown_to(theirs).max_by_key(|run| run.age_order()).or(stand_in);
+            let choices = salvage.into_iter().chain(ours.vouches_against(theirs));
             choices.copied().chain(restore).max_by_key(Run::age_order)
         };
         let theirs = last_choice(other, self, their_twin, own_twin);
@@ -185,14 +188,15 @@ impl History {
     fn has_salvage_missed_by(&self, other: &History) -> bool {
         self.salvages_unknown_to(other)
             .any(|run| run.salvaged_from.is_some_and(|end| other.has_heard_beyond(run, end)))
-            || other.own_disk.is_some_and(|disk| self.has_salvaged_without(disk))
+            || self.stand_in_for(other).is_some()
     }
 
-    /// Whether an empty disk stood in for this one in a salvage that this one has not heard of.
-    fn has_salvaged_without(&self, OwnDisk { node, disk, salvaged_version }: OwnDisk) -> bool {
+    /// The record of an empty disk that stood in for `other`'s own, in a salvage that `other` has not heard of.
+    fn stand_in_for(&self, other: &History) -> Option<&Run> {
+        let OwnDisk { node, disk, salvaged_version } = other.own_disk?;
         self.runs
             .iter()
-            .any(|run| run.node == node && run.disk != disk && run.empty_in_salvage > salvaged_version)
+            .find(|run| run.node == node && run.disk != disk && run.empty_in_salvage > salvaged_version)
     }
 
     /// Whether this history, which lacks `run`, has that run's disk going on from `end` in some other way.
@@ -331,6 +335,15 @@ mod tests {
         assert!(undoes(disk(2, 9, 0)) && undoes(disk(2, 9, 400)));
         // The stand-in itself, its successor, a survivor that has not heard yet, and an empty disk.
         assert_eq!([disk(2, 8, 0), disk(2, 9, 500), disk(3, 9, 0), None].map(undoes), [false; 4]);
+    }
+
+    #[test]
+    fn a_salvage_whose_source_crashed_before_it_served_still_undoes_the_old_disks() {
+        let stand_in = Run { node: 2, disk: 8, began_at: 40, empty_in_salvage: 500, ..Run::default() };
+        let salvaged = history(&[run(1, 10), stand_in, run(3, 50)], (0, 0));
+        let own_disk = Some(OwnDisk { node: 2, disk: 9, salvaged_version: 0 });
+        let old = History { own_disk, ..history(&[run(1, 10)], (1, 99)) };
+        assert_eq!((salvaged.run_undoing(&old), old.run_undoing(&salvaged)), (Some(stand_in), None));
     }
 
     #[test]
