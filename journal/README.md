@@ -626,3 +626,5 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [1074](1074-a-lone-backup-waited-for-an-emptied-node.md) A single node's backup and an emptied second node waited for each other.
 - [1073](1073-a-sound-disk-stayed-irreplaceable.md) A sound disk that had crashed as it grew could never be repaired on a tight disk.
 - [1071](1071-a-crash-hid-a-salvage.md) A crash of the restored node during a salvage hid the restore.
+- [1075](1075-a-vouched-backup-yields-to-a-snapshot.md) A snapshot's machine stops a newer backup that was vouched for.
+- [1076](1076-a-snapshots-own-disk-returns.md) A snapshot's original disk is not recognised as having missed the restore.
