@@ -109,6 +109,59 @@ fn a_small_leap_changes_nothing_although_every_node_has_long_been_cut_off() {
     }
 }
 
+/// Pauses every node for 4 s, which `wake` ends with a leap of so many milliseconds. The time may then be behind, but
+/// must not be ahead. Monotonic clocks run at `rate`, in millionths.
+fn assert_ignores_a_leap_in_a_pause(leap: i64, rate: u64, wake: fn(&mut World, i64)) {
+    let setup = |seed| Setup { rate: rate..rate + 1, ..Setup::plain(3, seed) };
+    play_so_often(4, setup, |world, client| {
+        world.run_for(seconds(2));
+        ALL.into_iter().for_each(|node| world.pause(node));
+        world.run_for(seconds(4));
+        wake(world, leap);
+        world.run_for(seconds(1));
+        // `idle` counts from the latest bound, which is rightly ahead while the time is in doubt.
+        let [error, _] = log_errors(world, client);
+        assert!(error <= TOLERANCE_MS, "the log has followed the leap, by {error} ms");
+        step_clocks(world, &ALL, 0);
+    });
+}
+
+fn wake_with_all_clocks_ahead(world: &mut World, leap: i64) {
+    step_clocks(world, &ALL, leap);
+    ALL.into_iter().for_each(|node| world.unpause(node));
+}
+
+/// Gives B's clock the only vote: C's is in quarantine, and A wakes later.
+fn wake_beside_an_empty_disk(world: &mut World, leap: i64) {
+    world.step_clock(B, leap);
+    world.step_clock(C, DAY_MS);
+    assert!(world.wipe(B));
+    world.start(B);
+    world.unpause(C);
+    world.run_for(Duration::from_millis(500));
+    world.unpause(A);
+}
+
+#[test]
+fn a_leap_of_more_than_a_quarter_of_a_pause_is_not_followed() {
+    assert_ignores_a_leap_in_a_pause(1_300, 1_000_000, wake_with_all_clocks_ahead);
+    assert_ignores_a_leap_in_a_pause(1_300, 1_000_000, wake_beside_an_empty_disk);
+}
+
+/// This bug is open, and is among the README's known issues. Journal 994 says what was tried.
+#[test]
+#[should_panic(expected = "the log has followed the leap")]
+fn a_leap_of_a_sixth_of_a_pause_is_not_taken_from_a_node_with_an_empty_disk() {
+    assert_ignores_a_leap_in_a_pause(700, 1_000_000, wake_beside_an_empty_disk);
+}
+
+/// This bug is open, and is among the README's known issues. Journal 994 says what was tried.
+#[test]
+#[should_panic(expected = "the log has followed the leap")]
+fn a_leap_of_a_sixth_of_a_pause_is_not_followed_although_monotonic_clocks_gain() {
+    assert_ignores_a_leap_in_a_pause(700, 1_080_000, wake_with_all_clocks_ahead);
+}
+
 #[test]
 fn the_leader_fails_during_a_leap() {
     assert_survives_leaps(|world| {
