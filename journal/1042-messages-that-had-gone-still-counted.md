@@ -11,7 +11,7 @@
 | Divide the bytes by the number of messages | The count would be too low wherever the old messages are the small ones, and it is promised to be exact. |
 | Measure in every topic | Every shortening would read all that it removes, or an index entry for every eight messages. Old messages would stay, and the call would wait, for a count that most topics never use. |
 
-**Cost.** `Restamp` has two more numbers. In such a topic, a change of `history` reads each channel that it splits once, and is answered that much later. The limit bounds that, unless it is new or lower.
+**Cost.** `Restamp` has two more numbers. In such a topic, a change of `history` reads each channel that it splits once, and is answered that much later. [That now takes 2 s at most](1043-measuring-kept-old-messages.md).
 
 **Still open.** A topic that gets the limit or loses its last group only after the change has not been measured. Its old bytes count until the later part has gone too, which takes up to the new `history`.
 

@@ -629,3 +629,5 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [1071](1071-a-crash-hid-a-salvage.md) A crash of the restored node during a salvage hid the restore.
 - [1075](1075-a-vouched-backup-yields-to-a-snapshot.md) A snapshot's machine stops a newer backup that was vouched for.
 - [1076](1076-a-snapshots-own-disk-returns.md) A snapshot's original disk is not recognised as having missed the restore.
+- [1043](1043-measuring-kept-old-messages.md) Measuring a split kept old messages readable.
+- [1044](1044-changes-of-history-wait-for-the-last.md) Changes of `history` wait for the last of them. It is open.

@@ -7,6 +7,7 @@
 //! The call that set the `history` is answered when every shard has done so.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use bytes::Bytes;
 use runnel_proto::{Position, wire};
@@ -15,6 +16,7 @@ use super::Leading;
 use super::sweep::Sweep;
 use crate::channel::{Extent, Key, Record};
 use crate::command::Command;
+use crate::config::Instant;
 use crate::host::{Load, Purpose};
 use crate::ids::{LogTime, TopicId};
 use crate::message::Stored;
@@ -28,6 +30,8 @@ const PER_TICK: usize = 500;
 const MAX_PINNED: usize = 32;
 /// One read measures at most so many messages.
 const MEASURED_AT_ONCE: u64 = 256;
+/// A pass spends at most this long on measuring. Old messages stay meanwhile, which is worse than counting their bytes.
+const MEASURING_TIME: Duration = Duration::from_secs(2);
 
 pub struct Restamp {
     topic: TopicId,
@@ -41,6 +45,8 @@ pub struct Restamp {
     from: LogTime,
     /// The message of the latest split, which the record may not show yet.
     split_at: Option<Position>,
+    /// What is left of [`MEASURING_TIME`].
+    time_to_measure: Duration,
     /// The search that is with the disk.
     search: Option<(JobId, Search)>,
     has_ended: bool,
@@ -54,8 +60,8 @@ enum Search {
     /// For the time of the message ahead of that one, which is known to be before `before`. The new stamp needs the
     /// exact time, because once it has aged, it decides whether a read since a time would miss anything.
     Time { message: Position, before: LogTime },
-    /// For the size of the part that is split off.
-    Size(Split),
+    /// For the size of the part that is split off, since that moment.
+    Size(Split, Instant),
 }
 
 /// A split that has yet to be logged.
@@ -115,6 +121,7 @@ impl Leading<'_> {
             pinned,
             from: 0,
             split_at: None,
+            time_to_measure: MEASURING_TIME,
             search: None,
             has_ended: false,
         });
@@ -208,14 +215,18 @@ impl Leading<'_> {
                 if let Some(at) = record.stamp_to_split(message, sent_by) {
                     let earlier = restamp.split_at.replace(message).filter(|it| it.life == message.life);
                     let first = record.first_in_stamp(at).max(earlier.map_or(0, |it| it.seq + 1));
-                    // Only then do a stamp's bytes count, and the limit also bounds how much there is to read.
+                    // Only then do a stamp's bytes count.
                     let is_limited = record.cursors.is_empty()
                         && summary.eras(restamp.topic).is_some_and(|it| it.topic().max_unread_bytes != 0);
-                    let next = if is_limited { first } else { message.seq + 1 };
+                    let is_measured = is_limited && !restamp.time_to_measure.is_zero();
+                    let next = if is_measured { first } else { message.seq + 1 };
                     self.measure_or_log(slot, Split { message, sent_by, next, measured: Extent::default() });
                 }
             }
-            (Search::Size(mut split), Ok(Some(_))) => {
+            (Search::Size(mut split, since), Ok(Some(_)))
+                if self.host.now < since + restamp.time_to_measure =>
+            {
+                restamp.time_to_measure -= self.host.now - since;
                 let key = self.state.table.get(slot).0;
                 for message in result.into_iter().flatten() {
                     split.next += 1;
@@ -224,8 +235,9 @@ impl Leading<'_> {
                 }
                 self.measure_or_log(slot, split);
             }
-            // A message can't be read, so the bytes stay with the later part.
-            (Search::Size(split), _) => {
+            // A message can't be read, or the time is up. So the bytes stay with the later part.
+            (Search::Size(split, since), _) => {
+                restamp.time_to_measure = restamp.time_to_measure.saturating_sub(self.host.now - since);
                 let next = split.message.seq + 1;
                 self.measure_or_log(slot, Split { next, measured: Extent::default(), ..split });
             }
@@ -248,7 +260,8 @@ impl Leading<'_> {
         let job = self.host.jobs.expect(self.leader.shard, Purpose::Sweep);
         let limit = (message.seq + 1 - next).min(MEASURED_AT_ONCE) as u32;
         self.push_read(job, Read { may_end_early: true, ..self.plan_read(slot, &record, *next, limit, 0) });
-        self.leader.restamp.as_mut().expect("the split is its own").search = Some((job, Search::Size(split)));
+        self.leader.restamp.as_mut().expect("the split is its own").search =
+            Some((job, Search::Size(split, self.host.now)));
     }
 }
 

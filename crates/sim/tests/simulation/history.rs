@@ -254,27 +254,36 @@ fn a_shorter_history_is_exact_when_it_is_answered_after_a_failover() {
     });
 }
 
+fn log() -> Subject {
+    Subject::new("logs", "log")
+}
+
+/// Creates a topic without groups that keeps everything. Gives a change that names it.
+fn create_logs(world: &mut World, client: ClientId) -> TopicChange {
+    let logs = TopicChange { name: "logs".into(), ..TopicChange::default() };
+    assert_eq!(world.ask(client, Operation::CreateTopic(logs.clone())), Ok(()));
+    let change = TopicChange { remove_groups: vec!["default".into()], history: Some(NEVER), ..logs.clone() };
+    assert_eq!(world.ask(client, Operation::SetTopic(change)), Ok(()));
+    logs
+}
+
+fn log_takes(world: &mut World, client: ClientId, bytes: usize) -> bool {
+    let send = world.send(client, &log(), bytes);
+    world.outcome(send).is_ok()
+}
+
 #[test]
 fn messages_that_a_shorter_history_has_taken_count_towards_no_limit() {
     play_so_often(1, with_short_memory, |world, client| {
-        let logs = TopicChange { name: "logs".into(), ..TopicChange::default() };
-        let subject = Subject::new("logs", "log");
+        let logs = create_logs(world, client);
         let set =
             |world: &mut World, change| assert_eq!(world.ask(client, Operation::SetTopic(change)), Ok(()));
-        let is_taken = |world: &mut World, bytes| {
-            let send = world.send(client, &subject, bytes);
-            world.outcome(send).is_ok()
-        };
-        assert_eq!(world.ask(client, Operation::CreateTopic(logs.clone())), Ok(()));
-        set(
-            world,
-            TopicChange { remove_groups: vec!["default".into()], history: Some(NEVER), ..logs.clone() },
-        );
+        let is_taken = |world: &mut World, bytes| log_takes(world, client, bytes);
         assert!(is_taken(world, 2_000));
         world.run_for(seconds(40));
         assert!(is_taken(world, 10));
         set(world, TopicChange { history: Some(20_000), max_unread_bytes: Some(1_000), ..logs });
-        assert_eq!(world.inspect(client, &subject).unwrap().first.map(|it| it.seq), Some(2));
+        assert_eq!(world.inspect(client, &log()).unwrap().first.map(|it| it.seq), Some(2));
         assert!(is_taken(world, 10), "messages that have gone still count");
     });
 }
@@ -282,20 +291,11 @@ fn messages_that_a_shorter_history_has_taken_count_towards_no_limit() {
 #[test]
 fn a_channel_that_is_split_twice_counts_exactly_what_it_still_holds() {
     play_so_often(3, with_short_memory, |world, client| {
-        let logs = TopicChange { name: "logs".into(), ..TopicChange::default() };
-        let subject = Subject::new("logs", "log");
+        let logs = create_logs(world, client);
         let set =
             |world: &mut World, change| assert_eq!(world.ask(client, Operation::SetTopic(change)), Ok(()));
-        let is_taken = |world: &mut World, bytes| {
-            let send = world.send(client, &subject, bytes);
-            world.outcome(send).is_ok()
-        };
+        let is_taken = |world: &mut World, bytes| log_takes(world, client, bytes);
         let limit = |bytes| TopicChange { max_unread_bytes: Some(bytes), ..logs.clone() };
-        assert_eq!(world.ask(client, Operation::CreateTopic(logs.clone())), Ok(()));
-        set(
-            world,
-            TopicChange { remove_groups: vec!["default".into()], history: Some(NEVER), ..logs.clone() },
-        );
         for (count, bytes, pause) in [(300, 50, 30), (1, 4_000, 10), (1, 2_000, 0)] {
             (0..count).for_each(|_| assert!(is_taken(world, bytes)));
             world.run_for(seconds(pause));
@@ -320,25 +320,16 @@ fn a_channel_that_is_split_twice_counts_exactly_what_it_still_holds() {
 #[should_panic(expected = "messages that have gone still count")]
 fn messages_that_a_shorter_history_has_taken_count_towards_no_later_limit() {
     play_so_often(1, with_short_memory, |world, client| {
-        let logs = TopicChange { name: "logs".into(), ..TopicChange::default() };
-        let subject = Subject::new("logs", "log");
+        let logs = create_logs(world, client);
         let set =
             |world: &mut World, change| assert_eq!(world.ask(client, Operation::SetTopic(change)), Ok(()));
-        let is_taken = |world: &mut World, bytes| {
-            let send = world.send(client, &subject, bytes);
-            world.outcome(send).is_ok()
-        };
-        assert_eq!(world.ask(client, Operation::CreateTopic(logs.clone())), Ok(()));
-        set(
-            world,
-            TopicChange { remove_groups: vec!["default".into()], history: Some(NEVER), ..logs.clone() },
-        );
+        let is_taken = |world: &mut World, bytes| log_takes(world, client, bytes);
         assert!(is_taken(world, 2_000));
         world.run_for(seconds(40));
         assert!(is_taken(world, 10));
         set(world, TopicChange { history: Some(20_000), ..logs.clone() });
         set(world, TopicChange { max_unread_bytes: Some(1_000), ..logs });
-        assert_eq!(world.inspect(client, &subject).unwrap().first.map(|it| it.seq), Some(2));
+        assert_eq!(world.inspect(client, &log()).unwrap().first.map(|it| it.seq), Some(2));
         assert!(is_taken(world, 10), "messages that have gone still count");
     });
 }
