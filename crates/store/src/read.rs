@@ -143,10 +143,19 @@ pub fn messages(
     let (mut first, mut late) = (read.first.seq, read.last + 1);
     while read.since > 0 && first < late {
         let middle = first.midpoint(late);
-        let Some(found) = message(middle)? else { return Ok(Some(Err(Missing::Gone))) };
-        // A lost message may have been late enough, so the search never passes over one on its own word.
-        let is_early = found.stored().time < read.since && !found.stored().is_tombstone();
-        if is_early { first = middle + 1 } else { late = middle }
+        // A tombstone's time is only an upper bound. A later message that is early shows that the lost one was too.
+        let mut early = None;
+        for seq in middle..late {
+            let Some(found) = message(seq)? else { return Ok(Some(Err(Missing::Gone))) };
+            early = (found.stored().time < read.since).then_some(seq);
+            if early.is_some() || !found.stored().is_tombstone() {
+                break;
+            }
+        }
+        match early {
+            Some(seq) => first = seq + 1,
+            None => late = middle,
+        }
     }
 
     let (mut messages, mut cost, mut turn) = (take(&mut read.so_far), 0, Turn::begin(parts));

@@ -258,6 +258,39 @@ fn an_only_copy_sends_a_tombstone_for_a_damaged_message_and_so_do_its_copies() {
     }
 }
 
+#[test]
+fn a_read_since_a_time_is_refused_for_a_tombstone_only_if_the_lost_message_may_have_been_late_enough() {
+    for lost in 0..5 {
+        let drive = Drive::new(0);
+        let mut rig = Rig::on(&drive);
+        let sent = [(); 5].map(|()| {
+            let message = (rig.send("chat", 20), rig.last_entry.1, rig.shard.summary.time);
+            rig.wait(10);
+            message
+        });
+        rig.checkpoint().unwrap();
+        flip(&drive, sent[lost].1);
+        let export = |chunk| {
+            let export = Export { space: SPACE, transfer: 1, chunk, is_only_copy: true };
+            let Ok(Done::Exported(_, chunk)) = run(&rig.store, Job::Export(JobId(0), export)) else {
+                panic!()
+            };
+            chunk
+        };
+        let store = Drive::new(1).open(TINY).unwrap().store;
+        import_all(&store, SPACE, &(0..).map_while(export).collect::<Vec<_>>()).unwrap();
+        let count_since = |since| {
+            let read = Read { since, known: Vec::new(), ..rig.shard.read(SPACE, "chat") };
+            read_messages(&store, read).unwrap().map(|messages| messages.len())
+        };
+        for (at, &(.., time)) in sent.iter().enumerate() {
+            let expected = if at > lost { Ok(4 - at) } else { Err(Missing::Lost) };
+            assert_eq!(count_since(time + 1), expected, "after message {at}, with {lost} lost");
+        }
+        assert_eq!(count_since(rig.shard.summary.time + 1), Ok(0), "with {lost} lost");
+    }
+}
+
 /// Exports an only copy, one of whose messages is in a bad sector.
 fn export_over_a_bad_sector() -> Vec<Done> {
     let drive = Drive::new(0);
