@@ -393,6 +393,9 @@ pub struct Lead {
     /// If not 0, the leader's log no longer reaches it, and starts after this index.
     #[prost(uint64, tag = "5")]
     pub starts_after: u64,
+    /// The node to copy the shard from then, if the leader's own copy is damaged and that node's may be better.
+    #[prost(uint32, optional, tag = "93")]
+    pub source: Option<u32>,
     /// The end of the lease that the leader asks for, on the leader's monotonic clock.
     #[prost(uint64, tag = "90")]
     pub lease_until_micros: u64,

@@ -264,7 +264,7 @@ impl Replica {
         self.leases.grant(term, lead.lease_until_micros, Duration::from_micros(lead.lease_micros), host.now);
         self.everywhere = lead.everywhere;
         if is_member && lead.starts_after != 0 {
-            self.out_of_reach(leader.node(), lead.starts_after, host);
+            self.out_of_reach(lead.source.map_or(leader.node(), NodeId), lead.starts_after, host);
         }
     }
 }

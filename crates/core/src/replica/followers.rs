@@ -202,6 +202,7 @@ impl Replica {
                 {
                     lead.starts_after = self.state.saved_index().max(base);
                 }
+                lead.source = self.better_source_for(node, host).map(|source| source.0);
             }
             lead
         });

@@ -20,6 +20,7 @@ use runnel_proto::wire::replica_status;
 
 use super::Replica;
 use crate::config::{Instant, SILENCE};
+use crate::consensus::Follower;
 use crate::host::Host;
 use crate::notes::{CheckpointNote, LogEnd};
 use crate::peer::{CatchUp, Report};
@@ -97,6 +98,26 @@ impl Replica {
     pub fn is_damaged_only_copy(&self) -> bool {
         // A replica that does not lead yet may have other voters in the entries that it has not applied.
         self.repair.is_damaged && !self.has_lost_checkpoint() && self.leads() && self.voters().eq([self.id()])
+    }
+
+    /// The learner from which `receiver` should copy a damaged only voter's shard. It may have intact what would go as a
+    /// tombstone from here. A learner that has not reported yet is taken to have a copy until its node is declared dead.
+    pub(super) fn better_source_for(&self, receiver: NodeId, host: &Host) -> Option<NodeId> {
+        if !self.is_damaged_only_copy() {
+            return None;
+        }
+        let is_alive = |node| host.cluster.member(node).is_some_and(|member| !member.dead);
+        // The log must continue the learner's copy, or the receiver would never catch up.
+        let may_have_copy = |learner: &Follower| match self.followers.last_report(learner.id.node()) {
+            None => true,
+            Some((replica, last_index)) => {
+                replica == learner.id
+                    && self.followers.copy_reaches(learner) != Some(0)
+                    && last_index.max(learner.matched) >= self.consensus.log().base().max(1)
+            }
+        };
+        let mut nodes = self.consensus.followers().filter(may_have_copy).map(|learner| learner.id.node());
+        nodes.find(|&node| node != receiver && is_alive(node))
     }
 
     /// Whether the replica has nothing but its recent entries, because it started without its checkpoint.
@@ -178,5 +199,114 @@ impl Replica {
             true if self.transfer.has_source() => replica_status::Repair::Copying,
             true => replica_status::Repair::Waiting,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+
+    use runnel_proto::ShardId;
+    use runnel_proto::wire::Member;
+
+    use super::*;
+    use crate::config::Config;
+    use crate::consensus::{Consensus, EntryLog};
+    use crate::ids::ReplicaId;
+    use crate::message::Address;
+    use crate::storage::{EntryHeader, Log};
+
+    struct NoLog;
+
+    impl Log for NoLog {
+        fn append_entry(&mut self, _: EntryHeader, _: &[u8]) -> Address {
+            Address(1)
+        }
+
+        fn append_note(&mut self, _: &[u8]) -> Address {
+            Address(1)
+        }
+    }
+
+    fn id(node: u32) -> ReplicaId {
+        ReplicaId::founder(NodeId(node))
+    }
+
+    /// A shard's only voter, on node 1, in which damage has been found.
+    struct Damaged {
+        replica: Replica,
+        host: Host,
+    }
+
+    impl Damaged {
+        fn with_learners(learners: &[u32]) -> Damaged {
+            let cluster = crate::control::found(1, vec![Member::default(); 3], 1);
+            let mut host = Host::new(NodeId(1), Config::default(), cluster, 0, Instant::ZERO);
+            let mut replica = Replica::founder(ShardId(1), &mut host);
+            let (summary, vote) = (&mut replica.state.summary, replica.consensus.vote());
+            [summary.voters, summary.learners] =
+                [&[1], learners].map(|nodes| nodes.iter().map(|&node| id(node).0).collect());
+            replica.consensus = Consensus::new(id(1), EntryLog::after(1, 1), vote, 1, summary);
+            replica.consensus.campaign();
+            replica.found_damage("a test says so", &mut host);
+            let mut damaged = Damaged { replica, host };
+            damaged.settle();
+            damaged.replica.state.take_changes();
+            damaged.replica.state.saved();
+            damaged
+        }
+
+        fn settle(&mut self) {
+            for _ in 0..3 {
+                self.replica.advance(&mut self.host, &mut NoLog);
+                self.replica.synced(Address(u64::MAX));
+                self.replica.chore().run();
+                self.replica.finish(&mut self.host);
+                self.replica.tick(&mut self.host, u64::MAX);
+            }
+        }
+
+        fn hear(&mut self, node: u32, last_index: u64) {
+            let term = self.replica.consensus.term();
+            let report = Report { replica: id(node).0, term, last_index, ..Report::default() };
+            self.replica.reported(NodeId(node), report, None, &mut self.host);
+        }
+
+        /// The node that an empty replica on `node` pulls from, once it has heard this leader.
+        fn source_of(&self, node: u32) -> Option<NodeId> {
+            let mut host =
+                Host::new(NodeId(node), Config::default(), self.host.cluster.clone(), 0, Instant::ZERO);
+            let mut receiver = Replica::empty(ShardId(1), &mut host);
+            let mut report = self.replica.report(NodeId(node), &self.host);
+            let lead = report.lead.as_mut().unwrap();
+            (lead.to, lead.starts_after) = (receiver.id().0, 1);
+            receiver.reported(NodeId(1), report, None, &mut host);
+            receiver.transfer.source()
+        }
+    }
+
+    #[test]
+    fn a_second_learner_copies_from_the_first_and_not_from_the_damaged_only_voter() {
+        let mut damaged = Damaged::with_learners(&[2, 3]);
+        damaged.hear(3, 0);
+        assert_eq!(damaged.source_of(3), Some(NodeId(2)), "nothing is known of node 2");
+        damaged.hear(2, 0);
+        assert_eq!(damaged.source_of(3), Some(NodeId(1)), "node 2 is empty");
+        damaged.hear(2, 2);
+        assert_eq!(damaged.source_of(3), Some(NodeId(2)), "node 2 has a copy");
+        damaged.host.cluster.members[1].dead = true;
+        assert_eq!(damaged.source_of(3), Some(NodeId(1)), "node 2 is dead");
+    }
+
+    /// A known issue. Its fix must still bring that learner up to date.
+    #[test]
+    #[should_panic(expected = "its intact copy would be replaced")]
+    fn a_learner_beyond_the_log_s_reach_is_not_sent_tombstones() {
+        let mut damaged = Damaged::with_learners(&[2]);
+        let log = damaged.replica.consensus.log_mut();
+        log.drop_data(2, 2, 0);
+        log.compact(2);
+        damaged.hear(2, 1);
+        let lead = damaged.replica.report(NodeId(2), &damaged.host).lead.unwrap();
+        assert!(lead.starts_after == 0 || !damaged.replica.can_export(), "its intact copy would be replaced");
     }
 }

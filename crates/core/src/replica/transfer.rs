@@ -75,6 +75,11 @@ impl Transfer {
         self.needed.is_some()
     }
 
+    /// The node to pull from, if a transfer is needed.
+    pub fn source(&self) -> Option<NodeId> {
+        self.needed.map(|(node, _)| node)
+    }
+
     /// Takes a node's offer of a checkpoint for a repair. A leader's is preferred, since its log continues the checkpoint.
     pub fn offered(&mut self, node: NodeId, is_leader: bool, now: Instant) {
         if self.needed.is_none_or(|(source, _)| source == node) || is_leader && self.pull.is_none() {
@@ -110,7 +115,7 @@ fn is_planned(shard: ShardId, node: NodeId, cluster: &Cluster) -> bool {
 }
 
 impl Replica {
-    /// The leader on `node` says that its log starts after `base`, and that this replica is short of it.
+    /// The leader says that its log starts after `base`, that this replica is short of it, and to copy from `node`.
     pub(super) fn out_of_reach(&mut self, node: NodeId, base: u64, host: &mut Host) {
         let is_past = self.consensus.committed() >= base;
         if is_past || self.is_log_only() {
@@ -156,7 +161,7 @@ impl Replica {
             }
         }
         transfer.needed.take_if(|(_, at)| now >= *at + SILENCE);
-        let source = transfer.needed.map(|(node, _)| node);
+        let source = transfer.source();
         // A transfer outlives a change of leader, for as long as its source goes on answering.
         let patience =
             |pull: &Pull| if source.is_some_and(|node| node != pull.from) { 2 * REPEAT } else { PATIENCE };
