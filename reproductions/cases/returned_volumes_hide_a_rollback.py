@@ -46,6 +46,6 @@ async def main():
         await asyncio.sleep(10)
         cluster.show_status()
         lost, unreadable = await ledger.missing()
-    judge(not lost, f"Of {ledger.total} acknowledged messages, {lost} are lost and {unreadable} cannot be read.")
+    judge(not (lost or unreadable), f"Of {ledger.total} acknowledged messages, {lost} are lost and {unreadable} cannot be read.")
 
 asyncio.run(main())

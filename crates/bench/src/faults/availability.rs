@@ -60,12 +60,14 @@ impl Director {
         let machine = |node: NodeId| {
             let (pid, address) = (self.cluster.pid(node), self.cluster.address(node));
             let undo = self.active.iter().find(|active| active.node == node).map(|active| &active.undo);
+            // Damage may be found at any later time, and the node may then set its disk aside.
+            let is_disk_bad = self.rebuilding.contains(&node) || self.damaged == Some(node);
             let machine = Machine {
                 runs: pid.is_some() && !matches!(undo, Some(Undo::Resume)),
                 starts: pid.unwrap_or(0).into(),
                 is_hampered: pid.is_some() && matches!(undo, Some(Undo::StartWhenEnded)),
-                // Damage may be found at any later time.
-                is_disk_bad: self.rebuilding.contains(&node) || self.damaged == Some(node),
+                is_disk_bad,
+                is_disk_emptied: is_disk_bad,
                 is_near_client: !is_dropped(CLIENTS, address.ip()) && !is_dropped(address.ip(), CLIENTS),
                 ..Machine::default()
             };

@@ -32,6 +32,8 @@ pub struct Machine {
     pub is_disk_filled: bool,
     /// Its disk has been emptied, rolled back or damaged, and that has not been made good.
     pub is_disk_bad: bool,
+    /// Its bad disk has been emptied or set aside, and has not been rebuilt.
+    pub is_disk_emptied: bool,
     /// The client has a direct path to it.
     pub is_near_client: bool,
 }

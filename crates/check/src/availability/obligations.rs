@@ -110,7 +110,7 @@ fn may_await_leader(conditions: &Conditions, cluster: &Cluster, node: NodeId) ->
             shard.node_ids().filter(|&other| other != node && conditions.machine(other).writes()).collect();
         !pairs(&others).any(|[one, other]| reach(conditions, one, other))
     };
-    conditions.machine(node).is_disk_bad
+    conditions.machine(node).is_disk_emptied
         && cluster.shards_on(node).filter(|it| it.id != 0).any(lacks_majority)
 }
 

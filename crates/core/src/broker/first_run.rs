@@ -51,7 +51,7 @@ impl Broker {
     /// Whether the node's former disk may yet take this one's place. One that has missed a salvage would be refused.
     pub(super) fn is_provisional(&self) -> bool {
         let is_own_salvage = |run: &Run| run.disk == self.disk && run.empty_in_salvage != 0;
-        !self.unled_shards().is_empty() && !self.runs.all().iter().any(is_own_salvage)
+        self.awaits_first_run() && !self.runs.all().iter().any(is_own_salvage)
     }
 
     /// The shards for whose sake an empty disk does not begin a run. The control group holds no messages, so it is not one.

@@ -16,6 +16,7 @@ impl World {
                 is_hampered: node.slowness.is_some() || !node.sync_delay.is_zero(),
                 is_disk_filled: node.is_filled,
                 is_disk_bad: self.is_bad(id),
+                is_disk_emptied: self.is_bad(id) && node.has_forgotten,
                 is_near_client: self.client_reaches(client, id),
             };
             (id, machine)

@@ -170,6 +170,21 @@ fn empty_disks_whose_former_ones_may_return_let_no_write_be_confirmed() {
 }
 
 #[test]
+fn an_empty_disk_that_waits_only_for_its_witnesses_lets_no_write_be_confirmed() {
+    let mut setup = Setup { shards: 1, ..Setup::plain(5, 0) };
+    setup.config.calm = seconds(60);
+    let (mut world, [emptied, spare]) = (World::ready(setup), [4, 5].map(NodeId));
+    let client = world.add_client();
+    world.harms_any_disk = true;
+    [C, emptied, spare].into_iter().for_each(|node| world.kill(node));
+    assert!(world.wipe(emptied));
+    world.start(emptied);
+    let send = world.send(client, &chat(), 100);
+    world.run_for(seconds(8));
+    assert!(!world.has_ended(send), "a record on the empty disk has confirmed a send");
+}
+
+#[test]
 fn an_empty_disk_that_waits_for_a_leader_helps_to_recall_an_excuse() {
     let mut world = World::ready(Setup::plain(3, 0));
     let client = world.add_client();

@@ -103,7 +103,10 @@ impl Machine {
     pub fn beat_for(&mut self, node: NodeId) -> Kind {
         self.broker.host.now += Instant::from_micros(1);
         self.broker.host.peers.all.entry(node).or_default();
-        Kind::Beat(self.broker.beat_for(node))
+        let mut beat = self.broker.beat_for(node);
+        // Witnesses begin no runs here, so one that has heard of leaders stands for one that has begun its first.
+        beat.is_provisional &= !self.broker.unled_shards().is_empty();
+        Kind::Beat(beat)
     }
 
     /// Stands for an entry. Gives the mark that it will be synced with.
