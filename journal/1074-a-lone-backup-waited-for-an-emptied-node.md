@@ -5,9 +5,9 @@ The operator empties the second and starts both, and both wait. A vouch made the
 
 **Cause.** A disk that had admitted nobody heeded no node at all, and took any mark of its own as proof that it was old, even the one that it had just sent.
 
-**Fix.** If its description has two members, it heeds the other once that has shown that it knows no earlier mark and no later description. No other disk can then have anything newer.
-In a larger cluster a third disk may, so nothing changes there.
+**A fix that was undone.** In 0ffd52e8, such a disk heeded the only other member once that had shown that it knew nothing. The next tester found that the two then kept the description which the restore had undone.
+A topic that had been deleted since the backup could not be read, new topics could not be used, and no node could join. That is worse than a wait.
 
-**Cost.** If the first node restarts after the second has heard its mark, and before its control log has changed, the second must be emptied again.
+**What is left to try.** The refused start could take back the description that it noted. But that note is what keeps an old disk from serving alone.
 
-**Test.** `disasters::a_single_nodes_backup_that_has_heard_of_a_second_node_serves_once_that_is_emptied`, with the mutant `lone-backup-ignores-an-emptied-node`.
+**Tests.** `restored-pair-keeps-a-later-description` is expected to fail. `disasters::a_single_nodes_backup_that_has_heard_of_a_second_node_serves_once_it_is_put_back_afresh` follows the advice that the exit now gives.

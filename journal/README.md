@@ -624,7 +624,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [1042](1042-messages-that-had-gone-still-counted.md) Messages that a shorter history had taken still counted towards `max_unread_bytes`.
 - [1070](1070-a-lone-disk-ignored-high-ids.md) A lone old disk ignored members with high ids, and the news of its removal.
 - [1072](1072-a-second-growth-took-the-first-name.md) A restored single node gave its second growth the first one's name.
-- [1074](1074-a-lone-backup-waited-for-an-emptied-node.md) A single node's backup and an emptied second node waited for each other.
+- [1074](1074-a-lone-backup-waited-for-an-emptied-node.md) A single node's backup and an emptied second node wait for each other. A fix was undone.
 - [1073](1073-a-sound-disk-stayed-irreplaceable.md) A sound disk that had crashed as it grew could never be repaired on a tight disk.
 - [1071](1071-a-crash-hid-a-salvage.md) A crash of the restored node during a salvage hid the restore.
 - [1075](1075-a-vouched-backup-yields-to-a-snapshot.md) A snapshot's machine stops a newer backup that was vouched for.

@@ -272,11 +272,6 @@ impl Witnessing {
         if self.is_proven { Ok(()) } else { Err("the log lacks writes that this process had synced".into()) }
     }
 
-    /// Whether this start has taken any [testimony](Witnessing::testimony) from a node.
-    pub fn has_testified(&self, node: NodeId) -> bool {
-        self.mine.contains_key(&node)
-    }
-
     pub fn has_answered(&self, node: NodeId) -> bool {
         self.answers.contains_key(&node)
     }

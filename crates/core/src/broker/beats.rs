@@ -34,7 +34,7 @@ impl Broker {
             }
             return;
         }
-        if self.has_admitted_nobody() && !self.is_emptied_second_node(from, &item) {
+        if self.has_admitted_nobody() {
             return self.stranger_spoke(from, item);
         }
         // A node that is not known yet may have joined while this one was away, and bring that news. Salvages make ids
@@ -89,23 +89,6 @@ impl Broker {
             }
             _ => {}
         }
-    }
-
-    /// Whether `from` is the only other member, and knew nothing of this node when this start first heard it. No other
-    /// disk then has anything newer than this one, which is how a cluster of two is restored from a single node's backup.
-    fn is_emptied_second_node(&self, from: NodeId, item: &Item) -> bool {
-        let cluster = &self.host.cluster;
-        let knows_nothing = |beat: &Beat| {
-            // After a vouch, this node's first mark may have reached the other ahead of its first beat.
-            let is_echo = beat.at_start == Mark::default()
-                && self.witnessing.has_begun()
-                && beat.heard == self.witnessing.mark;
-            (beat.heard == Mark::default() || is_echo) && beat.cluster_version <= cluster.version
-        };
-        cluster.members.len() == 2
-            && cluster.member(from).is_some()
-            && (self.witnessing.has_testified(from)
-                || matches!(&item.kind, Some(Kind::Beat(beat)) if knows_nothing(beat)))
     }
 
     /// A connection to a node has been made, and what was polled for it before may have been lost.

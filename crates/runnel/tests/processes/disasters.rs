@@ -662,16 +662,18 @@ async fn a_sound_disk_that_crashed_as_it_grew_does_not_stay_irreplaceable() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_single_nodes_backup_that_has_heard_of_a_second_node_serves_once_that_is_emptied() {
+async fn a_single_nodes_backup_that_has_heard_of_a_second_node_serves_once_it_is_put_back_afresh() {
     let (mut cluster, backup, mut ledger) = grow_to_two().await;
     disk::copy(&backup, &cluster.folder(A)).unwrap();
     let words = format!("serve --listen {} --join {}", cluster.address(A), cluster.address(B));
     run(runnel(&words).arg("--data").arg(cluster.folder(A))).await.failed(1, "can't be rebuilt");
 
     cluster.kill(B).unwrap();
-    std::fs::remove_dir_all(cluster.folder(B)).unwrap();
-    [B, A].into_iter().for_each(|node| cluster.start_node(node).unwrap());
-    let client = cluster.client().await;
+    [A, B].into_iter().for_each(|node| std::fs::remove_dir_all(cluster.folder(node)).unwrap());
+    disk::copy(&backup, &cluster.folder(A)).unwrap();
+    cluster.start_node(A).unwrap();
+    let client =
+        cluster.builder().servers([cluster.address(A).to_string()]).deadline(PATIENCE).build().unwrap();
     ledger.write(&client).await;
     ledger.verify(&client).await;
 }
