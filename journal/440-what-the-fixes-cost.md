@@ -44,3 +44,13 @@ No run had a violation, a failed send or an undelivered message. A failover take
 | p99 in the worst 10 s, ms | 17.9, 12.0, 9.3 | 18.7, 10.0, 9.1 |
 | CPU for each message, µs | 275, 285, 288 | 286, 290, 289 |
 | Memory of all nodes, GB | 5.79, 5.82, 5.89 | 6.14, 5.79, 6.05 |
+
+`tidewell` ran once more in the same way, on `b01cabf` and `f5349e2`. No run had a violation, a failed send or an election. The host took up to 0.8 cores away in the first two pairs.
+Memory has grown by about 40 bytes for each replica of a channel. Pools and failovers were not measured.
+
+| | `b01cabf` | `f5349e2` |
+|---|---|---|
+| Median, ms | 6.0, 5.2, 4.6 | 5.9, 5.6, 4.5 |
+| p99 in the worst 10 s, ms | 16.4, 13.3, 11.5 | 16.9, 16.2, 10.4 |
+| CPU for each message, µs | 281, 284, 285 | 283, 285, 291 |
+| Memory of all nodes, GiB | 5.41, 5.30, 5.37 | 5.65, 5.66, 5.69 |

@@ -636,3 +636,5 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [1062](1062-an-old-tombstone-refused-a-read-since-now.md) An old tombstone refused a read since now.
 - [978](978-a-waiting-empty-disk-confirmed-writes.md) An empty disk that waited for its witnesses confirmed writes, and its volume's return hid a rollback.
 - [979](979-slowly-returned-volumes.md) Volumes that return after a slow reboot leave nodes waiting. It is open.
+- [1101](1101-a-hung-disk-beside-a-slow-one.md) A leader whose disk hangs finds no successor beside a slow disk. It is open.
+- [1102](1102-a-freeze-over-slow-links.md) A freeze over slow links sometimes keeps a send waiting for over 10 s. It is open.
