@@ -12,5 +12,8 @@ That is the compaction's logical parent, which a fork copies if the compaction h
 
 **Cost.** One `uuid` for each refused session that a store remembers.
 
-**Still open.** A first batch that has neither is the same, entry for entry, as a rest that begins with a compaction. To accept it would let such a rest load as the whole, so it stays refused, and the error now names the remedy.
-`test_a_fork_whose_compaction_has_kept_nothing_can_begin_under_a_gone_key` is expected to fail.
+**A compaction that has kept nothing.** `/compact` after a single turn makes one, and its fork has neither message. [Entry 1054](1054-rests-that-look-like-beginnings.md) found two more signs, and each fork that the SDK was seen to write has one of them.
+With the SDK itself, such a fork of a local file is now stored under a key that has loaded as `None`, and so is its import. The test is `test_a_compaction_begins_a_fork_if_it_is_older_than_its_run`.
+
+**Still open.** A first batch that has no sign at all is the same, entry for entry, as a rest that begins with a compaction. To accept it would let such a rest load as the whole, so it stays refused.
+A file from an interactive session might be one, which we have not tried. `test_a_fork_whose_compaction_has_kept_nothing_can_begin_under_a_gone_key` is expected to fail.

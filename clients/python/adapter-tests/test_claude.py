@@ -443,7 +443,6 @@ async def test_a_fork_whose_compaction_has_kept_nothing_can_begin_under_a_gone_k
     await store.append(KEY, [message("2") | {"logicalParentUuid": "1"}, message("summary", "2")])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see the README's known issues")
 @pytest.mark.parametrize("part", ["a subagent's", "from a compaction on"])
 async def test_a_store_that_has_not_loaded_a_gone_session_refuses_every_rest(
     part: str, client: runnel.Client
@@ -458,3 +457,46 @@ async def test_a_store_that_has_not_loaded_a_gone_session_refuses_every_rest(
     with contextlib.suppress(runnel.Refused):
         await store.append(key, [rest])
     assert await other.load(key) is None
+
+
+@pytest.mark.parametrize("is_loaded", [False, True])
+async def test_a_compaction_begins_a_fork_if_it_is_older_than_its_run(
+    is_loaded: bool, client: runnel.Client
+) -> None:
+    def at(second: int, operation: str) -> sdk.SessionStoreEntry:
+        return {"type": "queue-operation", "operation": operation, "timestamp": f"{minute}:0{second}.000Z"}
+
+    store, minute = empty_store(client), "2027-01-06T13:08"
+    compaction = message("2") | {"logicalParentUuid": "1", "timestamp": f"{minute}:02.000Z"}
+    if is_loaded:
+        assert await store.load(KEY) is None
+    for rest in (
+        [at(1, "dequeue"), compaction],
+        [at(2, "dequeue"), compaction],
+        [at(1, "dequeue"), at(3, "enqueue"), compaction, at(4, "dequeue")],
+    ):
+        with pytest.raises(runnel.Refused, match="has expired or been deleted"):
+            await store.append(KEY, rest)
+    await store.append(KEY, fork := [at(3, "enqueue"), at(3, "dequeue"), compaction, message("summary", "2")])
+    assert await store.load(KEY) == fork
+
+
+async def test_a_compaction_begins_a_fork_if_it_is_marked_as_a_copy(client: runnel.Client) -> None:
+    store = empty_store(client)
+    fork = [message("2") | {"logicalParentUuid": "1", "forkedFrom": {"sessionId": "original"}}]
+    await store.append(KEY, fork)
+    assert await store.load(KEY) == fork
+
+
+async def test_a_subagent_that_has_gone_alone_can_be_begun_but_not_continued(client: runnel.Client) -> None:
+    prefix, subagent = uuid.uuid4().hex, KEY | {"subpath": "subagents/agent-1"}
+    store, other = (RunnelSessionStore(client, prefix=prefix) for _ in range(2))
+    await other.append(KEY, [message("main")])
+    await other.append(subagent, [message("1")])
+    await other.delete(subagent)
+    await store.load(KEY)
+    for rest in (message("2", "1"), message("2") | {"logicalParentUuid": "1"}):
+        with pytest.raises(runnel.Refused, match="has expired or been deleted"):
+            await store.append(subagent, [rest])
+    await store.append(subagent, [message("new", "main")])
+    assert await other.load(subagent) == [message("new", "main")]

@@ -91,7 +91,7 @@ class RunnelSessionStore(SessionStore):
                     self._successors[log.channel] = set()
                 if (
                     life not in (None, end.life)
-                    or (not has_message and self._needs_earlier_message(key, first))
+                    or (not has_message and await self._lacks_start(key, parent))
                     or await self._is_from_lost_session(log, parent)
                 ):
                     if parent is not None and log.channel in self._lives:
@@ -101,7 +101,7 @@ class RunnelSessionStore(SessionStore):
                     why = "has expired or been deleted, or never had its start"
                     why += ", and its rest would pass for the whole"
                     advice = "after a `load` or a `delete`, a new session can begin under its key"
-                    advice += ", and a new store can import this one"
+                    advice += ", and `import_session_to_store` stores the whole of this one"
                     raise Refused(Code.NO_SUCH_CHANNEL, f"the transcript {log.channel!r} {why}; {advice}")
                 self._note_successor(log.channel, parent, entries)
                 if written := await _try_append(log, _record_after(last, key, entries), end):
@@ -190,12 +190,12 @@ class RunnelSessionStore(SessionStore):
             if channel in self._lives:
                 self._remember(channel, None)
 
-    def _needs_earlier_message(self, key: SessionKey, first: SessionStoreEntry | None) -> bool:
-        """A subagent's first message may have its parent in the main transcript, unless that has gone."""
-        if first is None or not first.get("parentUuid"):
-            return False
+    async def _lacks_start(self, key: SessionKey, parent: str | None) -> bool:
+        """Only a subagent's first message may have a parent, which must be stored in the main transcript."""
+        if parent is None or key.get("subpath") is None:
+            return parent is not None
         main = self._channel({"project_key": key["project_key"], "session_id": key["session_id"]})
-        return key.get("subpath") is None or (main in self._lives and self._lives[main] is None)
+        return parent not in _uuids_of(_entries_in(await self._log(main).replay()))
 
     def _begins_fork(
         self, channel: str, first: SessionStoreEntry | None, entries: list[SessionStoreEntry]
@@ -203,11 +203,14 @@ class RunnelSessionStore(SessionStore):
         """To fork a compacted session, the SDK loads it and copies it from its last compaction on.
 
         The copy also has the messages that the compaction has kept, and an import has those that a resumed
-        run has built on. A lost session's rest has neither, since the SDK has mirrored them before.
+        run has built on. A lost session's rest has neither, since the SDK has mirrored them before. Nor is
+        its compaction marked as a copy, or older than the run that writes it.
         """
         if first is None or not _is_compaction(first):
             return False
         if {_parent_of(first), self._missing.get(channel)} & _uuids_of(entries):
+            return True
+        if "forkedFrom" in first or _is_older_than_its_run(first, entries):
             return True
         return any(first["uuid"] in uuids and each != channel for each, uuids in self._compactions.items())
 
@@ -314,6 +317,16 @@ def _is_remnant(last: Record) -> bool:
 
 def _is_compaction(entry: SessionStoreEntry) -> bool:
     return bool(entry.get("logicalParentUuid")) and not entry.get("parentUuid")
+
+
+def _is_older_than_its_run(compaction: SessionStoreEntry, entries: list[SessionStoreEntry]) -> bool:
+    """A fork notes that it has dequeued its prompt, and then copies entries with their earlier timestamps."""
+    made_at = compaction.get("timestamp")
+    # An `enqueue` proves nothing, since a prompt can arrive between the making and the writing of an entry.
+    return made_at is not None and any(
+        each.get("operation") == "dequeue" and each.get("timestamp", "") > made_at
+        for each in entries[: entries.index(compaction)]
+    )
 
 
 def _parent_of(entry: SessionStoreEntry | None) -> str | None:
