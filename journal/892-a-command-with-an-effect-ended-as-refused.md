@@ -7,4 +7,4 @@ A script that repeats the command then stores two lines twice. By reading, `chan
 
 **Fix.** A refusal that follows an effect ends the command with status 1, and says what has been done. It cost nothing.
 
-**Test.** `send_ends_as_refused_only_if_it_has_stored_no_line`, with the mutant `cli-refused-after-an-effect`. The deletion has no test of its own.
+**Test.** `send_ends_as_refused_only_if_it_has_stored_no_line`, with the mutant `cli-refused-after-an-effect`. The deletion has `a_deletion_that_cannot_end_a_lease_ends_as_refused_only_if_it_has_deleted_nothing`, with `cli-deletion-refused-after-an-effect`.

@@ -29,4 +29,4 @@ A stop whose lease is refused inspects again. The lease that commits a turn's ou
 A node that does not know the field ignores it. A handler's failure is not counted if a named holder has the channel by then.
 
 **Tests.** `a_lease_whose_condition_fails_displaces_nobody`, with the mutant `lease-condition-ignored`. In Python and TypeScript, "a late stop leaves the next turn's worker alone" and those of a
-handler that "displaces no" holder. All of them fail against a node that ignores the condition. The command line's use of it has no test of its own.
+handler that "displaces no" holder. All of them fail against a node that ignores the condition. The command line has `ending_leases_displaces_no_other_holder`, with the mutant `cli-end-leases-displaces-a-holder`.

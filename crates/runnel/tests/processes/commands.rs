@@ -1,14 +1,17 @@
 //! The commands that talk to a cluster: what they print, and the status with which they end.
 
-use std::net::Shutdown;
+use std::net::{Shutdown, SocketAddr};
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::process::{Command, Stdio};
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use runnel_client::limits::MAX_MESSAGE_BYTES;
 use runnel_client::{Append, Expiry, Form, NodeId, Position};
 use rustix::process::Signal;
 use serde_json::json;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
 
 use crate::harness::program::{Ended, Running, run, runnel};
 use crate::harness::*;
@@ -262,6 +265,65 @@ async fn a_leased_name_is_deleted_only_when_the_operator_asks_to_end_its_leases(
         assert_eq!(lease.resume().await.unwrap_err().code(), runnel_client::Code::HoldLost);
     }
     shell.run("channel delete unborn --end-leases").await.failed(REFUSED, "NO_SUCH_CHANNEL");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn ending_leases_displaces_no_other_holder() {
+    let shell = Shell(Cluster::start(1));
+    // An inspect shows this client's hold as a lease, just as if it had attached after the command's inspect.
+    let client = shell.0.named_client(runnel_proto::name::LEASE_HOLDER).await;
+    client.send("chat", "old").await.unwrap();
+    let hold = client.attach("chat").await.unwrap();
+    shell.run("channel delete chat --force --end-leases").await.ok();
+    hold.commit(client.send("chat", "new").await.unwrap()).await.unwrap();
+}
+
+/// Forwards a client's connection. While `is_on`, its requests name the unknown group "Audit" in place of "audit".
+async fn misname_group(client: TcpStream, node: SocketAddr, is_on: &AtomicBool) -> std::io::Result<()> {
+    let (mut requests, mut to_client) = client.into_split();
+    let (mut events, mut to_node) = TcpStream::connect(node).await?.into_split();
+    tokio::spawn(async move { tokio::io::copy(&mut events, &mut to_client).await });
+    let mut chunk = [0; 4096];
+    while let length @ 1.. = requests.read(&mut chunk).await? {
+        if let Some(at) = chunk[..length].windows(5).position(|it| it == b"audit")
+            && is_on.load(Ordering::SeqCst)
+        {
+            chunk[at] = b'A';
+        }
+        to_node.write_all(&chunk[..length]).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_deletion_that_cannot_end_a_lease_ends_as_refused_only_if_it_has_deleted_nothing() {
+    static IS_GROUP_GONE: AtomicBool = AtomicBool::new(false);
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let proxy = listener.local_addr().unwrap().to_string();
+    let shell = Shell(Cluster::start_with(1, |options| {
+        let node = options.addresses[0];
+        tokio::spawn(async move {
+            while let Ok((client, _)) = listener.accept().await {
+                tokio::spawn(misname_group(client, node, &IS_GROUP_GONE));
+            }
+        });
+        options.tls = false;
+        options.serve_args.push(format!("--advertise={proxy}").into());
+    }));
+    shell.run("topic set default --add-group audit").await.ok();
+    let client = shell.0.client().await;
+    client.send("born", "hello").await.unwrap();
+    for name in ["born", "unborn"] {
+        let channel = runnel_client::Channel::new(name).for_group("audit");
+        client.lease(channel, std::time::Duration::from_secs(3_600)).await.unwrap();
+    }
+
+    // The command's lease is refused as if the group had been removed since its inspect.
+    IS_GROUP_GONE.store(true, Ordering::SeqCst);
+    let delete = |name| format!("channel delete {name} --force --end-leases --servers {proxy}");
+    shell.run(&delete("unborn")).await.failed(REFUSED, "UNKNOWN_GROUP");
+    shell.run(&delete("born")).await.failed(1, "partly deleted");
+    assert!(!client.inspect("born").await.unwrap().exists);
 }
 
 #[tokio::test(flavor = "multi_thread")]
