@@ -1295,7 +1295,6 @@ async def test_a_parked_turn_whose_stop_is_unsettled_does_not_pass_for_skipped(
     assert [turn["status"] for turn in await turns.read("c")] == ["stopped", "queued", "stopped"]
 
 
-@pytest.mark.xfail(strict=True, raises=runnel.Unknown, reason="see the README's known issues")
 async def test_a_stop_that_reaches_the_limit_on_unread_messages_ends_the_parking(
     client: runnel.Client, topic: str, turns: Turns
 ) -> None:
@@ -1307,6 +1306,47 @@ async def test_a_stop_that_reaches_the_limit_on_unread_messages_ends_the_parking
             pass
     # A token that may only send leaves its stop unsettled, and cannot end the parking.
     await client.append("c", json.dumps({"type": "stop", "id": "a", "tentative": True}), topic=topic)
+    await turns.stop("c", "a")
+    assert not (await client.inspect("c", topic=topic)).groups["default"].paused.parked
+    assert [turn["status"] for turn in await turns.read("c")] == ["stopped"]
+
+
+async def park_with_a_stop(client: runnel.Client, topic: str, turns: Turns, room: int, **flags: bool) -> None:
+    """Leaves a parked turn "a", a stop of it that nobody has followed up, and room for so many records."""
+    await client.admin.set_topic(topic, max_attempts=1, max_unread_messages=2 + room)
+    await turns.send("c", "?", id="a")
+    async with client.attach("c", topic=topic) as hold:
+        await hold.next()
+        while not (await hold.fail()).parked:
+            pass
+    await client.append("c", json.dumps({"type": "stop", "id": "a", **flags}), topic=topic)
+
+
+async def test_an_interrupt_that_reaches_the_limit_on_unread_messages_ends_the_parking(
+    client: runnel.Client, topic: str, turns: Turns
+) -> None:
+    await park_with_a_stop(client, topic, turns, room=1, tentative=True)
+    await turns.send("c", "?", id="b", when_busy="interrupt")
+    assert not (await client.inspect("c", topic=topic)).groups["default"].paused.parked
+    assert [turn["status"] for turn in await turns.read("c")] == ["stopped", "queued"]
+
+
+@pytest.mark.parametrize(
+    "is_tentative",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=runnel.Refused, reason="see the README's known issues"
+            ),
+        ),
+    ],
+)
+async def test_the_repeat_of_a_stop_that_has_taken_the_last_room_ends_the_parking(
+    is_tentative: bool, client: runnel.Client, topic: str, turns: Turns
+) -> None:
+    await park_with_a_stop(client, topic, turns, room=0, tentative=is_tentative)
     await turns.stop("c", "a")
     assert not (await client.inspect("c", topic=topic)).groups["default"].paused.parked
     assert [turn["status"] for turn in await turns.read("c")] == ["stopped"]

@@ -517,6 +517,26 @@ test("a page's stop passes over an interrupted turn whose server has died", asyn
   deepEqual(statuses, ["running", "stopped", "queued"]);
 });
 
+for (const state of ["queued", "running"])
+  test(`a page's stop ends a turn that was parked while ${state}`, async (t) => {
+    const { topic, turns, serve, sees } = await setUp(t);
+    await client.admin.setTopic(topic, { maxAttempts: 1 });
+    for (const id of "ab") await turns.send("c", "?", { id });
+    if (state === "running")
+      await client.append("c", JSON.stringify({ type: "start", id: "a", epoch: 0, text: "" }), { topic });
+    {
+      await using hold = await client.attach("c", { topic });
+      await hold.next();
+      while (!(await hold.fail()).parked);
+    }
+    const page = openPage(t, fetchHandler(turns), await turns.read("c"));
+    await until(() => page.current?.status === "parked");
+    await page.stop();
+    serve(echo);
+    await sees("a", { status: "stopped" });
+    await sees("b", { status: "completed" });
+  });
+
 test("a page does not take a receipt that was cut short for a refusal", async (t) => {
   const bodies = ['{"id": "', '{"id": "a"}'];
   const page = openPage(t, async () => new Response(bodies.shift(), { status: 202 }));
@@ -1064,6 +1084,27 @@ test("a parked turn whose stop is unsettled does not pass for skipped", async (t
   const statuses = (await turns.read("unwatched")).map(({ status }) => status);
   deepEqual(statuses, ["stopped", "queued", "stopped"]);
 });
+
+for (const [call, tentative, room] of [
+  ["a stop", true, 1],
+  ["an interrupt", true, 1],
+  ["a stop's repeat", false, 0],
+] as const)
+  test(`${call} that reaches the limit on unread messages ends the parking`, async (t) => {
+    const { topic, turns } = await setUp(t);
+    await client.admin.setTopic(topic, { maxAttempts: 1, maxUnreadMessages: 2 + room });
+    await turns.send("full", "?", { id: "a" });
+    {
+      await using hold = await client.attach("full", { topic });
+      await hold.next();
+      while (!(await hold.fail()).parked);
+    }
+    await client.append("full", JSON.stringify({ type: "stop", id: "a", tentative }), { topic });
+    if (call === "an interrupt") await turns.send("full", "?", { whenBusy: "interrupt" });
+    else await turns.stop("full", "a");
+    equal((await client.inspect("full", { topic })).groups.get("default")!.paused.parked, false);
+    equal((await turns.read("full"))[0]!.status, "stopped");
+  });
 
 test("a conversation that has lost its start does not pass for whole", async (t) => {
   const { topic, turns, serve } = await setUp(t);

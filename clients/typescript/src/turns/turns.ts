@@ -143,8 +143,9 @@ export class Turns<Content = unknown> {
     if (size === undefined)
       throw new Refused("BAD_REQUEST", `a message's content may be nested ${MAX_DEPTH} deep at most`);
     await this.#inOrder(conversation, async () => {
-      const checked = await this.#addTurn(transcript, id, { body, headers }, size, whenBusy);
-      if (whenBusy === "interrupt") await followUpStop(checked);
+      const add = () => this.#addTurn(transcript, id, { body, headers }, size, whenBusy);
+      if (whenBusy === "interrupt") await followUpStop(await addMakingRoom(transcript, add));
+      else await add();
     });
     return id;
   }
@@ -164,7 +165,7 @@ export class Turns<Content = unknown> {
       try {
         await transcript.catchUp();
         isBusy = whenBusy === "reject" && (await transcript.isBusy());
-        if (interrupts) await transcript.endSkipped();
+        if (interrupts) await prepareStop(transcript);
       } catch (error) {
         if (hasCode(error, "NO_SUCH_CHANNEL", "NOT_HELD")) {
           transcript = this.#transcript(conversation);
@@ -214,7 +215,7 @@ export class Turns<Content = unknown> {
     if (id !== undefined) limits.name("a turn's id", id, 1);
     const transcript = this.#transcript(conversation);
     await this.#inOrder(conversation, async () => {
-      await this.#addStop(transcript, id, key);
+      await addMakingRoom(transcript, () => this.#addStop(transcript, id, key));
       await followUpStop(transcript);
     });
   }
@@ -224,7 +225,7 @@ export class Turns<Content = unknown> {
     for (let races = 0; races < MAX_RACES; races++) {
       try {
         await transcript.catchUp();
-        await transcript.endSkipped();
+        await prepareStop(transcript);
       } catch (error) {
         if (!(error instanceof Refused)) throw error;
         // A stop is stored even if the conversation cannot be read, as with a token that may only send.
@@ -342,6 +343,27 @@ export class Turns<Content = unknown> {
 function withFlags(body: string, flags: Record<string, boolean>): string {
   const fields = Object.keys(flags).map((name) => (flags[name] ? `,"${name}":true` : ""));
   return `${body.slice(0, -1)}${fields.join("")}}`;
+}
+
+/** Settles earlier stops first. This one may take the last room, and a parking cannot end unsettled. */
+async function prepareStop(transcript: Transcript<unknown>): Promise<void> {
+  await transcript.settle().catch(ignoreRunnelError);
+  await transcript.endSkipped();
+}
+
+/** A conversation may be full only because an earlier stop has left it paused. */
+async function addMakingRoom<T>(transcript: Transcript<unknown>, add: () => Promise<T>): Promise<T> {
+  try {
+    return await add();
+  } catch (error) {
+    if (!hasCode(error, "LIMIT_REACHED", "TOPIC_FULL")) throw error;
+  }
+  await endNeedlessPause(transcript).catch(ignoreRunnelError);
+  return await add();
+}
+
+function ignoreRunnelError(error: unknown): void {
+  if (!(error instanceof RunnelError)) throw error;
 }
 
 async function followUpStop(transcript: Transcript<unknown>): Promise<void> {

@@ -9,9 +9,10 @@ import math
 import time
 import uuid
 import weakref
-from collections.abc import AsyncGenerator, Mapping
+from collections.abc import AsyncGenerator, Awaitable, Callable, Mapping
 from datetime import timedelta
-from typing import Any, Literal, get_args
+from functools import partial
+from typing import Any, Literal, TypeVar, get_args
 
 from .. import _limits as limits
 from .._client import Client
@@ -35,6 +36,7 @@ from ._transcript import (
 )
 from ._worker import Handler, Worker
 
+T = TypeVar("T")
 WhenBusy = Literal["queue", "interrupt", "reject"]
 
 DEFAULT_TOPIC = "turns"
@@ -140,9 +142,11 @@ class Turns:
         if (size := size_of_turn(content, len(body))) is None:
             raise Refused(Code.BAD_REQUEST, f"a message's content may be nested {MAX_DEPTH} deep at most")
         async with self._locks.setdefault(conversation, asyncio.Lock()):
-            transcript = await self._add_turn(transcript, id, body, headers or {}, size, when_busy)
+            add = partial(self._add_turn, transcript, id, body, headers or {}, size, when_busy)
             if when_busy == "interrupt":
-                await _follow_up_stop(transcript)
+                await _follow_up_stop(await _add_making_room(transcript, add))
+            else:
+                await add()
         return id
 
     async def _add_turn(
@@ -163,7 +167,7 @@ class Turns:
                 await transcript.catch_up()
                 is_busy = when_busy == "reject" and await transcript.is_busy()
                 if interrupts:
-                    await transcript.end_skipped()
+                    await _prepare_stop(transcript)
             except Refused as error:
                 if error.code in (Code.NO_SUCH_CHANNEL, Code.NOT_HELD):
                     transcript = self._transcript(transcript.conversation)
@@ -217,7 +221,7 @@ class Turns:
             record["key"] = key
         transcript = self._transcript(conversation)
         async with self._locks.setdefault(conversation, asyncio.Lock()):
-            await self._add_stop(transcript, record)
+            await _add_making_room(transcript, partial(self._add_stop, transcript, record))
             await _follow_up_stop(transcript)
 
     async def _add_stop(self, transcript: Transcript, record: Record) -> None:
@@ -225,7 +229,7 @@ class Turns:
         for _ in range(MAX_RACES):
             try:
                 await transcript.catch_up()
-                await transcript.end_skipped()
+                await _prepare_stop(transcript)
             except Refused:
                 # A stop is stored even if its token may only send.
                 break
@@ -317,6 +321,25 @@ def _with_flags(body: bytes, **flags: bool) -> bytes:
     return (
         body[:-1] + b"".join(b',"%b":true' % name.encode() for name, is_set in flags.items() if is_set) + b"}"
     )
+
+
+async def _prepare_stop(transcript: Transcript) -> None:
+    """Settles earlier stops first. This one may take the last room, and a parking cannot end unsettled."""
+    with contextlib.suppress(Error):
+        await transcript.settle()
+    await transcript.end_skipped()
+
+
+async def _add_making_room(transcript: Transcript, add: Callable[[], Awaitable[T]]) -> T:
+    """A conversation may be full only because an earlier stop has left it paused."""
+    try:
+        return await add()
+    except Refused as error:
+        if error.code not in (Code.LIMIT_REACHED, Code.TOPIC_FULL):
+            raise
+    with contextlib.suppress(Error):
+        await end_needless_pause(transcript)
+    return await add()
 
 
 async def _follow_up_stop(transcript: Transcript) -> None:
