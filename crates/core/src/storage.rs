@@ -115,8 +115,8 @@ pub enum Job {
     Checkpoint(Checkpoint),
     /// Gives [`Done::Exported`].
     Export(JobId, Export),
-    /// Stores a transfer's next chunk in a space that holds nothing else. Gives [`Done::Imported`].
-    Import(JobId, SpaceId, Bytes),
+    /// Gives [`Done::Imported`].
+    Import(JobId, Import),
 }
 
 impl Job {
@@ -274,6 +274,18 @@ pub struct Export {
     pub chunk: u64,
     /// No other replica has the shard, so a message that fails its checksum goes as a [tombstone](crate::message).
     pub is_only_copy: bool,
+}
+
+/// Stores a transfer's next chunk.
+#[derive(Debug)]
+pub struct Import {
+    /// A space that holds nothing else.
+    pub space: SpaceId,
+    /// The space of the replica's present copy. If its last checkpoint has a message intact that comes as a
+    /// [tombstone](crate::message), the message is stored instead.
+    pub replaces: SpaceId,
+    /// As an [`Export`] gave it.
+    pub chunk: Bytes,
 }
 
 /// What has changed since the last checkpoint.

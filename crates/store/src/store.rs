@@ -128,9 +128,7 @@ impl Store {
             Job::Export(id, export) => {
                 Done::Exported(id, or_damaged(self.exports.chunk(parts, &export), None, done)?)
             }
-            Job::Import(id, space, chunk) => {
-                Done::Imported(id, self.imports.store(parts, &self.kept, space, &chunk)?)
-            }
+            Job::Import(id, import) => Done::Imported(id, self.imports.store(parts, &self.kept, &import)?),
             Job::Checkpoint(checkpoint) => {
                 self.exports.set_unfollowed(checkpoint.unfollowed.clone());
                 *self.room_wanted.lock() = checkpoint.room_wanted;

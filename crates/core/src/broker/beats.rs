@@ -109,8 +109,10 @@ impl Broker {
 
     fn pull_arrived(&mut self, from: NodeId, pull: Chunk) {
         let Chunk { shard, transfer, number, .. } = pull;
-        match self.replicas.get(ShardId(shard)).filter(|replica| replica.can_export()) {
+        match self.replicas.get_mut(ShardId(shard)).filter(|replica| replica.can_export_to(from, &self.host))
+        {
             Some(replica) => {
+                replica.note_pull(from, number, self.host.now);
                 let Some(job) = self.host.jobs.expect_export(replica.shard, from, transfer, number) else {
                     return;
                 };

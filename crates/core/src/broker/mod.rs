@@ -104,6 +104,11 @@ impl Replicas {
         self.all.get(shard.0 as usize)?.as_deref()
     }
 
+    /// A replica, for a change that gives it nothing to do.
+    fn get_mut(&mut self, shard: ShardId) -> Option<&mut Replica> {
+        self.all.get_mut(shard.0 as usize)?.as_deref_mut()
+    }
+
     /// A replica, which will be advanced in this turn.
     #[inline]
     fn touch(&mut self, shard: ShardId) -> Option<&mut Replica> {

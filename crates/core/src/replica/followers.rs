@@ -9,6 +9,7 @@ use runnel_proto::wire::Shard;
 use smallvec::SmallVec;
 
 use super::Replica;
+use super::repair::Source;
 use crate::config::{BEAT, Instant, LONGEST_ROUND_TRIP, QUORUM_LOST, SILENCE};
 use crate::consensus::{APPEND_BYTES, Follower};
 use crate::host::{Extremes, Fetch, Host, Purpose};
@@ -202,7 +203,11 @@ impl Replica {
                 {
                     lead.starts_after = self.state.saved_index().max(base);
                 }
-                lead.source = self.better_source_for(node, host).map(|source| source.0);
+                match self.source_for(node, host) {
+                    Source::Leader => {}
+                    Source::Learner(source) => lead.source = Some(source.0),
+                    Source::NoneYet => lead.starts_after = 0,
+                }
             }
             lead
         });

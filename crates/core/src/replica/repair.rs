@@ -19,6 +19,7 @@ use runnel_proto::NodeId;
 use runnel_proto::wire::replica_status;
 
 use super::Replica;
+use super::transfer::PATIENCE;
 use crate::config::{Instant, SILENCE};
 use crate::consensus::Follower;
 use crate::host::Host;
@@ -36,9 +37,32 @@ pub struct Repair {
     damaged_peers: BTreeMap<NodeId, LogEnd>,
     /// The nodes that last reported a copy which could replace this replica's, each with the time of that report.
     good_peers: BTreeMap<NodeId, Instant>,
+    /// The latest chunk of the transfer from this replica that has got furthest.
+    furthest_pull: Option<PulledChunk>,
+}
+
+#[derive(Clone, Copy)]
+struct PulledChunk {
+    by: NodeId,
+    chunk: u64,
+    at: Instant,
+}
+
+/// Where a member that needs a transfer gets it.
+#[derive(PartialEq, Eq)]
+pub(super) enum Source {
+    Leader,
+    Learner(NodeId),
+    /// Another learner must be brought up to date first.
+    NoneYet,
 }
 
 impl Repair {
+    /// Nothing, once that transfer's receiver has stopped asking.
+    fn furthest_pull(&self, now: Instant) -> Option<PulledChunk> {
+        self.furthest_pull.filter(|pull| now < pull.at + PATIENCE)
+    }
+
     /// Notes that a good copy has been installed.
     pub(super) fn finish(&mut self) {
         (self.is_damaged, self.is_backlog_full) = (false, false);
@@ -100,24 +124,52 @@ impl Replica {
         self.repair.is_damaged && !self.has_lost_checkpoint() && self.leads() && self.voters().eq([self.id()])
     }
 
-    /// The learner from which `receiver` should copy a damaged only voter's shard. It may have intact what would go as a
-    /// tombstone from here. A learner that has not reported yet is taken to have a copy until its node is declared dead.
-    pub(super) fn better_source_for(&self, receiver: NodeId, host: &Host) -> Option<NodeId> {
+    /// Where `receiver` should get the shard. A damaged only voter may send tombstones for messages that a learner has
+    /// intact, so only the learner that has the most copies from it. That one keeps its own messages, and the others copy it.
+    pub(super) fn source_for(&self, receiver: NodeId, host: &Host) -> Source {
         if !self.is_damaged_only_copy() {
-            return None;
+            return Source::Leader;
         }
         let is_alive = |node| host.cluster.member(node).is_some_and(|member| !member.dead);
-        // The log must continue the learner's copy, or the receiver would never catch up.
-        let may_have_copy = |learner: &Follower| match self.followers.last_report(learner.id.node()) {
-            None => true,
-            Some((replica, last_index)) => {
-                replica == learner.id
-                    && self.followers.copy_reaches(learner) != Some(0)
-                    && last_index.max(learner.matched) >= self.consensus.log().base().max(1)
-            }
+        // A learner that has not reported yet is taken to have everything, until its node is declared dead.
+        let reach = |learner: &Follower| match self.followers.last_report(learner.id.node()) {
+            None => u64::MAX,
+            Some((replica, _)) if replica != learner.id => 0,
+            Some(_) if self.followers.copy_reaches(learner) == Some(0) => 0,
+            Some((_, last_index)) => last_index.max(learner.matched),
         };
-        let mut nodes = self.consensus.followers().filter(may_have_copy).map(|learner| learner.id.node());
-        nodes.find(|&node| node != receiver && is_alive(node))
+        let furthest = self.repair.furthest_pull(host.now).map(|pull| pull.by);
+        let rank = |learner: &Follower| (reach(learner), furthest == Some(learner.id.node()));
+        let learners = || self.consensus.followers();
+        let others = || learners().filter(|it| it.id.node() != receiver && is_alive(it.id.node()));
+        // The log must continue the learner's copy, or the receiver would never catch up.
+        if let Some(source) = others().find(|it| reach(it) >= self.consensus.log().base().max(1)) {
+            return Source::Learner(source.id.node());
+        }
+        let own = learners().filter(|it| it.id.node() == receiver).map(|it| rank(&it)).max();
+        if others().any(|it| Some(rank(&it)) > own) { Source::NoneYet } else { Source::Leader }
+    }
+
+    /// Whether `receiver` may copy this replica's last checkpoint. A transfer that began before damage was found may
+    /// have to give way to another learner's.
+    pub fn can_export_to(&self, receiver: NodeId, host: &Host) -> bool {
+        self.can_export() && self.source_for(receiver, host) == Source::Leader
+    }
+
+    /// Notes that a node is given a chunk of this replica's checkpoint.
+    pub fn note_pull(&mut self, by: NodeId, chunk: u64, now: Instant) {
+        if self.repair.furthest_pull(now).is_none_or(|furthest| furthest.by == by || furthest.chunk < chunk) {
+            self.repair.furthest_pull = Some(PulledChunk { by, chunk, at: now });
+        }
+    }
+
+    /// Whether this learner must take a checkpoint before it pulls one. A damaged member may cause tombstones to be
+    /// sent, and the store can put in their place only the messages that a checkpoint has.
+    pub(super) fn has_unsaved_messages_to_keep(&self) -> bool {
+        !self.repair.damaged_peers.is_empty()
+            && !self.has_vote()
+            && !self.repair.is_damaged
+            && self.state.saved_index() < self.consensus.committed()
     }
 
     /// Whether the replica has nothing but its recent entries, because it started without its checkpoint.
@@ -204,7 +256,6 @@ impl Replica {
 
 #[cfg(test)]
 mod tests {
-
     use runnel_proto::ShardId;
     use runnel_proto::wire::Member;
 
@@ -271,6 +322,11 @@ mod tests {
             self.replica.reported(NodeId(node), report, None, &mut self.host);
         }
 
+        /// Whether nodes 2 and 3 are given chunks.
+        fn allowed_to_pull(&self) -> [bool; 2] {
+            [2, 3].map(|node| self.replica.can_export_to(NodeId(node), &self.host))
+        }
+
         /// The node that an empty replica on `node` pulls from, once it has heard this leader.
         fn source_of(&self, node: u32) -> Option<NodeId> {
             let mut host =
@@ -297,16 +353,57 @@ mod tests {
         assert_eq!(damaged.source_of(3), Some(NodeId(1)), "node 2 is dead");
     }
 
-    /// A known issue. Its fix must still bring that learner up to date.
     #[test]
-    #[should_panic(expected = "its intact copy would be replaced")]
-    fn a_learner_beyond_the_log_s_reach_is_not_sent_tombstones() {
-        let mut damaged = Damaged::with_learners(&[2]);
+    fn a_second_learner_waits_for_one_that_has_a_copy_beyond_the_log_s_reach() {
+        let mut damaged = Damaged::with_learners(&[2, 3]);
         let log = damaged.replica.consensus.log_mut();
         log.drop_data(2, 2, 0);
         log.compact(2);
         damaged.hear(2, 1);
-        let lead = damaged.replica.report(NodeId(2), &damaged.host).lead.unwrap();
-        assert!(lead.starts_after == 0 || !damaged.replica.can_export(), "its intact copy would be replaced");
+        damaged.hear(3, 0);
+        assert_eq!(damaged.allowed_to_pull(), [true, false]);
+        assert_eq!(damaged.replica.report(NodeId(3), &damaged.host).lead.unwrap().starts_after, 0);
+        damaged.hear(2, 2);
+        assert_eq!(damaged.source_of(3), Some(NodeId(2)));
+    }
+
+    #[test]
+    fn of_two_half_copied_learners_only_the_one_that_is_ahead_goes_on() {
+        let mut damaged = Damaged::with_learners(&[2, 3]);
+        for (node, chunk) in [(2, 4), (3, 9), (2, 5)] {
+            damaged.hear(node, 0);
+            damaged.replica.note_pull(NodeId(node), chunk, damaged.host.now);
+        }
+        assert_eq!(damaged.allowed_to_pull(), [false, true]);
+        damaged.host.now += PATIENCE;
+        assert_eq!(damaged.allowed_to_pull(), [true, true], "node 3 has stopped pulling");
+    }
+
+    #[test]
+    fn a_learner_saves_its_own_messages_before_it_copies_a_damaged_voter() {
+        let Damaged { replica: voter, host } = Damaged::with_learners(&[2]);
+        let mut report = voter.report(NodeId(2), &host);
+        report.lead.as_mut().unwrap().starts_after = 9;
+        let mut host = Host::new(NodeId(2), Config::default(), host.cluster, 0, Instant::ZERO);
+        let mut learner = Replica::founder(ShardId(1), &mut host);
+        learner.state.summary.voters = vec![id(1).0];
+        learner.reported(NodeId(1), report, None, &mut host);
+        learner.tend_transfer(&mut host);
+        assert!(host.is_checkpoint_wanted && !learner.is_pulling());
+        learner.state.take_changes();
+        learner.state.saved();
+        learner.tend_transfer(&mut host);
+        assert!(learner.is_pulling());
+    }
+
+    /// A known issue. Its fix must not leave the shard on one damaged disk for as long as that node is away.
+    #[test]
+    #[should_panic(expected = "node 3 would get tombstones")]
+    fn no_tombstone_is_sent_for_a_message_that_a_dead_learner_has() {
+        let mut damaged = Damaged::with_learners(&[2, 3]);
+        damaged.hear(2, 2);
+        damaged.hear(3, 0);
+        damaged.host.cluster.members[1].dead = true;
+        assert!(!damaged.replica.can_export_to(NodeId(3), &damaged.host), "node 3 would get tombstones");
     }
 }

@@ -21,14 +21,14 @@ use crate::notes::Note;
 use crate::peer::{Chunk, Kind};
 use crate::placement::REPLICAS;
 use crate::state::State;
-use crate::storage::{Job, JobId, Log, Saved};
+use crate::storage::{Import, Job, JobId, Log, Saved};
 
 /// How many shards a node pulls at once.
 const MAX_PULLS: usize = 4;
 /// A pull that is not answered is repeated after this long, or longer if chunks are slow to come.
 const REPEAT: Duration = Duration::from_millis(500);
 /// A transfer that makes no progress for this long is dropped.
-const PATIENCE: Duration = Duration::from_secs(10);
+pub(super) const PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct Transfer {
@@ -151,6 +151,8 @@ impl Replica {
     pub(super) fn tend_transfer(&mut self, host: &mut Host) {
         let (room, size) = (self.room_for_transfer(host), self.current_bytes(host));
         let (now, expected_bytes) = (host.now, self.expected_bytes());
+        let must_save = self.transfer.has_source() && self.has_unsaved_messages_to_keep();
+        host.is_checkpoint_wanted |= must_save && self.state.has_changes();
         let transfer = &mut self.transfer;
         if let Some(pull) = &mut transfer.pull {
             pull.is_paused = expected_bytes >= room;
@@ -169,7 +171,8 @@ impl Replica {
         if transfer.awaits_room && !host.health.nearly_full {
             (transfer.awaits_room, transfer.retry_at) = (false, now);
         }
-        let may_begin = transfer.pull.is_none() && host.pulls < MAX_PULLS && now >= transfer.retry_at;
+        let may_begin =
+            !must_save && transfer.pull.is_none() && host.pulls < MAX_PULLS && now >= transfer.retry_at;
         let fits = size.saturating_add(host.room.expected_bytes) < room;
         if let Some(from) = source.filter(|_| may_begin && fits) {
             host.pulls += 1;
@@ -230,7 +233,8 @@ impl Replica {
                     host.now
                 };
                 let job = *pull.importing.insert(host.jobs.expect(self.shard, Purpose::Import));
-                host.jobs.push_after(noted, Job::Import(job, pull.space, chunk.data));
+                let import = Import { space: pull.space, replaces: self.state.space, chunk: chunk.data };
+                host.jobs.push_after(noted, Job::Import(job, import));
             }
             None => self.transfer = Transfer::default(),
         }

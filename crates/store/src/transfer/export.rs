@@ -230,7 +230,7 @@ impl Source {
 impl Channel {
     fn send_tombstone(&self, seq: u64, time: LogTime, why: &str, chunk: &mut ChunkWriter) {
         let (channel, position) = (String::from_utf8_lossy(&self.name), Position::new(self.life, seq));
-        tracing::error!(topic = self.topic.0, ?channel, %position, "a message is lost, since it has no other copy: {why}");
+        tracing::error!(topic = self.topic.0, ?channel, %position, "a message is lost, unless the receiver of the shard has it: {why}");
         let mut tombstone = Vec::new();
         Stored::encode_tombstone(&mut tombstone, self.topic, &self.name, time);
         chunk.push(Item::Message(seq, &tombstone));

@@ -2,27 +2,32 @@
 //!
 //! Chunks are checked, gathered in memory, and stored several at a time. The summary goes in with
 //! the last of them, and until then recovery does not report the space and nothing in it is dropped.
+//!
+//! A tombstone never replaces a message that the receiver has intact. Both copies follow from the same committed
+//! entries, so a position means the same message in both.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use prost::Message;
-use runnel_core::channel::Record;
+use runnel_core::channel::{Key, Record};
 use runnel_core::codec::Malformed;
 use runnel_core::ids::{SpaceId, TopicId};
 use runnel_core::message::Stored;
-use runnel_core::storage::Saved;
+use runnel_core::storage::{self, Saved};
 use runnel_core::summary::Summary;
+use runnel_proto::Position;
 use runnel_proto::limits::MAX_NAME_BYTES;
 
 use super::chunk::{Chunk, Item};
 use crate::catalog::{self, Catalog};
 use crate::contents::Label;
-use crate::error::Error;
+use crate::error::{Error, Fault};
 use crate::kept::{Haul, Kept};
 use crate::keys::{self, IndexKey, Writes};
 use crate::parts::Parts;
+use crate::read::{self, Finder, Verified};
 
 /// So many chunks' worth share one sync and one table of the index.
 const CHUNKS_PER_COMMIT: usize = 8;
@@ -42,17 +47,25 @@ struct Import {
     channel: Option<(TopicId, Vec<u8>, Record)>,
     writes: Writes,
     haul: Haul,
+    /// Those of the present chunk. They join the haul unless this node has their messages.
+    tombstones: Vec<Tombstone>,
+}
+
+struct Tombstone {
+    label: Label,
+    name: Vec<u8>,
+    position: Position,
+    bytes: Vec<u8>,
 }
 
 impl Imports {
-    /// See [`runnel_core::storage::Job::Import`]. A chunk that fails its checksum or comes out of
+    /// See [`runnel_core::storage::Import`]. A chunk that fails its checksum or comes out of
     /// turn changes nothing. After any other refusal the space can only be given up.
     pub fn store(
         &self,
         parts: &Parts,
         kept: &Kept,
-        space: SpaceId,
-        bytes: &[u8],
+        &storage::Import { space, replaces, chunk: ref bytes }: &storage::Import,
     ) -> Result<Result<Option<Saved>, Malformed>, Error> {
         let Ok(mut chunk) = Chunk::verify(bytes) else { return Ok(Err(Malformed)) };
         let imports = &mut *self.0.lock();
@@ -68,12 +81,17 @@ impl Imports {
             None => Err(Malformed),
         };
         let Ok(mut import) = import else { return Ok(Err(Malformed)) };
+        let mut unstored = import.haul.bytes() + import.writes.bytes() + bytes.len();
+        let Ok(is_last) = import.take(&mut chunk) else { return Ok(Err(Malformed)) };
+        for Tombstone { label, name, position, bytes } in std::mem::take(&mut import.tombstones) {
+            let own = intact_message(parts, replaces, Key { topic: label.topic, name: &name }, position)?;
+            unstored += own.as_ref().map_or(0, |message| message.0.len());
+            import.haul.push(label, position, own.as_ref().map_or(&bytes, |message| &message.0));
+        }
         // A transfer may not use the reserve. Once it is given up, what it has stored is reclaimed.
-        let unstored = import.haul.bytes() + import.writes.bytes() + bytes.len();
         if parts.disk.free_bytes()? < parts.options.reserve_bytes() + unstored as u64 {
             return Ok(Err(Malformed));
         }
-        let Ok(is_last) = import.take(&mut chunk) else { return Ok(Err(Malformed)) };
         parts.counters.imported_bytes.add(bytes.len());
 
         if is_last {
@@ -101,10 +119,25 @@ fn is_unused(parts: &Parts, space: SpaceId) -> Result<bool, Error> {
     Ok(!view.catalog.is_retired(space) && view.index.range(keys::space(space)).next().transpose()?.is_none())
 }
 
+/// A message of a space's last checkpoint, if that has it and it can be read.
+fn intact_message(parts: &Parts, space: SpaceId, key: Key, at: Position) -> Result<Option<Verified>, Error> {
+    let view = parts.ledger.view();
+    let found = read::record(&view, space, key).and_then(|record| {
+        let Some(record) = record.filter(|record| record.holds(at)) else { return Ok(None) };
+        Finder::new(space, key, &Vec::from_iter(record.tail())).find(parts, &*view.index, at)
+    });
+    match found {
+        Ok(message) => Ok(message.filter(|message| !message.stored().is_tombstone())),
+        Err(Fault::Disk(error)) => Err(error),
+        // The space is being replaced, so its damage needs no repair.
+        Err(_) => Ok(None),
+    }
+}
+
 impl Import {
     fn new(space: SpaceId, transfer: u64) -> Import {
-        let (summary_pieces, summary, channel, writes, haul) = Default::default();
-        Import { space, transfer, next_chunk: 0, summary_pieces, summary, channel, writes, haul }
+        let (summary_pieces, summary, channel, writes, haul, tombstones) = Default::default();
+        Import { space, transfer, next_chunk: 0, summary_pieces, summary, channel, writes, haul, tombstones }
     }
 
     /// Takes one of the items that come before all others.
@@ -165,7 +198,11 @@ impl Import {
         let unread = seq > record.read_by_all();
         let latest = self.summary.as_ref().ok_or(Malformed)?.time;
         let label = Label { space: self.space, topic: *topic, unread, earliest: 0, latest };
-        self.haul.push(label, position, bytes);
+        if stored.is_tombstone() {
+            self.tombstones.push(Tombstone { label, name: name.clone(), position, bytes: bytes.to_vec() });
+        } else {
+            self.haul.push(label, position, bytes);
+        }
         Ok(())
     }
 }

@@ -5,7 +5,7 @@ use proptest::prelude::*;
 use prost::Message;
 use runnel_core::codec::Malformed;
 use runnel_core::ids::SpaceId;
-use runnel_core::storage::{Done, Export, Job, JobId, Missing, Read, Saved};
+use runnel_core::storage::{Done, Export, Import, Job, JobId, Missing, Read, Saved};
 use runnel_core::summary::Summary;
 use runnel_proto::wire::Group;
 use runnel_store::memory::Drive;
@@ -28,7 +28,8 @@ fn export_all(store: &Store) -> Vec<Bytes> {
 }
 
 fn import(store: &Store, space: SpaceId, chunk: &Bytes) -> Result<Result<Option<Saved>, Malformed>, Error> {
-    let Done::Imported(_, result) = run(store, Job::Import(JobId(0), space, chunk.clone()))? else {
+    let import = Import { space, replaces: SPACE, chunk: chunk.clone() };
+    let Done::Imported(_, result) = run(store, Job::Import(JobId(0), import))? else {
         panic!("not imported")
     };
     Ok(result)
@@ -255,6 +256,38 @@ fn an_only_copy_sends_a_tombstone_for_a_damaged_message_and_so_do_its_copies() {
         });
         assert_eq!(outcomes, [Ok(1), Err(Missing::Lost), Ok(1)]);
         chunks = export_all(&store);
+    }
+}
+
+#[test]
+fn a_tombstone_replaces_no_message_that_the_receiver_has_intact() {
+    const COUNT: usize = 100;
+    let drives = [Drive::new(0), Drive::new(1)];
+    let [mut voter, mut learner] = drives.each_ref().map(Rig::on);
+    let send =
+        |rig: &mut Rig, count| Vec::from_iter((0..count).map(|_| (rig.send("chat", 20), rig.last_entry.1)));
+    let (sent, received) = (send(&mut voter, COUNT + 2), send(&mut learner, COUNT));
+    voter.checkpoint().unwrap();
+    learner.checkpoint().unwrap();
+    // The learner finds the first by a run and the third by its record. It has the second damaged, and lacks the last.
+    for at in [0, 1, COUNT - 1, COUNT] {
+        flip(&drives[0], sent[at].1);
+    }
+    flip(&drives[1], received[1].1);
+    let export = |chunk| {
+        let export = Export { space: SPACE, transfer: 1, chunk, is_only_copy: true };
+        let Ok(Done::Exported(_, chunk)) = run(&voter.store, Job::Export(JobId(0), export)) else { panic!() };
+        chunk
+    };
+    for chunk in (0..).map_while(export) {
+        import(&learner.store, COPY, &chunk).unwrap().unwrap();
+    }
+    for (at, &(first, _)) in sent.iter().enumerate() {
+        let read = Read { first, last: first.seq, known: Vec::new(), ..voter.shard.read(COPY, "chat") };
+        let body = read_messages(&learner.store, read).unwrap().map(|messages| messages[0].body.clone());
+        let is_lost = [1, COUNT].contains(&at);
+        let expected = if is_lost { Err(Missing::Lost) } else { Ok(voter.shard.bodies[&first].clone()) };
+        assert_eq!(body, expected, "message {at}");
     }
 }
 
