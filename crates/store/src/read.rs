@@ -10,7 +10,7 @@ use bytes::Bytes;
 use runnel_core::channel::{Key, RUN_LENGTH, Record, Run, decode_run};
 use runnel_core::ids::SpaceId;
 use runnel_core::message::{Location, Stored};
-use runnel_core::storage::{EntryHeader, List, Missing, Read, Records};
+use runnel_core::storage::{Done, EntryHeader, List, Missing, Read, Records};
 use runnel_proto::limits::window_cost;
 use runnel_proto::{Position, wire};
 
@@ -130,23 +130,34 @@ pub fn entries(
     Ok(Ok(entries))
 }
 
-/// See [`Read`]. `None` if it has paused, and `read` is the rest.
+/// See [`Read`]. `None` if it has paused, and `read` is the rest. Damage that the search for a time meets goes to `done`.
 pub fn messages(
     parts: &Parts,
     read: &mut Read,
+    done: &mut Vec<Done>,
 ) -> Result<Option<Result<Vec<wire::Message>, Missing>>, Fault> {
     let index = parts.ledger.view().index;
     let mut finder = Finder::new(read.space, Key { topic: read.topic, name: &read.name }, &read.known);
     let mut message = |seq| finder.find(parts, &*index, Position::new(read.first.life, seq));
 
     // Times rise with seq, so the first that is late enough is found by halving.
-    let (mut first, mut late) = (read.first.seq, read.last + 1);
+    let (mut first, mut late, mut has_met_damage) = (read.first.seq, read.last + 1, false);
     while read.since > 0 && first < late {
         let middle = first.midpoint(late);
-        // A tombstone's time is only an upper bound. A later message that is early shows that the lost one was too.
+        // A tombstone's time is only an upper bound, and a damaged message has none. A later message that is early
+        // shows that such a one was too.
         let mut early = None;
         for seq in middle..late {
-            let Some(found) = message(seq)? else { return Ok(Some(Err(Missing::Gone))) };
+            let found = match message(seq) {
+                Err(fault @ Fault::Checksum(..)) => {
+                    if !std::mem::replace(&mut has_met_damage, true) {
+                        fault.report(done)?;
+                    }
+                    continue;
+                }
+                found => found?,
+            };
+            let Some(found) = found else { return Ok(Some(Err(Missing::Gone))) };
             early = (found.stored().time < read.since).then_some(seq);
             if early.is_some() || !found.stored().is_tombstone() {
                 break;

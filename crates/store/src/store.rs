@@ -117,7 +117,7 @@ impl Store {
                 None => Done::Unfinished(id, Job::List(id, list)),
             },
             Job::Read(id, mut read) => {
-                match or_damaged(read::messages(parts, &mut read), Some(Err(Missing::Damaged)), done)? {
+                match or_damaged(read::messages(parts, &mut read, done), Some(Err(Missing::Damaged)), done)? {
                     Some(messages) => Done::Read(id, messages),
                     None => Done::Unfinished(id, Job::Read(id, read)),
                 }

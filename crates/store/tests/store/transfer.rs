@@ -324,6 +324,30 @@ fn a_read_since_a_time_is_refused_for_a_tombstone_only_if_the_lost_message_may_h
     }
 }
 
+#[test]
+fn a_read_since_a_time_is_refused_for_a_damaged_message_only_if_that_may_have_been_late_enough() {
+    for damaged in 0..5 {
+        let drive = Drive::new(0);
+        let mut rig = Rig::on(&drive);
+        let sent = [(); 5].map(|()| {
+            let message = (rig.send("chat", 20), rig.last_entry.1, rig.shard.summary.time);
+            rig.wait(10);
+            message
+        });
+        rig.checkpoint().unwrap();
+        flip(&drive, sent[damaged].1);
+        for (at, &(.., time)) in sent.iter().enumerate() {
+            let (read, mut done) = (Read { since: time + 1, ..rig.shard.read(SPACE, "chat") }, Vec::new());
+            rig.store.run(Job::Read(JobId(0), read), &mut done).unwrap();
+            let Some(Done::Read(_, messages)) = done.pop() else { panic!("not read") };
+            let expected = if at > damaged { Ok(4 - at) } else { Err(Missing::Damaged) };
+            assert_eq!(messages.map(|it| it.len()), expected, "after message {at}, with {damaged} damaged");
+            // Every search begins in the middle.
+            assert!(damaged != 2 || matches!(done.first(), Some(Done::Damaged(SPACE, _))));
+        }
+    }
+}
+
 /// Exports an only copy, one of whose messages is in a bad sector.
 fn export_over_a_bad_sector() -> Vec<Done> {
     let drive = Drive::new(0);
