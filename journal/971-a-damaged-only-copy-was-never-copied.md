@@ -12,6 +12,9 @@ Status called the holder `serving`, with no detail, and said that the receiver w
 - To leave the message out. A replica takes a held message that it lacks for damage, so all three would be damaged.
 - To send a tombstone for any damage. A disk that fails every read for a while would then give up its whole shard, and be repaired from that. So a message in a bad sector
   still holds up the copying, until it can be read or is no longer held.
+- To give such a message up once it has failed for a minute, while other reads succeed. Those may come from the page cache, and no wait shows that a read will never succeed. That would trade a stall,
+  which an operator can end, for lost data. A safe fix needs tombstones that are replaced when the message can be read again, which is a new kind of repair.
+  `the_rest_of_an_only_copy_is_copied_although_a_message_is_in_a_bad_sector` is expected to fail.
 
 **Cost.** The disk format and the nodes' protocol have tombstones. The damaged bytes are not kept. A tombstone has no exact time, so a read since a time is refused if its search meets one and finds nothing earlier to begin with.
 

@@ -635,6 +635,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [1061](1061-tombstones-for-what-a-learner-had.md) An only voter sent tombstones for messages that a learner had intact.
 - [1062](1062-an-old-tombstone-refused-a-read-since-now.md) An old tombstone refused a read since now.
 - [1110](1110-old-damage-refused-a-read-since.md) A damaged message refused a read since a later time.
+- [1111](1111-damage-in-a-cluster-of-two.md) Damage can stop a shard of a cluster of two, or keep the cluster from rest. It is open.
 - [978](978-a-waiting-empty-disk-confirmed-writes.md) An empty disk that waited for its witnesses confirmed writes, and its volume's return hid a rollback.
 - [979](979-slowly-returned-volumes.md) Volumes that return after a slow reboot leave nodes waiting. It is open.
 - [1101](1101-a-hung-disk-beside-a-slow-one.md) A leader whose disk hangs finds no successor beside a slow disk. It is open.

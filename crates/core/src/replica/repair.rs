@@ -256,6 +256,9 @@ impl Replica {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
+    use raft::eraftpb::{Message, MessageType};
     use runnel_proto::ShardId;
     use runnel_proto::wire::Member;
 
@@ -264,7 +267,8 @@ mod tests {
     use crate::consensus::{Consensus, EntryLog};
     use crate::ids::ReplicaId;
     use crate::message::Address;
-    use crate::storage::{EntryHeader, Log};
+    use crate::peer::RaftMessage;
+    use crate::storage::{EntryHeader, Log, Room};
 
     struct NoLog;
 
@@ -394,6 +398,47 @@ mod tests {
         learner.state.saved();
         learner.tend_transfer(&mut host);
         assert!(learner.is_pulling());
+    }
+
+    /// A known issue. `runnel cluster wait` waits for that vote. Its fix must keep the shard's leader.
+    #[test]
+    #[should_panic(expected = "the learner gets no vote")]
+    fn a_cluster_of_two_with_a_damaged_only_copy_comes_to_rest() {
+        let mut damaged = Damaged::with_learners(&[2]);
+        damaged.host.cluster.shards[1].nodes = vec![1, 2];
+        let (term, index) = (damaged.replica.consensus.term(), damaged.replica.consensus.last_index());
+        let (msg_type, from, to) = (MessageType::MsgAppendResponse, id(2).0, id(1).0);
+        damaged.replica.consensus.step(Message { msg_type, from, to, term, index, ..Message::default() });
+        damaged.hear(2, index);
+        damaged.replica.repair.is_damaged = false;
+        assert!(damaged.replica.next_member_change(&damaged.host).is_some(), "the control has failed");
+        damaged.replica.repair.is_damaged = true;
+        assert!(damaged.replica.next_member_change(&damaged.host).is_some(), "the learner gets no vote");
+    }
+
+    /// A known issue. Promise 10 forbids that vote, and promise 11 needs it.
+    #[test]
+    #[should_panic(expected = "the shard has no leader")]
+    fn a_damaged_voter_of_two_that_has_no_room_for_a_repair_stops_no_shard() {
+        let cluster = crate::control::found(1, vec![Member::default(); 2], 1);
+        let mut host = Host::new(NodeId(1), Config::default(), cluster, 0, Instant::ZERO);
+        let mut replica = Replica::founder(ShardId(1), &mut host);
+        replica.found_damage("a test says so", &mut host);
+        host.room.reported(Room { free_bytes: 500, ..Room::default() }, 0);
+        let offer = Report {
+            replica: id(2).0,
+            term: 1,
+            last_index: 1,
+            offered_bytes: Some(1_000),
+            ..Report::default()
+        };
+        replica.reported(NodeId(2), offer, None, &mut host);
+        replica.tick(&mut host, u64::MAX);
+        assert!(replica.status().lacks_room && replica.voters().count() == 2);
+        let (msg_type, from, to) = (MessageType::MsgRequestVote, id(2).0, id(1).0);
+        let request = Message { msg_type, from, to, term: 2, log_term: 1, index: 1, ..Message::default() };
+        replica.receive(RaftMessage::from_raft(1, request, Duration::ZERO).unwrap(), &mut host);
+        assert_eq!(replica.consensus.vote().for_replica, from, "the shard has no leader");
     }
 
     /// A known issue. Its fix must not leave the shard on one damaged disk for as long as that node is away.
