@@ -621,7 +621,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [1054](1054-rests-that-look-like-beginnings.md) Two rests of a Claude session passed for beginnings.
 - [1055](1055-no-room-to-settle-a-parked-turn.md) A limit on unread messages leaves no room to settle a parked turn. One form is open.
 - [993](993-an-empty-disk-ignored-late-beats.md) An empty disk ignored its leaders over slow links.
-- [994](994-a-leap-within-widened-bounds.md) Open: a leap that fits bounds which a pause has widened is followed.
+- [994](994-a-leap-within-widened-bounds.md) A leap just outside bounds which a pause had widened was followed. One that a gaining monotonic clock hides still is.
 - [1042](1042-messages-that-had-gone-still-counted.md) Messages that a shorter history had taken still counted towards `max_unread_bytes`.
 - [1070](1070-a-lone-disk-ignored-high-ids.md) A lone old disk ignored members with high ids, and the news of its removal.
 - [1072](1072-a-second-growth-took-the-first-name.md) A restored single node gave its second growth the first one's name.

@@ -148,14 +148,50 @@ fn a_leap_of_more_than_a_quarter_of_a_pause_is_not_followed() {
     assert_ignores_a_leap_in_a_pause(1_300, 1_000_000, wake_beside_an_empty_disk);
 }
 
-/// This bug is open, and is among the README's known issues. Journal 994 says what was tried.
 #[test]
-#[should_panic(expected = "the log has followed the leap")]
 fn a_leap_of_a_sixth_of_a_pause_is_not_taken_from_a_node_with_an_empty_disk() {
     assert_ignores_a_leap_in_a_pause(700, 1_000_000, wake_beside_an_empty_disk);
 }
 
-/// This bug is open, and is among the README's known issues. Journal 994 says what was tried.
+#[test]
+fn a_leap_of_little_more_than_an_eighth_of_a_pause_is_not_followed() {
+    for leap in [560, 700] {
+        assert_ignores_a_leap_in_a_pause(leap, 1_000_000, wake_with_all_clocks_ahead);
+    }
+}
+
+#[test]
+fn a_leap_of_a_sixth_of_a_pause_is_not_followed_although_every_process_then_restarts() {
+    assert_ignores_a_leap_in_a_pause(700, 1_000_000, |world, leap| {
+        wake_with_all_clocks_ahead(world, leap);
+        // An idle node would not save its bounds again, and the time since the pause would count as part of it.
+        let client = world.add_client();
+        for _ in 0..2 {
+            world.run_for(seconds(1));
+            world.sent(client);
+        }
+        world.run_for(Duration::from_millis(300));
+        ALL.into_iter().for_each(|node| world.kill(node));
+        ALL.into_iter().for_each(|node| world.start(node));
+    });
+}
+
+/// The other side of the limit: what a slow monotonic clock misses in a pause is no leap.
+#[test]
+fn right_clocks_are_believed_at_once_after_a_pause_although_monotonic_clocks_lose() {
+    let setup = |seed| Setup { rate: 910_000..910_001, ..Setup::plain(3, seed) };
+    play_so_often(2, setup, |world, client| {
+        for pause in [2, 4, 8].map(seconds) {
+            world.run_for(seconds(2));
+            ALL.into_iter().for_each(|node| world.pause(node));
+            world.run_for(pause);
+            ALL.into_iter().for_each(|node| world.unpause(node));
+            assert_log_error(world, client, 0);
+        }
+    });
+}
+
+/// This bug is among the README's known issues. Journal 994 shows that it cannot be fixed.
 #[test]
 #[should_panic(expected = "the log has followed the leap")]
 fn a_leap_of_a_sixth_of_a_pause_is_not_followed_although_monotonic_clocks_gain() {

@@ -32,6 +32,8 @@ use crate::peer::{Reckoning, Trust};
 
 /// Two clocks that differ by no more than this agree.
 const NEAR: Micros = 250_000;
+/// A step of this size is a leap, unless the monotonic clock can have drifted as far.
+const SMALLEST_LEAP: Micros = 2 * NEAR;
 /// A wall clock has jumped if it moves this much more than the monotonic clock's drift explains.
 const JUMP: Micros = 100_000;
 /// How far beyond the earliest time that the vote allows a node's own clock may pick the time. That clock may have crept,
@@ -384,7 +386,22 @@ impl Clock {
         // The bounds of others can expose a jump that this node has missed, but one that is `Right` has missed none.
         let exposing = if self.own.trust == Trust::Right { &[][..] } else { &quarantined };
         let expected = self.bounds.map(|bounds| bounds.at(now).tightened_by(exposing, now));
-        let fits = |reading: &Reading| expected.is_some_and(|it| it.overlaps(reading.interval.widened(NEAR)));
+        let has_sound_vote = self.own.trust == Trust::Right
+            || self.reckons()
+            || !reckonings.is_empty()
+            || voters
+                .iter()
+                .any(|it| it.trust == Trust::Right || it.trust == Trust::Unknown && it.is_serving);
+        // Without a sound vote, a leap that fits the bounds is followed. So the margin is then not added to the drift of a
+        // pause. But bounds that a dispute has widened end at the two clocks, and either may be right.
+        let margin = match expected {
+            Some(it) if !has_sound_vote && self.dispute.is_none() => {
+                (SMALLEST_LEAP - it.width() / 2).clamp(0, NEAR)
+            }
+            _ => NEAR,
+        };
+        let fits =
+            |reading: &Reading| expected.is_some_and(|it| it.overlaps(reading.interval.widened(margin)));
 
         // The bounds of a node that has heard nobody are too wide to expose a small leap, but its reckoning is not.
         let backs_wall =
