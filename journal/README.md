@@ -631,7 +631,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [1075](1075-a-vouched-backup-yields-to-a-snapshot.md) A snapshot's machine stops a newer backup that was vouched for.
 - [1076](1076-a-snapshots-own-disk-returns.md) A snapshot's original disk is not recognised as having missed the restore.
 - [1043](1043-measuring-kept-old-messages.md) Measuring a split kept old messages readable.
-- [1044](1044-changes-of-history-wait-for-the-last.md) Changes of `history` wait for the last of them. It is open.
+- [1044](1044-changes-of-history-wait-for-the-last.md) Changes of `history` waited for the last of them.
 - [1061](1061-tombstones-for-what-a-learner-had.md) An only voter sent tombstones for messages that a learner had intact.
 - [1062](1062-an-old-tombstone-refused-a-read-since-now.md) An old tombstone refused a read since now.
 - [1110](1110-old-damage-refused-a-read-since.md) A damaged message refused a read since a later time.

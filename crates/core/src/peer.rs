@@ -184,6 +184,7 @@ pub struct Beat {
 }
 
 /// A shard has committed a version of the topics, and no earlier leader can still be serving it under older ones.
+/// A shard with `unsplit` topics also reports the newest version for which it has none.
 #[derive(Clone, PartialEq, Eq, prost::Message)]
 pub struct TopicsInForce {
     /// The shard.

@@ -87,12 +87,11 @@ impl Broker {
 
     /// The topics that are in force in the shards which this node leads.
     pub(super) fn topics_in_force(&self) -> impl Iterator<Item = TopicsInForce> {
-        let is_established = |replica: &&Replica| replica.leader().is_some_and(|it| it.is_established());
-        self.replicas.iter().filter(is_established).map(|replica| TopicsInForce {
-            shard: replica.shard.0,
-            version: replica.state.summary.topics_version,
-            unsplit: replica.leader().map_or_else(Vec::new, |leader| leader.unsplit_topics.clone()),
-        })
+        let reports = self.replicas.iter().filter_map(|replica| {
+            let leader = replica.leader().filter(|it| it.is_established())?;
+            Some(leader.topics_in_force(replica.state.summary.topics_version))
+        });
+        reports.flatten()
     }
 
     /// Tells the control group's leader the oldest version of the topics that any shard may still have.
@@ -109,7 +108,13 @@ impl Broker {
         }
         let mut shards = vec![TopicsInForce::default(); self.host.cluster.shards.len()];
         let reported = self.host.peers.all.values().flat_map(|peer| peer.topics_in_force.iter().cloned());
+        let mut split_versions = vec![0; shards.len()];
         for report in reported.chain(self.topics_in_force()) {
+            if let Some(version) = split_versions.get_mut(report.shard as usize)
+                && report.unsplit.is_empty()
+            {
+                *version = report.version.max(*version);
+            }
             // Under one version, topics only leave the list, so the shortest is the newest.
             if let Some(newest) = shards.get_mut(report.shard as usize)
                 && (report.version, newest.unsplit.len()) > (newest.version, report.unsplit.len())
@@ -119,7 +124,8 @@ impl Broker {
         }
         let oldest = shards.iter().skip(1).map(|it| it.version).min().unwrap_or(0);
         let unsplit = shards.into_iter().flat_map(|it| it.unsplit).collect();
-        self.host.splits = Splits { version: oldest, unsplit };
+        let done_version = split_versions.into_iter().skip(1).min().unwrap_or(0);
+        self.host.splits = Splits { version: oldest, unsplit, done_version };
         let seat = self.replicas.touch(ShardId::CONTROL).and_then(|seat| seat.leading(&mut self.host));
         seat.expect("it leads").confirm_topics(oldest);
     }

@@ -63,12 +63,14 @@ pub struct Splits {
     pub version: u64,
     /// The topics that some shard had yet to finish by that report.
     pub unsplit: BTreeSet<u32>,
+    /// Every shard has finished all topics for this version, whatever later ones have left it to do.
+    pub done_version: u64,
 }
 
 impl Splits {
     /// Whether every shard keeps to the `history` that a topic had in a version of the topics, or to a later one.
     pub fn is_done(&self, topic: u32, version: u64) -> bool {
-        version <= self.version && !self.unsplit.contains(&topic)
+        version <= self.done_version || version <= self.version && !self.unsplit.contains(&topic)
     }
 
     /// The same for all topics.

@@ -37,7 +37,7 @@ mod sweep;
 mod topics;
 mod watch;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use prost::Message;
@@ -67,7 +67,7 @@ use queries::Query;
 use ration::{Ration, TopicsRation};
 use recent::Recent;
 use recount::Recount;
-use restamp::Restamp;
+use restamp::{Restamp, Unsplit};
 use service::Evidence;
 use sessions::Bindings;
 use stopwatch::Stopwatch;
@@ -121,9 +121,13 @@ pub struct Leader {
     recount: Option<Recount>,
     /// The topics whose recounts have fallen so far behind their changes that they should get no more eras.
     pub topics_with_excess_eras: Vec<u32>,
+    /// The pass that has the turn, and the topic that was last given it.
     restamp: Option<Restamp>,
+    last_restamped: Option<TopicId>,
     /// The topics whose stamps have yet to be split. A topic is here from the moment at which its shortening is applied.
-    pub unsplit_topics: Vec<u32>,
+    unsplit_topics: BTreeMap<TopicId, Unsplit>,
+    /// The version of the topics when `unsplit_topics` was last brought up to date.
+    noted_topics_version: u64,
     /// What it has last said of each topic's limits.
     full: Map<TopicId, Full>,
     /// The shard's deaths that it has counted, and when.
@@ -180,7 +184,9 @@ impl Leader {
             recount: None,
             topics_with_excess_eras: Vec::new(),
             restamp: None,
-            unsplit_topics: Vec::new(),
+            last_restamped: None,
+            unsplit_topics: BTreeMap::new(),
+            noted_topics_version: 0,
             full: Map::default(),
             deaths: None,
             held_back: Vec::new(),
@@ -238,6 +244,7 @@ impl Leader {
             && self.held_back.is_empty()
             && self.recount.is_none()
             && self.restamp.is_none()
+            && self.unsplit_topics.is_empty()
             && !self.invitations.is_sweeping()
             && !self.pools.has_members()
             && self.departures.is_empty()

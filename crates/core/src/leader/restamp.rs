@@ -5,6 +5,9 @@
 //! of the new periods and takes in the rest of the second. Only the messages themselves say when they were sent. So the
 //! leader goes through the topic once, looks those times up, and puts them in the log for every replica.
 //! The call that set the `history` is answered when every shard has done so.
+//!
+//! A pass always splits for the present `history`, and is not begun anew when that changes. Its end then answers the
+//! calls that came before its start, and another pass follows for the others.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -12,14 +15,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use runnel_proto::{Position, wire};
 
-use super::Leading;
 use super::sweep::Sweep;
+use super::{Leader, Leading};
 use crate::channel::{Extent, Key, Record};
 use crate::command::Command;
 use crate::config::Instant;
 use crate::host::{Load, Purpose};
 use crate::ids::{LogTime, TopicId};
 use crate::message::Stored;
+use crate::peer::TopicsInForce;
 use crate::state::SlotId;
 use crate::storage::{JobId, Missing, Read, Records};
 use crate::summary::Summary;
@@ -33,8 +37,18 @@ const MEASURED_AT_ONCE: u64 = 256;
 /// A pass spends at most this long on measuring. Old messages stay meanwhile, which is worse than counting their bytes.
 const MEASURING_TIME: Duration = Duration::from_secs(2);
 
+/// A topic whose stamps have yet to be split for its present `history`.
+pub struct Unsplit {
+    /// Every channel keeps to the `history` that the topic had in this version of the topics, or to a later one.
+    split_version: u64,
+    /// Its pass, while another topic has the turn.
+    waiting: Option<Restamp>,
+}
+
 pub struct Restamp {
     topic: TopicId,
+    /// The version of the topics when the pass began.
+    version: u64,
     /// The number of the era that called for it.
     era: u32,
     sweep: Sweep,
@@ -49,7 +63,16 @@ pub struct Restamp {
     time_to_measure: Duration,
     /// The search that is with the disk.
     search: Option<(JobId, Search)>,
+    /// Whether it has asked for a page since it got the turn.
+    has_had_page: bool,
     has_ended: bool,
+}
+
+impl Restamp {
+    /// Whether it has finished a page and has more to go, so that another pass can take over.
+    fn is_between_pages(&self) -> bool {
+        self.has_had_page && self.names.is_empty() && self.pinned.is_empty() && self.sweep.can_ask()
+    }
 }
 
 /// The reads that one split takes.
@@ -74,57 +97,93 @@ struct Split {
     measured: Extent,
 }
 
+impl Leader {
+    /// What the control group is told of a shard that has this version of the topics. While passes are due, a second
+    /// report names the newest version that needs none, so that an answer need not wait for later changes.
+    pub fn topics_in_force(&self, version: u64) -> impl Iterator<Item = TopicsInForce> {
+        let (shard, unsplit) = (self.shard.0, self.unsplit_topics.keys().map(|topic| topic.0).collect());
+        let split_version = self.unsplit_topics.values().map(|it| it.split_version).min();
+        let earlier = split_version.map(|version| TopicsInForce { shard, version, unsplit: Vec::new() });
+        std::iter::once(TopicsInForce { shard, version, unsplit }).chain(earlier)
+    }
+}
+
 impl Leading<'_> {
-    /// Brings up to date what the control group is told of the passes, and says whether that has changed.
-    pub(super) fn note_unsplit_topics(&mut self) -> bool {
-        let unsplit = self.state.summary.topics.iter().filter(|eras| eras.periods_changed_in != 0);
-        let unsplit: Vec<u32> = unsplit.map(|eras| eras.topic().id).collect();
-        std::mem::replace(&mut self.leader.unsplit_topics, unsplit) != self.leader.unsplit_topics
+    /// Brings up to date what the control group is told of the passes.
+    pub(super) fn note_unsplit_topics(&mut self) {
+        let (leader, summary) = (&mut *self.leader, &self.state.summary);
+        let split_version = std::mem::replace(&mut leader.noted_topics_version, summary.topics_version);
+        let mut known = std::mem::take(&mut leader.unsplit_topics);
+        for eras in summary.topics.iter().filter(|eras| eras.periods_changed_in != 0) {
+            let topic = TopicId(eras.topic().id);
+            let unsplit = known.remove(&topic).unwrap_or(Unsplit { split_version, waiting: None });
+            leader.unsplit_topics.insert(topic, unsplit);
+        }
+    }
+
+    /// Call when the end of a pass has been applied, and with it all of its splits.
+    pub(super) fn restamped(&mut self, topic: TopicId, era: u32) {
+        if let Some(pass) =
+            self.leader.restamp.take_if(|it| it.has_ended && (it.topic, it.era) == (topic, era))
+            && let Some(unsplit) = self.leader.unsplit_topics.get_mut(&topic)
+        {
+            unsplit.split_version = pass.version;
+        }
+        self.note_unsplit_topics();
+        self.report_topics();
     }
 
     pub(super) fn tick_restamp(&mut self) {
-        if !self.leader.unsplit_topics.is_empty() && self.note_unsplit_topics() {
-            self.report_topics();
-        }
         self.choose_restamp();
-        if let Some(Restamp { sweep, names, .. }) = &mut self.leader.restamp
+        let is_alone = self.leader.unsplit_topics.len() == 1;
+        if let Some(Restamp { sweep, names, has_had_page, .. }) = &mut self.leader.restamp
             && names.is_empty()
-            && !sweep.is_over()
+            && sweep.can_ask()
+            && (is_alone || !*has_had_page)
             && self.host.load == Load::Normal
         {
+            *has_had_page = true;
             sweep.ask(PER_TICK.div_ceil(self.host.leaders.max(1)), self.leader.shard, self.state, self.host);
         }
         self.continue_restamp();
     }
 
-    /// Goes on with the present pass or begins the next. Topics take turns.
+    /// Goes on with the present pass or another. Topics take turns by the page, so a small one waits for no large one.
     fn choose_restamp(&mut self) {
-        let present = self.leader.restamp.as_ref().map(|it| (it.topic, it.era));
-        let summary = &self.state.summary;
-        if present
-            .is_some_and(|(topic, era)| summary.eras(topic).is_some_and(|it| it.periods_changed_in == era))
+        let Leader { restamp, unsplit_topics, last_restamped, .. } = &mut *self.leader;
+        if let Some(present) = restamp
+            && let Some(unsplit) = unsplit_topics.get_mut(&present.topic)
         {
-            return;
+            if !present.is_between_pages() {
+                return;
+            }
+            present.has_had_page = false;
+            unsplit.waiting = restamp.take();
         }
-        let due = summary.topics.iter().filter(|eras| eras.periods_changed_in != 0);
-        let next = due.min_by_key(|eras| present.is_some_and(|(last, _)| eras.topic().id <= last.0));
-        let next = next.map(|eras| (TopicId(eras.topic().id), eras.periods_changed_in));
+        let next = unsplit_topics.keys().copied().min_by_key(|&topic| Some(topic) <= *last_restamped);
+        let waiting = next.and_then(|topic| unsplit_topics.get_mut(&topic)?.waiting.take());
+        *last_restamped = next;
         self.drop_restamp();
-        let Some((topic, era)) = next else { return };
+        self.leader.restamp = waiting.or_else(|| self.begin_restamp(next?));
+    }
+
+    fn begin_restamp(&self, topic: TopicId) -> Option<Restamp> {
+        let era = self.state.summary.eras(topic)?.periods_changed_in;
         let (sweep, unsaved) = Sweep::begin(topic, Bytes::new(), None, self.state);
-        let (names, pinned) = (self.names_to_restamp(&unsaved), VecDeque::new());
-        self.leader.restamp = Some(Restamp {
+        Some(Restamp {
             topic,
+            version: self.state.summary.topics_version,
             era,
             sweep,
-            names,
-            pinned,
+            names: self.names_to_restamp(&unsaved),
+            pinned: VecDeque::new(),
             from: 0,
             split_at: None,
             time_to_measure: MEASURING_TIME,
             search: None,
+            has_had_page: false,
             has_ended: false,
-        });
+        })
     }
 
     pub(super) fn drop_restamp(&mut self) {

@@ -87,6 +87,11 @@ impl Sweep {
         ));
     }
 
+    /// Whether a page is left, and none is on its way.
+    pub fn can_ask(&self) -> bool {
+        !self.is_over && self.asked.is_none()
+    }
+
     pub fn awaits(&self, job: JobId) -> bool {
         self.asked.as_ref().is_some_and(|asked| asked.job == job)
     }

@@ -9,7 +9,7 @@ use super::{Leader, Leading};
 use crate::command::{Action, Change};
 use crate::counters::Counters;
 use crate::host::Host;
-use crate::ids::{GroupId, SessionId};
+use crate::ids::{GroupId, SessionId, TopicId};
 use crate::state::{Applied, Observer, Outcome, SlotId, State, Subject};
 
 /// Watches a replica apply its entries. On a follower it does nothing.
@@ -71,6 +71,12 @@ impl Observer for Watch<'_> {
     fn renewed(&mut self, state: &mut State, subject: Subject) {
         if let Some(leader) = self.leader.as_deref_mut() {
             Leading { leader, state, host: self.host }.reconsider(subject.slot, subject.record);
+        }
+    }
+
+    fn restamped(&mut self, state: &mut State, topic: TopicId, era: u32) {
+        if let Some(leader) = self.leader.as_deref_mut() {
+            Leading { leader, state, host: self.host }.restamped(topic, era);
         }
     }
 

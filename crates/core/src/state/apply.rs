@@ -51,6 +51,7 @@ pub trait Observer {
     fn abandoned(&mut self, _: &mut State, _: Subject) {}
     fn acquitted(&mut self, _: &mut State, _: Subject) {}
     fn renewed(&mut self, _: &mut State, _: Subject) {}
+    fn restamped(&mut self, _: &mut State, _: TopicId, _era: u32) {}
     fn groups_removed(&mut self, state: &mut State, groups: &[GroupId]);
 }
 
@@ -265,6 +266,7 @@ impl State {
                     {
                         eras.periods_changed_in = 0;
                     }
+                    observer.restamped(self, topic, era);
                 }
                 Command::Full(topic, full) => {
                     self.summary.eras_mut(topic).into_iter().for_each(|eras| eras.census.full = full)

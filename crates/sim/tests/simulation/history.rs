@@ -254,6 +254,71 @@ fn a_shorter_history_is_exact_when_it_is_answered_after_a_failover() {
     });
 }
 
+/// Gives the topic `default` so many channels that a pass through them takes about half a second. They come after `chat`.
+fn add_many_channels(world: &mut World, client: ClientId) {
+    for batch in 0..50 {
+        let subject = |number| Subject::new("default", &format!("other-{batch}-{number}"));
+        for send in Vec::from_iter((0..100).map(|number| world.send(client, &subject(number), 1))) {
+            world.outcome(send).unwrap();
+        }
+    }
+    world.run_for(seconds(2));
+}
+
+fn begin_change(world: &mut World, client: ClientId, topic: &str, history: u64) -> Ticket {
+    let change = TopicChange { name: topic.into(), history: Some(history), ..TopicChange::default() };
+    world.administer(client, Operation::SetTopic(change))
+}
+
+#[test]
+fn a_change_of_history_is_answered_while_more_keep_coming() {
+    play_so_often(1, with_short_memory, |world, client| {
+        let sent = fill(world, client);
+        add_many_channels(world, client);
+        let mut calls = Vec::new();
+        for number in 0..30 {
+            calls.push(begin_change(world, client, "default", 20_000 - 4 * number));
+            world.run_for(Duration::from_millis(100));
+        }
+        assert!(calls[..10].iter().all(|&call| world.has_ended(call)), "a change waits for later ones");
+        assert_ne!(first(world, client), Some(sent[0].0));
+        for call in calls {
+            world.outcome(call).unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_pass_that_began_before_a_change_of_history_does_not_answer_it() {
+    play_so_often(1, with_short_memory, |world, client| {
+        let sent = fill(world, client);
+        add_many_channels(world, client);
+        let earlier = begin_change(world, client, "default", 1_000_000);
+        world.run_for(Duration::from_millis(200));
+        let later = begin_change(world, client, "default", 20_000);
+        world.outcome(earlier).unwrap();
+        assert!(!world.has_ended(later), "a change is answered before its pass");
+        world.outcome(later).unwrap();
+        assert_each_leaves_in_time(world, client, &sent);
+    });
+}
+
+#[test]
+fn a_change_of_a_small_topic_s_history_does_not_wait_for_a_large_one_s() {
+    play_so_often(1, with_short_memory, |world, client| {
+        create_logs(world, client);
+        let sent = fill(world, client);
+        add_many_channels(world, client);
+        let large = begin_change(world, client, "default", 20_000);
+        world.run_for(Duration::from_millis(50));
+        let small = begin_change(world, client, "logs", 20_000);
+        world.outcome(small).unwrap();
+        assert!(!world.has_ended(large), "a small topic waits for a large one");
+        world.outcome(large).unwrap();
+        assert_each_leaves_in_time(world, client, &sent);
+    });
+}
+
 fn log() -> Subject {
     Subject::new("logs", "log")
 }
