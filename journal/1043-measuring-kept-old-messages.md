@@ -5,8 +5,8 @@ The call timed out, as did one for another topic, and the messages stayed for 2.
 
 **Cause.** The split was logged only after every message in it had been read. A limit in bytes hardly bounds their number.
 
-**Fix.** A shard's pass spends at most 2 s on measuring, and then logs its splits without sizes.
+**First fix.** A shard's pass spent at most 2 s on measuring, and then logged its splits without sizes. Their bytes counted towards the limit for up to the new `history`, so sends were wrongly refused.
 
-**Cost.** The bytes of those splits count towards the limit for up to the new `history`, as all did before 1042. Taking the lengths from the index would be quicker, and has not been tried.
+**Fix.** The lengths [come from the index](1042-messages-that-had-gone-still-counted.md), and the limit of 2 s has gone.
 
-**Test.** The case failed in two of two runs, and now passes. The simulator does not slow single reads, so `scripts/test` runs it.
+**Test.** The case failed in two of two runs, and now passes. It also requires that the messages which have gone no longer count. The simulator does not slow single reads, so `scripts/test` runs it.

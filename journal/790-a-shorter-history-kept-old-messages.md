@@ -21,4 +21,4 @@ A channel with several messages costs up to six searches and as many commands. A
 A split leaves the stamp's bytes with its later part, since their division is not known. So in a topic without groups they count towards `max_unread_bytes` for as long as they did.
 
 **Tests.** `history::messages_leave_by_their_own_times_after_the_history_is_shortened` in the simulator, with the mutant `history-stamps-are-never-split`, and the same through a failover.
-The model checks each `Restamp` against the message's own time. The bytes [are now divided](1042-messages-that-had-gone-still-counted.md) in a topic that has such a limit.
+The model checks each `Restamp` against the message's own time. The bytes [are now divided](1042-messages-that-had-gone-still-counted.md).

@@ -45,6 +45,11 @@ async def main():
         await asyncio.sleep(0.2)
     stayed = time.time() - began
     outcomes = await asyncio.gather(big, small)
+    await client.admin.set_topic("big", max_unread_bytes=100_000)
+    try:
+        await client.send("log", "new", topic="big")
+    except runnel.Error as error:
+        judge(False, f"The messages that have gone still count: {error}")
     judge(outcomes == ["ok", "ok"], f"The changes ended with {outcomes}, and messages older than the history stayed for {stayed:.0f} s.")
 
 asyncio.run(main())

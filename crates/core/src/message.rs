@@ -55,13 +55,6 @@ impl<'a> Stored<'a> {
         });
     }
 
-    /// The length of the encoding from which a message was read.
-    pub fn length_of(topic: TopicId, channel: &[u8], message: wire::Message) -> u64 {
-        let (mut out, send) = (Vec::new(), wire::Send { body: message.body, headers: message.headers });
-        Stored::encode(&mut out, topic, channel, message.time, &send);
-        out.len() as u64
-    }
-
     /// Appends a tombstone. The lost message's time is not known, so `time` is only an upper bound.
     pub fn encode_tombstone(out: &mut Vec<u8>, topic: TopicId, channel: &[u8], time: LogTime) {
         Stored::encode_with(out, topic, channel, time, |_| {});

@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use runnel_proto::{Position, id, wire};
 
-use crate::channel::{Key, Run};
+use crate::channel::{Extent, Key, Run};
 use crate::codec::{Malformed, Put, Reader};
 use crate::ids::{GroupId, LogTime, SessionId, SpaceId, TopicId};
 use crate::message::{Address, Location};
@@ -107,6 +107,8 @@ pub enum Job {
     Load(SpaceId, Records),
     /// Gives [`Done::Read`].
     Read(JobId, Read),
+    /// Adds up the lengths of the messages from `first` to `last`, from the index alone. Gives [`Done::Measured`].
+    Measure(JobId, Read),
     /// Gives [`Done::Listed`].
     List(JobId, List),
     /// Reads back entries' data for a follower that lags. Gives [`Done::Entries`].
@@ -140,6 +142,8 @@ pub enum Done {
     Loaded(SpaceId, Records),
     /// At least one message, unless none was as late as `since`.
     Read(JobId, Result<Vec<wire::Message>, Missing>),
+    /// The size of the first few messages. It ends early on a slow disk, and at a message that the index does not have.
+    Measured(JobId, Extent),
     /// Stored records in the order of their names, settled or not. Fewer than `limit` only at the end.
     Listed(JobId, Records),
     /// A read or a listing has made progress but taken long, and must be run again for the rest. So a slow disk

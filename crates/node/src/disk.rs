@@ -201,7 +201,7 @@ impl<R: Fn(Result<Done, Error>)> Worker<R> {
 
     /// Runs a job, and times it if it is a leader's read. Reporting the result can wait for the engine, and is not timed.
     fn read(&self, job: Job, start: &ReadStart) {
-        if !matches!(job, Job::Read(..) | Job::List(..)) {
+        if !matches!(job, Job::Read(..) | Job::Measure(..) | Job::List(..)) {
             return self.run(job);
         }
         self.step(|store, done| {

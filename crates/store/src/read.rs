@@ -7,7 +7,7 @@ use std::mem::take;
 use std::time::Duration;
 
 use bytes::Bytes;
-use runnel_core::channel::{Key, RUN_LENGTH, Record, Run, decode_run};
+use runnel_core::channel::{Extent, Key, RUN_LENGTH, Record, Run, decode_run};
 use runnel_core::ids::SpaceId;
 use runnel_core::message::{Location, Stored};
 use runnel_core::storage::{Done, EntryHeader, List, Missing, Read, Records};
@@ -208,6 +208,22 @@ pub fn messages(
     Ok(Some(Ok(messages)))
 }
 
+/// See [`runnel_core::storage::Job::Measure`].
+pub fn measure(parts: &Parts, read: &Read) -> Result<Extent, Error> {
+    let index = parts.ledger.view().index;
+    let mut finder = Finder::new(read.space, Key { topic: read.topic, name: &read.name }, &read.known);
+    let (mut extent, mut turn) = (Extent::default(), Turn::begin(parts));
+    for seq in read.first.seq..=read.last {
+        let Some(length) = finder.length(parts, &*index, Position::new(read.first.life, seq))? else { break };
+        extent.messages += 1;
+        extent.bytes += u64::from(length);
+        if seq.is_multiple_of(RUN_LENGTH) && turn.is_over(0) {
+            break;
+        }
+    }
+    Ok(extent)
+}
+
 /// A message's bytes, which have passed their checksum.
 pub struct Verified(pub Bytes);
 
@@ -284,6 +300,15 @@ impl<'a> Finder<'a> {
             parts.counters.moved_reads.add(1);
             location = moved;
         }
+    }
+
+    /// A message's length, which a move does not change. A run is dropped once all its messages have moved.
+    fn length(&mut self, parts: &Parts, runs: &dyn Snapshot, at: Position) -> Result<Option<u32>, Error> {
+        let location = match self.first_written(runs, at)? {
+            None => run_at(&*parts.ledger.view().index, IndexKey::Moved(self.space, at))?.pop(),
+            found => found,
+        };
+        Ok(location.map(|it| it.length))
     }
 
     fn first_written(&mut self, runs: &dyn Snapshot, at: Position) -> Result<Option<Location>, Error> {

@@ -122,6 +122,7 @@ impl Store {
                     None => Done::Unfinished(id, Job::Read(id, read)),
                 }
             }
+            Job::Measure(id, read) => Done::Measured(id, read::measure(parts, &read)?),
             Job::Entries(id, wanted) => {
                 Done::Entries(id, or_damaged(read::entries(parts, &wanted), Err(Missing::Damaged), done)?)
             }

@@ -53,6 +53,14 @@ impl Broker {
                     }
                 }
             }
+            Done::Measured(job, extent) => {
+                let (shard, _) = self.finish(job);
+                if let Some(mut leading) =
+                    self.replicas.touch(shard).and_then(|replica| replica.leading(&mut self.host))
+                {
+                    leading.measured(job, extent);
+                }
+            }
             Done::Unfinished(id, rest) => self.host.jobs.go_on(id, rest),
             Done::Listed(job, records) => {
                 let (shard, _) = self.finish(job);

@@ -10,7 +10,6 @@
 //! calls that came before its start, and another pass follows for the others.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use bytes::Bytes;
 use runnel_proto::{Position, wire};
@@ -19,23 +18,19 @@ use super::sweep::Sweep;
 use super::{Leader, Leading};
 use crate::channel::{Extent, Key, Record};
 use crate::command::Command;
-use crate::config::Instant;
 use crate::host::{Load, Purpose};
 use crate::ids::{LogTime, TopicId};
-use crate::message::Stored;
 use crate::peer::TopicsInForce;
 use crate::state::SlotId;
-use crate::storage::{JobId, Missing, Read, Records};
+use crate::storage::{Job, JobId, Missing, Records};
 use crate::summary::Summary;
 
 /// A node looks at 20,000 records a second at most.
 const PER_TICK: usize = 500;
 /// So many records are loaded ahead of their turns.
 const MAX_PINNED: usize = 32;
-/// One read measures at most so many messages.
-const MEASURED_AT_ONCE: u64 = 256;
-/// A pass spends at most this long on measuring. Old messages stay meanwhile, which is worse than counting their bytes.
-const MEASURING_TIME: Duration = Duration::from_secs(2);
+/// One job measures at most so many messages.
+const MEASURED_AT_ONCE: u32 = 8_192;
 
 /// A topic whose stamps have yet to be split for its present `history`.
 pub struct Unsplit {
@@ -59,8 +54,6 @@ pub struct Restamp {
     from: LogTime,
     /// The message of the latest split, which the record may not show yet.
     split_at: Option<Position>,
-    /// What is left of [`MEASURING_TIME`].
-    time_to_measure: Duration,
     /// The search that is with the disk.
     search: Option<(JobId, Search)>,
     /// Whether it has asked for a page since it got the turn.
@@ -83,8 +76,8 @@ enum Search {
     /// For the time of the message ahead of that one, which is known to be before `before`. The new stamp needs the
     /// exact time, because once it has aged, it decides whether a read since a time would miss anything.
     Time { message: Position, before: LogTime },
-    /// For the size of the part that is split off, since that moment.
-    Size(Split, Instant),
+    /// For the size of the part that is split off. Any topic may get a limit that counts it.
+    Size(Split),
 }
 
 /// A split that has yet to be logged.
@@ -179,7 +172,6 @@ impl Leading<'_> {
             pinned: VecDeque::new(),
             from: 0,
             split_at: None,
-            time_to_measure: MEASURING_TIME,
             search: None,
             has_had_page: false,
             has_ended: false,
@@ -273,38 +265,35 @@ impl Leading<'_> {
                 let sent_by = summary.latest_for(sent_at);
                 if let Some(at) = record.stamp_to_split(message, sent_by) {
                     let earlier = restamp.split_at.replace(message).filter(|it| it.life == message.life);
-                    let first = record.first_in_stamp(at).max(earlier.map_or(0, |it| it.seq + 1));
-                    // Only then do a stamp's bytes count.
-                    let is_limited = record.cursors.is_empty()
-                        && summary.eras(restamp.topic).is_some_and(|it| it.topic().max_unread_bytes != 0);
-                    let is_measured = is_limited && !restamp.time_to_measure.is_zero();
-                    let next = if is_measured { first } else { message.seq + 1 };
+                    let next = record.first_in_stamp(at).max(earlier.map_or(0, |it| it.seq + 1));
                     self.measure_or_log(slot, Split { message, sent_by, next, measured: Extent::default() });
                 }
             }
-            (Search::Size(mut split, since), Ok(Some(_)))
-                if self.host.now < since + restamp.time_to_measure =>
-            {
-                restamp.time_to_measure -= self.host.now - since;
-                let key = self.state.table.get(slot).0;
-                for message in result.into_iter().flatten() {
-                    split.next += 1;
-                    split.measured.messages += 1;
-                    split.measured.bytes += Stored::length_of(key.topic, key.name, message);
-                }
-                self.measure_or_log(slot, split);
-            }
-            // A message can't be read, or the time is up. So the bytes stay with the later part.
-            (Search::Size(split, since), _) => {
-                restamp.time_to_measure = restamp.time_to_measure.saturating_sub(self.host.now - since);
-                let next = split.message.seq + 1;
-                self.measure_or_log(slot, Split { next, measured: Extent::default(), ..split });
-            }
+            (Search::Size(_), _) => unreachable!("measuring reads no message"),
         }
         self.continue_restamp();
     }
 
-    /// Reads the next messages of a split's earlier part, or logs the split if none is left.
+    /// Takes the size of the next messages of a split's earlier part.
+    pub fn measured(&mut self, job: JobId, extent: Extent) {
+        let Some(restamp) = &mut self.leader.restamp else { return };
+        let Some((_, Search::Size(mut split))) = restamp.search.take_if(|(awaited, _)| *awaited == job)
+        else {
+            return;
+        };
+        if extent.messages == 0 {
+            // The messages have gone meanwhile, or the index is damaged. Any bytes stay with the later part.
+            (split.next, split.measured) = (split.message.seq + 1, Extent::default());
+        }
+        split.next += extent.messages;
+        split.measured.messages += extent.messages;
+        split.measured.bytes += extent.bytes;
+        let slot = restamp.pinned[0];
+        self.measure_or_log(slot, split);
+        self.continue_restamp();
+    }
+
+    /// Measures the next messages of a split's earlier part, or logs the split if none is left.
     fn measure_or_log(&mut self, slot: SlotId, split: Split) {
         let (record, Split { message, sent_by, next, measured }) = (self.state.record(slot), &split);
         if record.stamp_to_split(*message, *sent_by).is_none() {
@@ -317,10 +306,9 @@ impl Leading<'_> {
             return;
         }
         let job = self.host.jobs.expect(self.leader.shard, Purpose::Sweep);
-        let limit = (message.seq + 1 - next).min(MEASURED_AT_ONCE) as u32;
-        self.push_read(job, Read { may_end_early: true, ..self.plan_read(slot, &record, *next, limit, 0) });
-        self.leader.restamp.as_mut().expect("the split is its own").search =
-            Some((job, Search::Size(split, self.host.now)));
+        let limit = (message.seq + 1 - next).min(MEASURED_AT_ONCE.into()) as u32;
+        self.host.jobs.push(Job::Measure(job, self.plan_read(slot, &record, *next, limit, 0)));
+        self.leader.restamp.as_mut().expect("the split is its own").search = Some((job, Search::Size(split)));
     }
 }
 

@@ -380,9 +380,7 @@ fn a_channel_that_is_split_twice_counts_exactly_what_it_still_holds() {
     });
 }
 
-/// This bug is open, and is among the README's known issues.
 #[test]
-#[should_panic(expected = "messages that have gone still count")]
 fn messages_that_a_shorter_history_has_taken_count_towards_no_later_limit() {
     play_so_often(1, with_short_memory, |world, client| {
         let logs = create_logs(world, client);
@@ -395,6 +393,34 @@ fn messages_that_a_shorter_history_has_taken_count_towards_no_later_limit() {
         set(world, TopicChange { history: Some(20_000), ..logs.clone() });
         set(world, TopicChange { max_unread_bytes: Some(1_000), ..logs });
         assert_eq!(world.inspect(client, &log()).unwrap().first.map(|it| it.seq), Some(2));
+        assert!(is_taken(world, 10), "messages that have gone still count");
+    });
+}
+
+#[test]
+fn a_split_of_very_many_messages_is_counted_exactly_once_the_last_group_has_gone() {
+    play_so_often(1, with_short_memory, |world, client| {
+        let set =
+            |world: &mut World, change| assert_eq!(world.ask(client, Operation::SetTopic(change)), Ok(()));
+        let topic = TopicChange { name: "default".into(), ..TopicChange::default() };
+        let limit = |bytes| TopicChange { max_unread_bytes: Some(bytes), ..topic.clone() };
+        let is_taken = |world: &mut World, bytes| {
+            let send = world.send(client, &chat(), bytes);
+            world.outcome(send).is_ok()
+        };
+        set_history(world, client, NEVER);
+        // These take two jobs to measure.
+        for _ in 0..90 {
+            for send in Vec::from_iter((0..100).map(|_| world.send(client, &chat(), 1))) {
+                world.outcome(send).unwrap();
+            }
+        }
+        world.run_for(seconds(40));
+        assert!(is_taken(world, 2_000));
+        set_history(world, client, 20_000);
+        set(world, TopicChange { remove_groups: vec!["default".into()], ..limit(2_000) });
+        assert!(!is_taken(world, 10), "messages that are held do not count");
+        set(world, limit(2_100));
         assert!(is_taken(world, 10), "messages that have gone still count");
     });
 }
