@@ -12,7 +12,7 @@
 | Such a loan gets a random place | It breaks the promised order. |
 | An untaken loan goes to the very front | Each worker would reverse their order, which can starve some again. |
 
-**Cost.** `Call` has one more optional field, and the log's detach a flag. A loan that ends in another way before it is taken, by its deadline or its worker's death, still goes to the back.
+**Cost.** `Call` has one more optional field, and the log's detach a flag. A loan that ended in another way before it was taken, by its deadline or its worker's death, still went to the back. [Entry 1140](1140-untaken-loans-were-recalled.md) has that.
 
 **Tests.** `untaken-loans-lose-their-turn` passes. `loans_that_the_application_never_took_keep_their_places` has the mutant `pool-untaken-loan-goes-to-the-back`, and its twin for a new pool has `pool-untaken-loan-counts-as-a-turn`.
 Each library tests that it marks only untaken loans.

@@ -640,3 +640,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [979](979-slowly-returned-volumes.md) Volumes that return after a slow reboot leave nodes waiting. It is open.
 - [1101](1101-a-hung-disk-beside-a-slow-one.md) A leader whose disk hangs finds no successor beside a slow disk. It is open.
 - [1102](1102-a-freeze-over-slow-links.md) A freeze over slow links sometimes keeps a send waiting for over 10 s. It is open.
+- [1140](1140-untaken-loans-were-recalled.md) Untaken loans were recalled, and the same channels lost their turn in every round.

@@ -781,6 +781,24 @@ fn loans_that_the_application_never_took_keep_their_places() {
     });
 }
 
+/// This bug is open, and is among the README's known issues.
+#[test]
+#[should_panic(expected = "no application has had it")]
+fn a_loan_that_a_dead_worker_never_took_keeps_its_place() {
+    let pace = Duration::from_millis(300)..Duration::from_millis(400);
+    let setup = |seed| Setup { pace: pace.clone(), ..with_short_memory(seed) };
+    play_so_often(1, setup, |world, client| {
+        ["a", "b"].iter().for_each(|name| send_to(world, client, name));
+        let victim = world.add_client();
+        let worker = world.join_pool(victim, one_at_a_time());
+        world.run_for(Duration::from_millis(200));
+        assert_eq!((world.counter(A, "loans"), world.worker(worker).loans.len()), (1, 0));
+        world.kill_client(victim);
+        world.run_for(seconds(5));
+        assert_eq!(serve_once(world, client, ""), "a", "no application has had it");
+    });
+}
+
 #[test]
 fn loans_that_the_application_never_took_keep_their_places_in_a_new_pool() {
     assert_untaken_loans_keep_their_places(|world, client| served_after_a_failover(world, client, 4));
