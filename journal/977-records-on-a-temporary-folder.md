@@ -8,8 +8,8 @@ It served, and 40 acknowledged messages were lost. With no rollback, three nodes
 **Fix.** A node that waits for leaders on an empty disk says so, in `Beat::is_provisional`. Its records then count only as the first mark of their run, so they confirm no write, and it is entrusted with nothing later.
 There are two exceptions, without which it and the leader that it awaits would wait for each other. A disk that has taken part in a salvage is not provisional, and its former one is refused anyway. And a provisional record counts for the recall of an excuse.
 
-**What is left.** [978](978-a-waiting-empty-disk-confirmed-writes.md) and [979](979-slowly-returned-volumes.md) found two gaps. By reading, a copy of a disk that has an excuse can start on the word of a former disk, if the recall was recorded only on the temporary one. A node that restarts while a witness is on a temporary folder
-finds that witness forgetful once its volume is back.
+**Corrected since.** [978](978-a-waiting-empty-disk-confirmed-writes.md), [979](979-slowly-returned-volumes.md) and [1120](1120-a-returned-volume-revived-an-excuse.md) found three gaps. A provisional record now counts for no recall,
+and for no start unless an operator has chosen the disk.
 
 **Cost.** A node confirms no writes while fewer than half of its witnesses are up on disks that count. That takes three of four that are down or empty. A vouch for an empty disk makes it count.
 Seed 12000014 met that cost: of five nodes one was down, one hung and one was empty. No rule can both serve then and survive the return of the former disk, so the judge of availability now

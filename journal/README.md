@@ -637,7 +637,8 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [1110](1110-old-damage-refused-a-read-since.md) A damaged message refused a read since a later time.
 - [1111](1111-damage-in-a-cluster-of-two.md) Damage can stop a shard of a cluster of two, or keep the cluster from rest. It is open.
 - [978](978-a-waiting-empty-disk-confirmed-writes.md) An empty disk that waited for its witnesses confirmed writes, and its volume's return hid a rollback.
-- [979](979-slowly-returned-volumes.md) Volumes that return after a slow reboot leave nodes waiting. It is open.
+- [979](979-slowly-returned-volumes.md) Volumes that return after a slow reboot left nodes waiting.
+- [1120](1120-a-returned-volume-revived-an-excuse.md) A returned volume let a rolled-back disk use an excuse that had ended.
 - [1101](1101-a-hung-disk-beside-a-slow-one.md) A leader whose disk hangs finds no successor beside a slow disk. It is open.
 - [1102](1102-a-freeze-over-slow-links.md) A freeze over slow links sometimes keeps a send waiting for over 10 s. It is open.
 - [1140](1140-untaken-loans-were-recalled.md) Untaken loans were recalled, and the same channels lost their turn in every round.

@@ -163,6 +163,12 @@ pub struct Beat {
     /// The sender runs on an empty folder. Its former disk may yet return, without what it records meanwhile.
     #[prost(bool, tag = "977")]
     pub is_provisional: bool,
+    /// For a provisional receiver: the sender's start, or the end of its excuse, waits for a record that will last.
+    #[prost(bool, tag = "1120")]
+    pub awaits_record: bool,
+    /// For a provisional receiver: the sender's replicas of the shards that are placed on the receiver.
+    #[prost(message, repeated, tag = "1121")]
+    pub memberships: Vec<Membership>,
     /// The nodes for which both are witnesses, and of which the sender has no record.
     #[prost(uint32, repeated, tag = "25")]
     pub asks_about: Vec<u32>,
@@ -181,6 +187,29 @@ pub struct Beat {
     /// The runs that the sender has learnt of since its last beat on this link.
     #[prost(message, repeated, tag = "830")]
     pub runs: Vec<Run>,
+}
+
+/// What a replica knows of its shard's voters. It tells a node with an empty disk whether they can do without its former one.
+#[derive(Clone, PartialEq, Eq, prost::Message)]
+pub struct Membership {
+    /// The shard.
+    #[prost(uint32, tag = "1")]
+    pub shard: u32,
+    /// The replica's id.
+    #[prost(uint64, tag = "2")]
+    pub replica: u64,
+    /// The last entry that it has applied.
+    #[prost(uint64, tag = "3")]
+    pub index: u64,
+    /// The voters as of that entry, without those that an exchange is adding.
+    #[prost(uint64, repeated, tag = "4")]
+    pub old_voters: Vec<u64>,
+    /// The voters without those that an exchange is removing.
+    #[prost(uint64, repeated, tag = "5")]
+    pub new_voters: Vec<u64>,
+    /// The replica has a copy of the shard, and has found no damage in it.
+    #[prost(bool, tag = "6")]
+    pub is_intact: bool,
 }
 
 /// A shard has committed a version of the topics, and no earlier leader can still be serving it under older ones.

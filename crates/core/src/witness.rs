@@ -375,13 +375,13 @@ impl Witnessing {
         Ok(())
     }
 
-    /// How much counts of a record that goes if the witness's former disk returns. It counts for the start of a run, and for
-    /// the recall of an excuse: that witness may be waiting for a leader which needs both. It confirms no other write.
-    pub fn worth_of_provisional(&self, recorded: Mark) -> Mark {
-        match self.excuse.stage {
-            Stage::Recalled(_) => recorded,
-            _ => Mark { writes: 0, ..recorded },
-        }
+    /// Whether this node waits for a record of its start or of the end of its excuse, and one by `witness` would help.
+    pub fn awaits_record_by(&self, witness: NodeId) -> bool {
+        let is_starting =
+            !self.is_established() && self.awaited().is_empty() && (!self.blank || self.has_begun());
+        (is_starting || matches!(self.excuse.stage, Stage::Recalled(_)))
+            && self.witnesses().any(|node| node == witness)
+            && (is_starting || !self.excuse.witnesses.contains(&witness))
     }
 
     /// Holds a run's witnesses to what they have recorded, as far as they could learn it again from each other.

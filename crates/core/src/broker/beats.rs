@@ -148,8 +148,12 @@ impl Broker {
         // One that has a newer description may no longer be a witness.
         let is_answer = moment.is_some() && beat.cluster_version <= self.followed.version;
         let answer = (is_answer && !self.host.health.serving).then(|| self.weigh(from, &beat));
+        // A record that goes if the witness's former disk returns would expose no copy of this disk, so it counts for
+        // nothing. It is enough for a start only if an operator has chosen this disk.
+        let is_chosen = self.witnessing.is_vouched_for() || self.is_salvage_source;
         let recorded = match beat.is_provisional {
-            true => self.witnessing.worth_of_provisional(beat.recorded),
+            true if is_chosen => Mark { writes: 0, ..beat.recorded },
+            true => Mark::default(),
             false => beat.recorded,
         };
         if let Err(why) = self.witnessing.testimony(from, beat.heard, recorded, answer) {
@@ -196,6 +200,7 @@ impl Broker {
         let has_newer_topics = peer.topics_in_force != beat.topics_in_force;
         peer.topics_in_force = take(&mut beat.topics_in_force);
         peer.topics_with_excess_eras = take(&mut beat.topics_with_excess_eras);
+        peer.is_provisional = beat.is_provisional;
         peer.shard_rooms.clone_from(&beat.shard_rooms);
         peer.run = if beat.health.serving { beat.mark.run } else { peer.run };
         let has_newest_time = !peer.has_told_time_of(beat.sent);
@@ -209,6 +214,7 @@ impl Broker {
         }
         if let Some(since) = moment {
             self.note_leaders(&beat.replicas, since);
+            self.note_voters(from, &beat);
         }
         self.check_time();
         self.witnesses_changed();
@@ -404,6 +410,8 @@ impl Broker {
             mark: host.peers.mark,
             at_start: self.witnessing.at_start(),
             is_provisional: self.is_provisional(),
+            awaits_record: peer.is_provisional && self.witnessing.awaits_record_by(node),
+            memberships: self.memberships_for(node),
             asks_about: self.questions_for(node),
             hearsay: self.hearsay_for(node),
             heard: testimony.heard,

@@ -65,6 +65,8 @@ pub struct Peer {
     pub cluster_sent_at: Option<Instant>,
     told: Mark,
     out: frame::Writer,
+    /// It runs on an empty folder, and has begun no run.
+    pub is_provisional: bool,
 }
 
 impl Peer {

@@ -15,7 +15,7 @@ use crate::consensus::{APPEND_BYTES, Follower};
 use crate::host::{Extremes, Fetch, Host, Purpose};
 use crate::ids::ReplicaId;
 use crate::notes::LogEnd;
-use crate::peer::{Lead, Report};
+use crate::peer::{Lead, Membership, Report};
 use crate::storage::{Job, Missing};
 
 /// How many reads for lagging followers a node has under way at once.
@@ -230,6 +230,21 @@ impl Replica {
             has_no_copy: !self.has_copy(),
             damaged_at: self.repair.is_damaged.then(|| LogEnd::of(&self.state.summary)),
             offered_bytes: self.offer_to(node, host),
+        }
+    }
+
+    /// What a node that may have an empty disk is told of this replica.
+    pub fn membership(&self) -> Membership {
+        let summary = &self.state.summary;
+        let without =
+            |these: &[u64]| summary.voters.iter().copied().filter(|id| !these.contains(id)).collect();
+        Membership {
+            shard: self.shard.0,
+            replica: self.id().0,
+            index: summary.index,
+            old_voters: without(&summary.coming),
+            new_voters: without(&summary.going),
+            is_intact: self.has_copy() && !self.repair.is_damaged,
         }
     }
 

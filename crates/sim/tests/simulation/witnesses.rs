@@ -201,3 +201,49 @@ fn an_empty_disk_that_waits_for_a_leader_helps_to_recall_an_excuse() {
     world.await_whole();
     world.sent(client);
 }
+
+/// The former disk would return without the recall, and let a copy that has the excuse start on its word alone.
+#[test]
+fn an_empty_disk_whose_former_one_may_return_ends_no_excuse() {
+    let mut world = World::ready(Setup::plain(3, 0));
+    let client = world.add_client();
+    world.isolate(C);
+    world.run_for(seconds(12));
+    assert_eq!(world.gauge(A, "excused_witnesses"), 1);
+    assert!(world.wipe(B));
+    world.start(B);
+    // B does not hear from C, so it begins no run.
+    world.mend(A, C);
+    world.mend(C, A);
+    world.run_for(seconds(3));
+    let send = world.send(client, &chat(), 100);
+    world.run_for(seconds(4));
+    assert!(world.status(B).unwrap().detail.contains("folder is empty"));
+    assert!(!world.has_ended(send), "a send has been confirmed on the excused witness's record alone");
+
+    world.rejoin(C);
+    world.outcome(send).unwrap();
+    world.await_whole();
+}
+
+#[test]
+fn a_node_with_an_excuse_restarts_beside_an_empty_disk_once_the_third_node_is_back() {
+    for seed in 0..5 {
+        let mut world = World::ready(Setup::plain(3, seed));
+        let client = world.add_client();
+        world.kill(C);
+        world.run_for(seconds(12));
+        let first = world.sent(client);
+        assert!(world.wipe(B));
+        world.start(B);
+        world.run_for(seconds(2));
+        world.kill(A);
+        world.start(A);
+        world.run_for(seconds(3));
+        assert!(world.is_waiting(A), "a record on the empty disk has let a run start");
+
+        world.start(C);
+        world.await_whole();
+        assert_eq!(world.sent(client), first.next());
+    }
+}

@@ -62,6 +62,8 @@ impl Log for Notes {
 pub struct Machine {
     pub disk: Disk,
     pub broker: Broker,
+    /// Its own disk, while it runs on an empty folder.
+    pub volume: Option<Disk>,
     notes: Notes,
     unsynced: Vec<usize>,
 }
@@ -78,7 +80,8 @@ impl Machine {
         let start = Start { config, cluster, node, disk: disk.id, seed, now: Instant::ZERO, boot: None };
         let log = disk.notes.iter().cloned().map(Logged::Note).collect();
         let broker = Broker::start(start, Recovered { mark: disk.mark, spaces: Vec::new(), log }).unwrap();
-        let mut machine = Machine { notes: Notes(disk.notes.clone()), disk, broker, unsynced: Vec::new() };
+        let mut machine =
+            Machine { notes: Notes(disk.notes.clone()), disk, broker, volume: None, unsynced: Vec::new() };
         machine.broker.set_time(Instant::ZERO, WALL);
         machine.broker.host.clock.start_from(WALL, WALL, Instant::ZERO);
         machine.flush();
@@ -105,7 +108,7 @@ impl Machine {
         self.broker.host.peers.all.entry(node).or_default();
         let mut beat = self.broker.beat_for(node);
         // Witnesses begin no runs here, so one that has heard of leaders stands for one that has begun its first.
-        beat.is_provisional &= !self.broker.unled_shards().is_empty();
+        beat.is_provisional &= self.volume.is_some() || !self.broker.unled_shards().is_empty();
         Kind::Beat(beat)
     }
 

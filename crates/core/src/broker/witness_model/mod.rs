@@ -9,7 +9,7 @@ mod machine;
 mod steps;
 mod world;
 
-use steps::{EXCUSING, LEADERLESS, LEAP, PHRASES, RETURN_FROM_THE_DEAD, Step};
+use steps::{EXCUSING, LEADERLESS, LEAP, PHRASES, RETURN_FROM_THE_DEAD, Step, UNMOUNTED};
 use world::World;
 
 /// The same numbers for the same seed.
@@ -85,6 +85,13 @@ fn no_disk_that_lacks_a_witnessed_write_begins_a_run_while_empty_disks_wait_for_
         let (seeds, [witnessed, _, found_out, _]) = play_many(sizes, &[phrases, &LEADERLESS].concat());
         assert!(witnessed.min(found_out) > seeds / 4);
     }
+}
+
+#[test]
+fn no_disk_that_lacks_a_witnessed_write_begins_a_run_on_the_word_of_returned_volumes() {
+    let (seeds, [witnessed, _, found_out, _]) =
+        play_many(&[3, 3, 5, 8], &[&EXCUSING[..], &UNMOUNTED].concat());
+    assert!(witnessed.min(found_out) > seeds / 4);
 }
 
 /// The node misses the descriptions in which it was given up, and must not use the replicas that it made before.

@@ -63,6 +63,10 @@ pub enum Step {
     FindLeaders,
     /// A witness gets an empty disk, which begins no run, and hears from the node if that serves.
     EmptyWitness,
+    /// The witnesses that it reaches and has not excused boot without their volumes, and begin no runs.
+    Unmount,
+    /// Each witness that lacks its volume gets it back.
+    Remount,
 }
 
 /// Single steps at random would seldom get far. Any step of a phrase may be left out, or follow a stray one.
@@ -115,6 +119,17 @@ pub const LEADERLESS: [&[Step]; 4] = [
     &[LoseLeaders, Wipe, Evade, Talk, Delay, Talk, FindLeaders, Talk, Talk, Write, Talk, Talk],
     &[Mend, Talk, Talk, Write, Talk, Talk, EmptyWitness, Betray, Evade, Talk, Talk, Return],
     &[FindLeaders, Mend, Talk, Talk, Talk, EmptyWitness],
+];
+
+/// Phrases to add to the others, in which witnesses run for a while on empty folders.
+pub const UNMOUNTED: [&[Step]; 4] = [
+    &[
+        Mend, Unmount, Talk, Talk, Excuse, Talk, Talk, Excuse, Neglected, Write, Talk, Talk, Remount,
+        Exploit, Talk, Return,
+    ],
+    &[Narrow, Unmount, Talk, Write, Talk, Talk, Remount, Betray, Evade, Talk, Return],
+    &[Narrow, Unmount, Mend, Talk, Restart, Whisper, Whisper, Narrow, Talk, Talk, Write, Talk, Remount],
+    &[Remount],
 ];
 
 const WORK: &[Step] = &[Evade, Talk, Talk, Talk, Talk, Write, Talk, Talk];

@@ -207,6 +207,14 @@ impl World {
                 self.machines[0].hear_of_leaders();
             }
             Step::EmptyWitness => self.empty_witness(),
+            Step::Unmount => self.unmount(),
+            Step::Remount => {
+                for at in 1..count {
+                    if let Some(volume) = self.machines[at].volume.take() {
+                        self.start(at, volume);
+                    }
+                }
+            }
         }
         self.tell_story(step);
     }
@@ -345,9 +353,29 @@ impl World {
         }
     }
 
+    /// As in [`World::empty_witness`], each learns again at once all that it had heard.
+    fn unmount(&mut self) {
+        for at in self.reachable.clone() {
+            let (node, witness) = (&self.machines[0].broker, &self.machines[at]);
+            let heard = witness.broker.witnessing.others.get(&NODE).map(|it| it.heard).unwrap_or_default();
+            let can_relearn = node.host.health.serving && heard <= node.host.peers.mark;
+            if can_relearn && witness.volume.is_none() && !node.witnessing.has_excused(node_at(at)) {
+                let (volume, empty) = (witness.disk.clone(), Disk::empty(witness.broker.cluster(), 1));
+                self.machines[at].volume = Some(volume);
+                self.start(at, empty);
+                let beat = self.machines[0].beat_for(node_at(at));
+                self.deliver(0, at, beat);
+                self.machines[at].sync();
+            }
+        }
+    }
+
     fn start(&mut self, at: usize, disk: Disk) {
-        let start = if self.has_leaders { Machine::start } else { Machine::start_without_leaders };
+        let volume = self.machines[at].volume.take();
+        let has_leaders = self.has_leaders && volume.is_none();
+        let start = if has_leaders { Machine::start } else { Machine::start_without_leaders };
         self.machines[at] = start(node_at(at), disk, self.chance.below(usize::MAX) as u64);
+        self.machines[at].volume = volume;
         if at == 0 {
             (self.starts, self.has_begun) = (self.starts + 1, false);
             self.check();
