@@ -629,7 +629,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [1073](1073-a-sound-disk-stayed-irreplaceable.md) A sound disk that had crashed as it grew could never be repaired on a tight disk.
 - [1071](1071-a-crash-hid-a-salvage.md) A crash of the restored node during a salvage hid the restore.
 - [1075](1075-a-vouched-backup-yields-to-a-snapshot.md) A snapshot's machine stops a newer backup that was vouched for.
-- [1076](1076-a-snapshots-own-disk-returns.md) A snapshot's original disk is not recognised as having missed the restore.
+- [1076](1076-a-snapshots-own-disk-returns.md) A snapshot's original disk was not recognised as having missed the restore.
 - [1043](1043-measuring-kept-old-messages.md) Measuring a split kept old messages readable.
 - [1044](1044-changes-of-history-wait-for-the-last.md) Changes of `history` waited for the last of them.
 - [1061](1061-tombstones-for-what-a-learner-had.md) An only voter sent tombstones for messages that a learner had intact.

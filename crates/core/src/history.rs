@@ -9,7 +9,8 @@
 //! prove a restore. Nodes compare their histories before they make a link, and make none across a fork.
 //!
 //! A snapshot of a running node forks within a run, which need not have ended in the other branch. But that restore takes a
-//! salvage, which makes the snapshot's last mark final. A node that has heard a later one is of the other branch.
+//! salvage, which makes the snapshot's last mark final. A node that has heard a later one is of the other branch,
+//! and so is the snapshot's own disk if it went on in that run.
 //!
 //! Nobody may remember such a mark, if the snapshot's node was down for good or has been removed. So each empty disk that
 //! takes part in a salvage says so. Another disk of its node, with data from before that salvage, is of the other branch.
@@ -118,6 +119,9 @@ pub struct OwnDisk {
     /// The version of the last salvage that its description has, or 0.
     #[prost(uint64, tag = "3")]
     pub salvaged_version: u64,
+    /// Where it ended when the node started.
+    #[prost(message, required, tag = "4")]
+    pub at_start: Mark,
 }
 
 impl History {
@@ -186,17 +190,27 @@ impl History {
     }
 
     fn has_salvage_missed_by(&self, other: &History) -> bool {
-        self.salvages_unknown_to(other)
-            .any(|run| run.salvaged_from.is_some_and(|end| other.has_heard_beyond(run, end)))
-            || self.stand_in_for(other).is_some()
+        self.salvages_unknown_to(other).any(|run| {
+            run.salvaged_from
+                .is_some_and(|end| other.has_heard_beyond(run, end) || other.has_written_beyond(run, end))
+        }) || self.stand_in_for(other).is_some()
     }
 
     /// The record of an empty disk that stood in for `other`'s own, in a salvage that `other` has not heard of.
     fn stand_in_for(&self, other: &History) -> Option<&Run> {
-        let OwnDisk { node, disk, salvaged_version } = other.own_disk?;
+        let OwnDisk { node, disk, salvaged_version, .. } = other.own_disk?;
         self.runs
             .iter()
             .find(|run| run.node == node && run.disk != disk && run.empty_in_salvage > salvaged_version)
+    }
+
+    /// Whether this history's own disk is the one of which `run` was salvaged from a snapshot that ended at `end`.
+    ///
+    /// Only more writes in the snapshot's own run show that. The salvage's source may itself have crashed before it noted
+    /// `run`, but its disk then ends at `end` or in a later run.
+    fn has_written_beyond(&self, run: &Run, end: Mark) -> bool {
+        self.own_disk
+            .is_some_and(|own| own.node == run.node && own.at_start.run == end.run && own.at_start > end)
     }
 
     /// Whether this history, which lacks `run`, has that run's disk going on from `end` in some other way.
@@ -331,7 +345,9 @@ mod tests {
             assert_eq!(other.run_undoing(&salvaged), None);
             salvaged.run_undoing(&other).is_some()
         };
-        let disk = |node, disk, salvaged_version| Some(OwnDisk { node, disk, salvaged_version });
+        let disk = |node, disk, salvaged_version| {
+            Some(OwnDisk { node, disk, salvaged_version, ..OwnDisk::default() })
+        };
         assert!(undoes(disk(2, 9, 0)) && undoes(disk(2, 9, 400)));
         // The stand-in itself, its successor, a survivor that has not heard yet, and an empty disk.
         assert_eq!([disk(2, 8, 0), disk(2, 9, 500), disk(3, 9, 0), None].map(undoes), [false; 4]);
@@ -341,9 +357,28 @@ mod tests {
     fn a_salvage_whose_source_crashed_before_it_served_still_undoes_the_old_disks() {
         let stand_in = Run { node: 2, disk: 8, began_at: 40, empty_in_salvage: 500, ..Run::default() };
         let salvaged = history(&[run(1, 10), stand_in, run(3, 50)], (0, 0));
-        let own_disk = Some(OwnDisk { node: 2, disk: 9, salvaged_version: 0 });
+        let own_disk = Some(OwnDisk { node: 2, disk: 9, ..OwnDisk::default() });
         let old = History { own_disk, ..history(&[run(1, 10)], (1, 99)) };
         assert_eq!((salvaged.run_undoing(&old), old.run_undoing(&salvaged)), (Some(stand_in), None));
+    }
+
+    #[test]
+    fn a_salvage_undoes_the_disk_of_its_snapshot_but_not_a_source_that_crashed_before_it_noted_its_run() {
+        let salvage = Run { salvaged_from: Some(Mark { run: 1, writes: 9 }), ..run(2, 40) };
+        let salvaged = history(&[run(1, 10), salvage], (2, 5));
+        let undoes = |(node, number, writes)| {
+            let own_disk =
+                OwnDisk { node, disk: 7, salvaged_version: 0, at_start: Mark { run: number, writes } };
+            let other = History { own_disk: Some(own_disk), ..history(&[run(1, 10)], (0, 0)) };
+            assert_eq!(other.run_undoing(&salvaged), None);
+            salvaged.run_undoing(&other).is_some()
+        };
+        assert!(undoes((1, 1, 10)));
+        // The source before its run, in it and after another crash, then an older copy, and another node.
+        assert_eq!(
+            [(1, 1, 9), (1, 2, 0), (1, 2, 12), (1, 3, 0), (1, 1, 8), (2, 1, 10)].map(undoes),
+            [false; 6]
+        );
     }
 
     #[test]

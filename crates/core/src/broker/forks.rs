@@ -16,6 +16,7 @@ impl Broker {
             node: self.host.node.0,
             disk: self.disk,
             salvaged_version: self.host.cluster.salvaged_version(),
+            at_start: self.witnessing.at_start(),
         });
         History { runs: self.runs.all(), heard: heard.collect(), own_disk }
     }
