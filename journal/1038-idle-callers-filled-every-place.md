@@ -11,3 +11,5 @@
 **Cost.** A second file descriptor for each caller.
 
 **Test.** `founding::tests::more_idle_connections_than_a_node_answers_at_once_do_not_hold_up_a_call`, with the mutant `idle-callers-fill-every-place`.
+
+**Corrected since,** by [1121](1121-a-flood-hid-a-node-from-itself.md). A flood could still crowd the call out.

@@ -639,6 +639,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [978](978-a-waiting-empty-disk-confirmed-writes.md) An empty disk that waited for its witnesses confirmed writes, and its volume's return hid a rollback.
 - [979](979-slowly-returned-volumes.md) Volumes that return after a slow reboot left nodes waiting.
 - [1120](1120-a-returned-volume-revived-an-excuse.md) A returned volume let a rolled-back disk use an excuse that had ended.
+- [1121](1121-a-flood-hid-a-node-from-itself.md) A flood of idle connections made a rightful machine stop as replaced.
 - [1101](1101-a-hung-disk-beside-a-slow-one.md) A leader whose disk hangs finds no successor beside a slow disk. It is open.
 - [1102](1102-a-freeze-over-slow-links.md) A freeze over slow links sometimes keeps a send waiting for over 10 s. It is open.
 - [1140](1140-untaken-loans-were-recalled.md) Untaken loans were recalled, and the same channels lost their turn in every round.

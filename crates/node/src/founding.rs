@@ -11,7 +11,7 @@
 use std::collections::VecDeque;
 use std::io;
 use std::net::{IpAddr, Shutdown, TcpListener, TcpStream, ToSocketAddrs};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
 use std::thread::ScopedJoinHandle;
 use std::time::{Duration, Instant};
@@ -56,6 +56,36 @@ pub enum Aim {
     Update,
 }
 
+/// What has come of the calls that a node without a broker has answered.
+#[derive(Default)]
+struct Callers {
+    count: AtomicUsize,
+    /// What a member has last offered.
+    offered: Mutex<Option<Greeting>>,
+}
+
+impl Callers {
+    /// Repeats `call` for as long as it fails among so many callers that they may have crowded it out, or until `stop` is set.
+    fn call_until_uncrowded<T>(
+        &self,
+        stop: &AtomicBool,
+        mut call: impl FnMut() -> io::Result<T>,
+    ) -> io::Result<T> {
+        loop {
+            let before = self.count.load(Ordering::Relaxed);
+            let result = call();
+            let callers = self.count.load(Ordering::Relaxed) - before;
+            if result.is_ok() || callers < MAX_ANSWERING || stop.load(Ordering::Relaxed) {
+                return result;
+            }
+            tracing::warn!(
+                callers,
+                "other callers may have crowded out this node's call to itself, so it calls again"
+            );
+        }
+    }
+}
+
 struct Search<'a> {
     config: &'a Config,
     own: &'a Greeting,
@@ -97,7 +127,7 @@ pub fn find_cluster(
         ..Greeting::default()
     };
     let own_ip = listener.local_addr()?.ip();
-    while_answering(config, own, listener, |offered| {
+    while_answering(config, own, listener, |Callers { offered, .. }| {
         let (started, trouble) = (Instant::now(), String::new());
         Search {
             config,
@@ -116,21 +146,22 @@ pub fn find_cluster(
 }
 
 /// Whether a call to the node's advertised address arrives at `listener`.
-pub fn address_leads_here(config: &Config, listener: &TcpListener) -> io::Result<bool> {
+pub fn address_leads_here(config: &Config, listener: &TcpListener, stop: &AtomicBool) -> io::Result<bool> {
     let (own, own_ip) =
         (Greeting { disk: rand::random(), ..Greeting::default() }, listener.local_addr()?.ip());
-    let call = |_: &_| Greeting::default().ask(own_ip, config.address(), config.tls.as_deref());
+    let ask = || Greeting::default().ask(own_ip, config.address(), config.tls.as_deref());
+    let call = |callers: &Callers| callers.call_until_uncrowded(stop, ask);
     Ok(while_answering(config, &own, listener, call)?.is_ok_and(|answer| answer.disk == own.disk))
 }
 
-/// Does `work`, and meanwhile answers other nodes' calls with `own`. The work is shown what a member has last offered.
+/// Does `work`, and meanwhile answers other nodes' calls with `own`.
 fn while_answering<T>(
     config: &Config,
     own: &Greeting,
     listener: &TcpListener,
-    work: impl FnOnce(&Mutex<Option<Greeting>>) -> T,
+    work: impl FnOnce(&Callers) -> T,
 ) -> io::Result<T> {
-    let (done, offered) = (AtomicBool::new(false), &Mutex::new(None));
+    let (done, callers) = (AtomicBool::new(false), &Callers::default());
     let (admit, nodes) = crossbeam_channel::unbounded();
     // Few callers are answered at a time, so strangers must not get that far.
     let admit = move |admitted: Admitted| {
@@ -158,6 +189,7 @@ fn while_answering<T>(
             let mut answering = VecDeque::<(ScopedJoinHandle<_>, Weak<TcpStream>)>::new();
             while !done.load(Ordering::Relaxed) {
                 let Some(line) = next_caller() else { continue };
+                callers.count.fetch_add(1, Ordering::Relaxed);
                 answering.retain(|(thread, _)| !thread.is_finished());
                 if answering.len() == MAX_ANSWERING
                     && let Some((oldest, stream)) = answering.pop_front()
@@ -174,12 +206,12 @@ fn while_answering<T>(
                 let while_open = Arc::downgrade(&stream);
                 let thread = thread.spawn_scoped(scope, move || {
                     let _closed_with_the_line = stream;
-                    answer(line, own, offered)
+                    answer(line, own, &callers.offered)
                 });
                 answering.extend(thread.ok().map(|thread| (thread, while_open)));
             }
         });
-        let result = work(offered);
+        let result = work(callers);
         done.store(true, Ordering::Relaxed);
         Ok(result)
     })
@@ -408,7 +440,31 @@ mod tests {
         let address = listener.local_addr().unwrap();
         let _idle = [(); 3].map(|()| TcpStream::connect(address).unwrap());
         let config = Config { listen: address.to_string(), ..Config::default() };
-        assert!(address_leads_here(&config, &listener).unwrap());
+        assert!(address_leads_here(&config, &listener, &AtomicBool::new(false)).unwrap());
+    }
+
+    #[test]
+    fn a_call_that_a_flood_has_crowded_out_is_repeated_and_one_that_fails_in_peace_is_not() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        listener.set_nonblocking(true).unwrap();
+        let (address, mut tries) = (listener.local_addr().unwrap(), 0);
+        let call = |callers: &Callers| {
+            callers.call_until_uncrowded(&AtomicBool::new(false), || {
+                tries += 1;
+                if tries == 1 {
+                    let _idle = [(); MAX_ANSWERING].map(|()| TcpStream::connect(address).unwrap());
+                    let started = Instant::now();
+                    while callers.count.load(Ordering::Relaxed) < MAX_ANSWERING
+                        && started.elapsed().as_secs() < 60
+                    {
+                        std::thread::sleep(PAUSE);
+                    }
+                }
+                Err::<(), _>(io::ErrorKind::TimedOut.into())
+            })
+        };
+        while_answering(&Config::default(), &Greeting::default(), &listener, call).unwrap().unwrap_err();
+        assert_eq!(tries, 2);
     }
 
     #[test]

@@ -389,7 +389,7 @@ impl Process<'_> {
             return Ok(true);
         }
         if self.folder.is_marked_replaced()? {
-            if !founding::address_leads_here(self.config, &self.listener)? {
+            if !founding::address_leads_here(self.config, &self.listener, self.stop)? {
                 return Ok(true);
             }
             self.folder.unmark_replaced()?;
