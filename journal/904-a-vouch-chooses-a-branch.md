@@ -10,7 +10,8 @@ Three nodes of which one is missing need that vouch. A vouch for a machine that 
 To let the latest run of such a disk decide, without a vouch, was rejected. Old machines whose power returns, and that reach only each other for a while, would then stop the nodes that have replaced them.
 
 **What is left.** Five nodes or more restore a newer backup without a vouch, and then look just like those old machines. One machine that missed that restore stops nobody, and is ignored.
-Two stop the restored nodes, whose data is kept.
+Two stop the restored nodes, whose data is kept. [1034](1034-a-newer-backup-without-a-vouch.md) shows that no rule can tell the two apart.
+`forks::tests::two_machines_that_missed_a_newer_backup_do_not_stop_five_nodes_that_needed_no_vouch` is expected to fail.
 
 **Corrected since,** by [1034](1034-a-newer-backup-without-a-vouch.md). Three nodes can do without a vouch too, and one machine did stop them if the first restore was of a snapshot.
 

@@ -169,6 +169,21 @@ mod tests {
         assert!(broker.is_removed());
     }
 
+    /// This bug is among the README's known issues. Journals 904 and 1034 show that it cannot be fixed.
+    #[test]
+    #[should_panic(expected = "the restored node stops")]
+    fn two_machines_that_missed_a_newer_backup_do_not_stop_five_nodes_that_needed_no_vouch() {
+        let run =
+            |number, began_at| Run { node: 1, disk: 7, number, name: began_at, began_at, ..Run::default() };
+        let older_backup = History { runs: vec![run(1, 10), run(2, 30)], ..History::default() };
+        let mut restored = founder(5);
+        restored.inherit(&[run(1, 10), run(2, 20), run(3, 40)]);
+        for machine in [4, 5] {
+            restored.meet(NodeId(machine), &older_backup).unwrap_err();
+        }
+        assert!(!restored.is_undone, "the restored node stops");
+    }
+
     #[test]
     fn a_lone_disk_that_has_met_its_former_growth_gives_the_next_another_name() {
         let mut first = founder(1);
