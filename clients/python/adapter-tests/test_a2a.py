@@ -43,7 +43,7 @@ from runnel.testing import LocalCluster
 
 CONTEXT = ServerCallContext()
 WORKING, COMPLETED = TaskState.TASK_STATE_WORKING, TaskState.TASK_STATE_COMPLETED
-CANCELED = TaskState.TASK_STATE_CANCELED
+CANCELED, INPUT_REQUIRED = TaskState.TASK_STATE_CANCELED, TaskState.TASK_STATE_INPUT_REQUIRED
 # An answer this long is still being written whenever a test strikes.
 ENDLESS = 1_000_000
 
@@ -104,6 +104,17 @@ async def test_a_cancel_needs_no_version_but_does_not_change_a_terminal_or_absen
     for late, version in [(task(COMPLETED), latest), (task(CANCELED), cancelled), (task(WORKING), cancelled)]:
         with pytest.raises(ConcurrentTaskModificationError):
             await save(store, late, version)
+
+
+async def test_a_cancel_from_an_earlier_round_keeps_the_later_ones(store: RunnelTaskStore) -> None:
+    first, second = (TaskManager(store, CONTEXT, "task", "chat", None) for _ in range(2))
+    await first.save_task_event(status_event(INPUT_REQUIRED, "first question"))
+    await second.save_task_event(token_event("answer", append=False))
+    latest = await second.save_task_event(status_event(INPUT_REQUIRED, "second question"))
+    await first.save_task_event(cancel := status_event(CANCELED, "cancelled"))
+    stored = (await store.get("task", CONTEXT)).task
+    assert (stored.status, stored.artifacts) == (cancel.status, latest.artifacts)
+    assert [each.parts[0].text for each in stored.history] == ["first question", "second question"]
 
 
 async def test_a_version_from_before_a_deletion_is_stale(store: RunnelTaskStore) -> None:

@@ -108,7 +108,7 @@ class RunnelTaskStore(VersionedTaskStore):
         log, expected = self._log(task.id, context), _position_of(prev_version)
         task, saved = _copy(task), self._saved.pop(log.channel, None)
         if task.status.state == TaskState.TASK_STATE_CANCELED:
-            return _version_of(await _cancel(log, task, event))
+            return _version_of(await _cancel(log, expected, task, event))
 
         is_terminal = task.status.state in TERMINAL_TASK_STATES
         record = _encode(event, snapshot_seq=saved.snapshot_seq) if saved else b""
@@ -203,8 +203,18 @@ async def _is_closed(log: RecordLog) -> bool:
     return (await log.client.inspect(log.channel, topic=log.topic)).form.closed
 
 
-async def _cancel(log: RecordLog, task: Task, event: Event | None) -> Position:
+async def _cancel(log: RecordLog, expected: Position, task: Task, event: Event | None) -> Position:
     """Overwrites any task that is not terminal. Requiring a version would let a busy agent win every race."""
+    # The SDK applies a status to the task that this replica last ran, which may be many rounds behind.
+    # It passes a whole task as the event only when it has just read that task.
+    if isinstance(event, TaskStatusUpdateEvent):
+        stored = await _load(log)
+        if stored is not None and _position_of(stored.version) != expected:
+            task = stored.task
+            if task.status.message == event.status.message:
+                # The new status keeps this message, so it must not go into the history too.
+                task.status.ClearField("message")
+            _apply(task, event)
     try:
         return await log.append(_encode(event, snapshot=task), "any", close=True)
     except Refused as error:
