@@ -250,7 +250,7 @@ async def test_a_batch_that_was_given_up_does_not_end_a_session_under_a_reused_k
     await asyncio.sleep(0)
     appending.cancel()
     await store.append(KEY, [message("3", "2")])
-    assert await store.load(KEY) == [message("1"), message("3", "2")]
+    assert await store.load(KEY) == [message("1"), message("2", "1"), message("3", "2")]
 
 
 @pytest.mark.parametrize("is_begun_again", [False, True])
@@ -500,3 +500,71 @@ async def test_a_subagent_that_has_gone_alone_can_be_begun_but_not_continued(cli
             await store.append(subagent, [rest])
     await store.append(subagent, [message("new", "main")])
     assert await other.load(subagent) == [message("new", "main")]
+
+
+async def give_up(
+    store: RunnelSessionStore, client: runnel.Client, entries: list[Any], is_stored: bool = False
+) -> None:
+    """Tries a batch three times during an outage, as the SDK does."""
+    append = client.append
+
+    async def fail(*arguments: Any, **options: Any) -> None:
+        if is_stored:
+            await append(*arguments, **options)
+        raise runnel.Unknown(runnel.Code.DEADLINE)
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(client, "append", fail)
+        for _ in range(3):
+            with pytest.raises(runnel.Unknown):
+                await store.append(KEY, entries)
+
+
+@pytest.mark.parametrize("is_stored", [False, True])
+@pytest.mark.parametrize("given_up", [{1}, {2}, {2, 3}])
+async def test_batches_that_were_given_up_leave_no_hole(
+    given_up: set[int], is_stored: bool, client: runnel.Client
+) -> None:
+    store = empty_store(client)
+    messages = [message("1"), message("2", "1"), message("3", "2"), message("4", "3")]
+    for number, each in enumerate(messages, 1):
+        if number in given_up:
+            await give_up(store, client, [each], is_stored)
+        else:
+            await store.append(KEY, [each])
+    assert await store.load(KEY) == messages
+    assert (store._failed, store._failed_bytes) == ({}, 0)
+
+
+async def test_a_failed_batch_is_written_only_for_its_descendants(client: runnel.Client) -> None:
+    store = empty_store(client)
+    await store.append(KEY, [message("1")])
+    await give_up(store, client, retried := [message("2", "1"), message("3", "2"), entry(1)])
+    await store.append(KEY, retried)
+    await give_up(store, client, [message("abandoned", "3")])
+    await store.append(KEY, [message("resumed", "3")])
+    assert await store.load(KEY) == [message("1"), *retried, message("resumed", "3")]
+
+
+async def test_a_failed_batch_does_not_bring_back_a_deleted_session(client: runnel.Client) -> None:
+    store = empty_store(client)
+    await give_up(store, client, [message("1")])
+    await store.delete(KEY)
+    with pytest.raises(runnel.Refused, match="has expired or been deleted"):
+        await store.append(KEY, [message("2", "1")])
+
+
+async def test_what_follows_a_failed_batch_that_was_too_large_to_keep_is_refused_until_an_import(
+    client: runnel.Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("runnel.adapters.claude.MAX_FAILED_BYTES", 1)
+    prefix, messages = uuid.uuid4().hex, [message("1"), message("2", "1"), message("3", "2")]
+    store, other = (RunnelSessionStore(client, prefix=prefix) for _ in range(2))
+    await store.append(KEY, messages[:1])
+    await give_up(store, client, messages[1:2])
+    with pytest.raises(runnel.Refused, match="an earlier batch"):
+        await store.append(KEY, messages[2:])
+    assert await other.load(KEY) == messages[:1]
+    await other.append(KEY, messages)
+    await store.append(KEY, [message("4", "3")])
+    assert await other.load(KEY) == [*messages, message("4", "3")]

@@ -13,6 +13,7 @@ import json
 import weakref
 from collections import OrderedDict
 from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
 from typing import Any
 from urllib.parse import quote, unquote
 
@@ -37,6 +38,17 @@ __all__ = ["RunnelSessionStore"]
 
 # A store notices the loss of this many transcripts: those that it has loaded or written most recently.
 MAX_REMEMBERED_TRANSCRIPTS = 50_000
+# A store keeps failed batches of about this many bytes in all, to write them with the ones that follow them.
+MAX_FAILED_BYTES = 64 * 2**20
+
+
+@dataclass(frozen=True)
+class _FailedBatch:
+    """A batch with messages whose append has raised. The SDK may give it up, and go on with the next."""
+
+    entries: list[SessionStoreEntry]
+    uuids: set[str]
+    size: int
 
 
 class RunnelSessionStore(SessionStore):
@@ -65,50 +77,87 @@ class RunnelSessionStore(SessionStore):
         self._lives: OrderedDict[str, int | None] = OrderedDict()
         # For each of those channels that has lost a session, the known `uuid`s of the next one. The lost
         # session may still be running, and only a message's parent tells which of the two it is from.
+        # A channel whose failed batches have been dropped is here too, so that its parents are checked.
         self._successors: dict[str, set[str]] = {}
         # For each of those channels, the `uuid`s of the compactions that its latest load found.
         self._compactions: dict[str, set[str]] = {}
         # For each of those channels, the parent of the first message that was refused since its loss.
         self._missing: dict[str, str] = {}
+        # Each channel's failed batches, oldest first, and the sum of all their sizes.
+        self._failed: dict[str, list[_FailedBatch]] = {}
+        self._failed_bytes = 0
 
     async def append(self, key: SessionKey, entries: list[SessionStoreEntry]) -> None:
         """Stores a batch whole or not at all, and returns once it is synced on 2 of 3 replicas."""
         if not entries:
             return
         log = self._log(self._channel(key))
+        try:
+            async with self._locks.setdefault(log.channel, asyncio.Lock()):
+                entries_to_write = self._with_failed_parents(log.channel, entries)
+                await self._append(log, key, entries_to_write)
+        except BaseException as error:
+            # The SDK cancels an append that takes too long. A gone session's rest is not worth keeping.
+            if not (isinstance(error, Refused) and error.code == Code.NO_SUCH_CHANNEL):
+                self._keep_failed(log.channel, entries)
+            raise
+        if failed := self._failed.get(log.channel):
+            written = _uuids_of(entries_to_write)
+            self._set_failed(log.channel, [batch for batch in failed if not batch.uuids <= written])
+
+    async def _append(self, log: RecordLog, key: SessionKey, entries: list[SessionStoreEntry]) -> None:
         first = next(filter(_is_message, entries), None)
         parent = None if self._begins_fork(log.channel, first, entries) else _parent_of(first)
-        # The SDK gives up a batch that keeps failing, and the next one must still be recognised.
-        self._note_successor(log.channel, parent, entries)
-        async with self._locks.setdefault(log.channel, asyncio.Lock()):
-            while True:
-                last, end = await log.last()
-                remembered = self._lives.get(log.channel)
-                life = self._lives.get(log.channel, end.life)
-                has_message = _has_message(last)
-                if life is None and parent is not None:
-                    # Only a session that has begun since the loss can have the parent.
-                    self._successors[log.channel] = set()
-                if (
-                    life not in (None, end.life)
-                    or (not has_message and await self._lacks_start(key, parent))
-                    or await self._is_from_lost_session(log, parent)
-                ):
-                    if parent is not None and log.channel in self._lives:
-                        self._missing.setdefault(log.channel, parent)
-                    if life in (None, end.life) and not await _mark_refused(log, key, last, end):
-                        continue
-                    why = "has expired or been deleted, or never had its start"
-                    why += ", and its rest would pass for the whole"
-                    advice = "after a `load` or a `delete`, a new session can begin under its key"
-                    advice += ", and `import_session_to_store` stores the whole of this one"
-                    raise Refused(Code.NO_SUCH_CHANNEL, f"the transcript {log.channel!r} {why}; {advice}")
-                self._note_successor(log.channel, parent, entries)
-                if written := await _try_append(log, _record_after(last, key, entries), end):
-                    # A load may have ended during the write, and what it has found must stand.
-                    if self._lives.get(log.channel) == remembered:
-                        self._remember(log.channel, written.life if first or life is not None else None)
-                    return
+        while True:
+            last, end = await log.last()
+            remembered = self._lives.get(log.channel)
+            life = self._lives.get(log.channel, end.life)
+            has_message = _has_message(last)
+            if life is None and parent is not None:
+                # Only a session that has begun since the loss can have the parent.
+                self._successors[log.channel] = set()
+            if (
+                life not in (None, end.life)
+                or (not has_message and await self._lacks_start(key, parent))
+                or await self._is_from_lost_session(log, parent)
+            ):
+                if parent is not None and log.channel in self._lives:
+                    self._missing.setdefault(log.channel, parent)
+                if life in (None, end.life) and not await _mark_refused(log, key, last, end):
+                    continue
+                why = "has expired or been deleted, or lacks its start or an earlier batch"
+                why += ", and its rest would pass for the whole"
+                advice = "after a `load` or a `delete`, a new session can begin under its key"
+                advice += ", and `import_session_to_store` stores the whole of this one"
+                raise Refused(Code.NO_SUCH_CHANNEL, f"the transcript {log.channel!r} {why}; {advice}")
+            if written := await _try_append(log, _record_after(last, key, entries), end):
+                # A load may have ended during the write, and what it has found must stand.
+                if self._lives.get(log.channel) == remembered:
+                    self._note_successor(log.channel, parent, entries)
+                    self._remember(log.channel, written.life if first or life is not None else None)
+                return
+
+    def _with_failed_parents(self, channel: str, entries: list[SessionStoreEntry]) -> list[SessionStoreEntry]:
+        """Puts the failed batches that a batch descends from ahead of it, since a resume follows parents."""
+        for batch in reversed(self._failed.get(channel, [])):
+            if batch.uuids & ({_parent_of(entry) for entry in entries} - _uuids_of(entries)):
+                entries = batch.entries + entries
+        return entries
+
+    def _keep_failed(self, channel: str, entries: list[SessionStoreEntry]) -> None:
+        uuids, failed = _uuids_of(filter(_is_message, entries)), self._failed.get(channel, [])
+        if uuids and all(batch.uuids != uuids for batch in failed):
+            self._set_failed(channel, [*failed, _FailedBatch(list(entries), uuids, len(repr(entries)))])
+        while self._failed_bytes > MAX_FAILED_BYTES:
+            oldest = next(iter(self._failed))
+            self._set_failed(oldest, [])
+            self._successors.setdefault(oldest, set())
+
+    def _set_failed(self, channel: str, batches: list[_FailedBatch]) -> None:
+        self._failed_bytes -= sum(batch.size for batch in self._failed.pop(channel, []))
+        if batches:
+            self._failed[channel] = batches
+            self._failed_bytes += sum(batch.size for batch in batches)
 
     async def load(self, key: SessionKey) -> list[SessionStoreEntry] | None:
         """Gives each `uuid` once, because the SDK repeats a batch whose append has raised an error."""
@@ -176,7 +225,7 @@ class RunnelSessionStore(SessionStore):
         if key.get("subpath") is None:
             subagents = await self._list(self._subkeys_prefix(key))
             prefix = self._subkeys_prefix(key)
-            remembered = {each for each in self._lives if each.startswith(prefix)}
+            remembered = {each for each in (*self._lives, *self._failed) if each.startswith(prefix)}
             await read_each(self._delete, remembered | {each.name for each in subagents})
         await self._delete(self._channel(key))
 
@@ -187,6 +236,7 @@ class RunnelSessionStore(SessionStore):
             self._load_locks.setdefault(channel, asyncio.Lock()),
         ):
             await self._log(channel).delete()
+            self._set_failed(channel, [])
             if channel in self._lives:
                 self._remember(channel, None)
 
