@@ -10,11 +10,10 @@ import runnel
 async def serve(servers):
     import socket, uvicorn
     from a2a.helpers.proto_helpers import new_task_from_user_message
-    from a2a.server.request_handlers import DefaultRequestHandler
     from a2a.server.routes import create_jsonrpc_routes
     from a2a.server.tasks import TaskUpdater
     from a2a.types import AgentCapabilities, AgentCard, Part
-    from runnel.adapters.a2a import RunnelTaskEventStream, RunnelTaskStore
+    from runnel.adapters.a2a import RunnelRequestHandler, RunnelTaskEventStream, RunnelTaskStore
     from starlette.applications import Starlette
 
     class Agent:
@@ -33,7 +32,7 @@ async def serve(servers):
     logging.disable(logging.CRITICAL)
     store, listener = RunnelTaskStore(runnel.Client(servers)), socket.create_server(("127.0.0.1", 0))
     card = AgentCard(name="Asker", capabilities=AgentCapabilities(streaming=True))
-    handler = DefaultRequestHandler(Agent(), store, card, event_stream=RunnelTaskEventStream(store))
+    handler = RunnelRequestHandler(Agent(), store, card, event_stream=RunnelTaskEventStream(store))
     print(f"http://127.0.0.1:{listener.getsockname()[1]}/", flush=True)
     await uvicorn.Server(uvicorn.Config(Starlette(routes=create_jsonrpc_routes(handler, "/")))).serve([listener])
 

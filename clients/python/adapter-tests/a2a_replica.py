@@ -10,14 +10,13 @@ import uvicorn
 from a2a.helpers.proto_helpers import new_task_from_user_message
 from a2a.server.agent_execution import AgentExecutor, RequestContext
 from a2a.server.events.event_queue import EventQueue
-from a2a.server.request_handlers import DefaultRequestHandler
 from a2a.server.routes import create_jsonrpc_routes
 from a2a.server.tasks import TaskUpdater
 from a2a.types import AgentCapabilities, AgentCard, AgentInterface, Part
 from starlette.applications import Starlette
 
 import runnel
-from runnel.adapters.a2a import RunnelTaskEventStream, RunnelTaskStore
+from runnel.adapters.a2a import RunnelRequestHandler, RunnelTaskEventStream, RunnelTaskStore
 
 
 class CountingAgent(AgentExecutor):
@@ -51,7 +50,7 @@ async def main() -> None:
     url = f"http://127.0.0.1:{listener.getsockname()[1]}/"
     async with runnel.Client(timeout=60) as client:
         store = RunnelTaskStore(client)
-        handler = DefaultRequestHandler(
+        handler = RunnelRequestHandler(
             CountingAgent(), store, agent_card(url), event_stream=RunnelTaskEventStream(store)
         )
         app = Starlette(routes=create_jsonrpc_routes(handler, "/"))

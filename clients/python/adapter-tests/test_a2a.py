@@ -12,8 +12,12 @@ from collections.abc import AsyncIterator
 import httpx
 import pytest
 from a2a.client import ClientConfig, ClientFactory
+from a2a.helpers.proto_helpers import new_task_from_user_message
+from a2a.server.agent_execution import RequestContext
 from a2a.server.cluster import ConcurrentTaskModificationError, TaskVersion
 from a2a.server.context import ServerCallContext
+from a2a.server.events.event_queue import EventQueue
+from a2a.server.tasks import TaskUpdater
 from a2a.server.tasks.task_manager import TaskManager
 from a2a.types import (
     Artifact,
@@ -33,12 +37,12 @@ from a2a.types import (
     TaskStatus,
     TaskStatusUpdateEvent,
 )
-from a2a_replica import agent_card
+from a2a_replica import CountingAgent, agent_card
 from conftest import PATIENCE, Spawn, kill_leader, until
 from google.protobuf.message import DecodeError
 
 import runnel
-from runnel.adapters.a2a import RunnelTaskEventStream, RunnelTaskStore
+from runnel.adapters.a2a import RunnelRequestHandler, RunnelTaskEventStream, RunnelTaskStore
 from runnel.testing import LocalCluster
 
 CONTEXT = ServerCallContext()
@@ -331,3 +335,40 @@ async def test_a_subscriber_is_told_of_events_that_have_been_lost(
         await anext(stream.subscribe("task", after=versions[has_version], context=CONTEXT), None)
     rest = [each.version async for each in stream.subscribe("task", after=versions[2], context=CONTEXT)]
     assert rest == versions[3:]
+
+
+class AskingAgent(CountingAgent):
+    """Asks for input in its first round. It completes the task in its second, once it is allowed to."""
+
+    def __init__(self) -> None:
+        self.may_complete = asyncio.Event()
+
+    async def execute(self, context: RequestContext, event_queue: EventQueue) -> None:
+        updater = TaskUpdater(event_queue, context.task_id, context.context_id)
+        if context.current_task is None:
+            await event_queue.enqueue_event(new_task_from_user_message(context.message))
+            await updater.requires_input()
+        else:
+            await updater.start_work()
+            await self.may_complete.wait()
+            await updater.complete()
+
+
+async def test_subscribers_at_a_replica_that_ran_an_earlier_round_see_the_next(
+    store: RunnelTaskStore,
+) -> None:
+    agent, card, stream = AskingAgent(), agent_card("http://127.0.0.1/"), RunnelTaskEventStream(store)
+    first, second = (RunnelRequestHandler(agent, store, card, event_stream=stream) for _ in range(2))
+    async with contextlib.aclosing(first), contextlib.aclosing(second):
+        asked = await first.on_message_send(SendMessageRequest(message=message("begin")), CONTEXT)
+        early, late = (
+            first.on_subscribe_to_task(SubscribeToTaskRequest(id=asked.id), CONTEXT) for _ in range(2)
+        )
+        assert (await anext(early)).status.state == INPUT_REQUIRED
+        follow_up = SendMessageRequest(message=message("go on"), configuration={"return_immediately": True})
+        follow_up.message.task_id = asked.id
+        await second.on_message_send(follow_up, CONTEXT)
+        assert (await anext(late)).status.state == WORKING
+        agent.may_complete.set()
+        assert [event.status.state async for event in early] == [WORKING, COMPLETED]
+        assert [event.status.state async for event in late] == [COMPLETED]

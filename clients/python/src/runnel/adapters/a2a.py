@@ -13,7 +13,9 @@ from __future__ import annotations
 import struct
 from collections import OrderedDict
 from collections.abc import AsyncGenerator
+from contextlib import aclosing
 from dataclasses import dataclass
+from typing import Any
 
 from a2a.server.cluster import (
     ConcurrentTaskModificationError,
@@ -26,17 +28,19 @@ from a2a.server.cluster import (
 from a2a.server.context import ServerCallContext
 from a2a.server.events.event_queue import Event
 from a2a.server.owner_resolver import OwnerResolver, resolve_user_scope
+from a2a.server.request_handlers import DefaultRequestHandler
 from a2a.server.tasks import InMemoryTaskStore
 from a2a.types.a2a_pb2 import (
     ListTasksRequest,
     ListTasksResponse,
     StreamResponse,
+    SubscribeToTaskRequest,
     Task,
     TaskArtifactUpdateEvent,
     TaskState,
     TaskStatusUpdateEvent,
 )
-from a2a.utils.constants import TERMINAL_TASK_STATES
+from a2a.utils.constants import INTERRUPTED_TASK_STATES, TERMINAL_TASK_STATES
 from a2a.utils.proto_utils import to_stream_response
 from google.protobuf.message import DecodeError
 
@@ -47,7 +51,7 @@ from .._values import Position
 from ..wire.codes import Code
 from ._records import Record, RecordLog, digest, list_channels, pause_after_race, read_each
 
-__all__ = ["RunnelTaskEventStream", "RunnelTaskStore"]
+__all__ = ["RunnelRequestHandler", "RunnelTaskEventStream", "RunnelTaskStore"]
 
 # How many running tasks a store remembers. Saving one that it has forgotten costs a snapshot.
 MAX_REMEMBERED_TASKS = 10_000
@@ -71,7 +75,7 @@ class _Saved:
 
 
 class RunnelTaskStore(VersionedTaskStore):
-    """Keeps tasks in Runnel. Give it to `DefaultRequestHandler`, together with a `RunnelTaskEventStream`.
+    """Keeps tasks in Runnel. Give it to `RunnelRequestHandler`, together with a `RunnelTaskEventStream`.
 
     Args:
         prefix: The start of the channels' names. Stores with different prefixes do not see each other.
@@ -176,11 +180,36 @@ class RunnelTaskEventStream(TaskEventStream):
         """Yields each event after a version, and ends when the task is terminal or is not in the store."""
         log = self._store._log(task_id, context or ServerCallContext())
         async for record in log.tail(None if after.is_missing else _position_of(after)):
-            if (event := _decode(record)[1]) is not None:
+            event = _decode(record)[1]
+            # The SDK saves a follow-up as a whole task that still waits for input. That event would end
+            # a subscription just as the round that it has waited for begins.
+            is_follow_up = isinstance(event, Task) and event.status.state in INTERRUPTED_TASK_STATES
+            if event is not None and (after.is_missing or not is_follow_up):
                 yield VersionedEvent(event, _version_of(record.position))
 
     async def destroy(self, task_id: str, context: ServerCallContext | None = None) -> None:
         """Does nothing, because the events are also the stored task."""
+
+
+class RunnelRequestHandler(DefaultRequestHandler):
+    """Takes the arguments of `DefaultRequestHandler`, and serves every subscriber from its `event_stream`.
+
+    The SDK's handler serves a subscriber from memory if it has ever run the task, and so misses the rounds
+    that other replicas run.
+    """
+
+    def __init__(self, *arguments: Any, event_stream: TaskEventStream, **options: Any) -> None:
+        options["event_stream"] = event_stream
+        super().__init__(*arguments, **options)
+        # This handler is never sent a message, so it has no task in memory.
+        self._subscription_handler = DefaultRequestHandler(*arguments, **options)
+
+    async def on_subscribe_to_task(
+        self, params: SubscribeToTaskRequest, context: ServerCallContext
+    ) -> AsyncGenerator[Event, None]:
+        async with aclosing(self._subscription_handler.on_subscribe_to_task(params, context)) as events:
+            async for event in events:
+                yield event
 
 
 async def _append_after(
