@@ -8,6 +8,7 @@ import itertools
 import math
 import uuid
 from collections.abc import AsyncIterator
+from typing import Any
 
 import httpx
 import pytest
@@ -372,3 +373,50 @@ async def test_subscribers_at_a_replica_that_ran_an_earlier_round_see_the_next(
         agent.may_complete.set()
         assert [event.status.state async for event in early] == [WORKING, COMPLETED]
         assert [event.status.state async for event in late] == [COMPLETED]
+
+
+@pytest.mark.parametrize("is_stored", [False, True])
+@pytest.mark.parametrize("size", [1, 700_000])
+async def test_a_save_outlasts_an_outage_and_is_stored_once(
+    size: int, is_stored: bool, client: runnel.Client, store: RunnelTaskStore, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    append, errors = client.append, []
+
+    async def fail(channel: str, parts: list[Any], **options: Any) -> runnel.Appended:
+        if not errors or "more" in parts[0][1]:
+            return await append(channel, parts, **options)
+        if is_stored and isinstance(errors[0], runnel.Unknown):
+            await append(channel, parts, **options)
+        raise errors.pop(0)
+
+    monkeypatch.setattr(client, "append", fail)
+    monkeypatch.setattr("runnel.adapters.a2a.OUTAGE_PAUSE", 0, raising=False)
+    tasks = [task(WORKING, "a" * size), task(WORKING, "b" * size), task(COMPLETED, "c" * size)]
+    versions = [TaskVersion.MISSING]
+    for each in tasks:
+        errors[:] = [runnel.Unknown(runnel.Code.DEADLINE), runnel.Refused(runnel.Code.UNAVAILABLE)]
+        versions.append(await save(store, each, versions[-1]))
+    pushed = RunnelTaskEventStream(store).subscribe("task", after=TaskVersion.MISSING, context=CONTEXT)
+    assert [(each.event, each.version) async for each in pushed] == list(
+        zip(tasks, versions[1:], strict=True)
+    )
+
+
+@pytest.mark.parametrize("is_stored", [False, True])
+async def test_a_save_that_ended_as_unknown_tells_its_record_from_a_rival_s(
+    is_stored: bool, client: runnel.Client, store: RunnelTaskStore, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    append, version = client.append, await save(store, task(WORKING))
+
+    async def fail(*arguments: Any, **options: Any) -> None:
+        monkeypatch.setattr(client, "append", append)
+        if is_stored:
+            await append(*arguments, **options)
+        await save(store, task(WORKING, "rival"), (await store.get("task", CONTEXT)).version)
+        raise runnel.Unknown(runnel.Code.DEADLINE)
+
+    monkeypatch.setattr(client, "append", fail)
+    with contextlib.nullcontext() if is_stored else pytest.raises(ConcurrentTaskModificationError):
+        version = await save(store, task(WORKING, "own"), version)
+    stored = await store.get("task", CONTEXT)
+    assert stored.task == task(WORKING, "rival") and stored.version.is_after(version)

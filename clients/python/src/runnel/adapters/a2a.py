@@ -10,10 +10,11 @@ the change, or when the events since the last snapshot outweigh it.
 
 from __future__ import annotations
 
+import asyncio
 import struct
 from collections import OrderedDict
 from collections.abc import AsyncGenerator
-from contextlib import aclosing
+from contextlib import aclosing, suppress
 from dataclasses import dataclass
 from typing import Any
 
@@ -45,7 +46,7 @@ from a2a.utils.proto_utils import to_stream_response
 from google.protobuf.message import DecodeError
 
 from .._client import Client
-from .._errors import ConditionFailed, Refused
+from .._errors import ConditionFailed, Refused, Unknown
 from .._limits import Duration
 from .._values import Position
 from ..wire.codes import Code
@@ -55,6 +56,9 @@ __all__ = ["RunnelRequestHandler", "RunnelTaskEventStream", "RunnelTaskStore"]
 
 # How many running tasks a store remembers. Saving one that it has forgotten costs a snapshot.
 MAX_REMEMBERED_TASKS = 10_000
+# A save that ends with one of these is repeated, after a pause of so many seconds.
+OUTAGES = (Code.UNAVAILABLE, Code.DEADLINE, Code.SESSION_FORGOTTEN, Code.OVERLOADED, Code.DISK_FULL)
+OUTAGE_PAUSE = 0.5
 # A record starts with the `seq` of the latest snapshot, or 0 if it holds one itself, and its event's size.
 # The event and the snapshot follow.
 _RECORD_HEADER = struct.Struct(">QI")
@@ -215,17 +219,36 @@ class RunnelRequestHandler(DefaultRequestHandler):
 async def _append_after(
     log: RecordLog, expected: Position, record: bytes, task_id: str, close: bool
 ) -> Position:
-    """Appends the record if the channel's last record is at `expected`."""
-    end = expected
+    """Appends the record if the channel's last record is at `expected`.
+
+    It waits through an outage. After an error the SDK would stop the agent and try just once to save
+    `FAILED`, and then nothing would ever end the task.
+    """
+    end, may_be_stored = expected, False
     while True:
         try:
-            return await log.append(record, end, close=close)
-        except ConditionFailed:
-            # If only the parts of an unfinished record are in the way, the version has not changed.
+            with suppress(ConditionFailed):
+                return await log.append(record, end, close=close)
             last, end = await log.last()
+            if may_be_stored and last is not None and last.position != expected:
+                following = await _record_following(log, expected)
+                if following is not None and following.data == record:
+                    return following.position
+            # If only the parts of an unfinished record are in the way, the version has not changed.
             if (last.position if last else Position()) != expected or await _is_closed(log):
-                raise ConcurrentTaskModificationError(task_id) from None
+                raise ConcurrentTaskModificationError(task_id)
             await pause_after_race()
+        except (Refused, Unknown) as error:
+            may_be_stored = may_be_stored or isinstance(error, Unknown)
+            task_may_exist = may_be_stored or expected != Position()
+            if error.code not in OUTAGES or not task_may_exist:
+                raise
+            await asyncio.sleep(OUTAGE_PAUSE)
+
+
+async def _record_following(log: RecordLog, position: Position) -> Record | None:
+    records = await log.replay(Position(position.life, position.seq + 1) if position.seq else None)
+    return records[0] if records else None
 
 
 async def _is_closed(log: RecordLog) -> bool:
