@@ -54,3 +54,13 @@ Memory has grown by about 40 bytes for each replica of a channel. Pools and fail
 | p99 in the worst 10 s, ms | 16.4, 13.3, 11.5 | 16.9, 16.2, 10.4 |
 | CPU for each message, µs | 281, 284, 285 | 283, 285, 291 |
 | Memory of all nodes, GiB | 5.41, 5.30, 5.37 | 5.65, 5.66, 5.69 |
+
+`dense` and `dense-failover` ran in the same way on `b01cabf` and `fd3bc17`. No run had a violation, a failed send or an undelivered message. The runs of one commit differ more than the two commits do,
+except that the p99 around a kill was higher in all three pairs, by 14 to 30 ms.
+
+| | `dense`, `b01cabf` | `fd3bc17` | `dense-failover`, `b01cabf` | `fd3bc17` |
+|---|---|---|---|---|
+| Median, ms | 6.4, 2.5, 2.9 | 2.8, 4.8, 3.2 | 6.6, 2.5, 4.5 | 6.3, 8.6, 5.8 |
+| p99 in the worst 10 s, ms | 24.8, 10.0, 14.1 | 10.0, 50.2, 10.9 | 83.5, 66.6, 57.9 | 109, 80.4, 87.6 |
+| Longest delivery, ms | 53, 23, 22 | 25, 142, 23 | 127, 121, 133 | 165, 136, 140 |
+| CPU for each message, µs | 100, 94, 96 | 94, 96, 95 | 88, 86, 88 | 86, 86, 86 |
