@@ -11,3 +11,4 @@ A topic that had been deleted since the backup could not be read, new topics cou
 **What is left to try.** The refused start could take back the description that it noted. But that note is what keeps an old disk from serving alone.
 
 **Tests.** `restored-pair-keeps-a-later-description` is expected to fail. `disasters::a_single_nodes_backup_that_has_heard_of_a_second_node_serves_once_it_is_put_back_afresh` follows the advice that the exit now gives.
+A tester found it less strict than the test that it replaced, so it now starts the second node too, and waits for it to join.

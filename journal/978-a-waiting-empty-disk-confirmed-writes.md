@@ -10,6 +10,7 @@ The volume returned, another node was rolled back, and 12 of 13 acknowledged mes
 **Cost.** An emptied node that lacks answers from its witnesses counts as down for other nodes' writes.
 
 **Tests.** `an_empty_disk_that_waits_only_for_its_witnesses_lets_no_write_be_confirmed`, with the mutant `empty-witness-that-awaits-answers-confirms-writes`.
+That test first makes one send, since a record may be 900 ms behind, and then watches the next for 4 s. A tester who had not written it found that it still kills its mutants.
 The witness model's witnesses never begin runs, so the model now clears the flag of those that have heard of leaders. Its histories are the same as before.
 
 The same tester found that `returned-volumes-hide-a-rollback` passed with unreadable messages, and that the judge of availability also excused damaged disks. Both are stricter now.

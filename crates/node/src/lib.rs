@@ -100,7 +100,10 @@ pub enum Error {
     Undone(String),
     /// The disk can't be trusted, and there are no two other nodes to rebuild it from.
     #[error(
-        "{0}. With fewer than three nodes holding its shards it can't be rebuilt, and nothing has been changed: restore the folder from a backup. If it is one, stop and empty any other node, and put it back afresh"
+        "{0}. With fewer than three nodes holding its shards it can't be rebuilt, and its data has been kept. \
+         If another node has a sound disk, keep that disk, leave this node stopped, and see `runnel cluster salvage --lost`. \
+         Otherwise restore the folder from a backup. Only to give up everything since a backup, stop and empty any other \
+         node, and put the backup back afresh"
     )]
     NoRebuild(String),
     /// The broker has found that the disk is an old one, or contradicts itself, so none of it may be kept.

@@ -56,7 +56,7 @@ impl FirstRun {
 }
 
 impl Broker {
-    fn awaits_first_run(&self) -> bool {
+    pub(super) fn awaits_first_run(&self) -> bool {
         self.witnessing.mark == Mark::default() && self.replicas.iter().next().is_none()
     }
 

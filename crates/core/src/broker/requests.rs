@@ -365,6 +365,12 @@ impl Broker {
             _ if lacking.is_empty() || unled.is_some() => detail,
             _ => self.why_unwitnessed(&lacking),
         };
+        let detail = match self.awaits_first_run() && detail.contains("node vouch") {
+            true => format!(
+                "{detail}. But its data folder is empty, so vouch only if its former disk is gone for good"
+            ),
+            false => detail,
+        };
         let sum = |size: fn(&Replica) -> usize| self.replicas.iter().map(size).sum::<usize>() as u64;
         let sizes = [
             ("cached_channels", sum(|replica| replica.state.table.len())),

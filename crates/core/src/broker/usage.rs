@@ -138,6 +138,7 @@ impl Broker {
             due.sort_by_key(|topic| (topic.id <= self.usages.last_counted, topic.id));
             due.truncate(count);
         }
+        let led = BTreeSet::from_iter(self.led().map(|replica| replica.shard.0));
         for topic in &Vec::from_iter(due.into_iter().cloned()) {
             let counts = self.own_usage(topic);
             if has_seat {
@@ -146,10 +147,12 @@ impl Broker {
                     self.usages.hear(usage, self.host.now);
                 }
             }
-            let own = sum(topic.id, counts.iter());
+            let whole = if has_seat { self.sum_of_shards(topic.id) } else { self.sum_from_seats(topic.id) };
+            // A follower may be cut off from its leader, and must not outweigh the newer count that is in the sum.
+            let counts_here = |usage: &&Usage| whole.is_none() || led.contains(&usage.shard);
+            let own = sum(topic.id, counts.iter().filter(counts_here));
             self.usages.own.insert(topic.id, counts);
             self.usages.last_counted = topic.id;
-            let whole = if has_seat { self.sum_of_shards(topic.id) } else { self.sum_from_seats(topic.id) };
             self.usages.sums.extend(whole.map(|sum| (topic.id, sum)));
             let whole = self.usages.sums.get(&topic.id);
             let all = most(own, whole.unwrap_or(&own));

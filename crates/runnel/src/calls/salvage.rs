@@ -207,7 +207,7 @@ async fn until_led(
             for (address, status) in statuses.iter().filter(|(_, of)| of.state() == NodeState::Waiting) {
                 note!(
                     "Node {} is still waiting. If that lasts, and you are sure that its disk was not restored from a \
-                     copy, run `runnel node vouch {address}`.",
+                     copy and is mounted, run `runnel node vouch {address}`.",
                     status.node
                 );
             }

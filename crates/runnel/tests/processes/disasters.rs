@@ -666,14 +666,19 @@ async fn a_single_nodes_backup_that_has_heard_of_a_second_node_serves_once_it_is
     let (mut cluster, backup, mut ledger) = grow_to_two().await;
     disk::copy(&backup, &cluster.folder(A)).unwrap();
     let words = format!("serve --listen {} --join {}", cluster.address(A), cluster.address(B));
-    run(runnel(&words).arg("--data").arg(cluster.folder(A))).await.failed(1, "can't be rebuilt");
+    let ended = run(runnel(&words).arg("--data").arg(cluster.folder(A))).await.failed(1, "can't be rebuilt");
+    // The other node has everything, so the advice that keeps it must come before the one that empties it.
+    let advice = ["cluster salvage --lost", "give up everything", "afresh"].map(|it| ended.stderr.find(it));
+    assert!(advice[0].is_some() && advice.is_sorted(), "{}", ended.stderr);
 
     cluster.kill(B).unwrap();
     [A, B].into_iter().for_each(|node| std::fs::remove_dir_all(cluster.folder(node)).unwrap());
     disk::copy(&backup, &cluster.folder(A)).unwrap();
-    cluster.start_node(A).unwrap();
-    let client =
-        cluster.builder().servers([cluster.address(A).to_string()]).deadline(PATIENCE).build().unwrap();
+    [B, A].into_iter().for_each(|node| cluster.start_node(node).unwrap());
+    let client = cluster.client().await;
+    until("the second has joined", async || client.describe().await.is_ok_and(|it| it.members.len() == 2))
+        .await;
+    operate(&cluster, "cluster wait --allow-small").await.ok();
     ledger.write(&client).await;
     ledger.verify(&client).await;
 }

@@ -305,6 +305,37 @@ fn a_limit_that_was_reached_refuses_nothing_once_it_is_raised_or_set_anew() {
 }
 
 #[test]
+fn a_follower_that_is_cut_off_from_its_leader_keeps_no_topic_full() {
+    let mut world = World::ready(Setup { shards: 3, ..Setup::plain(3, 0) });
+    let client = world.add_client();
+    let limit = TopicChange { max_topic_unread_bytes: Some(1_000), ..jobs() };
+    assert_eq!(world.ask(client, Operation::CreateTopic(limit)), Ok(()));
+    let [backlog, other] = [A, B].map(|node| {
+        let is_led_by_node = |subject: &Subject| {
+            let shard = world.cluster().shard_of(TOPIC.as_bytes(), subject.channel.as_bytes()).unwrap();
+            world.leader(shard) == Some(node)
+        };
+        (0..100).map(|number| Subject::new(TOPIC, &format!("job-{number}"))).find(is_led_by_node).unwrap()
+    });
+    let takes = |world: &mut World, subject| {
+        let send = world.send(client, subject, 1_000);
+        world.outcome(send).is_ok()
+    };
+    assert!(takes(&mut world, &backlog));
+    world.run_for(seconds(3));
+    assert!(!takes(&mut world, &other));
+
+    world.cut(A, B);
+    world.cut(B, A);
+    world.run_for(seconds(3));
+    assert!(!takes(&mut world, &other), "the cut has lifted the limit");
+    let delete = world.call(client, &backlog, None, |channel| Operation::Delete { channel, force: true });
+    world.outcome(delete).unwrap();
+    world.run_for(seconds(3));
+    assert!(takes(&mut world, &other), "an empty topic is still full");
+}
+
+#[test]
 fn expiries_just_before_a_handover_are_counted() {
     let exact = std::cell::Cell::new(0);
     play(3, |world, client| {

@@ -185,6 +185,8 @@ fn an_empty_disk_that_waits_only_for_its_witnesses_lets_no_write_be_confirmed() 
     let send = world.send(client, &chat(), 100);
     world.run_for(seconds(4));
     assert!(!world.has_ended(send), "a record on the empty disk has confirmed a send");
+    let detail = world.status(emptied).unwrap().detail;
+    assert!(detail.contains("waiting to hear from") && detail.contains("folder is empty"), "{detail}");
 }
 
 #[test]
