@@ -650,3 +650,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [1160](1160-a-cut-link-kept-a-topic-full.md) A cut link kept an empty topic full.
 - [1161](1161-advice-emptied-the-only-good-copy.md) A node's last words told the operator to empty the only good copy.
 - [1162](1162-status-hid-that-a-folder-was-empty.md) Status offered a vouch, and did not say that the node's folder was empty.
+- [1163](1163-a-removed-node-joined-again.md) A removed node that had never served joined again.

@@ -104,9 +104,16 @@ struct Search<'a> {
     trouble: String,
 }
 
+pub struct Found {
+    pub cluster: Cluster,
+    /// Those of the description's sender, since it may be from a future that a restore has undone.
+    pub runs: Vec<Run>,
+    /// An earlier description had no node at this address, so the one in `cluster` is no predecessor.
+    pub was_admitted: bool,
+}
+
 /// `newest` is what the node knows already of a cluster that it is not a member of, or wants an update of. The answer
 /// is nothing if the node was stopped first, has nobody to ask what it can't remember, or hears of no update.
-/// A description comes with its sender's runs, since it may be from a future that a restore has undone.
 pub fn find_cluster(
     config: &Config,
     aim: Aim,
@@ -114,7 +121,7 @@ pub fn find_cluster(
     disk: u64,
     listener: &TcpListener,
     stop: &AtomicBool,
-) -> Result<Option<(Cluster, Vec<Run>)>, Error> {
+) -> Result<Option<Found>, Error> {
     let is_founder = aim == Aim::Belong && config.join.is_empty();
     let peers = if is_founder { config.peers.clone() } else { Vec::new() };
     let own = &Greeting {
@@ -218,7 +225,7 @@ fn while_answering<T>(
 }
 
 impl Search<'_> {
-    fn run(mut self, is_founder: bool, stop: &AtomicBool) -> Result<Option<(Cluster, Vec<Run>)>, Error> {
+    fn run(mut self, is_founder: bool, stop: &AtomicBool) -> Result<Option<Found>, Error> {
         let mut reminded = self.started;
         for round in (0..).take_while(|_| !stop.load(Ordering::Relaxed)) {
             let found = match self.take_offer() {
@@ -233,11 +240,12 @@ impl Search<'_> {
                     if self.config.named().next().is_some() { NAMED_FIRST } else { LISTEN_FOR_UPDATE };
                 let later = found.filter(is_later);
                 if later.is_some() || self.started.elapsed() >= patience {
-                    return Ok(later.map(|later| (later, self.runs)));
+                    return Ok(later.map(|cluster| Found { cluster, runs: self.runs, was_admitted: false }));
                 }
             } else if let Some(cluster) = found {
                 self.refuse_twin(&cluster)?;
-                return Ok(Some((cluster, self.runs)));
+                let was_admitted = self.newest.as_ref().is_some_and(|it| self.own_member(it).is_none());
+                return Ok(Some(Found { cluster, runs: self.runs, was_admitted }));
             }
             let is_alone = self.aim == Aim::Remember && self.config.named().next().is_none();
             if is_alone && self.started.elapsed() >= NAMED_FIRST {

@@ -147,6 +147,7 @@ pub fn run(config: Config, stop: Arc<AtomicBool>) -> Result<(), Error> {
         known: None,
         runs: Vec::new(),
         is_new: false,
+        was_admitted: false,
         was_alone: false,
         proven_mark: None,
     };
@@ -168,7 +169,9 @@ pub fn run(config: Config, stop: Arc<AtomicBool>) -> Result<(), Error> {
             }
             Err(Error::Store(runnel_store::Error::Damaged(_)) | Error::Distrusted(_)) => {}
             // The node that let it in had not heard that the last one at this address was removed.
-            Err(Error::Removed(node)) if process.is_new && !config.join.is_empty() => {
+            Err(Error::Removed(node))
+                if process.is_new && !process.was_admitted && !config.join.is_empty() =>
+            {
                 tracing::info!("node {node}, which had this address, has been removed; joining as a new one");
             }
             // A later start could meet only machines that have missed the restore too, and serve with them.
@@ -205,6 +208,8 @@ struct Process<'a> {
     runs: Vec<Run>,
     /// This process found the node's id, and has not served under it.
     is_new: bool,
+    /// That id was made for this process, and not for an earlier node at its address.
+    was_admitted: bool,
     /// The disk was its cluster's only one when it was last opened.
     was_alone: bool,
     /// How far the log had got when the last broker of this process ended, if that was serving.
@@ -366,14 +371,14 @@ impl Process<'_> {
         let known = Some(known.clone());
         let later = founding::find_cluster(self.config, Aim::Update, known, 0, &self.listener, self.stop)?;
         // Nobody calls a removed node, so nothing else would ever stop it.
-        if let Some((later, _)) = later.as_ref().filter(|(later, _)| later.has_removed(node)) {
+        if let Some(later) = later.as_ref().map(|it| &it.cluster).filter(|later| later.has_removed(node)) {
             // At its next start the others may be out of reach.
             if let Some(identity) = self.folder.identity()? {
                 self.folder.save_identity(&Identity { latest: Some(later.clone()), ..identity })?;
             }
             return Err(Error::Removed(node));
         }
-        let later = later.filter(|(later, _)| member_at(later, self.config.address()) == Some(node));
+        let later = later.filter(|later| member_at(&later.cluster, self.config.address()) == Some(node));
         Ok(self.keep_runs(later))
     }
 
@@ -427,12 +432,13 @@ impl Process<'_> {
     fn find_cluster(&mut self, aim: Aim, disk: u64) -> Result<Option<Cluster>, Error> {
         let found =
             founding::find_cluster(self.config, aim, self.known.clone(), disk, &self.listener, self.stop)?;
+        self.was_admitted |= found.as_ref().is_some_and(|found| found.was_admitted);
         Ok(self.keep_runs(found))
     }
 
-    fn keep_runs(&mut self, found: Option<(Cluster, Vec<Run>)>) -> Option<Cluster> {
-        let cluster;
-        (cluster, self.runs) = found?;
+    fn keep_runs(&mut self, found: Option<founding::Found>) -> Option<Cluster> {
+        let founding::Found { cluster, runs, .. } = found?;
+        self.runs = runs;
         Some(cluster)
     }
 }
