@@ -242,7 +242,7 @@ pub struct Usage {
     /// The shard, or 0 in a sum.
     #[prost(uint32, tag = "4")]
     pub shard: u32,
-    /// The last entry that the replica has applied.
+    /// The last entry that the replica has applied. In a sum it is 1 if a count may be old, and else 0.
     #[prost(uint64, tag = "5")]
     pub index: u64,
     /// The part of the unread bytes that borrowers have added.

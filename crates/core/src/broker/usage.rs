@@ -23,6 +23,9 @@ const PREFERRED: Duration = SLOW_BEAT.saturating_mul(3);
 /// The most counts that a node makes in one heartbeat period, or puts in one beat. That is all 256 topics for 128
 /// replicas. Beyond it the topics take turns, since a node could not keep up, and a beat would outgrow a frame.
 const MAX_COUNTS: usize = 32_768;
+/// The `index` of a sum whose counts its seat has all heard within [`PREFERRED`], and of any other.
+const FRESH: u64 = 0;
+const STALE: u64 = 1;
 
 #[derive(Default)]
 pub struct Usages {
@@ -103,13 +106,11 @@ impl Broker {
         self.host.cluster.shard(ShardId::CONTROL).is_some_and(|control| control.is_on(node))
     }
 
-    /// For a beat to `node`: this one's counts if that has a seat, and else the sums if this one has.
+    /// For a beat to `node`: this one's counts if that has a seat, and the sums if this one has.
     pub(super) fn usage_for(&self, node: NodeId) -> (Vec<Usage>, Vec<Usage>) {
-        match (self.has_seat(node), self.has_seat(self.host.node)) {
-            (true, _) => (self.usages.to_tell(node), Vec::new()),
-            (false, true) => (Vec::new(), self.usages.sums.values().copied().collect()),
-            (false, false) => Default::default(),
-        }
+        let counts = if self.has_seat(node) { self.usages.to_tell(node) } else { Vec::new() };
+        let sums = self.usages.sums.values().filter(|_| self.has_seat(self.host.node));
+        (counts, sums.copied().collect())
     }
 
     fn limited_topics(&self) -> BTreeSet<u32> {
@@ -147,7 +148,7 @@ impl Broker {
                     self.usages.hear(usage, self.host.now);
                 }
             }
-            let whole = if has_seat { self.sum_of_shards(topic.id) } else { self.sum_from_seats(topic.id) };
+            let whole = self.best_sum(topic.id, has_seat);
             // A follower may be cut off from its leader, and must not outweigh the newer count that is in the sum.
             let counts_here = |usage: &&Usage| whole.is_none() || led.contains(&usage.shard);
             let own = sum(topic.id, counts.iter().filter(counts_here));
@@ -196,17 +197,31 @@ impl Broker {
             .collect()
     }
 
+    /// A seat that is cut off from a shard has an old count of it, so its sum gives way to one that has none.
+    fn best_sum(&self, topic: u32, has_seat: bool) -> Option<Usage> {
+        let own = self.sum_of_shards(topic);
+        if own.is_some_and(|own| own.index == FRESH) {
+            return own;
+        }
+        let told = self.sum_from_seats(topic, |sum| sum.index == FRESH);
+        let sum = told.or_else(|| if has_seat { own } else { self.sum_from_seats(topic, |_| true) });
+        // Two seats must not keep a sum fresh by telling it to each other.
+        sum.map(|sum| Usage { index: STALE, ..sum })
+    }
+
     fn sum_of_shards(&self, topic: u32) -> Option<Usage> {
         let counts = self.usages.shards.get(&topic)?;
         let is_whole = counts.len() + 1 == self.host.cluster.shards.len();
-        is_whole.then(|| sum(topic, counts.values().map(|(usage, _)| usage)))
+        let is_fresh = counts.values().all(|&(_, heard)| self.host.now < heard + PREFERRED);
+        let index = if is_fresh { FRESH } else { STALE };
+        is_whole.then(|| Usage { index, ..sum(topic, counts.values().map(|(usage, _)| usage)) })
     }
 
-    /// A seat that is cut off from some nodes has old counts of them, so the most that any tells is taken.
-    fn sum_from_seats(&self, topic: u32) -> Option<Usage> {
+    /// The most that any seat tells in a sum that `counts`.
+    fn sum_from_seats(&self, topic: u32, counts: impl Fn(&Usage) -> bool) -> Option<Usage> {
         let heard =
             self.host.peers.all.values().filter(|peer| peer.heard_within(self.host.now, 2 * SLOW_BEAT));
-        let told = heard.flat_map(|peer| &peer.sums).filter(|sum| sum.topic == topic);
+        let told = heard.flat_map(|peer| &peer.sums).filter(|sum| sum.topic == topic && counts(sum));
         told.copied().reduce(|sum, other| most(sum, &other))
     }
 }

@@ -336,6 +336,45 @@ fn a_follower_that_is_cut_off_from_its_leader_keeps_no_topic_full() {
 }
 
 #[test]
+fn a_seat_that_is_cut_off_from_a_shard_keeps_no_topic_full_and_lets_none_overflow() {
+    let mut world = World::ready(Setup { shards: 14, ..Setup::plain(7, 0) });
+    let client = world.add_client();
+    let limit = TopicChange { max_topic_unread_bytes: Some(10_000), ..jobs() };
+    assert_eq!(world.ask(client, Operation::CreateTopic(limit)), Ok(()));
+    let cluster = world.cluster().clone();
+    let (control, shards) = cluster.shards.split_first().unwrap();
+    let far = shards.iter().find(|shard| !shard.node_ids().any(|node| control.is_on(node))).unwrap();
+    let subject_in = |shard: u32| {
+        let is_in = |name: &String| cluster.shard_of(TOPIC.as_bytes(), name.as_bytes()).unwrap().0 == shard;
+        Subject::new(TOPIC, &(0..).map(|number| format!("job-{number}")).find(is_in).unwrap())
+    };
+    let takers = |world: &mut World| {
+        world.run_for(seconds(8));
+        let sends = Vec::from_iter(shards.iter().map(|shard| world.send(client, &subject_in(shard.id), 20)));
+        sends.into_iter().filter(|&send| world.outcome(send).is_ok()).count()
+    };
+    let fill = |world: &mut World| {
+        let send = world.send(client, &subject_in(far.id), 10_000);
+        world.outcome(send).unwrap();
+    };
+    fill(&mut world);
+    assert_eq!(takers(&mut world), 0);
+
+    let seat = control.node_ids().last().unwrap();
+    for node in far.node_ids() {
+        world.cut(seat, node);
+        world.cut(node, seat);
+    }
+    assert_eq!(takers(&mut world), 0, "the cut has lifted the limit");
+    let delete = |channel| Operation::Delete { channel, force: true };
+    let delete = world.call(client, &subject_in(far.id), None, delete);
+    world.outcome(delete).unwrap();
+    assert_eq!(takers(&mut world), shards.len(), "an empty topic is still full");
+    fill(&mut world);
+    assert_eq!(takers(&mut world), 0, "a full topic takes more");
+}
+
+#[test]
 fn expiries_just_before_a_handover_are_counted() {
     let exact = std::cell::Cell::new(0);
     play(3, |world, client| {
