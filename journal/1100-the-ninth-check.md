@@ -32,7 +32,7 @@ A second run of the whole case had no long wait. It broke three rules of time, s
 ## The audit on starved cores
 
 `audit-relays` (1100103) broke two rules. A pool had not lent 879 of 1,357 channels within 30 s, although it never stopped lending. And one `cluster status` failed after 6.7 s.
-The audit runs at a low priority, the load was about 135, and at both times its clients' median call took 5 s or more. One control with the same seed held, at a load of 30 to 50. So starvation is the likely cause, but that is not proven.
+The audit runs at a low priority, the load was about 135, and at both times its clients' median call took 5 s or more. One control with the same seed held, at a load of 30 to 50. So starvation is the likely cause, but that is not proven. [Later runs](1130-the-audit-of-relays-on-starved-cores.md) support it.
 
 ## The verdicts
 

@@ -646,8 +646,12 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [1121](1121-a-flood-hid-a-node-from-itself.md) A flood of idle connections made a rightful machine stop as replaced.
 - [1101](1101-a-hung-disk-beside-a-slow-one.md) A leader whose disk hangs finds no successor beside a slow disk. It is open.
 - [1102](1102-a-freeze-over-slow-links.md) A freeze over slow links sometimes keeps a send waiting for over 10 s. It is open.
+- [1130](1130-the-audit-of-relays-on-starved-cores.md) Starving the audit's own clients gives both symptoms of its one failure with relays, and starving the nodes gives neither.
 - [1140](1140-untaken-loans-were-recalled.md) Untaken loans were recalled, and the same channels lost their turn in every round.
 - [1160](1160-a-cut-link-kept-a-topic-full.md) A cut link kept an empty topic full.
 - [1161](1161-advice-emptied-the-only-good-copy.md) A node's last words told the operator to empty the only good copy.
 - [1162](1162-status-hid-that-a-folder-was-empty.md) Status offered a vouch, and did not say that the node's folder was empty.
 - [1163](1163-a-removed-node-joined-again.md) A removed node that had never served joined again.
+- [1101](1101-a-hung-disk-beside-a-slow-one.md) A leader whose disk hung found no successor beside a slow disk.
+- [1102](1102-a-freeze-over-slow-links.md) A freeze over slow links sometimes kept a send waiting for over 10 s, through needless elections and elections that could not be won.
+- [1130](1130-the-audit-of-relays-on-starved-cores.md) Starving the audit's own clients gives both symptoms of its one failure with relays, and starving the nodes gives neither.

@@ -356,6 +356,9 @@ pub struct Health {
     /// It is stopping, and still has requests to answer. Peers that are stopping too stay for those.
     #[prost(bool, tag = "947")]
     pub has_last_requests: bool,
+    /// While it is reluctant only because its syncs or its witnesses are slow, how long its longest recent sync took.
+    #[prost(uint32, optional, tag = "1101")]
+    pub longest_sync_millis: Option<u32>,
 }
 
 /// One replica, in a beat.

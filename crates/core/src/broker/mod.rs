@@ -336,6 +336,9 @@ impl Broker {
         self.host.counters.unwitnessed_ticks += u64::from(!self.witnessing.is_current(now));
         let unsynced_since = tally.unsynced_since().filter(|_| now >= self.host.dazed_until);
         let is_slow = self.slowness.is_slow(now - unsynced_since.unwrap_or(now), now);
+        let synced_at = self.unreleased.back().map_or(Instant::ZERO, |&(_, at)| at);
+        let sync_began_at = unsynced_since.unwrap_or(now).max(synced_at);
+        self.host.hung_sync = self.host.sync_times.record(now - sync_began_at, now);
         self.host.health.is_settling = self.host.background_lane.due_at().is_some()
             || self.replicas.iter().any(|replica| replica.is_lagging(now));
         // A leader that confirms no writes needs both followers, and may reach only one while they reach each other.
@@ -352,6 +355,8 @@ impl Broker {
         let is_unfit = self.stopping.is_some() || reads_hang || doubts_time;
         self.host.health.reluctant = is_unfit || is_slow || is_unwitnessed;
         self.host.is_only_slow = self.host.health.reluctant && !is_unfit;
+        self.host.health.longest_sync_millis =
+            self.host.is_only_slow.then(|| self.host.sync_times.longest().as_millis() as u32);
         let leaders = self.replicas.iter().filter_map(Replica::leader);
         self.host.topics_with_excess_eras =
             leaders.flat_map(|it| &it.topics_with_excess_eras).copied().collect();

@@ -257,6 +257,13 @@ impl Consensus {
         self.imply(MessageType::MsgTransferLeader, successor, 0, 0);
     }
 
+    /// Has `successor` campaign as soon as the entries that are on their way have reached it. A slow disk then syncs
+    /// those and the vote together. If one of them is lost, the successor may lose its election.
+    pub fn hand_over_at_once(&mut self, successor: ReplicaId) {
+        self.send_deferred();
+        self.raft.send_timeout_now(successor.0);
+    }
+
     pub fn stop_handing_over(&mut self) {
         self.raft.abort_leader_transfer();
     }

@@ -109,6 +109,9 @@ pub struct Host {
     pub is_busy: bool,
     /// This node is reluctant to lead only because its syncs or its witnesses are slow.
     pub is_only_slow: bool,
+    /// How long the disk's present sync has taken, if that is so long that the disk is taken to hang.
+    pub hung_sync: Option<Duration>,
+    pub sync_times: timing::SyncTimes,
     pub clients: Clients,
     /// Sessions that wait to be invited to reattach holds with unread messages.
     pub urgent_lane: Lane<(ShardId, SessionId)>,
@@ -160,6 +163,8 @@ impl Host {
             leaders: 0,
             is_busy: false,
             is_only_slow: false,
+            hung_sync: None,
+            sync_times: timing::SyncTimes::default(),
             urgent_lane: Lane::new(URGENT_BURST),
             background_lane: Lane::new(BACKGROUND_BURST),
             peers: Peers::default(),

@@ -10,6 +10,10 @@ const LATENESS_PERIOD: Duration = Duration::from_secs(10);
 const FLOOR_LIFETIME: Duration = Duration::from_secs(3_600);
 /// A round trip counts for between one and two of these periods.
 const ROUND_TRIP_PERIOD: Duration = Duration::from_secs(1);
+/// A sync counts for between one and two of these periods.
+const SYNC_PERIOD: Duration = Duration::from_secs(5);
+/// A disk is taken to hang once a single sync has taken this long.
+const HUNG_SYNC: Duration = Duration::from_millis(1_500);
 
 /// The shortest and the longest of some durations.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -102,6 +106,22 @@ impl TimeoutFloor {
     /// The time that the floor has left to run, in whole seconds. Rounding down makes an echoed floor run out.
     pub fn remaining_seconds(&self, now: Instant) -> u32 {
         self.until.saturating_sub(now).as_secs() as u32
+    }
+}
+
+/// How long this node's recent syncs have taken.
+#[derive(Default)]
+pub struct SyncTimes(Window);
+
+impl SyncTimes {
+    /// Call at each tick, with how long the present sync has taken so far. Gives that back if the disk hangs.
+    pub fn record(&mut self, taken: Duration, now: Instant) -> Option<Duration> {
+        self.0.record(taken, now, SYNC_PERIOD);
+        (taken >= HUNG_SYNC).then_some(taken)
+    }
+
+    pub fn longest(&self) -> Duration {
+        self.0.extremes().map_or(Duration::ZERO, |it| it.longest)
     }
 }
 

@@ -22,6 +22,8 @@ const EVIDENCE_LIFETIME: Duration = Duration::from_secs(6);
 const PROBE_AFTER: Duration = Duration::from_secs(4);
 /// A refusal for overload is reported for this long, since an overloaded leader refuses in bursts.
 const SHEDDING_LINGERS: Duration = Duration::from_secs(1);
+/// A committed entry may wait this long for the index before that counts against the disk.
+const APPLY_PATIENCE: Duration = Duration::from_secs(1);
 
 /// How a replica's log is moving, sampled at each tick so that a message pays nothing for it.
 ///
@@ -32,6 +34,8 @@ pub struct Progress {
     applied_at: Option<Instant>,
     /// An entry that has not been applied, and since when it has waited.
     awaited: Option<(u64, Instant)>,
+    /// Since when every sample has found a committed entry that is not applied.
+    behind_commit_since: Option<Instant>,
 }
 
 impl Progress {
@@ -44,6 +48,20 @@ impl Progress {
         let awaited = self.awaited.map(|(index, since)| (index.min(wanted_index), since));
         let is_pending = |&(index, _): &(u64, Instant)| index > applied_index;
         self.awaited = awaited.filter(is_pending).or(Some((wanted_index, now)).filter(is_pending));
+    }
+
+    /// Call after [`Progress::sample`].
+    pub fn sample_commit(&mut self, committed: u64, now: Instant) {
+        let since = self.behind_commit_since.unwrap_or(now);
+        self.behind_commit_since = (committed > self.applied_index).then_some(since);
+    }
+
+    /// Whether the log has stalled, and the index is to blame. After a long election or a slow commit, an entry has
+    /// also waited long, and is for a moment committed but not applied.
+    pub fn cannot_apply(&self, applied: u64, committed: u64, now: Instant) -> bool {
+        !is_within(self.applied_at, STALL, now)
+            && self.behind_commit_since.is_some_and(|since| now >= since + APPLY_PATIENCE)
+            && self.stall(None, applied, committed, now) == Some(Service::NotApplying)
     }
 
     /// What is stalled, if an entry has waited too long. The sample is of one entry only, and older ones may wait behind
@@ -59,10 +77,6 @@ impl Progress {
         let proposed_at = leader.and_then(|leader| leader.stopwatch.first_proposed_after(applied));
         let is_stalled = sampled_at.into_iter().chain(proposed_at).any(|since| now >= since + STALL);
         is_stalled.then_some(if committed > applied { Service::NotApplying } else { Service::NotCommitting })
-    }
-
-    pub fn has_applied_nothing_for(&self, span: Duration, now: Instant) -> bool {
-        !is_within(self.applied_at, span, now)
     }
 
     fn has_applied_within(&self, span: Duration, state: &State, now: Instant) -> bool {
@@ -158,11 +172,27 @@ mod tests {
     use runnel_proto::{NodeId, Position};
 
     use super::*;
-    use crate::config::Config;
+    use crate::config::{Config, TICK};
     use crate::leader::pages::Reading;
     use crate::state::HoldId;
     use crate::storage::JobId;
     use crate::summary::Summary;
+
+    #[test]
+    fn the_index_is_not_blamed_for_the_time_that_an_entry_took_to_commit() {
+        let (mut progress, mut now) = (Progress::default(), Instant::ZERO);
+        let mut cannot_apply_after = |span: Duration, committed| {
+            for _ in 0..span.div_duration_f64(TICK) as u32 {
+                now += TICK;
+                progress.sample(0, 1, now);
+                progress.sample_commit(committed, now);
+            }
+            progress.cannot_apply(0, committed, now)
+        };
+        assert!(!cannot_apply_after(2 * STALL, 0));
+        assert!(!cannot_apply_after(2 * TICK, 1));
+        assert!(cannot_apply_after(APPLY_PATIENCE, 1));
+    }
 
     type Event = fn(&mut Leader);
 

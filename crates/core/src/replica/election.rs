@@ -13,8 +13,9 @@ use runnel_proto::NodeId;
 
 use super::Replica;
 use crate::config::{BEAT, Instant, SILENCE, TICK};
-use crate::host::Host;
+use crate::host::{Host, Peer};
 use crate::ids::ReplicaId;
+use crate::notes::LogEnd;
 use crate::peer::{Lead, Report};
 
 /// Each replica further down the shard's list of nodes waits this much longer, so that votes don't split.
@@ -47,6 +48,11 @@ pub struct Vigil {
     /// It has put off its own campaign for another's. It does so once for each election, since the other may be unable to win.
     has_yielded: bool,
     handed_over: bool,
+    /// The node whose election this replica waits for.
+    candidate: Option<NodeId>,
+    /// The others that stand in this replica's own election, and whether one has a better log or else a lower id.
+    rivals: Vec<ReplicaId>,
+    has_better_rival: bool,
 }
 
 impl Vigil {
@@ -69,6 +75,12 @@ impl Vigil {
         self.campaign_at = host.now + patience + jitter(patience.min(LONGEST_ELECTION / 2), host);
         self.elections += 1;
         (self.leader_heard_at, self.handed_over, self.has_yielded) = (None, handed_over, false);
+        (self.candidate, self.rivals, self.has_better_rival) = (None, Vec::new(), false);
+    }
+
+    /// The election that is under way cannot be won.
+    fn campaign_now(&mut self, now: Instant) {
+        (self.leader_heard_at, self.campaign_at, self.handed_over) = (None, now, false);
     }
 
     /// This replica leads. Says whether it was asked to.
@@ -81,9 +93,20 @@ fn jitter(span: Duration, host: &mut Host) -> Duration {
     Duration::from_micros(host.random() % span.as_micros() as u64)
 }
 
+/// Whether a node is this one, or has been heard from within the longest election timeout.
+fn is_there(node: NodeId, host: &Host) -> bool {
+    let is_heard =
+        |peer: &Peer| peer.heard_within(host.now, SILENCE + peer.round_trips.slow_link_allowance());
+    node == host.node || host.peers.all.get(&node).is_some_and(is_heard)
+}
+
 impl Replica {
     pub(super) fn lose_leader(&mut self, host: &Host) {
-        let lost = self.consensus.leader().map(ReplicaId::node);
+        self.await_turn(self.consensus.leader().map(ReplicaId::node), host);
+    }
+
+    /// Has this replica campaign when its turn comes among the shard's nodes, apart from the one that is `lost`.
+    fn await_turn(&mut self, lost: Option<NodeId>, host: &Host) {
         let nodes = host.cluster.shard(self.shard).into_iter().flat_map(|shard| shard.node_ids());
         let rank = nodes.filter(|&node| Some(node) != lost).position(|node| node == host.node).unwrap_or(3);
         self.vigil = Vigil { campaign_at: host.now + self.stagger(host) * rank as u32, ..Vigil::default() };
@@ -98,6 +121,38 @@ impl Replica {
         match self.prompt_link_delay(host) {
             Some(delay) if !host.health.reluctant => delay,
             _ => self.link_delay(host) + SLOW_VOTE,
+        }
+    }
+
+    /// Whether the voters that this replica hears from, itself included, are a majority without `absent`.
+    fn has_majority_without(&self, absent: &[ReplicaId], host: &Host) -> bool {
+        let counts = |id: &ReplicaId| !absent.contains(id) && is_there(id.node(), host);
+        self.is_majority(&self.voters().filter(counts).collect::<Vec<_>>(), None)
+    }
+
+    /// Call when a request for a vote has changed this replica's term or vote.
+    pub(super) fn vote_requested(&mut self, candidate: ReplicaId, host: &mut Host) {
+        let is_granted = self.consensus.vote().for_replica == candidate.0;
+        if is_granted || self.has_majority_without(&[self.id()], host) {
+            self.vigil.await_election(false, self.election_delay(host), host);
+            self.vigil.candidate = Some(candidate.node());
+        } else {
+            // The candidate cannot win without this vote, and this replica has the better log.
+            self.vigil.campaign_now(host.now);
+        }
+    }
+
+    /// Another replica stands in the same term as this one. Once that leaves no majority, the best of the candidates
+    /// begins the next election at once, and the others go on waiting.
+    pub(super) fn rival_stands(&mut self, rival: ReplicaId, their_log: LogEnd, host: &Host) {
+        if self.vigil.has_leader() || self.consensus.leads() || self.vigil.rivals.contains(&rival) {
+            return;
+        }
+        let own_log = LogEnd { term: self.consensus.last_term(), index: self.consensus.last_index() };
+        self.vigil.rivals.push(rival);
+        self.vigil.has_better_rival |= (their_log, self.id()) > (own_log, rival);
+        if !self.vigil.has_better_rival && !self.has_majority_without(&self.vigil.rivals, host) {
+            self.vigil.campaign_now(host.now);
         }
     }
 
@@ -133,12 +188,15 @@ impl Replica {
     /// Answers the request for a pre-vote, if there is one, and lets the replica with the better log campaign first.
     fn answer_pre_vote_request(&mut self, host: &Host) {
         let Some(PreVoteRequest { message, arrived_at }) = self.pre_vote_request.take() else { return };
-        if host.now >= arrived_at + PRE_VOTE_LIFETIME {
+        // A node whose disk hangs could not follow a pre-vote with its vote, and would only spoil a running election.
+        let would_spoil = host.hung_sync.is_some() && self.vigil.elections > 0;
+        if host.now >= arrived_at + PRE_VOTE_LIFETIME || would_spoil {
             return;
         }
         let (own_log, their_log) =
             ((self.consensus.last_term(), self.consensus.last_index()), (message.log_term, message.index));
         let goes_first = own_log == their_log && self.id().0 < message.from;
+        let is_late = message.term <= self.consensus.term();
         self.consensus.step(message);
         if own_log > their_log {
             if self.vigil.elections == 0 {
@@ -147,8 +205,9 @@ impl Replica {
             return;
         }
         // Two that ask at the same time grant each other's requests, and would split the vote unless one withdrew.
+        // A late request from the last election must not use up the one time that this replica does so.
         let is_asking = self.consensus.role() == StateRole::PreCandidate;
-        if is_asking && goes_first || std::mem::replace(&mut self.vigil.has_yielded, true) {
+        if is_late || is_asking && goes_first || std::mem::replace(&mut self.vigil.has_yielded, true) {
             return;
         }
         let mut pause = self.stagger(host);
@@ -174,6 +233,11 @@ impl Replica {
         }
         if self.vigil.has_leader() || self.is_repairing() {
             return;
+        }
+        if let Some(candidate) = self.vigil.candidate.filter(|&node| !is_dazed && !is_there(node, host)) {
+            let patience_ends_at = self.vigil.campaign_at;
+            self.await_turn(Some(candidate), host);
+            self.vigil.campaign_at = self.vigil.campaign_at.min(patience_ends_at);
         }
         self.answer_pre_vote_request(host);
         if is_dazed

@@ -38,6 +38,8 @@ const HANDOVER_GAP: Duration = Duration::from_millis(200);
 const SLOW_LINK: Duration = Duration::from_millis(200);
 /// From this round trip on, a handover stops a shard for most of the 10 s of promise 11. Even leaders are not worth that.
 const TOO_SLOW_TO_BALANCE: Duration = Duration::from_millis(1_000);
+/// A leader whose disk hangs makes way for a reluctant node if that one's syncs are this many times quicker.
+const QUICKER_SYNCS: u32 = 4;
 
 /// What a leader has heard of one node's replica.
 #[derive(Clone, Copy, Default)]
@@ -85,6 +87,8 @@ pub struct Followers {
     majority_at: Instant,
     handing_over_until: Option<Instant>,
     handed_over_at: Instant,
+    /// If a handover away from a hung disk fails, the shard serves as well as it can until then.
+    next_hurried_handover_at: Instant,
     /// The shard has no majority with room, or its leader has none.
     pub(super) needs_all_voters: bool,
     /// It has no majority that could confirm new entries promptly, even counting nearly full disks.
@@ -294,10 +298,18 @@ impl Replica {
     }
 
     /// When a leader steps down, unless it hears from a majority. Word that it leads takes a round trip to come back.
+    ///
+    /// On a slow link, TCP may wait for a round trip several times on that way, as when it has just cut its window.
+    /// A link that has only just become slow shows in its longest round trip, and not yet in its shortest.
     fn steps_down_at(&self, host: &Host) -> Instant {
         let peers = self.member_nodes().filter_map(|node| host.peers.all.get(&node));
-        let allowance = peers.map(|peer| peer.round_trips.slow_link_allowance()).max().unwrap_or_default();
-        self.followers.majority_at + QUORUM_LOST + 2 * allowance
+        let allowances = peers.map(|peer| {
+            let longest = peer.round_trips.extremes(host.now).map(|it| it.longest).filter(|&it| it >= BEAT);
+            (2 * peer.round_trips.slow_link_allowance()).max(longest.unwrap_or_default())
+        });
+        self.followers.majority_at
+            + QUORUM_LOST
+            + 2 * allowances.max().unwrap_or_default().min(LONGEST_ROUND_TRIP)
     }
 
     pub(super) fn fit_lease(&mut self, host: &Host) {
@@ -431,16 +443,59 @@ impl Replica {
             host.counters.member_changes += 1;
             self.consensus.propose(Bytes::from(change.encode()), true);
             self.member_nodes().for_each(|node| host.peers.beat_soon(node));
+        } else if let Some(successor) = self.successor_of_hung_disk(&followers, host) {
+            self.followers.next_hurried_handover_at = now + HANDOVER_PAUSE;
+            self.begin_handover(host);
+            self.consensus.hand_over_at_once(successor);
         } else if let Some(successor) =
             self.successor(&followers, host).filter(|_| is_settled || host.health.reluctant)
         {
-            host.counters.handovers += 1;
-            (self.followers.handing_over_until, self.followers.handed_over_at) =
-                (Some(now + HANDOVER_PATIENCE + 2 * self.link_delay(host)), now);
-            host.next_handover_at = now + HANDOVER_GAP;
-            self.track_role(host);
+            self.begin_handover(host);
             self.consensus.hand_over(successor);
         }
+    }
+
+    fn begin_handover(&mut self, host: &mut Host) {
+        host.counters.handovers += 1;
+        (self.followers.handing_over_until, self.followers.handed_over_at) =
+            (Some(host.now + HANDOVER_PATIENCE + 2 * self.link_delay(host)), host.now);
+        host.next_handover_at = host.now + HANDOVER_GAP;
+        self.track_role(host);
+    }
+
+    /// The voter that should lead, even if it is reluctant to, because this node's disk hangs. The followers can commit
+    /// without that disk, but no backlog can be read from it.
+    ///
+    /// A majority must have quicker disks, and the successor a much quicker one. So a shard does not go round among
+    /// disks that are all slow.
+    fn successor_of_hung_disk(&self, followers: &[Follower], host: &Host) -> Option<ReplicaId> {
+        let hung_for = host.hung_sync?;
+        if host.now < self.followers.next_hurried_handover_at {
+            return None;
+        }
+        let quicker = followers.iter().filter_map(|follower| {
+            let peer = host.peers.all.get(&follower.id.node())?;
+            let millis = if peer.health.reluctant { peer.health.longest_sync_millis? } else { 0 };
+            let (sync, is_full) = (Duration::from_millis(millis.into()), peer.health.nearly_full);
+            let is_there = peer.health.serving && peer.heard_within(host.now, 3 * BEAT);
+            (is_there && sync + BEAT < hung_for).then_some((follower, sync, is_full))
+        });
+        if !self.is_majority(&quicker.clone().map(|(it, ..)| it.id).collect::<SmallVec<[_; 4]>>(), None) {
+            return None;
+        }
+        let can_lead = |follower: &Follower| {
+            let heard = self.followers.of(follower.id, host.now);
+            self.state.summary.voters.contains(&follower.id.0)
+                && follower.matched > 0
+                && follower.next > self.consensus.last_offered()
+                && heard.is_some_and(|heard| heard.has_good_copy() && !heard.takes_no_entries)
+        };
+        quicker
+            .filter(|&(follower, sync, is_full)| {
+                can_lead(follower) && !is_full && QUICKER_SYNCS * sync <= hung_for
+            })
+            .min_by_key(|&(follower, sync, _)| (sync, follower.id))
+            .map(|(follower, ..)| follower.id)
     }
 
     fn step_down(&mut self, host: &mut Host) {

@@ -26,7 +26,7 @@ use runnel_proto::{NodeId, ShardId};
 
 pub use recovery::Replay;
 
-use crate::config::{Instant, STALL, TICK};
+use crate::config::{Instant, TICK};
 use crate::consensus::Consensus;
 use crate::counters::Counters;
 use crate::host::{Host, Load};
@@ -258,12 +258,18 @@ impl Replica {
                     self.consensus.stop_relying_on(from);
                 }
             }
+            MsgRequestVote if term == vote.term && vote.for_replica == self.id().0 => {
+                self.rival_stands(from, candidate_end, host)
+            }
             MsgTimeoutNow | MsgRequestVote if vote != self.consensus.vote() => {
                 // Late answers to its own pre-vote would have it depose the candidate that it has just voted for.
                 if self.consensus.role() == StateRole::PreCandidate {
                     self.consensus.step_down(0);
                 }
-                self.vigil.await_election(kind == MsgTimeoutNow, self.election_delay(host), host)
+                match kind {
+                    MsgTimeoutNow => self.vigil.await_election(true, self.election_delay(host), host),
+                    _ => self.vote_requested(from, host),
+                }
             }
             _ => {}
         }
@@ -492,6 +498,7 @@ impl Replica {
         let has_batch = self.leader.as_ref().is_some_and(|leader| leader.batch_due().is_some());
         let wanted_index = self.consensus.last_index() + u64::from(has_batch);
         self.progress.sample(self.state.summary.index, wanted_index, host.now);
+        self.progress.sample_commit(self.consensus.committed(), host.now);
         let is_noted = self.noted == self.identity() && !self.consensus.is_noting();
         self.was_rebuilt |= self.is_rebuilt;
         self.is_rebuilt = self.is_voter() && !self.is_repairing() && (self.is_rebuilt || is_noted);
@@ -583,9 +590,7 @@ impl Replica {
     /// Whether this replica leads, and has long been unable to apply a committed entry, as when reads of the index hang.
     pub fn awaits_stalled_index(&self, now: Instant) -> bool {
         let (applied, committed) = (self.state.summary.index, self.consensus.committed());
-        self.consensus.leads()
-            && self.progress.has_applied_nothing_for(STALL, now)
-            && self.progress.stall(None, applied, committed, now) == Some(Service::NotApplying)
+        self.consensus.leads() && self.progress.cannot_apply(applied, committed, now)
     }
 
     /// Whether the shard accepts and delivers messages, if this replica leads it.

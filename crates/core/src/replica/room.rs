@@ -126,7 +126,7 @@ impl Replica {
         }
     }
 
-    fn is_majority(&self, replicas: &[ReplicaId], without: Option<ReplicaId>) -> bool {
+    pub(super) fn is_majority(&self, replicas: &[ReplicaId], without: Option<ReplicaId>) -> bool {
         let counts = |id: ReplicaId| Some(id) != without && replicas.contains(&id);
         let margin = |id: u64| if counts(ReplicaId(id)) { 1 } else { -1 };
         self.state.summary.majorities().into_iter().all(|voters| voters.map(margin).sum::<i32>() > 0)

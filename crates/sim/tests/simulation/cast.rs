@@ -26,6 +26,11 @@ pub fn chat() -> Subject {
     Subject::new("default", "chat")
 }
 
+/// The term in which a node's replica of the shard is.
+pub fn term(world: &World, node: NodeId) -> u64 {
+    world.status(node).unwrap().replicas.iter().find(|replica| replica.shard == SHARD.0).unwrap().term
+}
+
 /// Three nodes that soon write their records to the index, and then drop them from memory.
 pub fn with_short_memory(seed: u64) -> Setup {
     let mut setup = Setup::plain(3, seed);

@@ -20,10 +20,6 @@ const fn millis(millis: u64) -> Duration {
     Duration::from_millis(millis)
 }
 
-fn term(world: &World, node: NodeId) -> u64 {
-    world.status(node).unwrap().replicas.iter().find(|replica| replica.shard == SHARD.0).unwrap().term
-}
-
 fn time_taken<T>(world: &mut World, act: impl FnOnce(&mut World) -> T) -> Duration {
     let began = world.now();
     act(world);

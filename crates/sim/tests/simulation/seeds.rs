@@ -13,9 +13,10 @@ const ONCE_FAILED: &[u64] = &[
     1_086_802, 2_000_530, 2_019_936,
 ];
 
-/// This seed is expected to fail in this way, and in no other. Its round trips take 1,175 ms, so a suspension ends late.
+/// This seed is expected to fail in this way, and in no other. Its round trips take 1,175 ms, so a message's time is early.
 /// That is among the README's known issues, and journal 683 shows that it cannot be fixed.
-const EXPECTED_FAILURE: (u64, &str) = (12_000_053, "a suspension outlasted its time");
+const EXPECTED_FAILURE: (u64, &str) =
+    (12_000_053, "a page starts after what was asked for, and does not say so");
 
 #[test]
 fn drawn_seeds_keep_every_promise_and_reach_every_rare_branch() {

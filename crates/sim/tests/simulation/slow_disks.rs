@@ -23,7 +23,6 @@ fn load_for(world: &mut World, client: ClientId, span: Duration) {
 /// Has each sync of B or C take a second, and lets `fail` take A away. It is given the third node, which is quick.
 /// A message must then be delivered within `limit`, after a single election.
 fn fail_over(limit: Duration, fail: impl Fn(&mut World, ClientId, NodeId)) {
-    let term = |world: &World| world.status(B).unwrap().replicas[1].term;
     for (slow, quick) in [(B, C), (C, B)] {
         for phase in 0..4 {
             let setup = |_| Setup { options: Options::default(), ..Setup::plain(3, phase) };
@@ -31,7 +30,7 @@ fn fail_over(limit: Duration, fail: impl Fn(&mut World, ClientId, NodeId)) {
                 world.sent(client);
                 world.slow_syncs(slow, seconds(1));
                 load_for(world, client, Duration::from_millis(5_000 + 250 * phase));
-                let before = term(world);
+                let before = term(world, B);
                 fail(world, client, quick);
 
                 let end = world.now() + limit;
@@ -41,7 +40,7 @@ fn fail_over(limit: Duration, fail: impl Fn(&mut World, ClientId, NodeId)) {
                     assert!(world.now() < end, "nothing is delivered while node {slow} is slow");
                     load_for(world, client, STEP);
                 }
-                assert_eq!(term(world), before + 1);
+                assert_eq!(term(world, B), before + 1);
             });
         }
     }
@@ -103,4 +102,118 @@ fn a_node_that_stops_stays_until_its_successor_has_been_elected_over_slow_disks(
         world.stop(world.leader(SHARD).unwrap());
         assert!(world.leader(SHARD).is_some());
     });
+}
+
+#[test]
+fn a_leader_whose_disk_hangs_hands_over_beside_a_slow_disk() {
+    for slow in [B, C] {
+        for phase in 0..4 {
+            let setup = |_| Setup { options: Options::default(), ..Setup::plain(3, phase) };
+            play_so_often(1, setup, |world, client| {
+                world.sent(client);
+                world.slow_syncs(slow, seconds(1));
+                load_for(world, client, Duration::from_millis(5_000 + 250 * phase));
+                world.hang_disk(A);
+
+                // A call made at any moment of the hang must be served in time.
+                let began = world.now();
+                let (_, hold) = world.attach(client, &chat(), GROUP);
+                while world.now() < began + seconds(12) {
+                    let (sent_at, taken) = (world.now(), world.hold(hold).taken.len().max(1));
+                    world.send(client, &chat(), 100);
+                    while world.hold(hold).taken.len() <= taken {
+                        assert!(
+                            world.now() < sent_at + seconds(10),
+                            "nothing is delivered while node {slow} is slow"
+                        );
+                        load_for(world, client, STEP);
+                    }
+                }
+                assert_eq!(world.leader(SHARD), Some(if slow == B { C } else { B }));
+            });
+        }
+    }
+}
+
+#[test]
+fn a_node_whose_disk_hangs_helps_nobody_to_stand_against_its_successor() {
+    let setup = |seed| Setup { options: Options::default(), ..Setup::plain(3, seed) };
+    play_so_often(1, setup, |world, client| {
+        world.sent(client);
+        world.slow_syncs(B, Duration::from_millis(200));
+        world.slow_syncs(C, seconds(1));
+        load_for(world, client, seconds(5));
+        let before = term(world, A);
+        world.hang_disk(A);
+        world.send(client, &chat(), 100);
+        world.run_for(Duration::from_millis(1_400));
+        world.slow_syncs(B, seconds(4));
+        world.run_until("B stands", seconds(1), |world| term(world, B) > before);
+        world.run_for(Duration::from_millis(2_500));
+        assert_eq!(term(world, C), before);
+    });
+}
+
+#[test]
+fn a_shard_does_not_go_round_among_disks_that_are_all_very_slow() {
+    let setup = |seed| Setup { options: Options::default(), ..Setup::plain(3, seed) };
+    play_so_often(1, setup, |world, client| {
+        world.sent(client);
+        [A, B, C].into_iter().for_each(|node| world.slow_syncs(node, seconds(3)));
+        load_for(world, client, seconds(20));
+        assert_eq!(world.counter(A, "handovers"), 0);
+    });
+}
+
+/// An election that needs a slow disk is given over 3 s. One that cannot be won must be replaced sooner.
+const BEFORE_THE_TIMEOUT: Duration = Duration::from_millis(3_000);
+
+#[test]
+fn a_split_vote_is_followed_by_the_next_election_at_once() {
+    play(3, |world, client| {
+        world.sent(client);
+        world.run_for(seconds(1));
+        let before = term(world, B);
+        // A steps down with an entry that it cannot sync, so it grants pre-votes and does not campaign.
+        [(B, A), (C, A), (B, C), (C, B)].into_iter().for_each(|(from, to)| world.cut(from, to));
+        world.hang_disk(A);
+        world.send(client, &chat(), 100);
+        world.run_for(seconds(2));
+        [B, C].into_iter().for_each(|node| world.slow_syncs(node, Duration::from_millis(300)));
+        [B, C].into_iter().for_each(|node| world.mend(node, A));
+        world.run_until("both stand", seconds(2), |world| term(world, B) > before && term(world, C) > before);
+        world.kill(A);
+        world.mend(B, C);
+        world.mend(C, B);
+        world.run_until("one is elected", BEFORE_THE_TIMEOUT, |world| world.leader(SHARD).is_some());
+    });
+}
+
+#[test]
+fn voters_do_not_wait_for_a_candidate_that_has_died() {
+    play_so_often(
+        4,
+        |seed| Setup::plain(3, seed),
+        |world, client| {
+            world.sent(client);
+            [A, B, C].into_iter().for_each(|node| world.slow_syncs(node, Duration::from_millis(200)));
+            load_for(world, client, seconds(4));
+            world.run_for(seconds(2));
+            let (before, leader) = (term(world, A), world.leader(SHARD).unwrap());
+            world.pause(leader);
+            let others = || [A, B, C].into_iter().filter(|&node| node != leader);
+            world
+                .run_until("one stands", seconds(2), |world| others().any(|node| term(world, node) > before));
+            let candidate = others().find(|&node| term(world, node) > before).unwrap();
+            world.run_until("it has asked", seconds(2), |world| {
+                others().all(|node| term(world, node) > before)
+            });
+            world.unpause(leader);
+            world.run_for(Duration::from_millis(20));
+            world.kill(candidate);
+            world.run_until("another is elected", BEFORE_THE_TIMEOUT, |world| {
+                world.leader(SHARD).is_some_and(|node| term(world, node) > before)
+            });
+        },
+    );
 }

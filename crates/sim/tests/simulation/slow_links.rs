@@ -51,6 +51,65 @@ fn a_node_that_freezes_over_slow_links_is_replaced_in_time() {
     });
 }
 
+/// For a moment, what the followers send to A takes so much longer than `usual`, as when TCP's window is full.
+fn stall_answers(world: &mut World, usual_millis: u64, stall_millis: u64) {
+    for millis in [usual_millis + stall_millis, usual_millis] {
+        [B, C].into_iter().for_each(|node| world.slow_link(node, A, Duration::from_millis(millis)));
+        world.run_for(Duration::from_millis(200));
+    }
+}
+
+#[test]
+fn a_leader_stays_through_a_stall_of_three_round_trips() {
+    watch(|world, watch| {
+        slow_all_links(world, 560);
+        watch.run_for(world, seconds(5));
+        let before = term(world, A);
+        stall_answers(world, 280, 3 * 560);
+        watch.run_for(world, seconds(5));
+        assert_eq!(term(world, A), before);
+    });
+}
+
+#[test]
+fn a_leader_stays_through_a_stall_on_links_that_have_just_become_slow() {
+    watch(|world, watch| {
+        let before = term(world, A);
+        slow_all_links(world, 560);
+        world.run_for(Duration::from_millis(500));
+        stall_answers(world, 280, 560);
+        watch.run_for(world, seconds(5));
+        assert_eq!(term(world, A), before);
+    });
+}
+
+#[test]
+fn a_replica_that_has_refused_the_only_other_one_its_vote_campaigns_at_once() {
+    crate::cast::play(3, |world, client| {
+        world.kill(A);
+        world.run_until("B is elected", seconds(10), |world| world.leader(SHARD) == Some(B));
+        world.sent(client);
+        world.start(A);
+        world.run_until("A serves", seconds(10), |world| !world.is_waiting(A));
+        world.run_for(seconds(1));
+        world.kill(C);
+
+        // B hands the shard back, but A's request for a vote is late. B gives up, and its log grows.
+        let before = term(world, B);
+        world.slow_link(B, A, Duration::from_millis(50));
+        world.run_until("B hands over", seconds(20), |world| {
+            world.status(B).unwrap().replicas[1].leader != B.0
+        });
+        world.slow_link(A, B, Duration::from_millis(2_000));
+        world.run_until("A is a candidate", seconds(1), |world| term(world, A) > before);
+        world.send(client, &chat(), 100);
+        world.run_for(Duration::from_millis(100));
+        world.slow_link(A, B, Duration::ZERO);
+        world.run_until("B refuses", seconds(3), |world| term(world, B) > before);
+        world.run_until("B is elected again", seconds(2), |world| world.leader(SHARD) == Some(B));
+    });
+}
+
 #[test]
 fn nodes_that_restart_get_the_time_over_slow_links() {
     let restart = |world: &mut World, watch: &mut AvailabilityWatch, nodes: &[NodeId]| {
