@@ -483,9 +483,9 @@ impl Leading<'_> {
             call::Kind::Admin(admin) => Condition::of_admin(admin, &self.host.cluster),
             _ => Condition::None,
         };
-        let may_hold = attaches(kind) && self.check_rights(asker.connection, call, kind).is_ok();
-        let target = self.target(call, kind).ok().filter(|_| may_hold);
-        let wanted = target.map(|target| self.want(target, kind));
+        let is_forbidden = attaches(kind) && self.check_rights(asker.connection, call, kind).is_err();
+        let target = self.target(call, kind).ok().filter(|_| attaches(kind));
+        let wanted = target.map(|target| Wanted { is_forbidden, ..self.want(target, kind) });
         self.await_outcome(asker, call, condition, wanted);
     }
 
@@ -503,7 +503,8 @@ impl Leading<'_> {
         };
         let window = if window == 0 { limits::DEFAULT_WINDOW } else { window.min(limits::MAX_WINDOW) };
         let is_lease = matches!(kind, call::Kind::Lease(_));
-        Wanted { slot: self.state.table.pin(target.key), group: target.group, window, deadline, is_lease }
+        let slot = self.state.table.pin(target.key);
+        Wanted { slot, group: target.group, window, deadline, is_lease, is_forbidden: false }
     }
 
     fn ask_to_join(

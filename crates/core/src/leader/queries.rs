@@ -33,6 +33,8 @@ pub struct Wanted {
     pub deadline: Option<u32>,
     /// The leader keeps nothing for a lease, and only says where it stands.
     pub is_lease: bool,
+    /// The call is a retry, and the client's access token no longer grants the channel. Nothing is delivered to it.
+    pub is_forbidden: bool,
 }
 
 /// What must be so before an outcome is told.
@@ -130,7 +132,7 @@ impl Query {
     /// The hold that it would grant or give back to its holder.
     pub(super) fn wanted_hold(&self) -> Option<Wanted> {
         match *self {
-            Query::Outcome { wanted, .. } => wanted,
+            Query::Outcome { wanted, .. } => wanted.filter(|wanted| !wanted.is_forbidden),
             Query::Reattach { wanted, .. } => Some(wanted),
             _ => None,
         }
@@ -316,6 +318,11 @@ impl Leading<'_> {
                 return self.refuse(connection, number, Error::new(Code::Overloaded, message));
             }
         };
+        if let (Outcome::Attached(token), Some(wanted @ Wanted { is_forbidden: true, .. })) =
+            (outcome, wanted)
+        {
+            return self.tell_forbidden_hold(asker, token, wanted);
+        }
         if let (Outcome::Attached(token), Some(Wanted { slot, group, is_lease: true, .. })) =
             (outcome, wanted)
         {
@@ -357,6 +364,19 @@ impl Leading<'_> {
         if let Outcome::Attached(token) = outcome {
             self.interrupt(connection, token, Some(why_lost));
         }
+    }
+
+    /// Answers a retried attach or lease that took effect, to a client that has since lost the right to the channel.
+    fn tell_forbidden_hold(&mut self, Asker { connection, number, .. }: Asker, token: Token, wanted: Wanted) {
+        let record = self.state.record(wanted.slot);
+        // A client can forge a fingerprint, and so pass off a call to any channel as a retry. Only the fencing token
+        // proves that the first call was to this one.
+        let (held, why_lost) = match record.cursor(wanted.group).filter(|cursor| cursor.token == token) {
+            Some(cursor) => (record.to_held(cursor), Code::Forbidden),
+            None => (Held { token: token.0, ..Held::default() }, Code::HoldLost),
+        };
+        self.answer(connection, number, answer::Kind::Held(held));
+        self.interrupt(connection, token, Some(why_lost));
     }
 
     /// Whether a new leader cannot tell yet who holds a channel. It learns a holder's name, and that the holder is

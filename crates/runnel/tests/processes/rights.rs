@@ -389,3 +389,51 @@ async fn with_fewer_rights_deliveries_stop_and_a_retry_still_learns_its_outcome(
     assert!(narrow.call("a", token, call::Kind::Detach(Empty {})).is_ok());
     assert_eq!(narrow.call("a", token, call::Kind::Detach(Empty {})), Err(Code::Forbidden));
 }
+
+/// Makes a call that holds the channel "a", and retries it under a token for another channel. If `is_displaced`,
+/// another client attaches in between. Gives the first answer, the second, and the reason why the hold has ended.
+async fn retry_with_fewer_rights(kind: call::Kind, is_displaced: bool) -> (wire::Held, wire::Held, Code) {
+    let guarded = Guarded::start(1, &[]);
+    let (owner, hello) = (guarded.cluster.client().await, hello_with(&guarded.token("alice", &talk(""))));
+    let position = owner.send("a", "read").await.unwrap();
+    let reader = owner.attach("a").await.unwrap();
+    reader.commit(position).await.unwrap();
+    let call = |session: &mut Session| match session.call("a", 0, kind.clone()) {
+        Ok(answer::Kind::Held(held)) => held,
+        other => panic!("the call was answered with {other:?}"),
+    };
+    let mut wide = guarded.session(&hello, SHARD, "");
+    let first = call(&mut wide);
+    assert_eq!(first.committed, Some(position));
+    let _successor = if is_displaced { Some(owner.attach("a").await.unwrap()) } else { None };
+
+    let hello = Hello { access_token: guarded.token("alice", &talk("b")), ..hello };
+    let mut narrow = guarded.session(&hello, SHARD, "");
+    let second = call(&mut narrow);
+    let lost =
+        |event: &event::Kind| if let event::Kind::Interrupt(it) = event { it.lost.clone() } else { None };
+    (first, second, narrow.socket.expect(lost).code())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_retried_attach_or_lease_with_fewer_rights_learns_its_true_position() {
+    for kind in [call::Kind::Attach(Default::default()), call::Kind::Lease(60_000)] {
+        let (first, second, why_lost) = retry_with_fewer_rights(kind, false).await;
+        assert_eq!((second, why_lost), (first, Code::Forbidden));
+    }
+}
+
+/// The leader cannot tell such a retry from a forged one that names somebody else's channel.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_retry_with_fewer_rights_learns_nothing_of_a_channel_that_it_does_not_hold() {
+    let (first, second, why_lost) =
+        retry_with_fewer_rights(call::Kind::Attach(Default::default()), true).await;
+    assert_eq!((second, why_lost), (wire::Held { token: first.token, ..Default::default() }, Code::HoldLost));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the position is missing")]
+async fn a_displaced_retry_with_fewer_rights_learns_its_position() {
+    let (first, second, _) = retry_with_fewer_rights(call::Kind::Attach(Default::default()), true).await;
+    assert_eq!(second.committed, first.committed, "the position is missing");
+}
