@@ -656,3 +656,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [1102](1102-a-freeze-over-slow-links.md) A freeze over slow links sometimes kept a send waiting for over 10 s, through needless elections and elections that could not be won.
 - [1130](1130-the-audit-of-relays-on-starved-cores.md) Starving the audit's own clients gives both symptoms of its one failure with relays, and starving the nodes gives neither.
 - [1180](1180-a-narrower-token-reset-an-attach.md) A retried attach under a narrower token gave the position 0-0.
+- [1181](1181-bodies-were-stored-undecoded.md) Two kinds of HTTP body were stored undecoded.

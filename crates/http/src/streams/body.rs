@@ -83,8 +83,12 @@ impl Bodies {
         if length > Some(MAX_MESSAGE_BYTES) {
             return Err(too_large());
         }
-        if headers.get(header::CONTENT_ENCODING).is_some_and(|encoding| encoding != "identity") {
+        if headers.get_all(header::CONTENT_ENCODING).iter().any(|encoding| encoding != "identity") {
             return Err(Problem::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, "send the body uncompressed"));
+        }
+        if has_other_transfer_coding(headers) {
+            let why = "Transfer-Encoding can only be chunked; send the body uncompressed";
+            return Err(Problem::new(StatusCode::NOT_IMPLEMENTED, why));
         }
         timeout(PATIENCE, self.gather(subject, body.into_data_stream())).await.map_err(|_| late())?
     }
@@ -109,6 +113,13 @@ impl Bodies {
 /// It takes no room, which those who may only consume could otherwise fill.
 pub async fn is_empty(body: Body) -> Result<bool, Problem> {
     timeout(PATIENCE, axum::body::to_bytes(body, 0)).await.map(|bytes| bytes.is_ok()).map_err(|_| late())
+}
+
+/// hyper accepts any list of transfer codings that ends in `chunked`, and decodes only that last one.
+fn has_other_transfer_coding(headers: &HeaderMap) -> bool {
+    let mut codings = headers.get_all(header::TRANSFER_ENCODING).iter();
+    codings.next().is_some_and(|first| !first.as_bytes().eq_ignore_ascii_case(b"chunked"))
+        || codings.next().is_some()
 }
 
 fn late() -> Problem {

@@ -18,6 +18,9 @@ pub async fn create(streams: &Streams, asked: &Asked, body: Body) -> Result<Resp
     preconditions::allow_only(&asked.headers, &[header::IF_NONE_MATCH])?;
     let expected_last = Required::of(asked)?.last();
     let mut body = streams.bodies.receive(asked.caller.subject_id(), &asked.headers, body).await?;
+    if extensions::lists_messages(asked)? && !body.bytes.is_empty() {
+        return Err(Problem::bad_request("a PUT can't take a body with format=messages; POST the messages"));
+    }
     let form = form(asked, content_type(asked)?.unwrap_or(headers::BYTES))?;
     let content_type = [(header::CONTENT_TYPE, headers::content_type(&form))];
     let messages = messages(&form, &body.bytes)?;

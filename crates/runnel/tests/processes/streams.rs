@@ -207,6 +207,36 @@ async fn an_append_that_may_yet_take_effect_is_unknown_and_its_repeat_is_stored_
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_body_that_would_be_stored_undecoded_is_refused() {
+    use std::io::{Read, Write};
+
+    let (_cluster, http) = watched_cluster(1);
+    let (listed, path) = (r#"[{"body": "a"}]"#, "/v1/topics/default/c");
+    for format in ["messages", "xml"] {
+        expect(400, http[0], &format!("PUT {path}?format={format}"), &[JSON], listed);
+    }
+    expect(201, http[0], &format!("PUT {path}?format=messages"), &[TEXT], "");
+
+    for (status, headers) in [
+        (501, "Transfer-Encoding: gzip, chunked"),
+        (501, "Transfer-Encoding: gzip\r\nTransfer-Encoding: chunked"),
+        (501, "Transfer-Encoding: chunked\r\nTransfer-Encoding: chunked"),
+        (415, "Transfer-Encoding: chunked\r\nContent-Encoding: identity\r\nContent-Encoding: gzip"),
+        (204, "Transfer-Encoding: Chunked"),
+    ] {
+        let head =
+            format!("POST {path} HTTP/1.1\r\nHost: localhost\r\nContent-Type: text/plain\r\n{headers}");
+        let mut socket = std::net::TcpStream::connect(http[0]).unwrap();
+        socket.set_read_timeout(Some(PATIENCE)).unwrap();
+        socket.write_all(format!("{head}\r\n\r\n1\r\nx\r\n0\r\n\r\n").as_bytes()).unwrap();
+        let mut line = [0; 12];
+        socket.read_exact(&mut line).unwrap();
+        assert_eq!(String::from_utf8_lossy(&line), format!("HTTP/1.1 {status}"), "{headers}");
+    }
+    assert_eq!(expect(200, http[0], &format!("GET {path}"), &[], "").body, "x");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn bad_requests_are_refused_with_a_code_and_change_nothing() {
     let (cluster, http) = watched_cluster(1);
     let made = expect(201, http[0], "PUT /v1/stream/s", &[JSON], "1");
