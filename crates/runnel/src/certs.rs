@@ -17,7 +17,7 @@ pub struct Args {
     dir: PathBuf,
     /// How long the nodes' certificates last
     #[arg(long, global = true, value_name = "DURATION", default_value = "1year")]
-    #[arg(value_parser = humantime::parse_duration)]
+    #[arg(value_parser = crate::units::parse_finite_duration)]
     valid_for: Duration,
 }
 

@@ -138,7 +138,7 @@ pub struct Settings {
     pub max_unauthenticated: Option<usize>,
     /// How long they have for TLS, and again for saying who they are [default: 3s]
     #[arg(long, env = "RUNNEL_HANDSHAKE_TIME", value_name = "DURATION", help_heading = "Limits")]
-    #[arg(value_parser = humantime::parse_duration)]
+    #[arg(value_parser = crate::units::parse_finite_duration)]
     #[serde(with = "humantime_serde", skip_serializing_if = "Option::is_none")]
     pub handshake_time: Option<Duration>,
     /// The largest frame from them [default: 16KiB]

@@ -91,7 +91,7 @@ struct Create {
     #[arg(long, conflicts_with = "admin")]
     group: Vec<String>,
     /// How long it is good for
-    #[arg(long, value_name = "DURATION", default_value = "1h", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", default_value = "1h", value_parser = crate::units::parse_finite_duration)]
     expires: Duration,
     #[command(flatten)]
     private: Private,

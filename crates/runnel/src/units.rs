@@ -22,6 +22,13 @@ pub fn parse_duration(text: &str) -> Result<u64> {
     Ok(millis as u64)
 }
 
+/// A duration that can't be `never`, such as a timeout. It is short enough to be added to any clock's time.
+pub fn parse_finite_duration(text: &str) -> Result<Duration> {
+    let duration = humantime::parse_duration(text)?;
+    ensure!(duration.as_millis() < MILLIS_LIMIT, "that is too long");
+    Ok(duration)
+}
+
 /// Such as `2031-05-04T12:00:00Z`.
 pub fn parse_time(text: &str) -> Result<SystemTime> {
     const EXPECTED: &str = "expected a time in UTC, such as 2031-05-04T12:00:00Z";

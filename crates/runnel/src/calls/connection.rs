@@ -25,7 +25,7 @@ pub struct Connection {
     pub servers: Vec<String>,
     /// How long each call may take
     #[arg(long, global = true, value_name = "DURATION", default_value = "10s")]
-    #[arg(value_parser = humantime::parse_duration)]
+    #[arg(value_parser = crate::units::parse_finite_duration)]
     pub deadline: Duration,
     /// Print one JSON object a line
     #[arg(long, global = true)]

@@ -27,7 +27,7 @@ const REMARK_GAP: Duration = Duration::from_secs(5);
 #[derive(Debug, clap::Args)]
 pub struct Args {
     /// Give up after this long, with status 1
-    #[arg(long, value_name = "DURATION", default_value = "10min", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", default_value = "10min", value_parser = crate::units::parse_finite_duration)]
     timeout: Duration,
     /// End with status 0 on a cluster of one or two nodes too, although it stops if any node does
     #[arg(long)]

@@ -457,3 +457,16 @@ async fn an_operator_sees_why_a_message_failed_and_skips_only_that_one() {
         (Some(bad), Some(Default::default()), "")
     );
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_duration_that_no_clock_can_hold_is_a_usage_error() {
+    for words in [
+        "cluster init --servers 127.0.0.1:1 --deadline",
+        "cluster wait --servers 127.0.0.1:1 --timeout",
+        "certs renew --valid-for",
+        "token create somebody --expires",
+        "serve --handshake-time",
+    ] {
+        run(&mut runnel(&format!("{words} 300000000000years"))).await.failed(USAGE, "that is too long");
+    }
+}
