@@ -658,3 +658,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [1180](1180-a-narrower-token-reset-an-attach.md) A retried attach under a narrower token gave the position 0-0.
 - [1181](1181-bodies-were-stored-undecoded.md) Two kinds of HTTP body were stored undecoded.
 - [1182](1182-a-huge-deadline-panicked.md) A huge deadline made a command panic.
+- [1183](1183-a-refused-salvage-hid-waiting-nodes.md) A refused salvage hid the nodes that were waiting.

@@ -42,9 +42,7 @@ pub async fn salvage(args: Args, connection: &Connection) -> Result<()> {
     let lost = lost_nodes(&args.lost, &cluster, &survivors)?;
     let losses = Losses::find(&cluster, &survivors);
     if losses == Losses::default() {
-        let message = "every shard has a majority, so there is nothing to salvage; `runnel node remove` replaces a \
-                       lost node without losing anything";
-        return Err(refusal(Code::Unsafe, message.into()));
+        return Err(refusal(Code::Unsafe, why_needless(&cluster, &survivors)));
     }
     let seat = salvage::seat(&survivors).expect("one has given the description");
     let doubted = salvage::doubted(&cluster, &survivors);
@@ -71,6 +69,27 @@ pub async fn salvage(args: Args, connection: &Connection) -> Result<()> {
     until_led(connection, &cluster, &members, &survivors, version).await?;
     let text = "Salvaged: every shard has a leader. `runnel cluster status` shows which have too few copies.";
     connection.answer(text, json!({ "outcome": "ok", "lost": lost }))
+}
+
+/// Why a cluster that has lost nothing needs no salvage, and what it needs instead.
+fn why_needless(cluster: &Cluster, survivors: &[NodeStatus]) -> String {
+    let is_waiting = |member: &&Member| {
+        survivors.iter().any(|it| it.node == member.id && it.state() == NodeState::Waiting)
+    };
+    let name = |member: &Member| format!("node {} at {}", member.id, member.address);
+    let waiting: Vec<String> = cluster.members.iter().filter(is_waiting).map(name).collect();
+    if waiting.is_empty() {
+        return "every shard has a majority, so there is nothing to salvage; `runnel node remove` replaces a lost \
+                node without losing anything"
+            .into();
+    }
+    format!(
+        "enough copies of every shard are left, so there is nothing to salvage, but a shard stays stopped while it \
+         needs a node that is waiting: {}. `runnel cluster status` says what each waits for. If that can't be \
+         brought back, and you are sure that the waiting node's disk was not restored or replaced, run \
+         `runnel node vouch ADDRESS` for it",
+        waiting.join(", ")
+    )
 }
 
 fn leads(status: &NodeStatus, shard: u32) -> bool {
@@ -219,4 +238,23 @@ async fn until_led(
         tokio::time::sleep(POLL).await;
     }
     bail!("the salvage has been ordered, but some shards have no leader yet; see `runnel cluster status`")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_needless_salvage_points_to_the_nodes_that_wait() {
+        let member = |id| Member { id, address: format!("host-{id}:7400"), ..Member::default() };
+        let cluster = Cluster { members: (1..=3).map(member).collect(), ..Cluster::default() };
+        let mut survivors = [1, 2].map(|node| NodeStatus { node, ..NodeStatus::default() });
+        survivors.iter_mut().for_each(|status| status.set_state(NodeState::Serving));
+        assert!(why_needless(&cluster, &survivors).contains("node remove"));
+
+        survivors[1].set_state(NodeState::Waiting);
+        let why = why_needless(&cluster, &survivors);
+        assert!(why.contains("waiting: node 2 at host-2:7400.") && why.contains("node vouch"), "{why}");
+        assert!(!why.contains("node remove") && !why.contains("has a majority"), "{why}");
+    }
 }

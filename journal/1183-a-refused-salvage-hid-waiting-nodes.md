@@ -1,0 +1,11 @@
+# A refused salvage hid the nodes that were waiting
+
+**How it showed.** A tester of the operator's tools lost two nodes, and survivors waited for their witnesses. Shards were stopped, but `runnel cluster salvage` said "every shard has a majority" and suggested `runnel node remove`.
+
+**Cause.** A salvage counts a waiting node's replicas as surviving, which is right. Its refusal had one text for every cluster that had lost nothing.
+
+**Fix.** The refusal names the waiting nodes, and points to `runnel cluster status` and `runnel node vouch`. When a salvage is refused has not changed.
+
+**Cost.** None.
+
+**Test.** `a_needless_salvage_points_to_the_nodes_that_wait`, with the mutant `salvage-refusal-hides-waiting-nodes`.
