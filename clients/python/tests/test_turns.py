@@ -176,6 +176,18 @@ async def test_a_finished_answer_loads_in_one_piece_and_leaves_nothing_unread(
     assert (await client.read("c", topic=topic)).end.seq == 4
 
 
+async def test_a_watcher_of_a_closed_conversation_waits_and_sees_its_deletion(
+    client: runnel.Client, topic: str, turns: Turns, device: Device
+) -> None:
+    await device.sees(await turns.send("c", "hello"), status="queued")
+    began, before = time.monotonic(), len(device.events)
+    await client.append("c", close=True, topic=topic)
+    await asyncio.sleep(0.5)
+    assert len(device.events) - before <= 5 + 2 * (time.monotonic() - began)
+    await client.delete("c", force=True, topic=topic)
+    await until(lambda: not device.turns)
+
+
 async def test_a_slow_watcher_gets_the_text_before_the_end(
     turns: Turns, spawn: Spawn, device: Device
 ) -> None:

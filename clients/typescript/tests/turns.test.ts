@@ -111,6 +111,18 @@ test("a finished answer loads in one piece, and leaves nothing unread", async (t
   equal((await client.read("c", { topic })).end.seq, 4);
 });
 
+test("a watcher of a closed conversation waits, and sees its deletion", async (t) => {
+  const { topic, turns, device, sees } = await setUp(t);
+  await sees(await turns.send("c", "hello"), { status: "queued" });
+  const [began, before] = [performance.now(), device.events.length];
+  await client.append("c", [], { close: true, topic });
+  await sleep(500);
+  const count = device.events.length - before;
+  ok(count <= 5 + (performance.now() - began) / 500, `${count} events`);
+  await client.delete("c", { force: true, topic });
+  await until(() => !device.turns.length);
+});
+
 test("a slow watcher gets the text before the end", async (t) => {
   const { turns, serve, sees } = await setUp(t);
   serve(echo);

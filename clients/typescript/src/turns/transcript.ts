@@ -362,7 +362,7 @@ export class Transcript<Content> {
           events.push(...this.apply(message));
         }
         this.position = page.nextAfter;
-        records = undefined;
+        records = page.isFinished ? track(this.#followLater(), changed) : undefined;
       }
       yield* events.length ? events : [{ type: "heartbeat" }];
     }
@@ -605,6 +605,12 @@ export class Transcript<Content> {
       topic,
       signal,
     });
+  }
+
+  /** A follow does not wait at the end of a closed channel, so a watcher has to poll for its deletion. */
+  async #followLater(): Promise<Followed> {
+    await sleep(HEARTBEAT_MS, undefined, { signal: this.signal });
+    return this.#follow(Infinity);
   }
 
   #followOutput(output: string, wait: number): Promise<Followed> {

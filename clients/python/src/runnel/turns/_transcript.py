@@ -367,7 +367,8 @@ class Transcript:
                             events += await self.catch_up_output()
                         events += self.apply(message)
                     self.position = records.result().next_after
-                    records = None
+                    is_closed = records.result().is_finished
+                    records = asyncio.ensure_future(self._follow_later()) if is_closed else None
                 for event in events or [{"type": "heartbeat"}]:
                     yield event
         finally:
@@ -561,6 +562,11 @@ class Transcript:
         return self.client.follow(
             self.conversation, after, wait=wait, goes_on=wait > 0, await_creation=wait > 0, topic=self.topic
         )
+
+    async def _follow_later(self) -> Followed:
+        """A follow does not wait at the end of a closed channel, so a watcher must poll for its deletion."""
+        await asyncio.sleep(HEARTBEAT_SECONDS)
+        return await self._follow(wait=math.inf)
 
     def _follow_output(self, output: str, wait: float) -> asyncio.Future[Followed]:
         topic = output_topic(self.topic)
