@@ -644,9 +644,6 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [979](979-slowly-returned-volumes.md) Volumes that return after a slow reboot left nodes waiting.
 - [1120](1120-a-returned-volume-revived-an-excuse.md) A returned volume let a rolled-back disk use an excuse that had ended.
 - [1121](1121-a-flood-hid-a-node-from-itself.md) A flood of idle connections made a rightful machine stop as replaced.
-- [1101](1101-a-hung-disk-beside-a-slow-one.md) A leader whose disk hangs finds no successor beside a slow disk. It is open.
-- [1102](1102-a-freeze-over-slow-links.md) A freeze over slow links sometimes keeps a send waiting for over 10 s. It is open.
-- [1130](1130-the-audit-of-relays-on-starved-cores.md) Starving the audit's own clients gives both symptoms of its one failure with relays, and starving the nodes gives neither.
 - [1140](1140-untaken-loans-were-recalled.md) Untaken loans were recalled, and the same channels lost their turn in every round.
 - [1160](1160-a-cut-link-kept-a-topic-full.md) A cut link kept an empty topic full.
 - [1161](1161-advice-emptied-the-only-good-copy.md) A node's last words told the operator to empty the only good copy.
