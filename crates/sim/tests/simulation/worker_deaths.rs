@@ -924,10 +924,16 @@ fn a_worker_that_reconnects_keeps_its_loan_even_while_the_log_is_stalled() {
 
 #[test]
 fn a_worker_that_is_back_before_its_old_connection_is_seen_to_close_keeps_its_loan() {
+    keeps_its_loan_although_the_close_is_late(|world, node| world.slow_disk(node, Some(millis(700))));
+    // A slow disk may by chance be quick enough for the `Open` to be bound before the grace ends.
+    keeps_its_loan_although_the_close_is_late(|world, node| world.slow_syncs(node, millis(900)));
+}
+
+fn keeps_its_loan_although_the_close_is_late(slow_down: fn(&mut World, runnel_client::NodeId)) {
     play(3, |world, client| {
         let (member, loan) = busy_worker(world, client);
         // The new connection's `Open` waits for this send's round through the log.
-        [A, B, C].into_iter().for_each(|node| world.slow_disk(node, Some(millis(700))));
+        [A, B, C].into_iter().for_each(|node| slow_down(world, node));
         world.send(client, &chat(), 100);
         world.run_for(millis(10));
         world.delay_closes(millis(250));
