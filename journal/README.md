@@ -658,3 +658,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [1183](1183-a-refused-salvage-hid-waiting-nodes.md) A refused salvage hid the nodes that were waiting.
 - [1184](1184-a-backup-was-copied-over-a-folder.md) The guide let a backup be copied over newer files.
 - [1185](1185-watchers-of-a-closed-conversation-spun.md) Watchers of a closed conversation looped without waiting.
+- [1122](1122-an-empty-folder-counted-a-damaged-replica.md) An empty folder counted a damaged replica, and condemned the only good copy.

@@ -7,7 +7,7 @@
 //!
 //! A peer that needs its record to start, or to end an [excuse](crate::excuse), can take part in no election, so each would
 //! wait for the other. While a peer says so, it is enough that a majority of a shard's voters are running on disks that
-//! their witnesses have accepted. The former disk has nothing committed that they lack.
+//! their witnesses have accepted, with replicas that have lost nothing. The former disk has nothing committed that they lack.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -108,7 +108,7 @@ impl Broker {
         }
         let shared =
             self.host.cluster.shards_on(node).filter_map(|shard| self.replicas.get(ShardId(shard.id)));
-        shared.map(Replica::membership).collect()
+        shared.filter(|replica| replica.has_all_it_confirmed()).map(Replica::membership).collect()
     }
 
     /// Whether the node's former disk may yet take this one's place. One that has missed a salvage would be refused.
@@ -162,9 +162,9 @@ mod tests {
         let [one, two] = [1, 2].map(|id| replica(id, 9, &[1, 2, 3]));
         let log_only = Membership { is_intact: false, ..replica(2, 10, &[]) };
         assert!(is_majority(&[&one, &log_only]));
-        let [damaged_one, damaged_two] = [&one, &two].map(|it| Membership { is_intact: false, ..it.clone() });
-        assert!(is_majority(&[&one, &two]) && is_majority(&[&one, &damaged_two]));
-        assert!(!is_majority(&[&one]) && !is_majority(&[&damaged_one, &damaged_two]));
+        let [bare_one, bare_two] = [&one, &two].map(|it| Membership { is_intact: false, ..it.clone() });
+        assert!(is_majority(&[&one, &two]) && is_majority(&[&one, &bare_two]));
+        assert!(!is_majority(&[&one]) && !is_majority(&[&bare_one, &bare_two]));
 
         let rebuilt = replica(12, 9, &[1, 2, 3]);
         let after_a_move = replica(2, 10, &[2, 3, 4]);

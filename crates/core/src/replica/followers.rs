@@ -237,6 +237,12 @@ impl Replica {
         }
     }
 
+    /// Whether no entry that it has confirmed is left only with one other replica. Damage may have taken such an entry,
+    /// and so may a discarded log, unless a new one has begun after an entry that both other voters have.
+    pub fn has_all_it_confirmed(&self) -> bool {
+        self.has_log() && !self.repair.is_damaged
+    }
+
     /// What a node that may have an empty disk is told of this replica.
     pub fn membership(&self) -> Membership {
         let summary = &self.state.summary;

@@ -250,3 +250,19 @@ fn damage_to_the_last_batch_loses_no_acknowledged_message_although_no_witness_re
         }
     }
 }
+
+#[test]
+fn a_damaged_replica_lets_no_empty_folder_condemn_the_only_good_copy() {
+    let mut world = World::ready(Setup::plain(3, 0));
+    let client = world.add_client();
+    world.harms_any_disk = true;
+    world.kill(C);
+    world.run_for(seconds(12));
+    world.sent(client);
+    world.run_for(seconds(10));
+    [A, B].into_iter().for_each(|node| world.kill(node));
+    assert!(world.damage(A, Damage::Index) && world.wipe(B));
+    [A, B, C].into_iter().for_each(|node| world.start(node));
+    world.run_for(seconds(15));
+    assert!(world.status(B).unwrap().detail.contains("folder is empty"), "the empty disk has begun a run");
+}
