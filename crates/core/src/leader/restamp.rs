@@ -264,7 +264,9 @@ impl Leading<'_> {
                 let sent_at = found.ok().flatten().map_or(before.saturating_sub(1), |(_, sent_at)| sent_at);
                 let sent_by = summary.latest_for(sent_at);
                 if let Some(at) = record.stamp_to_split(message, sent_by) {
-                    let earlier = restamp.split_at.replace(message).filter(|it| it.life == message.life);
+                    // A pass may meet a channel twice, and the second time under another `history`.
+                    let is_earlier = |it: &Position| it.life == message.life && it.seq < message.seq;
+                    let earlier = restamp.split_at.replace(message).filter(is_earlier);
                     let next = record.first_in_stamp(at).max(earlier.map_or(0, |it| it.seq + 1));
                     self.measure_or_log(slot, Split { message, sent_by, next, measured: Extent::default() });
                 }

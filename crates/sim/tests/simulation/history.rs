@@ -256,8 +256,12 @@ fn a_shorter_history_is_exact_when_it_is_answered_after_a_failover() {
 
 /// Gives the topic `default` so many channels that a pass through them takes about half a second. They come after `chat`.
 fn add_many_channels(world: &mut World, client: ClientId) {
+    add_many_channels_to(world, client, "default", "other");
+}
+
+fn add_many_channels_to(world: &mut World, client: ClientId, topic: &str, prefix: &str) {
     for batch in 0..50 {
-        let subject = |number| Subject::new("default", &format!("other-{batch}-{number}"));
+        let subject = |number| Subject::new(topic, &format!("{prefix}-{batch}-{number}"));
         for send in Vec::from_iter((0..100).map(|number| world.send(client, &subject(number), 1))) {
             world.outcome(send).unwrap();
         }
@@ -350,6 +354,31 @@ fn messages_that_a_shorter_history_has_taken_count_towards_no_limit() {
         set(world, TopicChange { history: Some(20_000), max_unread_bytes: Some(1_000), ..logs });
         assert_eq!(world.inspect(client, &log()).unwrap().first.map(|it| it.seq), Some(2));
         assert!(is_taken(world, 10), "messages that have gone still count");
+    });
+}
+
+#[test]
+fn a_split_for_a_change_that_comes_during_a_pass_is_measured() {
+    play_so_often(1, with_short_memory, |world, client| {
+        let logs = create_logs(world, client);
+        let set =
+            |world: &mut World, change| assert_eq!(world.ask(client, Operation::SetTopic(change)), Ok(()));
+        add_many_channels_to(world, client, "logs", "before");
+        for _ in 0..300 {
+            assert!(log_takes(world, client, 1_000));
+            world.run_for(Duration::from_millis(100));
+        }
+        // Stamps are split at multiples of a quarter of the history. Under the first one, that is about 2 s ago.
+        let now = (EPOCH + world.now()).as_millis() as u64;
+        let quarter = (60_000..).step_by(250).find(|span| (1_000..3_000).contains(&(now % span))).unwrap();
+        let earlier = begin_change(world, client, "logs", 4 * quarter);
+        world.run_for(Duration::from_millis(100));
+        assert!(!world.has_ended(earlier));
+        set(world, TopicChange { history: Some(16_000), ..logs.clone() });
+        set(world, TopicChange { history: Some(NEVER), ..logs.clone() });
+        let held = 301 - world.inspect(client, &log()).unwrap().first.unwrap().seq;
+        set(world, TopicChange { max_unread_bytes: Some(1_100 * held), ..logs });
+        assert!(log_takes(world, client, 10), "messages that have gone still count");
     });
 }
 
