@@ -9,8 +9,9 @@ A node without a seat also took the most that any seat told, and a seat asked no
 
 **Fix.** While a node has a fresh sum, it compares that only with the replicas that it leads. Without one, all of its replicas count, as before.
 A seat says whether all counts in its sum are under 3 s old, and tells the other seats too. Such a sum is preferred. If there is none, the old rules hold.
+A tester of that fix found that a seat's own follower renewed its count without a leader (`cut-off-follower-on-a-seat`). Such a replica now only fills a gap, or gives a later count.
 
 **Cost.** Beats between seats carry one more item for each limited topic. The bytes of the format are the same: a sum uses its `index`, which was always 0.
 
 **Tests.** `topics::a_follower_that_is_cut_off_from_its_leader_keeps_no_topic_full` and `topics::a_seat_that_is_cut_off_from_a_shard_keeps_no_topic_full_and_lets_none_overflow`,
-with the mutants `limit-counts-a-follower-that-is-cut-off` and `limit-takes-an-old-sum-for-fresh`.
+with the mutants `limit-counts-a-follower-that-is-cut-off` and `limit-takes-an-old-sum-for-fresh`. The second has a twin with five nodes, whose mutant is `limit-takes-a-leaderless-count-for-fresh`.

@@ -59,6 +59,11 @@ impl Usages {
         self.last_told.extend(counts.last().map(|last| (seat, last.topic)));
     }
 
+    fn is_news(&self, usage: Usage) -> bool {
+        let known = self.shards.get(&usage.topic).and_then(|counts| counts.get(&usage.shard));
+        known.is_none_or(|(known, _)| usage.index > known.index)
+    }
+
     fn hear(&mut self, usage: Usage, now: Instant) {
         let known = self.shards.entry(usage.topic).or_default().entry(usage.shard).or_insert((usage, now));
         if usage.index >= known.0.index || now >= known.1 + PREFERRED {
@@ -140,12 +145,17 @@ impl Broker {
             due.truncate(count);
         }
         let led = BTreeSet::from_iter(self.led().map(|replica| replica.shard.0));
+        let routes = self.replicas.iter().map(Replica::route);
+        let leaderless = BTreeSet::from_iter(routes.filter(|it| it.leader == 0).map(|it| it.shard));
         for topic in &Vec::from_iter(due.into_iter().cloned()) {
             let counts = self.own_usage(topic);
             if has_seat {
                 let shards = 1..self.host.cluster.shards.len() as u32;
                 for &usage in counts.iter().filter(|usage| shards.contains(&usage.shard)) {
-                    self.usages.hear(usage, self.host.now);
+                    // The count of a replica that hears no leader stands still, and must not pass for a fresh one.
+                    if !leaderless.contains(&usage.shard) || self.usages.is_news(usage) {
+                        self.usages.hear(usage, self.host.now);
+                    }
                 }
             }
             let whole = self.best_sum(topic.id, has_seat);

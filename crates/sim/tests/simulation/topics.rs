@@ -337,13 +337,24 @@ fn a_follower_that_is_cut_off_from_its_leader_keeps_no_topic_full() {
 
 #[test]
 fn a_seat_that_is_cut_off_from_a_shard_keeps_no_topic_full_and_lets_none_overflow() {
-    let mut world = World::ready(Setup { shards: 14, ..Setup::plain(7, 0) });
+    cut_a_seat_off_from_a_shard(7, 0);
+}
+
+#[test]
+fn a_seat_that_is_cut_off_from_a_shard_of_its_own_keeps_no_topic_full_and_lets_none_overflow() {
+    cut_a_seat_off_from_a_shard(5, 1);
+}
+
+/// The shard has a replica on so many seats.
+fn cut_a_seat_off_from_a_shard(nodes: u32, seats: usize) {
+    let mut world = World::ready(Setup { shards: 2 * nodes, ..Setup::plain(nodes, 0) });
     let client = world.add_client();
     let limit = TopicChange { max_topic_unread_bytes: Some(10_000), ..jobs() };
     assert_eq!(world.ask(client, Operation::CreateTopic(limit)), Ok(()));
     let cluster = world.cluster().clone();
     let (control, shards) = cluster.shards.split_first().unwrap();
-    let far = shards.iter().find(|shard| !shard.node_ids().any(|node| control.is_on(node))).unwrap();
+    let far =
+        shards.iter().find(|it| it.node_ids().filter(|&node| control.is_on(node)).count() == seats).unwrap();
     let subject_in = |shard: u32| {
         let is_in = |name: &String| cluster.shard_of(TOPIC.as_bytes(), name.as_bytes()).unwrap().0 == shard;
         Subject::new(TOPIC, &(0..).map(|number| format!("job-{number}")).find(is_in).unwrap())
@@ -360,8 +371,8 @@ fn a_seat_that_is_cut_off_from_a_shard_keeps_no_topic_full_and_lets_none_overflo
     fill(&mut world);
     assert_eq!(takers(&mut world), 0);
 
-    let seat = control.node_ids().last().unwrap();
-    for node in far.node_ids() {
+    let seat = control.node_ids().max_by_key(|&node| far.is_on(node)).unwrap();
+    for node in far.node_ids().filter(|&node| node != seat) {
         world.cut(seat, node);
         world.cut(node, seat);
     }
