@@ -661,3 +661,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [1122](1122-an-empty-folder-counted-a-damaged-replica.md) An empty folder counted a damaged replica, and condemned the only good copy.
 - [1131](1131-a-needless-handover-between-slow-disks.md) Two slow disks, which used to serve, stopped shards for 15 s and more.
 - [1150](1150-a-second-split-was-not-measured.md) A change of `history` during a pass left a split unmeasured.
+- [1141](1141-settling-took-a-stops-room.md) The settling of a later turn took the room of a parked turn's stop.

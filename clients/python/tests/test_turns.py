@@ -1323,15 +1323,26 @@ async def test_a_stop_that_reaches_the_limit_on_unread_messages_ends_the_parking
     assert [turn["status"] for turn in await turns.read("c")] == ["stopped"]
 
 
-async def park_with_a_stop(client: runnel.Client, topic: str, turns: Turns, room: int, **flags: bool) -> None:
-    """Leaves a parked turn "a", a stop of it that nobody has followed up, and room for so many records."""
-    await client.admin.set_topic(topic, max_attempts=1, max_unread_messages=2 + room)
-    await turns.send("c", "?", id="a")
+async def park_with_a_stop(
+    client: runnel.Client, topic: str, turns: Turns, room: int, *, tentative: bool, ids: str = "a"
+) -> None:
+    """Parks the first turn, and leaves an unheeded stop of the last and room for so many records."""
+    await client.admin.set_topic(topic, max_attempts=1, max_unread_messages=len(ids) + 1 + room)
+    for id in ids:
+        await turns.send("c", "?", id=id)
     async with client.attach("c", topic=topic) as hold:
         await hold.next()
         while not (await hold.fail()).parked:
             pass
-    await client.append("c", json.dumps({"type": "stop", "id": "a", **flags}), topic=topic)
+    await client.append("c", json.dumps({"type": "stop", "id": ids[-1], "tentative": tentative}), topic=topic)
+
+
+async def test_the_settling_of_a_later_turn_does_not_take_the_room_of_a_stop(
+    client: runnel.Client, topic: str, turns: Turns
+) -> None:
+    await park_with_a_stop(client, topic, turns, room=1, ids="ab", tentative=True)
+    await turns.stop("c", "a")
+    assert not (await client.inspect("c", topic=topic)).groups["default"].paused.parked
 
 
 async def test_an_interrupt_that_reaches_the_limit_on_unread_messages_ends_the_parking(

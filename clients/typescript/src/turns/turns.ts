@@ -347,7 +347,7 @@ function withFlags(body: string, flags: Record<string, boolean>): string {
 
 /** Settles earlier stops first. This one may take the last room, and a parking cannot end unsettled. */
 async function prepareStop(transcript: Transcript<unknown>): Promise<void> {
-  await transcript.settle().catch(ignoreRunnelError);
+  if (transcript.firstNeeded !== transcript.current) await transcript.settle().catch(ignoreRunnelError);
   await transcript.endSkipped();
 }
 

@@ -325,8 +325,9 @@ def _with_flags(body: bytes, **flags: bool) -> bytes:
 
 async def _prepare_stop(transcript: Transcript) -> None:
     """Settles earlier stops first. This one may take the last room, and a parking cannot end unsettled."""
-    with contextlib.suppress(Error):
-        await transcript.settle()
+    if transcript.first_needed is not transcript.current:
+        with contextlib.suppress(Error):
+            await transcript.settle()
     await transcript.end_skipped()
 
 
