@@ -5,17 +5,16 @@ One of three channels had none of 12 loans, with no fault. With four channels no
 
 **Cause.** The waiting loan was recalled. A shard cannot know that no application had it, so its channel went to the back, and was the waiting one again in the next round.
 
-**Fix.** All three libraries detach a loan as `untaken` once it has waited for half of its deadline. It keeps its room until the application asks for a loan, as a recalled one did.
+**A fix that was undone.** In 99f5cc9d, all three libraries gave back a loan that had waited for half of its deadline. A tester then found that a lasting worker starved a whole shard, with no fault:
+the shard lost its turn in the member, and a nearer one's loan was always taken first (`untaken-loans-starve-a-far-shard`). That is worse, and it began at half of the deadline.
 
 | Option | Why not |
 |---|---|
+| Give the loan back, and owe its shard the next turn | It was fair in nine settings, in Python. But the member idles for 500 ms if that shard has no work left, two simpler forms starved shards, and it has had no test under faults. **It is left to try.** |
 | Free its room at once | A member whose application is stuck would borrow the first channel again and again, and keep it from busy workers. |
 | Extend untaken loans | Such a member would keep them for ever. |
 | A recalled loan keeps its place | A message that hangs its handlers would always come first, and occupy one worker after another. |
 
-**Cost.** A loan that waits for over half of its deadline is borrowed again, although the application might still have come in time. A Python or TypeScript member has one more timer.
+A worker that dies, or whose library cannot run, says nothing, so its untaken loans go to the back too. To tell the shard of each loan that is taken would cost every loan one more call, and a worker could still die between the two.
 
-**Tests.** The case now passes. Each library tests that an untaken loan is given back early and keeps its room, and Rust's has the mutant `pool-untaken-loan-waits-for-its-recall`.
-
-**Still open.** A worker that dies, or whose library cannot run, says nothing, so its untaken loans go to the back. The Rust library looks only every 250 ms, which can be too late for a deadline under a second.
-To tell the shard of each loan that is taken would cost every loan one more call, and a worker could still die between the two. `a_loan_that_a_dead_worker_never_took_keeps_its_place` is expected to fail.
+**Tests.** `untaken-loans-overrun` and `a_loan_that_a_dead_worker_never_took_keeps_its_place` are expected to fail.

@@ -644,7 +644,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [979](979-slowly-returned-volumes.md) Volumes that return after a slow reboot left nodes waiting.
 - [1120](1120-a-returned-volume-revived-an-excuse.md) A returned volume let a rolled-back disk use an excuse that had ended.
 - [1121](1121-a-flood-hid-a-node-from-itself.md) A flood of idle connections made a rightful machine stop as replaced.
-- [1140](1140-untaken-loans-were-recalled.md) Untaken loans were recalled, and the same channels lost their turn in every round.
+- [1140](1140-untaken-loans-were-recalled.md) Untaken loans were recalled, and the same channels lost their turn in every round. It is open.
 - [1160](1160-a-cut-link-kept-a-topic-full.md) A cut link kept an empty topic full.
 - [1161](1161-advice-emptied-the-only-good-copy.md) A node's last words told the operator to empty the only good copy.
 - [1162](1162-status-hid-that-a-folder-was-empty.md) Status offered a vouch, and did not say that the node's folder was empty.

@@ -271,17 +271,6 @@ async def test_only_a_loan_that_the_application_never_got_is_detached_as_untaken
     assert detaches == {1: False, 2: True, 3: True}
 
 
-async def test_an_untaken_loan_is_given_back_early_and_keeps_its_room(stage: Stage) -> None:
-    client = await stage.opened()
-    _pool = client.join(concurrency=1, deadline=0.2)
-    stage.a.answer(await stage.a.call("join"))
-    offer(stage.a, b"job")
-    stage.a.grant(await stage.a.call("attach"))
-    assert (await stage.a.call("detach")).untaken
-    offer(stage.a, b"job")
-    assert (await passed(stage.a)).channel == b"job"
-
-
 async def test_a_borrow_that_is_answered_while_the_client_closes_is_untaken(stage: Stage) -> None:
     client, _ = await joined(stage)
     offer(stage.a, b"job")

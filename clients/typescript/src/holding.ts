@@ -95,7 +95,7 @@ export class Holding implements SessionHold {
     if (this.isLeaving && (kind.$case === "commit" || (kind.$case === "suspend" && kind.value.commit)))
       this.release();
     const call = new HoldCall(this, kind);
-    if (this.deadline) call.wire.elapsed = this.elapsed();
+    if (this.deadline) call.wire.elapsed = this.#elapsed();
     const answer = this.#ask(call, convert, options);
     if (this.deadline && (kind.$case === "commit" || kind.$case === "extend")) {
       this.#renewals++;
@@ -222,7 +222,7 @@ export class Holding implements SessionHold {
       round: BigInt(this.#round),
       taken: limits.position(this.#taken),
       deadline: this.deadline,
-      elapsed: this.elapsed(),
+      elapsed: this.#elapsed(),
     };
     const call = new Call(this.subject, { $case: "reattach", value });
     call.onEnd = (ending) => this.#handleReattached(ending);
@@ -247,7 +247,7 @@ export class Holding implements SessionHold {
   }
 
   /** The milliseconds of a loan's deadline that have certainly passed. */
-  elapsed(): number {
+  #elapsed(): number {
     if (!this.deadline || this.#renewals) return 0;
     return Math.min(Math.floor(performance.now() - this.#renewed), limits.MAX_UINT32);
   }

@@ -14,7 +14,7 @@ import { Waiters } from "./aborts.js";
 import { Call, type Ending, afterOverload } from "./calls.js";
 import type { Description } from "./description.js";
 import type { Engine } from "./engine.js";
-import { HoldLost, Refused, RunnelError } from "./errors.js";
+import { Refused, RunnelError } from "./errors.js";
 import { now } from "./history.js";
 import { Attach, type Holding } from "./holding.js";
 import { DEFAULT, NOTHING, type Terms } from "./limits.js";
@@ -43,7 +43,6 @@ export class Member implements SessionMember {
   #free: number;
   /** Loans that the application has not taken yet, each with the time of its offer. */
   readonly #loans = new Map<Holding, number>();
-  #staleCheck: NodeJS.Timeout | undefined;
   readonly #sessions = new Set<Session>();
   /** The number of each session's unanswered join. */
   readonly #joins = new Map<Session, number>();
@@ -154,7 +153,6 @@ export class Member implements SessionMember {
     }
     for (const loan of this.#loans.keys()) loan.release();
     this.#loans.clear();
-    clearTimeout(this.#staleCheck);
     this.changed.wake();
   }
 
@@ -197,24 +195,7 @@ export class Member implements SessionMember {
     if (this.#terms.keepsAlive && !loan.lost) session.neglect.watch(loan.subject.token, loan.deadline);
     loan.onLetGo = giveUpRoom;
     this.#loans.set(loan, since);
-    this.#checkLoansSoon(loan.deadline);
     this.changed.wake();
-  }
-
-  #checkLoansSoon(deadline: number): void {
-    this.#staleCheck ??= setTimeout(() => this.#returnStaleLoans(), deadline / 4).unref();
-  }
-
-  /**
-   * A recall would send an untaken loan's channel to the back, so it is given back at half time. It keeps its room
-   * until the application comes for it. Otherwise a stuck application's member would borrow it again and again.
-   */
-  #returnStaleLoans(): void {
-    this.#staleCheck = undefined;
-    for (const loan of this.#loans.keys()) {
-      if (loan.elapsed() >= loan.deadline / 2) loan.giveUp(new HoldLost("LOAN_OVERRUN"));
-      else if (!loan.lost) this.#checkLoansSoon(loan.deadline);
-    }
   }
 
   #handleJoined(session: Session, ending: Ending): void {

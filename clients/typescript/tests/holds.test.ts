@@ -185,17 +185,6 @@ test("only a loan that the application never got is detached as untaken", async 
   deepEqual(calls.map((it) => `${it.token} ${it.untaken}`).sort(), ["1 false", "2 true", "3 true"]);
 });
 
-test("an untaken loan is given back early, and keeps its room", async () => {
-  using s = await stage();
-  s.client.join({ concurrency: 1, deadline: 200 });
-  await s.one.open();
-  s.one.send(offer("job"), answer(await s.one.call("join")));
-  s.one.send(held(await s.one.call("attach")));
-  ok((await s.one.call("detach")).untaken);
-  s.one.send(offer("job"));
-  ok(!(await s.one.expect("pass")).leave);
-});
-
 test("a borrow that is answered while the client closes is untaken", async () => {
   using s = await stage();
   s.client.join();

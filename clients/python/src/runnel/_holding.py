@@ -88,7 +88,7 @@ class Holding:
         if self.lost is not None:
             return self.engine.refuse(self.lost)
         if self.deadline:
-            wire.elapsed = self.elapsed()
+            wire.elapsed = self._elapsed()
         call = _HoldCall(wire, reply)
         call.session, call.hold = self.session, self
         future = self.engine.ask(call, timeout, tape=self.tape)
@@ -231,7 +231,7 @@ class Holding:
         wire = self.wire()
         reattach = wire.reattach
         reattach.window, reattach.round = self.engine.settings.window, self._round
-        reattach.deadline, reattach.elapsed = self.deadline, self.elapsed()
+        reattach.deadline, reattach.elapsed = self.deadline, self._elapsed()
         reattach.taken.life, reattach.taken.seq = self._taken
         call = _Reattach(wire, DONE)
         call.hold = self
@@ -270,7 +270,7 @@ class Holding:
         self.session.withdraw(self._reattach)
         self.session.deferred.pop(self.held.token, None)
 
-    def elapsed(self) -> int:
+    def _elapsed(self) -> int:
         """The milliseconds of a loan's deadline that have certainly passed."""
         if not self.deadline or self._renewals:
             return 0

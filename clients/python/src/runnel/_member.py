@@ -42,7 +42,6 @@ class Member:
         self.failure: Error | None = None
         # Loans that the application has not taken yet, each with the time of its offer.
         self.loans: deque[tuple[Holding, int]] = deque()
-        self._stale_check: asyncio.TimerHandle | None = None
         self.changed = asyncio.Event()
         self._number = join.join.member = loan.member = engine.last_member
         self._join, self._loan = join, loan
@@ -132,24 +131,6 @@ class Member:
         self._free += 1
         self.ask_for_more()
 
-    def check_loans_soon(self) -> None:
-        if self._stale_check is None:
-            quarter = self._loan.deadline / 4 / 1000
-            self._stale_check = self.engine.loop.call_later(quarter, self._return_stale_loans)
-
-    def _return_stale_loans(self) -> None:
-        """A recall would send an untaken loan's channel to the back, so it is given back at half time.
-
-        It keeps its room until the application comes for it. Otherwise a member whose application is stuck
-        would borrow the first channel again and again.
-        """
-        self._stale_check = None
-        for loan, _ in self.loans:
-            if loan.elapsed() >= loan.deadline / 2:
-                loan.give_up(Error(Code.LOAN_OVERRUN))
-            elif loan.lost is None:
-                self.check_loans_soon()
-
     def tape_for(self, loan: Holding, since: int) -> Tape | None:
         recorder = self.engine.settings.recorder
         return recorder.loan(loan.wire(), loan.held, self._number, since) if recorder else None
@@ -172,8 +153,6 @@ class Member:
             del session.members[self._number]
             self._forget_join(session)
             session.tell(decline(session.shard, self._number, None, leave=True))
-        if self._stale_check is not None:
-            self._stale_check.cancel()
         while self.loans:
             self.loans.popleft()[0].release()
         self.changed.set()
@@ -240,7 +219,6 @@ class _Borrow:
             loan.session.neglect.watch(loan.held.token, loan.deadline)
         self._has_room, loan.on_let_go = True, self._give_up_room
         member.loans.append((loan, self._since))
-        member.check_loans_soon()
         member.changed.set()
 
     def _give_up_room(self) -> None:

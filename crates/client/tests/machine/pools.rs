@@ -170,28 +170,6 @@ fn a_node_that_does_not_know_the_group_is_believed_only_if_the_description_agree
 }
 
 #[test]
-fn an_untaken_loan_is_given_back_at_half_of_its_deadline_and_keeps_its_room() {
-    let mut stage = Stage::new(config());
-    let member = stage.machine.join(stage.now, Pool::new().room(1).deadline(Duration::from_secs(1))).unwrap();
-    stage.settle();
-    stage.opened(1, 1, SESSION);
-    stage.answer(1, 2, done());
-    offer(&mut stage, "chat");
-    stage.answer(1, 3, held(5, 0));
-    stage.requests();
-    stage.wait(499);
-    assert_eq!(stage.calls(), []);
-    stage.wait(251);
-    assert_eq!(stage.calls().iter().map(|call| (call.token, call.untaken)).collect::<Vec<_>>(), [(5, true)]);
-
-    offer(&mut stage, "chat");
-    assert_eq!(stage.requests(), ["node 1: pass chat"]);
-    assert_eq!(stage.machine.take_loan(stage.now, member), Ok(None));
-    stage.settle();
-    assert_eq!(stage.requests(), ["node 1: #5 join"]);
-}
-
-#[test]
 fn only_a_loan_that_the_application_never_got_is_detached_as_untaken() {
     let detaches = |stage: &mut Stage| {
         stage.settle();

@@ -93,15 +93,11 @@ impl Machine {
     /// Releases a loan that the application never got, so that the channel keeps its place in the shard's queue.
     pub(super) fn release_untaken(&mut self, now: Instant, id: HoldId) {
         if self.lost(id).is_none() {
-            self.enqueue_untaken_detach(now, id);
+            let hold = self.hold(id);
+            let (shard, detach) = (hold.shard, hold.call(Kind::Detach(Empty {})));
+            self.enqueue(now, shard, Call::new(wire::Call { untaken: true, ..detach }, None));
         }
         self.forget(now, id);
-    }
-
-    pub(super) fn enqueue_untaken_detach(&mut self, now: Instant, id: HoldId) {
-        let hold = self.hold(id);
-        let (shard, detach) = (hold.shard, hold.call(Kind::Detach(Empty {})));
-        self.enqueue(now, shard, Call::new(wire::Call { untaken: true, ..detach }, None));
     }
 
     pub(super) fn hold_by_token(&self, shard: ShardId, token: Token) -> Option<HoldId> {

@@ -280,23 +280,7 @@ impl Machine {
                 self.ask_to_join(now, id, shard);
             }
             self.end_head_start(now, id, |_, until| until <= now);
-            self.return_stale_loans(now, id);
             self.tell_of_room(now, id);
-        }
-    }
-
-    /// A recall would send an untaken loan's channel to the back, so it is given back at half time. It keeps its room
-    /// until the application comes for it. Otherwise a stuck application's member would borrow it again and again.
-    fn return_stale_loans(&mut self, now: Instant, id: MemberId) {
-        let is_stale = |hold: &HoldId| {
-            let terms = &self.loans[hold];
-            self.lost(*hold).is_none() && terms.elapsed(now) >= terms.deadline / 2
-        };
-        let waiting = self.members[&id].waiting.iter().map(|&(hold, _)| hold);
-        for hold in waiting.filter(is_stale).collect::<Vec<_>>() {
-            self.note_neglect(now, hold);
-            self.enqueue_untaken_detach(now, hold);
-            self.lose(hold, Code::LoanOverrun.into());
         }
     }
 
