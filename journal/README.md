@@ -648,7 +648,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [1160](1160-a-cut-link-kept-a-topic-full.md) A cut link kept an empty topic full.
 - [1161](1161-advice-emptied-the-only-good-copy.md) A node's last words told the operator to empty the only good copy.
 - [1162](1162-status-hid-that-a-folder-was-empty.md) Status offered a vouch, and did not say that the node's folder was empty.
-- [1163](1163-a-removed-node-joined-again.md) A removed node that had never served joined again.
+- [1163](1163-a-removed-node-joined-again.md) A removed node that had never served joined again. It is open for a member with an emptied disk.
 - [1101](1101-a-hung-disk-beside-a-slow-one.md) A leader whose disk hung found no successor beside a slow disk.
 - [1102](1102-a-freeze-over-slow-links.md) A freeze over slow links sometimes kept a send waiting for over 10 s, through needless elections and elections that could not be won.
 - [1130](1130-the-audit-of-relays-on-starved-cores.md) Starving the audit's own clients gives both symptoms of its one failure with relays, and starving the nodes gives neither.
@@ -662,3 +662,6 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [1131](1131-a-needless-handover-between-slow-disks.md) Two slow disks, which used to serve, stopped shards for 15 s and more.
 - [1150](1150-a-second-split-was-not-measured.md) A change of `history` during a pass left a split unmeasured.
 - [1141](1141-settling-took-a-stops-room.md) The settling of a later turn took the room of a parked turn's stop.
+- [1190](1190-a-restart-ended-a-quarantine.md) One node's restart ended its clock's quarantine. It is open.
+- [1191](1191-a-stopped-turn-is-parked-again.md) A stopped turn that is parked a second time stays parked. It is open.
+- [1192](1192-damage-after-a-move-is-aimed-back.md) A damaged node exits instead of rebuilding, after a move is aimed back. It is open.
