@@ -154,7 +154,7 @@ pub struct Beat {
     /// For the control group: what each of the sender's replicas holds of each topic that has a limit.
     #[prost(message, repeated, tag = "20")]
     pub usage: Vec<Usage>,
-    /// From the control group: the sums over all shards.
+    /// From or to a seat of the control group: the sums over all shards.
     #[prost(message, repeated, tag = "21")]
     pub sums: Vec<Usage>,
     /// Where the sender's disk ended when it started. Nobody records this.
@@ -242,12 +242,15 @@ pub struct Usage {
     /// The shard, or 0 in a sum.
     #[prost(uint32, tag = "4")]
     pub shard: u32,
-    /// The last entry that the replica has applied. In a sum it is 1 if a count may be old, and else 0.
+    /// The last entry that the replica has applied. In a sum it is 1 if a count may be old, and else 0 from its seat or 2 at second hand.
     #[prost(uint64, tag = "5")]
     pub index: u64,
     /// The part of the unread bytes that borrowers have added.
     #[prost(uint64, tag = "6")]
     pub borrowed_bytes: u64,
+    /// The replica hears no leader, so it may be behind.
+    #[prost(bool, tag = "7")]
+    pub is_leaderless: bool,
 }
 
 /// How much room a shard needs.

@@ -23,8 +23,10 @@ const PREFERRED: Duration = SLOW_BEAT.saturating_mul(3);
 /// The most counts that a node makes in one heartbeat period, or puts in one beat. That is all 256 topics for 128
 /// replicas. Beyond it the topics take turns, since a node could not keep up, and a beat would outgrow a frame.
 const MAX_COUNTS: usize = 32_768;
-/// The `index` of a sum whose counts its seat has all heard within [`PREFERRED`], and of any other.
+/// The `index` of a sum whose counts its seat has all heard within [`PREFERRED`], of one that a node has from such a
+/// seat, and of any other. Each telling makes a sum less fresh, so nodes cannot keep one fresh between them.
 const FRESH: u64 = 0;
+const RELAYED: u64 = 2;
 const STALE: u64 = 1;
 
 #[derive(Default)]
@@ -59,14 +61,11 @@ impl Usages {
         self.last_told.extend(counts.last().map(|last| (seat, last.topic)));
     }
 
-    fn is_news(&self, usage: Usage) -> bool {
-        let known = self.shards.get(&usage.topic).and_then(|counts| counts.get(&usage.shard));
-        known.is_none_or(|(known, _)| usage.index > known.index)
-    }
-
     fn hear(&mut self, usage: Usage, now: Instant) {
         let known = self.shards.entry(usage.topic).or_default().entry(usage.shard).or_insert((usage, now));
-        if usage.index >= known.0.index || now >= known.1 + PREFERRED {
+        // The count of a replica that hears no leader stands still, so it must not renew or undo another.
+        let may_replace = usage.index == known.0.index || now >= known.1 + PREFERRED;
+        if usage.index > known.0.index || may_replace && !usage.is_leaderless {
             *known = (usage, now);
         }
     }
@@ -111,10 +110,11 @@ impl Broker {
         self.host.cluster.shard(ShardId::CONTROL).is_some_and(|control| control.is_on(node))
     }
 
-    /// For a beat to `node`: this one's counts if that has a seat, and the sums if this one has.
+    /// For a beat to `node`: this one's counts if that has a seat, and the sums if either has.
     pub(super) fn usage_for(&self, node: NodeId) -> (Vec<Usage>, Vec<Usage>) {
         let counts = if self.has_seat(node) { self.usages.to_tell(node) } else { Vec::new() };
-        let sums = self.usages.sums.values().filter(|_| self.has_seat(self.host.node));
+        let tells_sums = self.has_seat(node) || self.has_seat(self.host.node);
+        let sums = self.usages.sums.values().filter(|_| tells_sums);
         (counts, sums.copied().collect())
     }
 
@@ -145,17 +145,12 @@ impl Broker {
             due.truncate(count);
         }
         let led = BTreeSet::from_iter(self.led().map(|replica| replica.shard.0));
-        let routes = self.replicas.iter().map(Replica::route);
-        let leaderless = BTreeSet::from_iter(routes.filter(|it| it.leader == 0).map(|it| it.shard));
         for topic in &Vec::from_iter(due.into_iter().cloned()) {
             let counts = self.own_usage(topic);
             if has_seat {
                 let shards = 1..self.host.cluster.shards.len() as u32;
                 for &usage in counts.iter().filter(|usage| shards.contains(&usage.shard)) {
-                    // The count of a replica that hears no leader stands still, and must not pass for a fresh one.
-                    if !leaderless.contains(&usage.shard) || self.usages.is_news(usage) {
-                        self.usages.hear(usage, self.host.now);
-                    }
+                    self.usages.hear(usage, self.host.now);
                 }
             }
             let whole = self.best_sum(topic.id, has_seat);
@@ -164,6 +159,7 @@ impl Broker {
             let own = sum(topic.id, counts.iter().filter(counts_here));
             self.usages.own.insert(topic.id, counts);
             self.usages.last_counted = topic.id;
+            self.usages.sums.entry(topic.id).and_modify(|last| last.index = STALE);
             self.usages.sums.extend(whole.map(|sum| (topic.id, sum)));
             let whole = self.usages.sums.get(&topic.id);
             let all = most(own, whole.unwrap_or(&own));
@@ -198,6 +194,7 @@ impl Broker {
                 unread_bytes,
                 shard: replica.shard.0,
                 index: replica.state.summary.index,
+                is_leaderless: replica.route().leader == 0,
             }
         };
         self.replicas
@@ -213,9 +210,11 @@ impl Broker {
         if own.is_some_and(|own| own.index == FRESH) {
             return own;
         }
-        let told = self.sum_from_seats(topic, |sum| sum.index == FRESH);
-        let sum = told.or_else(|| if has_seat { own } else { self.sum_from_seats(topic, |_| true) });
-        // Two seats must not keep a sum fresh by telling it to each other.
+        if let Some(sum) = self.sum_from_peers(topic, |sum| sum.index == FRESH) {
+            return Some(Usage { index: RELAYED, ..sum });
+        }
+        let told = self.sum_from_peers(topic, |sum| sum.index == RELAYED);
+        let sum = told.or_else(|| if has_seat { own } else { self.sum_from_peers(topic, |_| true) });
         sum.map(|sum| Usage { index: STALE, ..sum })
     }
 
@@ -227,8 +226,8 @@ impl Broker {
         is_whole.then(|| Usage { index, ..sum(topic, counts.values().map(|(usage, _)| usage)) })
     }
 
-    /// The most that any seat tells in a sum that `counts`.
-    fn sum_from_seats(&self, topic: u32, counts: impl Fn(&Usage) -> bool) -> Option<Usage> {
+    /// The most that any peer tells in a sum that `counts`.
+    fn sum_from_peers(&self, topic: u32, counts: impl Fn(&Usage) -> bool) -> Option<Usage> {
         let heard =
             self.host.peers.all.values().filter(|peer| peer.heard_within(self.host.now, 2 * SLOW_BEAT));
         let told = heard.flat_map(|peer| &peer.sums).filter(|sum| sum.topic == topic && counts(sum));
@@ -255,6 +254,16 @@ mod tests {
     use crate::peer::Beat;
 
     #[test]
+    fn only_a_replica_with_a_leader_takes_a_count_back() {
+        for (is_leaderless, expected) in [(true, 100), (false, 0)] {
+            let mut usages = Usages::default();
+            usages.hear(Usage { index: 9, unread_bytes: 100, ..Usage::default() }, Instant::ZERO);
+            usages.hear(Usage { index: 5, is_leaderless, ..Usage::default() }, Instant::ZERO + PREFERRED);
+            assert_eq!(usages.shards[&0][&0].0.unread_bytes, expected);
+        }
+    }
+
+    #[test]
     fn the_most_counts_fit_in_frames_and_every_seat_gets_them_all() {
         let [channels, unread_bytes, borrowed_bytes, index] = [u64::MAX; 4];
         let counts = |topic| {
@@ -265,6 +274,7 @@ mod tests {
                 unread_bytes,
                 borrowed_bytes,
                 index,
+                is_leaderless: true,
             })
         };
         let own = (1..=256).map(|topic| (topic, counts(topic).collect())).collect();

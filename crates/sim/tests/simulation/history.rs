@@ -365,8 +365,8 @@ fn a_split_for_a_change_that_comes_during_a_pass_is_measured() {
             |world: &mut World, change| assert_eq!(world.ask(client, Operation::SetTopic(change)), Ok(()));
         add_many_channels_to(world, client, "logs", "before");
         for _ in 0..300 {
-            assert!(log_takes(world, client, 1_000));
             world.run_for(Duration::from_millis(100));
+            assert!(log_takes(world, client, 1_000));
         }
         // Stamps are split at multiples of a quarter of the history. Under the first one, that is about 2 s ago.
         let now = (EPOCH + world.now()).as_millis() as u64;
