@@ -4,7 +4,8 @@
 
 **Cause.** A salvage counts a waiting node's replicas as surviving, which is right. Its refusal had one text for every cluster that had lost nothing.
 
-**Fix.** The refusal names the waiting nodes, and points to `runnel cluster status` and `runnel node vouch`. When a salvage is refused has not changed.
+**Fix.** The refusal names the waiting nodes, and points to `runnel cluster status`. When a salvage is refused has not changed.
+At first it also offered a vouch. A tester showed that this lacked the warning of [1162](1162-status-hid-that-a-folder-was-empty.md) and so brought that loss back (`salvage-offers-a-vouch-for-an-empty-folder`). The offer is gone.
 
 **Cost.** None.
 

@@ -85,9 +85,7 @@ fn why_needless(cluster: &Cluster, survivors: &[NodeStatus]) -> String {
     }
     format!(
         "enough copies of every shard are left, so there is nothing to salvage, but a shard stays stopped while it \
-         needs a node that is waiting: {}. `runnel cluster status` says what each waits for. If that can't be \
-         brought back, and you are sure that the waiting node's disk was not restored or replaced, run \
-         `runnel node vouch ADDRESS` for it",
+         needs a node that is waiting: {}. `runnel cluster status` says what each waits for, and what to do",
         waiting.join(", ")
     )
 }
@@ -254,7 +252,9 @@ mod tests {
 
         survivors[1].set_state(NodeState::Waiting);
         let why = why_needless(&cluster, &survivors);
-        assert!(why.contains("waiting: node 2 at host-2:7400.") && why.contains("node vouch"), "{why}");
+        assert!(why.contains("waiting: node 2 at host-2:7400.") && why.contains("cluster status"), "{why}");
+        // Only the node itself can warn that its folder is empty.
+        assert!(!why.contains("vouch"), "{why}");
         assert!(!why.contains("node remove") && !why.contains("has a majority"), "{why}");
     }
 }
