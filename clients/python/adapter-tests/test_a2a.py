@@ -420,3 +420,29 @@ async def test_a_save_that_ended_as_unknown_tells_its_record_from_a_rival_s(
         version = await save(store, task(WORKING, "own"), version)
     stored = await store.get("task", CONTEXT)
     assert stored.task == task(WORKING, "rival") and stored.version.is_after(version)
+
+
+@pytest.mark.parametrize("is_whole_task", [False, True])
+async def test_a_cancel_keeps_what_is_saved_just_before_each_of_its_appends(
+    is_whole_task: bool, client: runnel.Client, store: RunnelTaskStore, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    agent, append = TaskManager(store, CONTEXT, "task", "chat", None), client.append
+    await agent.save_task_event(status_event(WORKING, "thinking"))
+    await agent.save_task_event(token_event("start", append=False))
+    read, cancelled = await store.get("task", CONTEXT), (await store.get("task", CONTEXT)).task
+    cancelled.status.state = CANCELED
+    status = TaskStatusUpdateEvent(task_id="task", context_id="chat", status=cancelled.status)
+
+    async def lose_race(*arguments: Any, **options: Any) -> runnel.Appended:
+        if options["close"]:
+            await agent.save_task_event(token_event("more"))
+        return await append(*arguments, **options)
+
+    monkeypatch.setattr(client, "append", lose_race)
+    event = cancelled if is_whole_task else status
+    await store.save(cancelled, event=event, prev=read.task, prev_version=read.version, context=CONTEXT)
+    expected = await agent.get_task()
+    expected.status.state = CANCELED
+    assert (await store.get("task", CONTEXT)).task == expected != cancelled
+    pushed = RunnelTaskEventStream(store).subscribe("task", after=read.version, context=CONTEXT)
+    assert [each.event async for each in pushed][-1] == status

@@ -116,7 +116,7 @@ class RunnelTaskStore(VersionedTaskStore):
         log, expected = self._log(task.id, context), _position_of(prev_version)
         task, saved = _copy(task), self._saved.pop(log.channel, None)
         if task.status.state == TaskState.TASK_STATE_CANCELED:
-            return _version_of(await _cancel(log, expected, task, event))
+            return _version_of(await _cancel(log, expected, task, event, prev))
 
         is_terminal = task.status.state in TERMINAL_TASK_STATES
         record = _encode(event, snapshot_seq=saved.snapshot_seq) if saved else b""
@@ -255,20 +255,25 @@ async def _is_closed(log: RecordLog) -> bool:
     return (await log.client.inspect(log.channel, topic=log.topic)).form.closed
 
 
-async def _cancel(log: RecordLog, expected: Position, task: Task, event: Event | None) -> Position:
-    """Overwrites any task that is not terminal. Requiring a version would let a busy agent win every race."""
-    # The SDK applies a status to the task that this replica last ran, which may be many rounds behind.
-    # It passes a whole task as the event only when it has just read that task.
-    if isinstance(event, TaskStatusUpdateEvent):
-        stored = await _load(log)
-        if stored is not None and _position_of(stored.version) != expected:
-            task = stored.task
-            if task.status.message == event.status.message:
-                # The new status keeps this message, so it must not go into the history too.
-                task.status.ClearField("message")
-            _apply(task, event)
+async def _cancel(
+    log: RecordLog, expected: Position, task: Task, event: Event | None, prev: Task | None
+) -> Position:
+    """Ends any task that is not terminal. Requiring a version would let a busy agent win every race."""
+    record = _encode(event, snapshot=task)
+    if expected != Position():
+        with suppress(ConditionFailed):
+            return await log.append(record, expected, close=True)
+    if not isinstance(event, TaskStatusUpdateEvent) and prev is not None:
+        # The SDK cancels with a whole task if the agent has not, although only the status changes.
+        prev = _copy(prev)
+        prev.status.CopyFrom(task.status)
+        if prev == task:
+            event = TaskStatusUpdateEvent(task_id=task.id, context_id=task.context_id, status=task.status)
+    # The caller's task is stale. Readers apply a status without a snapshot to all that is saved before it.
+    if isinstance(event, TaskStatusUpdateEvent) and (last := (await log.last())[0]) is not None:
+        record = _encode(event, snapshot_seq=_decode(last)[0] or last.position.seq)
     try:
-        return await log.append(_encode(event, snapshot=task), "any", close=True)
+        return await log.append(record, "any", close=True)
     except Refused as error:
         if error.code in (Code.CHANNEL_CLOSED, Code.NO_SUCH_CHANNEL):
             raise ConcurrentTaskModificationError(task.id) from None
@@ -308,7 +313,11 @@ def _apply(task: Task, event: Event | None) -> None:
     `save` notices, and stores a snapshot.
     """
     if isinstance(event, TaskStatusUpdateEvent):
-        if task.status.HasField("message"):
+        # The SDK's own cancel keeps the status's message, which must not go into the history too.
+        is_cancel = event.status.state == TaskState.TASK_STATE_CANCELED
+        if task.status.HasField("message") and not (
+            is_cancel and event.status.message == task.status.message
+        ):
             task.history.append(task.status.message)
         if event.metadata:
             task.metadata.MergeFrom(event.metadata)
