@@ -38,6 +38,7 @@ from a2a.types import (
     TaskStatus,
     TaskStatusUpdateEvent,
 )
+from a2a.utils.errors import TaskNotFoundError
 from a2a_replica import CountingAgent, agent_card
 from conftest import PATIENCE, Spawn, kill_leader, until
 from google.protobuf.message import DecodeError
@@ -446,3 +447,32 @@ async def test_a_cancel_keeps_what_is_saved_just_before_each_of_its_appends(
     assert (await store.get("task", CONTEXT)).task == expected != cancelled
     pushed = RunnelTaskEventStream(store).subscribe("task", after=read.version, context=CONTEXT)
     assert [each.event async for each in pushed][-1] == status
+
+
+class PausingAgent(CountingAgent):
+    """Starts work, and gives one more event once it is allowed to."""
+
+    def __init__(self, event: TaskStatusUpdateEvent | TaskArtifactUpdateEvent) -> None:
+        self.event, self.may_go_on = event, asyncio.Event()
+
+    async def execute(self, context: RequestContext, event_queue: EventQueue) -> None:
+        await event_queue.enqueue_event(new_task_from_user_message(context.message))
+        await self.may_go_on.wait()
+        self.event.task_id, self.event.context_id = context.task_id, context.context_id
+        await event_queue.enqueue_event(self.event)
+
+
+@pytest.mark.parametrize("state", [COMPLETED, CANCELED])
+async def test_a_running_task_that_has_gone_does_not_come_back_in_part(
+    state: TaskState, store: RunnelTaskStore
+) -> None:
+    agent, card = PausingAgent(status_event(state)), agent_card("http://127.0.0.1/")
+    handler = RunnelRequestHandler(agent, store, card, event_stream=RunnelTaskEventStream(store))
+    answer = handler.on_message_send_stream(SendMessageRequest(message=message("begin")), CONTEXT)
+    async with contextlib.aclosing(handler), contextlib.aclosing(answer):
+        task_id = (await anext(answer)).id
+        await store.delete(task_id, CONTEXT)
+        agent.may_go_on.set()
+        with pytest.raises(TaskNotFoundError):
+            [each async for each in answer]
+    assert await store.get(task_id, CONTEXT) is None

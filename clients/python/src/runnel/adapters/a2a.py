@@ -12,7 +12,7 @@ from __future__ import annotations
 
 import asyncio
 import struct
-from collections import OrderedDict
+from collections import OrderedDict, deque
 from collections.abc import AsyncGenerator
 from contextlib import aclosing, suppress
 from dataclasses import dataclass
@@ -42,6 +42,7 @@ from a2a.types.a2a_pb2 import (
     TaskStatusUpdateEvent,
 )
 from a2a.utils.constants import INTERRUPTED_TASK_STATES, TERMINAL_TASK_STATES
+from a2a.utils.errors import TaskNotFoundError
 from a2a.utils.proto_utils import to_stream_response
 from google.protobuf.message import DecodeError
 
@@ -102,6 +103,8 @@ class RunnelTaskStore(VersionedTaskStore):
         self._client, self._prefix, self._topic, self._expires = client, prefix, topic, expires
         self._owner_resolver = owner_resolver
         self._saved: OrderedDict[str, _Saved] = OrderedDict()
+        # The channels of the latest tasks that had a version when a save of them ended in a conflict.
+        self._conflicted: deque[str] = deque(maxlen=MAX_REMEMBERED_TASKS)
 
     async def save(
         self,
@@ -114,6 +117,19 @@ class RunnelTaskStore(VersionedTaskStore):
     ) -> TaskVersion:
         """Stores the task and its event in one step. A task in a terminal state never changes again."""
         log, expected = self._log(task.id, context), _position_of(prev_version)
+        if event is None and prev_version.is_missing and log.channel in self._conflicted:
+            # The SDK has found its task gone, and would go on with an empty one that passes for the whole.
+            raise TaskNotFoundError(f"the task {task.id} has expired or been deleted")
+        try:
+            return await self._save(log, expected, task, event, prev)
+        except ConcurrentTaskModificationError:
+            if not prev_version.is_missing:
+                self._conflicted.append(log.channel)
+            raise
+
+    async def _save(
+        self, log: RecordLog, expected: Position, task: Task, event: Event | None, prev: Task | None
+    ) -> TaskVersion:
         task, saved = _copy(task), self._saved.pop(log.channel, None)
         if task.status.state == TaskState.TASK_STATE_CANCELED:
             return _version_of(await _cancel(log, expected, task, event, prev))
