@@ -476,3 +476,18 @@ async def test_a_running_task_that_has_gone_does_not_come_back_in_part(
         with pytest.raises(TaskNotFoundError):
             [each async for each in answer]
     assert await store.get(task_id, CONTEXT) is None
+
+
+@pytest.mark.parametrize("code", [runnel.Code.TOKEN_EXPIRED, runnel.Code.UNAUTHENTICATED])
+async def test_a_save_waits_for_a_late_token(
+    code: runnel.Code, client: runnel.Client, store: RunnelTaskStore, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    append, version = client.append, await save(store, task(WORKING))
+
+    async def refuse_once(*_: Any, **__: Any) -> None:
+        monkeypatch.setattr(client, "append", append)
+        raise runnel.Refused(code)
+
+    monkeypatch.setattr(client, "append", refuse_once)
+    await save(store, task(COMPLETED), version)
+    assert (await store.get("task", CONTEXT)).task == task(COMPLETED)

@@ -58,7 +58,15 @@ __all__ = ["RunnelRequestHandler", "RunnelTaskEventStream", "RunnelTaskStore"]
 # How many running tasks a store remembers. Saving one that it has forgotten costs a snapshot.
 MAX_REMEMBERED_TASKS = 10_000
 # A save that ends with one of these is repeated, after a pause of so many seconds.
-OUTAGES = (Code.UNAVAILABLE, Code.DEADLINE, Code.SESSION_FORGOTTEN, Code.OVERLOADED, Code.DISK_FULL)
+OUTAGES = (
+    Code.UNAVAILABLE,
+    Code.DEADLINE,
+    Code.SESSION_FORGOTTEN,
+    Code.OVERLOADED,
+    Code.DISK_FULL,
+    Code.UNAUTHENTICATED,
+    Code.TOKEN_EXPIRED,
+)
 OUTAGE_PAUSE = 0.5
 # A record starts with the `seq` of the latest snapshot, or 0 if it holds one itself, and its event's size.
 # The event and the snapshot follow.
