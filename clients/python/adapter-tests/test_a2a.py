@@ -50,6 +50,7 @@ from runnel.testing import LocalCluster
 CONTEXT = ServerCallContext()
 WORKING, COMPLETED = TaskState.TASK_STATE_WORKING, TaskState.TASK_STATE_COMPLETED
 CANCELED, INPUT_REQUIRED = TaskState.TASK_STATE_CANCELED, TaskState.TASK_STATE_INPUT_REQUIRED
+FAILED = TaskState.TASK_STATE_FAILED
 # An answer this long is still being written whenever a test strikes.
 ENDLESS = 1_000_000
 
@@ -490,4 +491,42 @@ async def test_a_save_waits_for_a_late_token(
 
     monkeypatch.setattr(client, "append", refuse_once)
     await save(store, task(COMPLETED), version)
+    assert (await store.get("task", CONTEXT)).task == task(COMPLETED)
+
+
+@pytest.mark.parametrize("state", [FAILED, CANCELED])
+async def test_a_task_without_room_for_its_end_fails_and_its_subscribers_are_told(
+    state: TaskState, client: runnel.Client
+) -> None:
+    topic, large = uuid.uuid4().hex, "x" * 20_000
+    await client.admin.create_topic(
+        topic, groups=[], idle=math.inf, history=math.inf, max_unread_bytes=10_000
+    )
+    store = RunnelTaskStore(client, topic=topic)
+    stale = await save(store, task(WORKING))
+    version = await save(store, task(WORKING, large), stale)
+    for refused, prev_version in [(COMPLETED, version), (FAILED, stale)]:
+        with pytest.raises((runnel.Refused, ConcurrentTaskModificationError)):
+            await save(store, task(refused), prev_version)
+    assert (await store.get("task", CONTEXT)).task == task(WORKING, large)
+    with pytest.raises(runnel.Refused, match="limit"):
+        await save(store, task(state), version)
+    stored = await store.get("task", CONTEXT)
+    assert stored.task == task(FAILED, large) and stored.version.is_after(version)
+    stream = RunnelTaskEventStream(store)
+    for after, states in [(stale, [WORKING, FAILED]), (version, [FAILED]), (stored.version, [])]:
+        pushed = stream.subscribe("task", after=after, context=CONTEXT)
+        assert [each.event.status.state async for each in pushed] == states
+
+
+async def test_a_task_that_completes_during_a_load_does_not_pass_for_failed(
+    client: runnel.Client, store: RunnelTaskStore, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    inspect, version = client.inspect, await save(store, task(WORKING))
+
+    async def complete_first(*arguments: Any, **options: Any) -> runnel.ChannelInfo:
+        await save(store, task(COMPLETED), version)
+        return await inspect(*arguments, **options)
+
+    monkeypatch.setattr(client, "inspect", complete_first)
     assert (await store.get("task", CONTEXT)).task == task(COMPLETED)

@@ -65,10 +65,14 @@ class RecordLog:
         for offset in offsets:
             is_last = offset == offsets[-1]
             part = (data[offset : offset + part_bytes], headers if is_last else {**headers, "more": ""})
-            end = await self._append_part(part, after, close and is_last)
+            end = await self._append_parts([part], after, close and is_last)
             headers.setdefault("first", str(end.seq))
             after = "any" if after == "any" else end
         return end
+
+    async def close(self, after: Position | Literal["any"]) -> None:
+        """Closes the channel without a record, on the same condition as `append`."""
+        await self._append_parts([], after, close=True)
 
     async def last(self) -> tuple[Record | None, Position]:
         """The last record, and the channel's last position, which is `Position()` if it is absent."""
@@ -122,11 +126,16 @@ class RecordLog:
                 is_start_checked = True
                 yield record
         except Refused as error:
+            if error.code == Code.BEYOND_END and await self.is_closed():
+                return
             if error.code not in GONE:
                 raise
             is_start_checked = False
         if not is_start_checked:
             await self.check_start()
+
+    async def is_closed(self) -> bool:
+        return (await self.client.inspect(self.channel, topic=self.topic)).form.closed
 
     async def delete(self) -> None:
         """Removes the channel, if there is one."""
@@ -167,14 +176,14 @@ class RecordLog:
             return topic
         raise Refused(Code.BAD_REQUEST, f"the topic {self.topic} would expire what is stored; {advice}")
 
-    async def _append_part(
-        self, part: tuple[bytes, dict[str, str]], after: Position | Literal["any"], close: bool
+    async def _append_parts(
+        self, parts: list[tuple[bytes, dict[str, str]]], after: Position | Literal["any"], close: bool
     ) -> Position:
         while True:
             try:
                 appended = await self.client.append(
                     self.channel,
-                    [part],
+                    parts,
                     mode="existing" if after == "any" else "any",
                     expected_last=after,
                     close=close,

@@ -3,6 +3,7 @@
 Each task is one channel, with one record for each save. The record's position is the task's version, and a
 save is an append that requires that position. The record holds the event that caused the save, so subscribers
 on other replicas are pushed exactly the events that were stored. A terminal state closes the channel.
+A channel that is closed without one had no room for it, and its task has failed.
 
 Most records hold only their event. A record also holds a snapshot of the task when its event does not explain
 the change, or when the events since the last snapshot outweigh it.
@@ -16,7 +17,7 @@ from collections import OrderedDict, deque
 from collections.abc import AsyncGenerator
 from contextlib import aclosing, suppress
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, Literal
 
 from a2a.server.cluster import (
     ConcurrentTaskModificationError,
@@ -39,6 +40,7 @@ from a2a.types.a2a_pb2 import (
     Task,
     TaskArtifactUpdateEvent,
     TaskState,
+    TaskStatus,
     TaskStatusUpdateEvent,
 )
 from a2a.utils.constants import INTERRUPTED_TASK_STATES, TERMINAL_TASK_STATES
@@ -134,6 +136,10 @@ class RunnelTaskStore(VersionedTaskStore):
             if not prev_version.is_missing:
                 self._conflicted.append(log.channel)
             raise
+        except Refused as error:
+            if error.code == Code.LIMIT_REACHED:
+                await _fail_without_record(log, expected, task.status.state)
+            raise
 
     async def _save(
         self, log: RecordLog, expected: Position, task: Task, event: Event | None, prev: Task | None
@@ -207,13 +213,19 @@ class RunnelTaskEventStream(TaskEventStream):
     ) -> AsyncGenerator[VersionedEvent, None]:
         """Yields each event after a version, and ends when the task is terminal or is not in the store."""
         log = self._store._log(task_id, context or ServerCallContext())
-        async for record in log.tail(None if after.is_missing else _position_of(after)):
-            event = _decode(record)[1]
+        position = None if after.is_missing else _position_of(after)
+        async for record in log.tail(position):
+            position, event = record.position, _decode(record)[1]
             # The SDK saves a follow-up as a whole task that still waits for input. That event would end
             # a subscription just as the round that it has waited for begins.
             is_follow_up = isinstance(event, Task) and event.status.state in INTERRUPTED_TASK_STATES
             if event is not None and (after.is_missing or not is_follow_up):
                 yield VersionedEvent(event, _version_of(record.position))
+        # A failure that had no room for a record has the version after the last one.
+        if position and (stored := await _load(log)) and _position_of(stored.version) == position.next():
+            task = stored.task
+            event = TaskStatusUpdateEvent(task_id=task.id, context_id=task.context_id, status=task.status)
+            yield VersionedEvent(event, stored.version)
 
     async def destroy(self, task_id: str, context: ServerCallContext | None = None) -> None:
         """Does nothing, because the events are also the stored task."""
@@ -259,7 +271,7 @@ async def _append_after(
                 if following is not None and following.data == record:
                     return following.position
             # If only the parts of an unfinished record are in the way, the version has not changed.
-            if (last.position if last else Position()) != expected or await _is_closed(log):
+            if (last.position if last else Position()) != expected or await log.is_closed():
                 raise ConcurrentTaskModificationError(task_id)
             await pause_after_race()
         except (Refused, Unknown) as error:
@@ -273,10 +285,6 @@ async def _append_after(
 async def _record_following(log: RecordLog, position: Position) -> Record | None:
     records = await log.replay(Position(position.life, position.seq + 1) if position.seq else None)
     return records[0] if records else None
-
-
-async def _is_closed(log: RecordLog) -> bool:
-    return (await log.client.inspect(log.channel, topic=log.topic)).form.closed
 
 
 async def _cancel(
@@ -304,7 +312,36 @@ async def _cancel(
         raise
 
 
+async def _fail_without_record(log: RecordLog, expected: Position, state: TaskState) -> None:
+    """Closes a channel that has no room for `FAILED` or `CANCELED`. A close alone passes any limit."""
+    end: Position | Literal["any"] = "any"
+    if state == TaskState.TASK_STATE_FAILED:
+        last, end = await log.last()
+        if last is None or last.position != expected:
+            return
+    elif state != TaskState.TASK_STATE_CANCELED:
+        # The SDK answers any other refused save with one of `FAILED`.
+        return
+    with suppress(Refused):
+        await log.close(end)
+
+
 async def _load(log: RecordLog) -> StoredTask | None:
+    stored = await _load_records(log)
+    if stored is None or stored.task.status.state in TERMINAL_TASK_STATES or not await log.is_closed():
+        return stored
+    # The channel may have been closed together with a record that came after the first read.
+    stored = await _load_records(log)
+    if stored is None or stored.task.status.state in TERMINAL_TASK_STATES:
+        return stored
+    status = TaskStatus(state=TaskState.TASK_STATE_FAILED)
+    if stored.task.status.HasField("timestamp"):
+        status.timestamp.CopyFrom(stored.task.status.timestamp)
+    _apply(stored.task, TaskStatusUpdateEvent(status=status))
+    return StoredTask(stored.task, _version_of(_position_of(stored.version).next()))
+
+
+async def _load_records(log: RecordLog) -> StoredTask | None:
     last, end = await log.last()
     if last is None:
         if end.seq:
