@@ -568,3 +568,30 @@ async def test_what_follows_a_failed_batch_that_was_too_large_to_keep_is_refused
     await other.append(KEY, messages)
     await store.append(KEY, [message("4", "3")])
     assert await other.load(KEY) == [*messages, message("4", "3")]
+
+
+@pytest.mark.parametrize("is_session_replaced", [False, True])
+async def test_a_subagent_s_last_batches_are_written_when_their_own_session_goes_on(
+    is_session_replaced: bool, client: runnel.Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    prefix, subagent = uuid.uuid4().hex, KEY | {"subpath": "subagents/agent-1"}
+    store, other = (RunnelSessionStore(client, prefix=prefix) for _ in range(2))
+    append, messages = client.append, [message("a"), message("b", "a")]
+    await store.append(KEY, [message("1")])
+
+    async def fail_for_subagents(channel: str, *arguments: Any, **options: Any) -> runnel.Appended:
+        if "/sub/" in channel:
+            raise runnel.Unknown(runnel.Code.DEADLINE)
+        return await append(channel, *arguments, **options)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(client, "append", fail_for_subagents)
+        for each in messages:
+            with pytest.raises(runnel.Unknown):
+                await store.append(subagent, [each])
+        await store.append(KEY, [message("2", "1")])
+    if is_session_replaced:
+        await other.delete(KEY)
+        assert await store.load(KEY) is None
+    await store.append(KEY, [message("3", None if is_session_replaced else "2")])
+    assert await other.load(subagent) == (None if is_session_replaced else messages)

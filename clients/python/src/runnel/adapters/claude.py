@@ -13,6 +13,7 @@ import json
 import weakref
 from collections import OrderedDict
 from collections.abc import Iterable, Iterator
+from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any
 from urllib.parse import quote, unquote
@@ -28,7 +29,7 @@ from claude_agent_sdk import (
 )
 
 from .._client import Client
-from .._errors import ConditionFailed, Refused
+from .._errors import ConditionFailed, Refused, Unknown
 from .._limits import Duration
 from .._values import ChannelInfo, Position
 from ..wire.codes import Code
@@ -49,6 +50,8 @@ class _FailedBatch:
     entries: list[SessionStoreEntry]
     uuids: set[str]
     size: int
+    # The life of the session's main transcript at that time, if the store knew of one.
+    session_life: int | None
 
 
 class RunnelSessionStore(SessionStore):
@@ -99,11 +102,24 @@ class RunnelSessionStore(SessionStore):
         except BaseException as error:
             # The SDK cancels an append that takes too long. A gone session's rest is not worth keeping.
             if not (isinstance(error, Refused) and error.code == Code.NO_SUCH_CHANNEL):
-                self._keep_failed(log.channel, entries)
+                self._keep_failed(key, entries)
             raise
         if failed := self._failed.get(log.channel):
             written = _uuids_of(entries_to_write)
             self._set_failed(log.channel, [batch for batch in failed if not batch.uuids <= written])
+        if self._failed and key.get("subpath") is None:
+            subagents = [each for each in self._failed if each.startswith(self._subkeys_prefix(key))]
+            await read_each(lambda channel: self._write_failed(key, channel), subagents)
+
+    async def _write_failed(self, main: SessionKey, channel: str) -> None:
+        """Writes a subagent's failed batches, since a subagent that has finished has no later one."""
+        key: SessionKey = {**main, "subpath": unquote(channel.rpartition("/")[2])}
+        # The main transcript's batch is stored, so it must not fail. Its next one tries these again.
+        with suppress(Refused, Unknown):
+            for batch in self._failed.get(channel, []):
+                is_same_session = batch.session_life in (None, self._lives.get(self._channel(main)))
+                if is_same_session and batch in self._failed.get(channel, []):
+                    await self.append(key, batch.entries)
 
     async def _append(self, log: RecordLog, key: SessionKey, entries: list[SessionStoreEntry]) -> None:
         first = next(filter(_is_message, entries), None)
@@ -144,10 +160,13 @@ class RunnelSessionStore(SessionStore):
                 entries = batch.entries + entries
         return entries
 
-    def _keep_failed(self, channel: str, entries: list[SessionStoreEntry]) -> None:
+    def _keep_failed(self, key: SessionKey, entries: list[SessionStoreEntry]) -> None:
+        channel = self._channel(key)
         uuids, failed = _uuids_of(filter(_is_message, entries)), self._failed.get(channel, [])
         if uuids and all(batch.uuids != uuids for batch in failed):
-            self._set_failed(channel, [*failed, _FailedBatch(list(entries), uuids, len(repr(entries)))])
+            main = self._channel({"project_key": key["project_key"], "session_id": key["session_id"]})
+            batch = _FailedBatch(list(entries), uuids, len(repr(entries)), self._lives.get(main))
+            self._set_failed(channel, [*failed, batch])
         while self._failed_bytes > MAX_FAILED_BYTES:
             oldest = next(iter(self._failed))
             self._set_failed(oldest, [])
